@@ -43,7 +43,7 @@ Source files are under `crates/hawser-proto/src/`. Figures are from the simulato
 
 **The first case on real processes still fails,** so this is fixed only in part. `stall-lab.py receiver 32 10 20 200` missed 4.8% and paused streams, against 1.2% at 2b92335, in one run each. No loss was reported late. The runs are in [the record](promise-checks.md#2027-01-05-stalls-and-overloads-at-6e9d903).
 That machine was noisy. But the simulator has a case too: 13 cranes fill 70% of a thread, and with those stalls they miss 1.3%, against 5.1% at 2b92335. Twelve miss nothing.
-Expected to fail: `a_busy_receiver_misses_nothing_in_frequent_short_stalls`.
+The second fix mends that.
 
 A cut of the fibre before, in and after a stall of 30 ms cost ten cranes 0.89, 1.09 and 0.91%, against 0.86, 1.11 and 1.01% at 2b92335. So the later notice of a cut showed no cost. Not tried: a peer that lies about its backlog.
 
@@ -66,3 +66,61 @@ The first case now passes, and so do 1,000 runs of the swarm from seed 991,500,0
 **Left.** A report that also names a new packet can still show a short false backlog: [S13](bug-S13-false-backlog-delays-a-failover.md).
 
 Another engineer read f9645b3a and found no fault in it. Nobody has attacked it by running.
+
+## The second fix
+
+**Cause.** A profile of a real centre in `stalls-busy` is flat: no function has over 7%. The harm was in what the thread chose to do after a stall.
+
+- One turn read up to eight batches from each socket, one socket after another, before it delivered or reported anything.
+- It authenticated and decoded everything, also what was late or known.
+- Its reports showed the sockets' overflow as loss on every path. The senders and the relays answered with more repairs, for seconds.
+
+**Fix.** The format on the wire is the same, but `arrived` now includes the receiver's own drops.
+
+- `endpoint/read.rs`: a turn reads the oldest datagrams first, for 1 ms of its connections' work. The worker and the simulator had a copy each of the old rule.
+- `endpoint/shed.rs`: a thread that has no time for more judges each source and repair by its header. It passes over what it has already, and what is past its deadline. The simulator charges a quarter of a packet's cost for that look, which is an estimate.
+- `connection/path/incoming.rs`: a packet that it has shed, or that a socket has dropped in its absence, counts as arrived. A trunk's loss rate leaves out the same overflow. An overflow in a flood still counts as loss.
+
+| in the simulator, seed 1 | missed before | after | wire ratio before | after |
+| --- | --- | --- | --- | --- |
+| 13 cranes, 10 ms in every 40 | 1.3% | 0 | 3.0, with pauses | 3.2 |
+| 14 cranes, the same | 8.2% | 0 | 3.0, with pauses | 3.2 |
+| 14 cranes, 45 ms in every 300 | 1.8% | 0.2% | 3.4 | 3.3 |
+| 14 cranes, 80 ms in each second | 7.5% | 5.3% | 3.6 | 3.0 |
+| 16 cranes, 100 ms in each second | 24% | 9.0% | 3.6 | 3.2 |
+
+**Tests.** `a_busy_receiver_misses_nothing_in_frequent_short_stalls` now passes. Each rule was also turned off by itself, in the scenario of its test:
+
+| without | then | test |
+| --- | --- | --- |
+| passing over what is known | 8% missed | `a_receiver_that_is_behind_spends_no_time_on_copies_that_it_does_not_need` |
+| counting shed packets as arrived; the overflow; the trunk's | a wire ratio of 4.7; 3.8; the relays add 0.07 | `long_stalls_hardly_make_the_senders_send_more_and_cost_only_their_own_time` |
+| shedding for a deferred connection | 8,400 late reports | `a_connection_that_cannot_keep_up_does_not_leave_its_marks_behind_its_data` |
+
+The order of reading, the rule for a flood and the limit on what shed packets excuse have unit tests.
+
+**Real processes.** The case had ten cores to itself, but the rest of the machine was overloaded, and timing was spoiled in every run. "Busy" is the centre's thread in a second with no stall. The drafts are in the order of their runs.
+
+| case | build | busy | video missed | commands | lines of the alarm | late reports |
+| --- | --- | --- | --- | --- | --- | --- |
+| `stalls-busy` | 99ec7fc5, on shared cores | | 74% | 19% | 616 | 20,594 |
+| | 99ec7fc5 | 89% | 24% | 1.4% | 216 | 311 |
+| | 2b92335 | 74% | 46% | 11% | 432 | 61,231 |
+| | first draft | 58% | 0.002%, and it holds | 0.06% | 0 | 0 |
+| | second draft | 90% | 0.48% | 0.14% | 0 | 0 |
+| | third draft | 87% | 0.13% | 0.16% | 0 | 0 |
+| | the third, with the excuse below | 89; 75% | 5.6; 2.6% | 1.6; 0.43% | 78; 40 | 7,036; 10,700 |
+| `stalls-receiving` | 2b92335 | 74% | 7.9% | 0.10% | 118 | 790 |
+| | third draft | 71% | 0.024%, but 0.14% of one crane's | 0.05% | 0 | 0 |
+| | the same with the excuse | 60% | 0.34% | 0.27% | 0 | 0 |
+
+A nearly full thread sheds some bulk that is still in time while it catches up. Expected to fail: `a_nearly_full_receiver_misses_nothing_that_is_sent_after_a_stall`, which misses 1.4%.
+To excuse the wait that a stall explains made that test pass, but did much worse on real processes, so it was taken out.
+With the third draft, `stall-lab.py receiver 32 10 20 200` paused streams and missed 8.9 and 12%. So a receiver that lacks its core now waits 400 ms before it pauses: `a_busy_receiver_with_half_of_its_core_for_200_ms_pauses_nothing`, which was not run without that rule.
+**That rule, and the deferred connection's limit of 50 ms, have not been played on real processes.**
+
+**Cost.** While a thread is short of time, it does not authenticate what it sheds. A relay can then make its own path look better with junk, for at most 100 ms longer, and its false recoded packets are not sampled if they add nothing.
+A true loss at the time of an overflow is not reported, and bursts are not measured while packets are shed. A lost MTU probe can then count as arrived.
+
+**Still open.** During the silence itself a sender cannot tell a stall from a cut, and must act as for a cut. Stalls of 30 ms in every 300 add 8% to its packets, which the receiver now passes over.
+To wait for proof would delay every true failover, so that was not tried. Expected to fail: the last line of `a_receivers_short_stalls_hardly_make_its_senders_send_more`.

@@ -1,6 +1,6 @@
 # D11. One long stall makes a receiver with many slow streams pause them
 
-Status: open
+Status: fixed in part
 
 **How it showed.** In `scripts/lab-200-cranes HAWSER cranes-paused`, one process receives 200 streams of 200 messages a second, and uses 1.3 cores. It was stopped once, for 1 s.
 It then raised `overloaded` for 115 connections, and the last stream came back 1.5 s after the stall. P26 allows 500 ms, and P34 says that one stall pauses nothing. Nothing was wrong or silently late.
@@ -18,6 +18,10 @@ It then raised `overloaded` for 115 connections, and the last stream came back 1
 
 **What is known of the cause.** The senders take the silence for a cut, and send more. At 4 times the whole run has a wire ratio of 5.3 against 4.3, and the sockets overflow by 152,000 datagrams.
 So the thread wakes to full sockets and more traffic than before. [D2](bug-D2-passing-stall-pauses-streams.md) excuses a stall for only 400 ms, and the likely cause is that this backlog lasts longer. That was not proved.
-D2 is about short stalls that repeat, and [D10](bug-D10-idle-peers-keep-a-thread-overloaded.md) about peers with no messages. No fix was tried.
+D2 is about short stalls that repeat, and [D10](bug-D10-idle-peers-keep-a-thread-overloaded.md) about peers with no messages.
 
-**Test.** Expected to fail: `one_long_stall_pauses_none_of_many_slow_streams`.
+**Fix.** That of [D1](bug-D1-deferred-connection-never-catches-up.md#the-second-fix): the receiver passes over what the stall has made late, and does not report its own drops as loss.
+
+**Test.** `one_long_stall_pauses_none_of_many_slow_streams` failed before, and now has no alarm and no miss from 500 ms after the stall.
+
+**Still open.** With a draft of that fix, the first case had a longest gap of 1,961 ms with the stall's second, where 1,500 are allowed. It was played once, on a machine that was overloaded apart from its ten cores. The cause of the rest is not known, and no test shows it.

@@ -1,6 +1,6 @@
 # D2. A passing stall pauses streams, which costs more than the stall
 
-Status: fixed in part
+Status: fixed
 
 **How it showed** (at 2b92335). With one stall of 80 ms in each second, a receiver misses 10.75%, against 7.27% with no pauses. A sender with stalls of 10 ms in every 40 pauses five times and misses 0.64%, against nothing.
 On real processes a centre that was 65% busy paused video for 972 ms.
@@ -32,6 +32,11 @@ A stall leaves a sender no queue after one turn, so the excuse now holds only fo
 **Real processes have not confirmed it.** Five runs of a slower debug build with this change raised the alarm after 0.14 to 2.6 s, so there may be a second cause.
 
 **The first case on real processes still fails,** so this is fixed only in part: see [the record](promise-checks.md#2027-01-05-stalls-and-overloads-at-6e9d903). In the simulator, a stall of 100 ms in each second still makes a receiver with 16 cranes pause.
-They miss 21%, against 30% at 2b92335. Expected to fail: `a_stall_in_each_second_pauses_nothing_on_a_nearly_full_thread`.
+They miss 21%, against 30% at 2b92335. The second fix mends that.
 
 A stall between two turns now has a test, which fails without its rule: `a_gap_between_two_turns_is_a_stall_only_as_far_as_input_has_waited`.
+
+## The second fix
+
+The backlog outlasted the 400 ms, because the senders took the sockets' overflow for loss and the receiver worked through all that was stale. [D1](bug-D1-deferred-connection-never-catches-up.md#the-second-fix) has the fix and the runs on real processes.
+`a_stall_in_each_second_pauses_nothing_on_a_nearly_full_thread` now passes: no alarm and 9.0% missed, for stalls that take 10% of the time. It had 15 alarms and 24%.

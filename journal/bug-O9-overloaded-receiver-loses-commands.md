@@ -19,8 +19,7 @@ Commands missed 3.6% against 38%, and 29,000 losses were reported late against 6
 
 **Cost.** The messages of a paused stream that were already on their way are lost too.
 
-**Still open.** Commands still share the sockets' queues with bulk. In the first 2 s at twice its capacity, a receiver misses 3% of them, nearly all in the first 0.3 s. At four times, it misses a third in 1.5 s, and reports a few losses late.
-Expected to fail: `a_receiver_keeps_the_commands_from_the_start_of_an_overload`.
+**Left by that fix.** Commands still share the sockets' queues with bulk. In the first 2 s at twice its capacity, a receiver misses 3% of them, nearly all in the first 0.3 s. At four times, it misses a third in 1.5 s, and reports a few losses late.
 
 **Tried.**
 
@@ -39,3 +38,43 @@ Source files are under `crates/hawser-proto/src/`. Figures are from the simulato
 
 `overload-receiving` was played four times with the fix. **Nothing was missed after the peak,** so the 40% above did not come again. In the peak the case still fails, with the fix as without.
 On five cores its cranes and relays are overloaded before its centre, so it shows no gain or loss. See [the record](promise-checks.md#2027-01-05-stalls-and-overloads-at-6e9d903).
+
+## The second fix
+
+It builds on [that of D1](bug-D1-deferred-connection-never-catches-up.md#the-second-fix). Senders no longer take shedding for loss, so the receiver can shed early.
+
+- While it cannot keep up, it drops bulk after 10 to 25 ms, repairs and low priority first. That keeps the sockets' queue short for commands and marks. What it drops counts as growth of the wait, so the pause comes as soon as before.
+  This replaces the rule of 50 ms after 100 ms behind.
+- While small sockets overflow on a full thread, it drops the repairs of bulk. Decoding the gaps had made them overflow again.
+- A stream that used up every round of polling kept the connection's other streams from reporting their losses. On real processes those were uploads, late by up to 299 ms.
+- A deferred connection sheds once its own queue is 50 ms long, since its marks wait in that queue.
+- With uploads and video both paused, the thread counted each connection twice, and so had none left to share its time. Every slice was then 150 µs, and the running video was deferred.
+
+| commands missed from the start, in the simulator | before | after |
+| --- | --- | --- |
+| 36 cranes, twice the capacity | 3.0% | 0 in five seeds, and 0.03% in one |
+| 64 cranes | 28% | 1.8% |
+| 30 cranes, with the fibre cut | 2.4% | 1.0 to 1.2% |
+
+**Tests.** `a_receiver_keeps_the_commands_from_the_start_of_an_overload` now passes. `a_stream_that_takes_all_of_a_connections_time_does_not_delay_anothers_loss_reports` and `a_connection_whose_upload_is_paused_still_shares_the_thread` are new.
+`bursts_that_overflow_small_sockets_pause_nothing_on_a_thread_that_has_room` fails without the second rule.
+One port of `a_small_part_of_the_load_keeps_high_priority_whatever_the_size_of_its_neighbours` no longer overloads its thread, and misses nothing. It stays, and must pause or miss nothing; a port with 80 streams in place of 60 must pause.
+
+**Real processes,** `overload-receiving`, as in D1's table. The drafts are in the order of their runs.
+
+| build | commands missed from 2 s on | whole videos in each second | late reports | alarm after |
+| --- | --- | --- | --- | --- |
+| 2b92335 | 0.66% | 0, 0, 1, 0, 0 | 2,619 | 538 ms |
+| 99ec7fc5 | under 0.1% | | 12,349 | |
+| first draft | 0 | 1, 0, 4, 9, 9 | 145 | 563 ms |
+| with the rule for losses | 0 | 13, 3, 12, 11, 0 | 0 | 219 ms |
+| with the slices mended; it holds | 0.04% | 9, 8, 8, 2, 7 | 0 | 78 ms |
+| the next; it holds | 0 | 9, 13, 7, 12, 12 | 0 | 87 ms |
+| with the excuse that D1 took out; it holds | 0.02% | 15, 15, 14, 2, 12 | 0 | 264 ms |
+
+**Cost.** In the time before a pause acts, bulk that has waited 25 ms is lost, though its deadline might have allowed 50 ms or more. A receiver that shares its core pauses after 400 ms, where it took 100.
+
+**Tried.** To shed at once beside a stream of high priority, before the load is measured, saved no more commands on six seeds, and cost video after a stall.
+
+**Still open.** At 64 cranes, reading the datagrams alone takes more than the core, so the sockets overflow until the pauses act. With the fibre cut, a command has under 20 ms to spare on its last path.
+Only a socket of their own for urgent streams would mend those, which needs a second trunk to each relay. Expected to fail: `a_receiver_keeps_the_commands_from_the_start_of_a_fourfold_overload`.

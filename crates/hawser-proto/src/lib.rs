@@ -9,6 +9,7 @@
 //!
 //! 1. Call `begin_turn`.
 //! 2. Give it input: `handle_datagrams` for what the sockets hold, and `note_messages` and `feed_next` for messages.
+//!    `note_readable`, `next_to_read` and `note_read` choose among the sockets.
 //! 3. Call `serve`. It calls the driver back with events to take and datagrams to send.
 //! 4. Sleep until there is more input, or until `next_wakeup`.
 //!

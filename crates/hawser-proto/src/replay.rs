@@ -12,6 +12,8 @@ pub struct ReplayWindow<const WORDS: usize = 16> {
     settled: u64,
     /// The value of `settled` after the next call to [`Self::settle`].
     settling: u64,
+    /// How many numbers the last packet has skipped.
+    gap: u64,
     counters: LossCounters,
 }
 
@@ -37,7 +39,7 @@ impl<const WORDS: usize> ReplayWindow<WORDS> {
 
     pub fn new(first: u64) -> Self {
         let counters = LossCounters { next: first, ..LossCounters::default() };
-        Self { seen: [0; WORDS], settled: first, settling: first, counters }
+        Self { seen: [0; WORDS], settled: first, settling: first, gap: 0, counters }
     }
 
     pub fn counters(&self) -> LossCounters {
@@ -59,8 +61,9 @@ impl<const WORDS: usize> ReplayWindow<WORDS> {
     /// Records a new packet number. Call this only after the packet is authenticated.
     pub fn record(&mut self, packet_number: u64) {
         let counters = &mut self.counters;
+        let gap = packet_number.saturating_sub(counters.next);
+        self.gap = if counters.arrived > 0 { gap } else { 0 };
         if packet_number >= counters.next {
-            let gap = packet_number - counters.next;
             // A word at a time, since the peer can make every gap as long as the window.
             let mut skipped = packet_number - gap.min(Self::WINDOW);
             while skipped < packet_number {
@@ -69,9 +72,7 @@ impl<const WORDS: usize> ReplayWindow<WORDS> {
                 self.seen[word] &= !(u64::MAX >> (64 - count) << (skipped % 64));
                 skipped += count;
             }
-            if (1..=Self::OUTAGE).contains(&gap) && counters.arrived > 0 {
-                counters.missing += gap;
-            }
+            counters.missing += Self::loss_in(self.gap);
             counters.next = packet_number.saturating_add(1);
             counters.arrived += 1;
         } else if packet_number >= self.settled {
@@ -80,6 +81,23 @@ impl<const WORDS: usize> ReplayWindow<WORDS> {
         }
         let (word, bit) = Self::bit_position(packet_number);
         self.seen[word] |= bit;
+    }
+
+    /// Counts at `most` so many of the numbers that the last packet has skipped as arrived, and returns how many.
+    /// It is not known which they are, so all gaps so far are settled, and their bursts are not measured.
+    pub fn excuse_gap(&mut self, most: u64) -> u64 {
+        let gap = std::mem::take(&mut self.gap);
+        let (excused, counters) = (gap.min(most), &mut self.counters);
+        if excused > 0 {
+            counters.missing = counters.missing - Self::loss_in(gap) + Self::loss_in(gap - excused);
+            counters.arrived += excused;
+            (self.settled, self.settling) = (counters.next, counters.next);
+        }
+        excused
+    }
+
+    fn loss_in(gap: u64) -> u64 {
+        if gap <= Self::OUTAGE { gap } else { 0 }
     }
 
     /// Counts packets that were already missing at the previous call as finally lost. Otherwise a
@@ -166,6 +184,19 @@ impl ReplayWindow {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_excused_gap_is_no_loss_and_its_packets_are_still_accepted_once() {
+        let mut window = ReplayWindow::<16>::new(0);
+        [0, 11].into_iter().for_each(|number| window.record(number));
+        assert_eq!([window.excuse_gap(7), window.excuse_gap(7)], [7, 0]);
+        window.record(2_000);
+        assert_eq!(window.excuse_gap(u64::MAX), 1_988);
+        assert!(window.is_fresh(1_999));
+        window.record(1_999);
+        let LossCounters { next, arrived, missing, .. } = window.counters();
+        assert_eq!((next - arrived, missing, window.is_fresh(1_999)), (3, 3, false));
+    }
 
     #[test]
     fn a_packet_number_is_fresh_once_and_only_within_the_window() {

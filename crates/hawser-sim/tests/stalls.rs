@@ -84,15 +84,62 @@ fn a_receivers_short_stalls_hardly_make_its_senders_send_more() {
     let [calm, stalled] = [String::new(), stalls(30, 300)]
         .map(|thread| play(Receiver, &cranes(14), (0.8, 4.8), &thread).report.sender_ratio);
     assert!(stalled <= 1.12 * calm, "{stalled} against {calm}");
+    known_bug("D1", "they send more", || assert!(stalled <= 1.01 * calm, "they send more"));
 }
 
 /// The thread is 70% busy, and the stalls take a quarter of its time.
 #[test]
 fn a_busy_receiver_misses_nothing_in_frequent_short_stalls() {
     let outcome = play(Receiver, &cranes(13), (0.8, 3.8), &stalls(10, 40));
-    known_bug("D1", "messages are missed", || {
-        assert!(outcome.report.on_time >= 0.999, "messages are missed")
-    });
+    assert!(outcome.report.on_time >= 0.999, "messages are missed");
+}
+
+/// The same with a thread that the stalls leave no room, unless it passes over what it has already.
+#[test]
+fn a_receiver_that_is_behind_spends_no_time_on_copies_that_it_does_not_need() {
+    let outcome = play(Receiver, &cranes(14), (0.8, 2.8), &stalls(10, 40));
+    assert!(outcome.report.on_time >= 0.999 && alarms(&outcome) == 0, "{outcome}");
+}
+
+/// What the receiver sheds, and what its sockets drop, is no loss of the paths.
+#[test]
+fn long_stalls_hardly_make_the_senders_send_more_and_cost_only_their_own_time() {
+    let [calm, stalled] = [String::new(), stalls(100, 1000)]
+        .map(|thread| play(Receiver, &cranes(16), (0.8, 3.8), &thread));
+    assert!(stalled.diagnostics.socket_overflows > 1_000, "{stalled}");
+    let (calm, report) = (calm.report.wire_ratio, stalled.report);
+    assert!(report.wire_ratio <= 1.1 * calm, "{} against {calm}", report.wire_ratio);
+    assert!(report.wire_ratio <= report.sender_ratio + 0.04, "the relays recode for it");
+    assert!(report.on_time >= 0.89, "{}", report.on_time);
+}
+
+/// The stall ends at 1 s. While it catches up, it sheds some of what is still in time.
+#[test]
+fn a_nearly_full_receiver_misses_nothing_that_is_sent_after_a_stall() {
+    let outcome = play(Receiver, &cranes(18), (1.0, 1.5), &stalls(100, 1000));
+    known_bug("D1", "are missed", || assert!(outcome.report.on_time >= 0.999, "some are missed"));
+}
+
+fn steady(pps: u32, bytes: u32) -> String {
+    format!("traffic = 'steady'\npps = {pps}\nbytes = {bytes}\n")
+}
+
+/// Its application is so slow that it is always deferred, and its last stream is never paused.
+#[test]
+fn a_connection_that_cannot_keep_up_does_not_leave_its_marks_behind_its_data() {
+    let streams = format!("[[streams]]\ncount = 1\n{}", steady(20_000, 64));
+    let report = play(Receiver, &streams, (0.0, 1.0), "batch_us = 4000").report;
+    assert!(report.pass, "{:?}", report.failures);
+}
+
+/// Each round of polling ends before the stream of high priority has been served.
+#[test]
+fn a_stream_that_takes_all_of_a_connections_time_does_not_delay_anothers_loss_reports() {
+    let costly = "[[streams.also]]\nname = 'costly'\npriority = 'high'\ndeadline_ms = 500";
+    let streams =
+        format!("[[streams]]\ncount = 1\n{}{costly}\n{}", steady(50, 1_200), steady(20_000, 32));
+    let report = play(Receiver, &streams, (0.0, 1.0), "batch_us = 6000").report;
+    assert!(report.pass, "{:?}", report.failures);
 }
 
 #[test]
@@ -111,7 +158,7 @@ fn a_stall_in_each_second_pauses_nothing_beside_commands() {
 #[test]
 fn a_stall_in_each_second_pauses_nothing_on_a_nearly_full_thread() {
     let outcome = play(Receiver, &with_commands(16), (0.8, 3.8), &stalls(100, 1000));
-    known_bug("D2", "it pauses", || assert!(alarms(&outcome) == 0, "it pauses"));
+    assert!(alarms(&outcome) == 0, "it pauses");
 }
 
 #[test]
@@ -222,9 +269,7 @@ fn one_long_stall_pauses_none_of_many_slow_streams() {
     assert!(alarms(&calm) == 0 && calm.report.on_time >= 0.999, "it is full with no stall");
     // The stall ends at 4 s.
     let outcome = play(Receiver, streams, (4.5, 6.0), &stalls(1000, 4000));
-    known_bug("D11", "it pauses or misses", || {
-        assert!(alarms(&outcome) == 0 && outcome.report.on_time >= 0.999, "it pauses or misses")
-    });
+    assert!(alarms(&outcome) == 0 && outcome.report.on_time >= 0.999, "it pauses or misses");
 }
 
 #[test]
@@ -282,6 +327,13 @@ fn slow_streams_are_not_paused_with_the_video_of_their_own_direction() {
 #[test]
 fn a_receiver_keeps_the_commands_from_the_start_of_an_overload() {
     let outcome = play(Receiver, &with_commands(36), (0.0, 2.0), "");
+    assert!(commands(&outcome) >= 0.999, "commands are missed");
+}
+
+/// Merely to read all the datagrams takes more than its core.
+#[test]
+fn a_receiver_keeps_the_commands_from_the_start_of_a_fourfold_overload() {
+    let outcome = play(Receiver, &with_commands(72), (0.0, 0.8), "");
     known_bug("O9", "commands are missed", || {
         assert!(commands(&outcome) >= 0.999, "commands are missed")
     });
@@ -324,7 +376,7 @@ fn a_small_part_of_the_load_keeps_high_priority_whatever_the_size_of_its_neighbo
     // In the last, the median falls as the largest neighbours are paused.
     let ports = [
         cranes(30) + &claimants(1, 3_000, 1_200),
-        small(60, 500, 1_200) + &claimants(2, 2_000, 1_200),
+        small(80, 500, 1_200) + &claimants(2, 2_000, 1_200),
         cranes(24) + &small(20, 150, 100) + &claimants(2, 333, 64),
     ];
     ports.par_iter().for_each(|streams| {
@@ -332,6 +384,11 @@ fn a_small_part_of_the_load_keeps_high_priority_whatever_the_size_of_its_neighbo
         let on_time = outcome.report.also["claimed"].on_time;
         assert!(alarms(&outcome) > 0 && on_time >= 0.999, "{on_time} of {streams}");
     });
+    // This one only just fills the thread. It must pause, or else carry everything.
+    let streams = small(60, 500, 1_200) + &claimants(2, 2_000, 1_200);
+    let outcome = play(Receiver, &streams, (1.5, 3.0), "");
+    assert!(alarms(&outcome) > 0 || outcome.report.on_time >= 0.999, "{outcome}");
+    assert!(outcome.report.also["claimed"].on_time >= 0.999, "{outcome}");
 }
 
 #[test]

@@ -299,8 +299,9 @@ impl Decoder {
         self.known.insert(number, symbol);
     }
 
+    /// Whether an equation includes only known symbols.
     #[inline]
-    fn knows_all_of(&self, equation: &Equation<'_>) -> bool {
+    pub fn knows_all_of(&self, equation: &Equation<'_>) -> bool {
         self.known.has_all(equation.span()) || equation.runs().all(|run| self.known.has_all(run))
     }
 

@@ -201,7 +201,7 @@ impl Ends {
         protection.packet_number -= u64::from(!is_lucky);
         *body.last_mut().unwrap() ^= u8::from(!is_lucky);
         let record = Record { head: RecordHead::new(Kind::Repair, Console::FIRST, 1), body: &body };
-        let packet = Packet { size: body.len(), arrived: self.now, congested: false };
+        let packet = Packet { size: body.len(), arrived: self.now, ..Packet::default() };
         self.ends[1].handle_data(self.now, 0, record, packet)
     }
 }

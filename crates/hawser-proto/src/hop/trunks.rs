@@ -111,6 +111,11 @@ impl Trunks {
         Ok((Arrival { via, members: trunk.members, is_duplicate, has_opened }, records))
     }
 
+    /// See [`Trunk::forget_loss`].
+    pub fn forget_loss(&mut self, index: TrunkIndex) {
+        self.trunks[index.0].0.forget_loss();
+    }
+
     /// Adds a record to a trunk, if that is open. See [`Link::send`](super::link::Link::send).
     pub fn send(
         &mut self,

@@ -21,14 +21,14 @@ use super::{Now, World};
 use crate::scenario::{End, Hop, ThreadKeys};
 use crate::time::{MILLI, Nanos};
 
-/// The most batches that a turn reads from one socket.
-const BATCHES: usize = 8;
 /// A thread that is not behind begins a turn no more often than this.
 const SHORTEST_TURN: Nanos = 250_000;
 /// Its endpoint's spare time makes no timer later than this.
 const TIMER_SLACK: Nanos = 500_000;
 /// The cost of a turn with nothing to do.
 const TURN_US: f64 = 2.0;
+/// The cost of a look at a packet's header, as a share of that of taking it in.
+const SHED_SHARE: f64 = 0.25;
 
 /// One thread, with its sockets.
 pub(super) struct Thread {
@@ -40,8 +40,6 @@ pub(super) struct Thread {
     /// What is left of the present turn.
     tasks: VecDeque<Task>,
     turn_began: Nanos,
-    /// The last turn left datagrams in a socket.
-    has_unread: bool,
     /// Something has come since this turn began.
     has_input: bool,
 }
@@ -87,11 +85,8 @@ struct PathSocket {
 
 #[derive(Clone, Copy)]
 enum Task {
-    /// Reads a batch from a path's socket, and then at most `more`.
-    Read {
-        path: usize,
-        more: usize,
-    },
+    /// Reads a batch from one of the paths' sockets, and then the next.
+    Read,
     /// Takes the messages of one connection, and then of the next.
     Feed,
     Serve,
@@ -192,7 +187,6 @@ impl Thread {
             sockets: (0..paths).map(|_| PathSocket::default()).collect(),
             tasks: VecDeque::new(),
             turn_began: 0,
-            has_unread: false,
             has_input: false,
         }
     }
@@ -221,7 +215,7 @@ impl Thread {
     }
 
     fn next_task_at(&self) -> Nanos {
-        if !self.tasks.is_empty() || self.has_unread || self.endpoint.is_behind() {
+        if !self.tasks.is_empty() || self.endpoint.is_behind() {
             return self.core.at;
         }
         if let Some(until) = self.endpoint.rests_until() {
@@ -238,11 +232,12 @@ impl Thread {
         let mut driver = ThreadDriver { core: &mut self.core, origin, ends, apps };
         match self.tasks.pop_front() {
             None => {
-                (self.turn_began, self.has_input, self.has_unread) = (driver.core.at, false, false);
+                (self.turn_began, self.has_input) = (driver.core.at, false);
                 self.endpoint.begin_turn(driver.now());
                 driver.spend(TURN_US);
                 let paths = (0..self.sockets.len()).filter(|&it| self.sockets[it].bytes > 0);
-                self.tasks.extend(paths.map(|path| Task::Read { path, more: BATCHES - 1 }));
+                paths.for_each(|path| self.endpoint.note_readable(path));
+                self.tasks.push_back(Task::Read);
                 for (slot, member) in driver.core.members.iter().enumerate() {
                     for stream in driver.ends[member.host].streams_with_unsent() {
                         self.endpoint.note_messages(ConnectionHandle(slot), stream);
@@ -250,7 +245,8 @@ impl Thread {
                 }
                 self.tasks.extend([Task::Feed, Task::Serve]);
             }
-            Some(Task::Read { path, more }) => {
+            Some(Task::Read) => {
+                let Some(path) = self.endpoint.next_to_read() else { return };
                 let batch = self.sockets[path].read();
                 driver.spend(driver.core.keys.read_us * batch.len() as f64);
                 self.endpoint.note_overflow(std::mem::take(&mut self.sockets[path].dropped));
@@ -260,10 +256,9 @@ impl Thread {
                         route.received(*socket, clock.read(*arrived), datagram)
                     });
                 _ = self.endpoint.handle_datagrams(&mut driver, datagrams);
-                match (batch.len() == BATCH, more.checked_sub(1)) {
-                    (true, Some(more)) => self.tasks.push_front(Task::Read { path, more }),
-                    (is_full, _) => self.has_unread |= is_full,
-                }
+                let last = batch.get(BATCH - 1).map(|(_, it)| clock.read(it.arrived));
+                self.endpoint.note_read(path, last);
+                self.tasks.push_front(Task::Read);
             }
             Some(Task::Feed) => {
                 let mut is_first = true;
@@ -378,6 +373,10 @@ impl Driver for ThreadDriver<'_, '_> {
             let (at, hop, to) = (self.core.at, transmit.socket, transmit.to);
             self.core.unsent.push_back(Outgoing { at, hop, to, datagram: datagram.to_vec() });
         }
+    }
+
+    fn count_shed(&mut self) {
+        self.spend(self.core.keys.packet_us * SHED_SHARE);
     }
 
     fn count_step(&mut self, handle: ConnectionHandle, work: Work) {

@@ -72,6 +72,19 @@ fn a_thread_that_waits_for_its_core_for_a_moment_pauses_nothing() {
     }
 }
 
+/// The moment is over before a pause would be, and a pause would lose more than the receiver sheds in it.
+#[test]
+fn a_busy_receiver_with_half_of_its_core_for_200_ms_pauses_nothing() {
+    let mut rig = port(End::Receiver, 16);
+    rig.run(500 * MS);
+    let half = Some(Preempted { for_ms: 10.0, every_ms: 20.0 });
+    for (preempted, span) in [(None, 300 * MS), (half, 200 * MS), (None, 300 * MS)] {
+        rig.thread_keys(End::Receiver).preempted = preempted;
+        slow_down(&mut rig, End::Receiver, 3.5, span);
+    }
+    assert!((0..rig.ends.len()).all(|host| !rig.alarms(host).contains(&Alarm::Overloaded)));
+}
+
 /// The first console numbers half a million commands a second, and does not send them. That costs
 /// neither end anything.
 #[test]

@@ -5,21 +5,35 @@
 use arrayvec::ArrayVec;
 
 use crate::wire::report::{Arrival, MAX_ARRIVALS};
-use crate::{TICK, Time, TimeDelta};
+use crate::wire::trunk::{RecordHead, counted_size};
+use crate::{Envelope, TICK, Time, TimeDelta};
 
 /// One packet is sampled in each slot of this length. It is the largest, so that the peer also
 /// learns which sizes pass.
 const SLOT: TimeDelta = TimeDelta::from_millis(4);
 
 /// What the path layer counts of a packet.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Packet {
-    /// Its [counted size](crate::wire::trunk::counted_size).
+    /// Its [counted size](counted_size).
     pub size: usize,
     /// The kernel's timestamp.
     pub arrived: Time,
     /// It had the ECN mark CE on either hop.
     pub congested: bool,
+    /// When its socket last overflowed because this end was behind, if that was lately.
+    pub overflowed_at: Option<Time>,
+}
+
+impl Packet {
+    pub fn new(envelope: Envelope, head: RecordHead, body: &[u8]) -> Self {
+        Self {
+            size: counted_size(envelope.from, body.len()),
+            arrived: envelope.arrived,
+            congested: head.congested || envelope.congested,
+            overflowed_at: None,
+        }
+    }
 }
 
 /// What has arrived on one path.

@@ -4,7 +4,10 @@ use std::net::SocketAddr;
 
 use super::arrivals::{Arrivals, Packet};
 use super::pollution::PollutionCheck;
+use super::recent::Recent;
 use crate::clock::BestEcho;
+use crate::protection::PacketProtection;
+use crate::wire::Kind;
 use crate::wire::control::{Control, Echo};
 use crate::wire::packet::RecodedPacket;
 use crate::{DropReason, LINK_DOWN_AFTER, TICK, Time, TimeDelta};
@@ -12,11 +15,17 @@ use crate::{DropReason, LINK_DOWN_AFTER, TICK, Time, TimeDelta};
 #[derive(Debug, Default)]
 pub struct Incoming {
     pub arrivals: Arrivals,
+    /// When the last packet arrived that was read.
+    last_arrived: Time,
+    /// The packets that were shed unread, and that no gap in the packet numbers has shown yet. And when the last arrived.
+    unread: (u64, Time),
     /// The best clock sample for the peer.
     pub echo: BestEcho,
     /// The last control packet's arrival time, and the upper bound on its one-way delay.
     heard_at: Option<Time>,
     pub delay: TimeDelta,
+    /// The last few delays, without the wait at this end.
+    path_delays: Recent<TimeDelta>,
     /// How often the peer wants a report on this path.
     report_every: TimeDelta,
     /// Recoded packets accepted.
@@ -41,6 +50,45 @@ impl Incoming {
         self.echo.offer(Echo { path, left: control.at, arrived: now }, wants_new);
         (self.heard_at, self.report_every) = (Some(now), control.report_every);
         self.delay = earliest.map_or(TimeDelta::ZERO, |sent| now - sent);
+    }
+
+    /// Says how long that control packet had waited at this end.
+    pub fn note_wait(&mut self, waited: TimeDelta) {
+        self.path_delays.push(self.delay - waited);
+    }
+
+    /// How old a packet is at least when it arrives, by the bound that judges the deadlines.
+    pub fn least_delay(&self) -> TimeDelta {
+        self.path_delays.min().unwrap_or_default()
+    }
+
+    /// Notes the packet that `protection` has just accepted. The gap before it is no loss of the path's, as far as
+    /// this end has dropped those packets itself.
+    pub fn record(&mut self, protection: &mut PacketProtection, packet: Packet) {
+        self.arrivals.record(protection.last_accepted, packet);
+        let previous = std::mem::replace(&mut self.last_arrived, packet.arrived);
+        let has_overflowed = packet.overflowed_at.is_some_and(|at| previous <= at);
+        let unread = self.unread_at(packet.arrived);
+        let most = if has_overflowed { u64::MAX } else { unread };
+        let excused = protection.replay_window.excuse_gap(most);
+        self.unread.0 = unread.saturating_sub(excused);
+    }
+
+    /// Counts a packet that was shed unread. Its number is not authentic, so it waits for the next gap.
+    pub fn count_unread(&mut self, kind: Kind, packet: Packet) {
+        if kind != Kind::Recoded {
+            self.unread = (self.unread_at(packet.arrived) + 1, packet.arrived);
+        } else if self.pollution.is_quarantined(packet.arrived) {
+            return;
+        } else {
+            self.recoded += 1;
+        }
+        self.arrivals.count(packet);
+    }
+
+    /// A relay must not save up junk to hide later losses.
+    fn unread_at(&self, time: Time) -> u64 {
+        if time - self.unread.1 <= LINK_DOWN_AFTER { self.unread.0 } else { 0 }
     }
 
     /// Whether control packets arrive. `peer_interval` is the time between two of them.
@@ -78,5 +126,30 @@ impl Incoming {
         self.recoded += 1;
         self.arrivals.count(counted);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Role;
+    use crate::handshake::Agreement;
+    use crate::wire::FIRST_NUMBER;
+
+    /// How many of ten skipped numbers are missing, if four packets were shed so long before.
+    fn missing_after(millis: u64) -> u64 {
+        let mut protection = PacketProtection::new(&Agreement::example(), Role::Responder, 0);
+        let (mut incoming, packet) = (Incoming::default(), Packet::default());
+        protection.replay_window.record(FIRST_NUMBER);
+        (0..4).for_each(|_| incoming.count_unread(Kind::Source, packet));
+        protection.replay_window.record(FIRST_NUMBER + 11);
+        let arrived = packet.arrived + TimeDelta::from_millis(millis);
+        incoming.record(&mut protection, Packet { arrived, ..packet });
+        protection.replay_window.counters().missing
+    }
+
+    #[test]
+    fn shed_packets_excuse_only_as_many_losses_and_only_for_a_short_time() {
+        assert_eq!([20, 200].map(missing_after), [6, 10]);
     }
 }

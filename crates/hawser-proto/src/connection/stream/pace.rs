@@ -6,6 +6,8 @@ use crate::{Time, TimeDelta};
 pub const MIN_PAUSED_RATE: u64 = 100;
 /// A stream may be ahead of that rate by this much, and still be slow.
 const BURST: TimeDelta = TimeDelta::from_secs(1);
+/// The same for being sparse. A fast stream is further ahead after one tick.
+const SMALL_BURST: TimeDelta = TimeDelta::from_millis(150);
 
 /// A leaky bucket of one stream's source packets.
 #[derive(Debug, Default)]
@@ -23,6 +25,11 @@ impl Pace {
 
     pub fn is_slow(&self, now: Time) -> bool {
         self.empty_at - now <= BURST && !self.is_paused
+    }
+
+    /// Whether it is slow, and has had no burst either. A fast stream that has just begun still counts as slow.
+    pub fn is_sparse(&self, now: Time) -> bool {
+        self.empty_at - now <= SMALL_BURST && !self.is_paused
     }
 
     /// Says whether this end has paused the stream's priority. A fast stream is then paused for as long as

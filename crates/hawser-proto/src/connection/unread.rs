@@ -1,0 +1,51 @@
+//! What an endpoint that is behind asks of a connection: what a packet is worth, and to count one that it sheds.
+
+use super::Connection;
+use super::path::Packet;
+use crate::wire::Kind;
+use crate::wire::packet::{DataPacket, RecodedPacket};
+use crate::wire::trunk::Record;
+use crate::{Envelope, Priority, Time, TimeDelta};
+
+/// What the header of a source, a repair or a recoded packet shows.
+pub(crate) struct Worth {
+    /// Its stream is not paused, and lacks a symbol that it includes.
+    pub is_needed: bool,
+    /// That of its stream. A stream that is too slow to be paused counts as high.
+    pub priority: Priority,
+    /// After a longer wait at this end, all its messages are past their deadline.
+    pub may_wait: TimeDelta,
+}
+
+impl Connection {
+    /// There is none for a packet of no open stream, which costs little to refuse.
+    pub(crate) fn worth(&self, now: Time, path: usize, record: Record<'_>) -> Option<Worth> {
+        let Record { head, body } = record;
+        let (session, tag, content) = if head.kind == Kind::Recoded {
+            RecodedPacket::parse(body).map(|it| (it.session, it.stream, it.equation)).ok()?
+        } else {
+            DataPacket::parse(body).map(|it| (it.session, it.stream, it.content)).ok()?
+        };
+        let path = self.session.as_ref()?.paths.get(path)?;
+        let (stream, priority, pace) =
+            self.receivers.peek(tag).filter(|_| session == path.protection.session())?;
+        Some(Worth {
+            is_needed: !pace.is_paused() && stream.may_need(head.kind, content),
+            priority: if pace.is_sparse(now) { Priority::High } else { priority },
+            may_wait: stream.parameters.deadline - path.incoming.least_delay(),
+        })
+    }
+
+    /// Counts a packet that has a [`worth`](Self::worth) as arrived on its path.
+    pub(crate) fn count_unread(
+        &mut self,
+        (path, envelope): (usize, Envelope),
+        Record { head, body }: Record<'_>,
+    ) {
+        let packet = Packet::new(envelope, head, body);
+        self.hops[path].stats.recv.bytes += packet.size as u64;
+        if let Some(session) = &mut self.session {
+            session.paths[path].incoming.count_unread(head.kind, packet);
+        }
+    }
+}
