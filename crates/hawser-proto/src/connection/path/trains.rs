@@ -10,14 +10,19 @@ use super::recent::Recent;
 
 /// Two rates within this factor of each other may be of the same bottleneck.
 const SAME_BOTTLENECK: f64 = 2.0;
+/// Jitter hides whether the delay varies because the cell is shared. So with jitter, this many of the recent
+/// intervals must have a train that is faster by this factor.
+const JITTER_TRAINS: usize = 2;
+const JITTER_FACTOR: f64 = 3.0;
 
 /// All rates are in bits a second.
 #[derive(Debug, Default)]
 pub struct Trains {
     intervals: Recent<Interval>,
-    /// The delivery rate at the last queue, and at the last that was declared to be over.
+    /// The delivery rate at the last queue, and at the last that was declared to be over, without jitter and with it.
+    /// A mistake in jitter must not bar the better proof.
     queued_at_rate: Option<f64>,
-    dismissed_rate: Option<f64>,
+    dismissed_rates: [Option<f64>; 2],
 }
 
 impl Trains {
@@ -33,11 +38,15 @@ impl Trains {
         // A token bucket lets a short train through at any speed. Its queue then returns at the same rate.
         let is_same = |other: f64| rate.max(other) < rate.min(other) * SAME_BOTTLENECK;
         // In a shared cell a train is fast too, while the others are silent. But the delay varies there.
-        let is_over = recent().all(|it| it.peak_queue <= DELAY_NOISE)
-            && highest(|it| it.train_rate) > rate * SAME_BOTTLENECK
-            && !self.dismissed_rate.is_some_and(is_same);
+        let is_faster = recent().all(|it| it.peak_queue <= DELAY_NOISE)
+            && highest(|it| it.train_rate) > rate * SAME_BOTTLENECK;
+        let is_far_faster = recent().all(|it| it.queue <= MIN_QUEUE)
+            && recent().filter(|it| it.train_rate > rate * JITTER_FACTOR).count() >= JITTER_TRAINS;
+        let [dismissed, dismissed_in_jitter] = &mut self.dismissed_rates;
+        let proof = if is_faster { dismissed } else { dismissed_in_jitter };
+        let is_over = (is_faster || is_far_faster) && !proof.is_some_and(is_same);
         if is_over {
-            self.dismissed_rate = self.queued_at_rate.take();
+            *proof = self.queued_at_rate.take();
         }
         is_over
     }
@@ -55,6 +64,17 @@ impl Trains {
 mod tests {
     use super::*;
     use crate::TimeDelta;
+
+    #[test]
+    fn with_jitter_only_far_faster_trains_end_congestion() {
+        let is_over = |train_rate| {
+            let (mut trains, queue) = (Trains::default(), TimeDelta::from_millis(10));
+            let queued = Interval { queue, delivery_rate: 10.0, ..Interval::default() };
+            let clear = Interval { peak_queue: queue, train_rate, ..Interval::default() };
+            [queued].into_iter().chain([clear; 20]).any(|it| trains.handle_interval(it))
+        };
+        assert_eq!([25.0, 35.0].map(is_over), [false, true]);
+    }
 
     #[test]
     fn fast_trains_end_congestion_but_not_twice_at_the_same_rate() {
