@@ -1,14 +1,24 @@
 # K10. The main case misses 0.13 to 0.17% in fades of 15 and 20 ms
 
-Status: open
+Status: fixed in part
 
-**How it shows.** With the fibre cut, fades of 15 ms cost 0.14%, of 20 ms 0.13 to 0.17%, and of 30 and 40 ms 0.23%. `docs/performance.md` has lower figures, from before 3020b1f. On real processes single streams missed 0.12% even in fades of 10 ms.
+**How it showed.** At 2b92335, with the fibre cut, fades of 15 ms cost 0.14%, of 20 ms 0.13 to 0.17%, and of 30 and 40 ms 0.23%. On real processes single streams missed 0.12% even in fades of 10 ms.
 
-**Cause.** Since 3020b1f, `connection/path/estimator.rs` leaves every gap that spans a deadline out of the loss estimate. That removes the longest fades. So 5% is estimated at as little as 2%, and too few repairs are planned.
+**Cause.** Since 3020b1f, the estimator left every gap that spanned a deadline out of the loss estimate. That removed the longest fades, so 5% was estimated at as little as 2%. And the plan aimed at 0.06% from an estimate that rests on a few dozen fades.
 
-**Lead.** Use the second estimate of [K1](bug-K1-slow-stream-misses-in-bursts.md) after a cut, if fades are long. A trial missed 0.096 and 0.090%, at a wire ratio of 3.3 and 3.6 in place of 2.9. That is little margin.
-Fades of 20 to 60 ms are not shown to be impossible. For longer ones see [U1](bug-U1-long-fades.md).
+**Fix.** A gap is an outage only if it is also eight times as long as the path's usual fade (`path/loss.rs`). From fades of about 12 ms on, the plan's target falls with the sixth power of their length (`schedule/ratios.rs`),
+and repairs leave at most 1 ms early, where they left 4 ms early. Neither happens while a thread or the relay is overloaded, and none of this on a path that has been congested lately.
 
-**Tests,** expected to fail: `open/k10-*`.
+**Measured.** The first cases now miss 0.089% at a wire ratio of 3.75, and 0.080% at 4.05. The ratio was 2.9. On fresh seeds, fades of 20 ms miss 0.087%, and fades of 40 ms 0.11 to 0.15%.
+In one run of `fades-10ms` on real processes, the worst video missed 0.096%. `congestion/shared-radios` misses 0.145% over six fresh seeds, where it missed 0.129%; the cause is not traced.
 
-The figures are of 2b92335. Source files are under `crates/hawser-proto/src/`. `open/` is in `crates/hawser-sim/tests/`.
+**What is left.** From 30 ms on both radios are full, with 2.1 and 1.6 copies. A repeat 30 ms later is lost again half of the time in fades of 40 ms, and one 15 ms later 70% of the time. With room for 60% of the latter,
+that leaves 0.25% × 0.5 × 0.82 = 0.10%. This is no proof for every code. For over 60 ms see [U1](bug-U1-long-fades.md).
+
+In fades of 10 ms the mean stays near 0.055%, so a single stream can still miss over 0.1% in half a minute. A whole repeat would halve that, at a wire ratio of 3.3. But `frontier/relays-add-the-repairs` and `crane/three-streams` limit that case to 3.0 and 3.1. `target_miss` buys it.
+
+**Tests.** `found/k10-*`, which are the first cases, and the one in `path/loss.rs`. Expected to fail: `open/k10-fades-of-40-ms.toml`.
+
+**Tried.** Without the exception for congestion, `congestion/shared-radios` missed 0.214%, over its limit. The estimator's fix alone missed 0.091 and 0.095% in fades of 15 and 20 ms, and `k10-fades-of-15-ms` still failed. Filling both radios missed 0.053 and 0.062%, but the estimate cannot tell 15 ms from 10 ms well enough to do that within the limits above.
+
+Source files are under `crates/hawser-proto/src/connection/`. `found/` and `open/` are in `crates/hawser-sim/tests/`.

@@ -14,7 +14,7 @@ The heavy stream's repairs leave that room, and the light packets overtake it. A
 **The first case** (`run k4`) misses 0.003% and 0.028% in two files, against 0.15% and 2.3%. In 200 random mixes, 54 light streams of low priority fit. They miss about 0.01% on average, against 0.5%.
 
 **What is left.** Beside 20 Mbit/s of high priority in fades, the light streams miss 0.15% and 0.11%, against 0.23% and 0.31%. They have room now, and plan too few repairs, as the large stream does (0.11%): see K1 and K10.
-Expected to fail: `open/k4-large-urgent-stream.toml`.
+Since the fix of K1, the main stream misses about 0.05% on 12 fresh seeds, and 0.1002% on the seed of its file. Expected to fail: `open/k4-large-urgent-stream.toml`.
 
 **Cost.** Priority is no longer strict for that tenth of a path. A stream of lower priority that is not light still gets only what the higher ones and their redundancy leave.
 

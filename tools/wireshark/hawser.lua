@@ -332,7 +332,7 @@ local BODIES = {
         r:field("frames", r:left())
     end,
     [SOURCE] = data(symbol),
-    [REPAIR] = data(equation),
+    [REPAIR] = data(function(r) return r:left() == 0 and "filler" or equation(r) end),
     [RECODED] = function(r)
         r:field("session")
         local stream = r:field("stream"):uint()

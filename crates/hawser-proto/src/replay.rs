@@ -130,6 +130,7 @@ pub struct LossEstimate<const MEMORY: u32 = 8_000> {
     datagrams: f64,
     missing: f64,
     bursts: f64,
+    squares: f64,
     /// Sum, over all lost packets, of the remaining duration of each one's burst, in seconds.
     left: f64,
 }
@@ -146,8 +147,9 @@ impl<const MEMORY: u32> LossEstimate<MEMORY> {
         self.datagrams = self.datagrams * keep + datagrams;
         self.missing = (self.missing * keep + missing).max(0.0);
         self.bursts = self.bursts * keep + change(before.bursts, after.bursts).max(0.0);
-        self.left =
-            self.left * keep + change(before.squares, after.squares).max(0.0) / 2.0 * spacing;
+        let squares = change(before.squares, after.squares).max(0.0);
+        self.squares = self.squares * keep + squares;
+        self.left = self.left * keep + squares / 2.0 * spacing;
     }
 
     /// The number of packets that the estimate is based on.
@@ -163,6 +165,12 @@ impl<const MEMORY: u32> LossEstimate<MEMORY> {
     /// The mean burst length, in packets.
     pub fn burst(&self) -> f64 {
         if self.bursts > 0.0 { self.missing / self.bursts } else { 0.0 }
+    }
+
+    /// The mean length of the burst that a lost packet is in. It is the burst length if all bursts are equal,
+    /// and twice their mean if they are exponentially distributed.
+    pub fn weighted_burst(&self) -> f64 {
+        self.squares / self.missing.max(1.0)
     }
 
     /// The mean remaining duration of a burst after a lost packet. It is half the burst duration if

@@ -108,7 +108,7 @@ pub struct SendPathStats {
     pub bytes: u64,
     /// Sources sent.
     pub sources: u64,
-    /// Repairs sent.
+    /// Repairs sent, with filler.
     pub repairs: u64,
     /// The recent packet loss rate, before FEC.
     pub loss: f64,

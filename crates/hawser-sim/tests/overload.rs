@@ -230,3 +230,16 @@ fn the_last_stream_is_never_paused() {
     let outcome = hawser_sim::run(&scenario);
     assert!(outcome.report.breaches == 0 && alarms(&outcome, "this host") == 0, "{outcome}");
 }
+
+#[test]
+fn filler_after_a_cut_takes_only_the_time_that_a_thread_has() {
+    let cut = "[[faults]]\ndo = 'cut'\npath = 'fibre'\nat_s = 1";
+    at_both_ends(|end, capacity| {
+        let mut scenario = port(end, 4 * capacity, "", cut);
+        let traffic = &mut scenario.streams[0].traffic;
+        (traffic.shape, traffic.pps, traffic.bytes) = (Shape::Steady, 200.0, 64);
+        let outcome = play(&scenario);
+        assert_eq!(alarms(&outcome, "this host"), 0, "{end}: {outcome}");
+        assert!(outcome.report.on_time >= 0.997, "{end}: {outcome}");
+    });
+}

@@ -200,9 +200,10 @@ fn a_sender_keeps_the_commands_from_the_start_of_an_overload() {
 
 #[test]
 fn a_sender_with_a_quarter_of_its_core_keeps_the_commands_from_the_start() {
-    let outcome = play(Sender, &with_commands(40), (0.0, 1.5), &stalls(9, 12));
-    assert!(commands(&outcome) >= 0.95, "the commands do not recover");
-    known_bug("D3", "are missed", || assert!(commands(&outcome) >= 0.999, "commands are missed"));
+    let play = |seed| play_seed(seed, Sender, &with_commands(40), (0.0, 1.5), &stalls(9, 12));
+    let worst = (1..=4).map(|seed| commands(&play(seed))).fold(1.0, f64::min);
+    assert!(worst >= 0.95, "the commands do not recover");
+    known_bug("D3", "are missed", || assert!(worst >= 0.999, "commands are missed"));
 }
 
 /// A path sends only one burst for each time that the thread has its core, and that is too little for this video.

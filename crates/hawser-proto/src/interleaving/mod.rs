@@ -55,8 +55,12 @@ impl EncodingWindow {
     pub fn with_last_chance(last_chance: TimeDelta, packet_time: TimeDelta) -> Self {
         let duration = last_chance + (last_chance / 15).max(Self::MIN_MARGIN);
         let window = Self::new(duration + packet_time * 2, TimeDelta::ZERO, packet_time);
-        // A relay's repairs are the last chance against a long fade, and lose most by leaving early.
-        Self { last_chance, batching: window.batching / 4, ..window }
+        Self { last_chance, ..window.punctual() }
+    }
+
+    /// The same with less batching. Repairs that are the last chance against a long fade lose most by leaving early.
+    pub fn punctual(self) -> Self {
+        Self { batching: self.batching / 4, ..self }
     }
 
     fn age_at(self, lag: f32) -> TimeDelta {

@@ -6,10 +6,12 @@
 //! Repair   session:2  stream:1  packet number:2  equation                 tag:8
 //! Recoded  session:2  stream:1                   equation
 //! ```
+//!
+//! A repair with an empty equation is filler.
 
 use hawser_codec::expand;
 
-use super::{Reader, split_tag};
+use super::{Kind, Reader, split_tag};
 use crate::DropReason;
 use crate::crypto::SHORT_TAG_LEN;
 
@@ -76,6 +78,11 @@ impl<'a> DataPacket<'a> {
         let (session, stream, packet_number) =
             (SessionTag(reader.array()?), reader.u8()?, reader.u16()?);
         Ok(Self { session, stream, packet_number, content: reader.rest(), tag })
+    }
+
+    /// Whether it is a repair with no equation, which only counts as an arrival.
+    pub fn is_filler(&self, kind: Kind) -> bool {
+        kind == Kind::Repair && self.content.is_empty()
     }
 }
 

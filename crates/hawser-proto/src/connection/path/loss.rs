@@ -1,6 +1,8 @@
 //! How a path loses packets, and how many its relay adds. These figures change slowly, and set how
 //! much redundancy is sent.
 
+use super::state::DOWN_AFTER;
+use crate::connection::schedule::CLEAN_LOSS;
 use crate::replay::{LossCounters, LossEstimate};
 use crate::wire::report::PathReport;
 use crate::{Time, TimeDelta};
@@ -16,6 +18,16 @@ const INITIAL_LOSS: f64 = 0.05;
 /// Any path may lose a burst that has not been seen yet: so many packets, with this remaining duration.
 const UNSEEN_BURST: f64 = 12.0;
 const UNSEEN_BURST_LEFT: TimeDelta = TimeDelta::from_millis(10);
+/// The first few bursts seldom include a long one. So their mean length starts from one burst of so many packets, which is
+/// the [weighted](LossEstimate::weighted_burst) mean of random ones of 20.
+const UNSEEN_LONG_BURST: f64 = 40.0;
+/// A gap of up to so many packets is a burst, however long a slow stream takes to send them.
+const MAX_BURST: u64 = 64;
+/// A gap of up to so many times [`LossEstimator::burst_left`] is one of the path's fades. Of fades with random
+/// lengths, the longer ones cause 0.3% of the loss.
+const MAX_FADE: u64 = 8;
+/// A gap is the first again after this long. The slowest stream meets several bursts in that time.
+const GAPS_RECUR_WITHIN: TimeDelta = TimeDelta::from_secs(60);
 /// The weight of a new sample in the mean of what the relay adds.
 const RECODED_GAIN: f64 = 0.25;
 
@@ -29,6 +41,10 @@ pub struct LossEstimator {
     previous: Option<(LossEstimate, LossEstimate<30_000>)>,
     /// Recoded packets that the relay adds for each packet of the sender's.
     pub recoded: f64,
+    /// The path has been congested lately. A long gap may then be its queue's, which more repairs would only fill.
+    pub has_queued: bool,
+    /// When it last began to have gaps, after it had been clean.
+    first_gap_at: Option<Time>,
     /// The time and the totals of the last update.
     updated: (Time, LossCounters, u64),
     /// Reports until this time are about an outage.
@@ -42,6 +58,8 @@ impl LossEstimator {
             long_term: LossEstimate::default(),
             previous: None,
             recoded: 0.0,
+            has_queued: false,
+            first_gap_at: None,
             updated: (now, LossCounters::default(), 0),
             outage_until: Time::default(),
         }
@@ -64,8 +82,24 @@ impl LossEstimator {
         self.recoded += (recoded.min(2.0) - self.recoded) * RECODED_GAIN;
     }
 
-    /// Leaves out a gap that was longer than the deadline. No repairs on this path could have filled
-    /// it, and the path's state deals with it. The receiver counts a burst's length a little later
+    /// Takes note of a gap that was longer than the deadline. The first short one on a clean path is no burst yet.
+    pub fn handle_gap(&mut self, now: Time, packets: u64, duration: TimeDelta) {
+        self.first_gap_at.take_if(|at| now - *at > GAPS_RECUR_WITHIN);
+        let is_first = packets <= MAX_BURST
+            && self.long_term.loss() < CLEAN_LOSS
+            && now - *self.first_gap_at.get_or_insert(now) <= DOWN_AFTER;
+        if is_first || self.is_outage(packets, duration) {
+            self.exclude_outage(now);
+        }
+    }
+
+    /// Whether a gap of so many packets, and of this duration, is too long to be one of the path's usual losses.
+    fn is_outage(&self, packets: u64, duration: TimeDelta) -> bool {
+        packets > MAX_BURST && (self.has_queued || duration > self.burst_left() * MAX_FADE)
+    }
+
+    /// Leaves out an outage that was longer than the deadline. No repairs on this path could have
+    /// filled it, and the path's state deals with it. The receiver counts a burst's length a little later
     /// than its packets, so the next few reports are left out too.
     pub fn exclude_outage(&mut self, now: Time) {
         self.outage_until = now + UPDATE_INTERVAL;
@@ -104,8 +138,43 @@ impl LossEstimator {
 
     /// The mean time for which a burst goes on after a lost packet.
     pub fn burst_left(&self) -> TimeDelta {
-        let lost = self.long_term.loss() * self.long_term.evidence();
-        let unseen = UNSEEN_BURST / (UNSEEN_BURST + lost);
+        let unseen = self.share_of(UNSEEN_BURST);
         self.long_term.burst_left().scaled(1.0 - unseen) + UNSEEN_BURST_LEFT.scaled(unseen)
+    }
+
+    /// The mean length of the burst that a lost packet is in, in packets.
+    pub fn weighted_burst(&self) -> f64 {
+        let unseen = self.share_of(UNSEEN_LONG_BURST);
+        self.long_term.weighted_burst() * (1.0 - unseen) + UNSEEN_LONG_BURST * unseen
+    }
+
+    /// The weight of a burst of so many `packets` that has not been seen yet, beside those that have.
+    fn share_of(&self, packets: f64) -> f64 {
+        packets / (packets + self.long_term.loss() * self.long_term.evidence())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_gap_that_is_unlike_the_paths_bursts_and_fades_is_an_outage() {
+        let (start, millis) = (Time::default(), TimeDelta::from_millis);
+        let mut estimator = LossEstimator::new(start);
+        assert!(!estimator.is_outage(25, millis(250)) && estimator.is_outage(400, millis(200)));
+
+        // Ten fades of 80 ms, at 2,000 packets a second.
+        let counters = LossCounters {
+            next: 32_000,
+            arrived: 30_400,
+            missing: 1_600,
+            bursts: 10,
+            squares: 256_000,
+        };
+        estimator.update(start + millis(16_000), &PathReport { counters, ..Default::default() });
+        assert!(!estimator.is_outage(400, millis(200)) && estimator.is_outage(800, millis(400)));
+        estimator.has_queued = true;
+        assert!(estimator.is_outage(400, millis(200)));
     }
 }

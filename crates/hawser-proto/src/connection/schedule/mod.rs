@@ -1,5 +1,6 @@
 //! What one stream sends on which path, and when: the allocation, and the queues that carry it out.
 
+mod after_cut;
 mod allocate;
 mod budget;
 mod estimate;

@@ -17,6 +17,9 @@ const DEFAULT_TARGET: f64 = 2e-5;
 const CHEAP_REPAIRS: f64 = 0.485;
 /// ...and for this one at any cost. It leaves some margin under the promised 0.1%.
 const PROMISE_TARGET: f64 = 6e-4;
+/// Long fades are few, so their estimate is rough, and each costs many messages. So that margin grows with this power
+/// of their length. From `journal/bug-K10-video-misses-in-fades-of-15-ms.md`.
+const MARGIN_GROWTH: i32 = 6;
 
 /// The repairs to add when only dense ones can be used and fades are long. From `journal/connection.md`.
 const FORCED_DENSE_REPAIRS: f64 = 0.35;
@@ -52,9 +55,29 @@ pub struct Goal {
     pub urgent: bool,
     /// The other streams together send more than it does.
     pub is_minority: bool,
+    /// Its part of all the streams' rate.
+    pub share: f64,
+    /// It has too few symbols for them to share their repairs.
+    pub is_slow: bool,
     pub allowance: Allowance,
     /// How long after its RTT a path with fast reports is known to be cut.
     pub detection_delay: TimeDelta,
+}
+
+#[cfg(test)]
+impl Goal {
+    /// A fast stream of normal priority that has its connection to itself.
+    pub fn example(redundancy: Redundancy) -> Self {
+        Self {
+            redundancy,
+            urgent: false,
+            is_minority: false,
+            share: 1.0,
+            is_slow: false,
+            allowance: Allowance::UNLIMITED,
+            detection_delay: TimeDelta::from_millis(6),
+        }
+    }
 }
 
 /// Works out the ratios of one stream.
@@ -165,11 +188,12 @@ impl Planner<'_> {
     /// The repairs for each symbol, beside a whole copy on each of `paths`.
     fn repairs(&self, paths: &[&PathEstimate]) -> f64 {
         let cheap = if paths.len() <= 2 { CHEAP_REPAIRS } else { 0.0 };
+        let margin = paths[0].fade_excess().powi(MARGIN_GROWTH);
         let repairs = match self.goal.redundancy.target_miss {
             Some(target) => repairs_for(paths, target),
             None => repairs_for(paths, DEFAULT_TARGET)
                 .min(cheap)
-                .max(repairs_for(paths, PROMISE_TARGET)),
+                .max(repairs_for(paths, PROMISE_TARGET / margin)),
         };
         // Bursts that overflow get only dense repairs, and in long fades it takes more of those.
         let forced_dense = paths.len() <= 2
