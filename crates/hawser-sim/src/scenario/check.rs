@@ -118,10 +118,13 @@ impl Scenario {
         table.within("stream", stream, 0.0..=(self.stream_count() - 1) as f64)?;
         if let Action::Lie { lie, .. } = &fault.action {
             let names: Vec<_> = lies::ALL.iter().map(|(name, _)| *name).collect();
+            let droppable: Vec<_> = lies::DROPPABLE.iter().map(|(name, ..)| *name).collect();
             table.require(
                 "lie",
                 lies::named(lie).is_some(),
-                &format!("must be one of {names:?}"),
+                &format!(
+                    "must be one of {names:?}, or \"N% of X dropped\" with one of {droppable:?}"
+                ),
             )?;
         }
         match fault.action {

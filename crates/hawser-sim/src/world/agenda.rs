@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use crate::adversary::lies::{self, Teller};
 use crate::scenario::{Action, Change, End, Incident, Process, Scenario};
 use crate::time::Nanos;
 
@@ -19,11 +18,11 @@ pub(super) enum Step {
         relay: usize,
         change: Change,
     },
-    /// A relay starts a lie, or with `None` stops it.
+    /// A relay starts the lie of the fault with this index, or with `None` stops it.
     Lie {
         path: usize,
         relay: usize,
-        lie: Option<Teller>,
+        fault: Option<usize>,
     },
     Clock {
         stream: usize,
@@ -59,12 +58,12 @@ pub(super) fn agenda(scenario: &Scenario, streams: Range<usize>) -> Vec<(Nanos, 
         }
     }
     let mut rivals = vec![0; streams.len()];
-    for fault in &scenario.faults {
-        if let Action::Lie { ref path, relay, ref lie } = fault.action {
+    for (index, fault) in scenario.faults.iter().enumerate() {
+        if let Action::Lie { ref path, relay, .. } = fault.action {
             let path = scenario.path_index(path).expect("the scenario was checked");
-            let step = |lie| Step::Lie { path, relay, lie };
+            let step = |fault| Step::Lie { path, relay, fault };
             for active in scenario.active_times(fault).iter() {
-                agenda.extend([(active.start, step(lies::named(lie))), (active.end, step(None))]);
+                agenda.extend([(active.start, step(Some(index))), (active.end, step(None))]);
             }
         }
         let Some(stream) = fault.action.stream().filter(|it| streams.contains(it)) else {

@@ -13,6 +13,7 @@ use super::end::EndHost;
 use super::history::{Datagram, History, Tap};
 use super::host::random_bytes;
 use super::network::{Node, Route};
+use crate::adversary::lies;
 use crate::checker::Checker;
 use crate::link::Bottlenecks;
 use crate::scenario::{Action, Change, End, Scenario};
@@ -59,9 +60,13 @@ impl World {
             Step::Relay { path, relay, change } => {
                 self.change_relay(self.network.relay_index(path, relay), change);
             }
-            Step::Lie { path, relay, lie } => {
+            Step::Lie { path, relay, fault } => {
                 let relay = self.network.relay_index(path, relay);
-                self.relays[relay].liar().set_lie(lie.map(|tell| tell()));
+                let lie = fault.and_then(|index| match &self.scenario.faults[index].action {
+                    Action::Lie { lie, .. } => lies::named(lie),
+                    _ => None,
+                });
+                self.relays[relay].liar().set_lie(lie);
             }
             Step::Clock { stream, end, by } => {
                 let host = self.connections[stream].hosts(end)[0];

@@ -116,7 +116,7 @@ fn a_peer_that_claims_false_losses_does_not_keep_its_neighbours_paused() {
 /// packet of this kind, cut to a few bytes. That is within the fibre's rate.
 fn flood_of(kind: u8) -> Lie {
     let mut floods = HashMap::new();
-    let mut falsify = lies::named("false equations").unwrap()();
+    let mut falsify = lies::named("false equations").unwrap();
     Box::new(move |truth: HopPacket| {
         let mut packets = Vec::from_iter((truth.kind == kind::STATUS).then(|| truth.clone()));
         if let Some(mut it) = falsify(truth.clone()).into_iter().find(|it| it.kind == kind) {

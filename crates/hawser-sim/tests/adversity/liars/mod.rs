@@ -57,7 +57,7 @@ fn a_false_equation_costs_not_one_message_that_the_senders_own_repairs_could_sav
 fn false_equations_cost_nothing_on_clean_paths() {
     for name in ["false equations, 5 a second", "a source withheld, and a false one to solve it"] {
         let mut rig = with_liar(Setup::kestrel(1).losing(0.0), FIBRE);
-        turn(&mut rig, FIBRE, lies::named(name).unwrap()());
+        turn(&mut rig, FIBRE, lies::named(name).unwrap());
         rig.run(10 * SECOND);
         rig.expect_no_miss(0);
     }
@@ -70,7 +70,7 @@ fn a_false_equation_is_traced_to_its_relay_within_a_second_and_nobody_else_stays
     {
         for seed in 0..5 {
             let mut rig = with_liar(storm(seed), FIBRE);
-            turn(&mut rig, FIBRE, lies::named(name).unwrap()());
+            turn(&mut rig, FIBRE, lies::named(name).unwrap());
             rig.run(SECOND);
             for _ in 0..100 {
                 let quarantined: Vec<_> = rig
@@ -97,7 +97,7 @@ fn a_stream_leaves_a_liar_for_an_honest_relay_of_the_same_pool() {
             let in_use = |&it: &usize| !honest.tap().forwarded[it].is_empty();
             let liar = (path..path + 2).find(in_use).unwrap();
             let mut rig = with_liar(setup(), liar);
-            turn(&mut rig, liar, lies::named(name).unwrap()());
+            turn(&mut rig, liar, lies::named(name).unwrap());
             rig.run(SECOND);
             let heard = rig.overhear(20 * SECOND);
             let to_liar = |it: &&Datagram| it.to == rig.relays[liar].address;
