@@ -54,4 +54,19 @@ The first version of that test was never committed, so I could not compare with 
 *By reading,* a hostile peer's flags change only its own connection, and this end's own load still counts. I did not try real threads under load.
 
 **A third engineer** put the last row into the project. With its own seed it now misses 0.096%, after other changes, and so just passes: `reported/narrow-path-at-a-thread-that-batches-more.toml`. **That is no fix.** Of seeds 1 to 8, seed 3 misses 0.11% and seed 4 0.16%,
-where the build before the fix misses at most 0.03% with any. Seed 4 is the expected failure `open/X1-cut-before-a-narrow-path-is-used.toml`. By reading, the new load and its timer have no fault. The fuzzer's flag 7 means what 5 did, but it never picks a *high* load.
+where the build before the fix misses at most 0.03% with any. Seed 4 is `found/X1-cut-before-a-narrow-path-is-used.toml`. By reading, the new load and its timer have no fault. The fuzzer's flag 7 means what 5 did, but it never picks a *high* load.
+
+## A cut during the wait
+
+Two things made those files marginal. The connection went on waiting after the cut, with the microwave alone. And the microwave had no repairs for the symbols that the cut caught, which are too long for the narrow path.
+Now the wait ends when a wider path fails during it, and while it lasts the other paths are ready for a cut of the quickest. Messages missed with seeds 1 to 24, where 48 are allowed:
+
+| | mean | seeds over 48 | seeds 1 and 4 |
+| --- | --- | --- | --- |
+| before | 28 | 5 | 47 and 83 |
+| only the first rule | 19 | 2 | 43 and 61 |
+| both | 13 | 1 | 8 and 10 |
+
+The tests are `the_wait_for_a_narrow_path_ends_when_a_wider_one_is_cut` and seed 4, which passes now. The cost is a few more repairs during the wait. Seed 9 misses 84, and I did not find out why.
+
+**Still open:** a cut while the narrow path is left out after an overload, or is the only other one. Its live symbols are too long for that path, and cannot be cut again. A cure needs a packet that carries half a symbol, on that path alone. It was not tried.

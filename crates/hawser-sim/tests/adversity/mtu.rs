@@ -87,6 +87,23 @@ fn an_honest_path_with_an_mtu_of_1280_is_ready_when_another_is_cut() {
     }
 }
 
+/// The thread is half busy, so a connection waits for up to 2 s. The microwave has room, but loses 5%.
+#[test]
+fn the_wait_for_a_narrow_path_ends_when_a_wider_one_is_cut() {
+    for seed in 1..=4 {
+        let mut rig = Setup::kestrel(seed).losing(0.05).streams(1, 500).work_ns(1.0).build();
+        rig.relays[FIVE_G].compromise();
+        let mut rig = rig.open();
+        rig.thread_keys(End::Receiver).message_us = 1_000.0;
+        rig.run(SECOND);
+        drop_over(&mut rig, FIVE_G, 1_280);
+        rig.run(SECOND);
+        rig.cut_at_cranes(FIBRE, true);
+        rig.run(150 * MS);
+        assert!(longest_source(&mut rig, MICROWAVE) < 1_200, "seed {seed}");
+    }
+}
+
 /// The thread was full for a moment, so the narrow path is left out. Then it is the only one.
 fn cut_while_the_narrow_path_is_left_out() -> Rig {
     let mut setup = port(2).losing(0.0).streams(1, 500).work_ns(1.0);

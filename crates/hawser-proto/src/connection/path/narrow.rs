@@ -5,6 +5,9 @@
 //! So it is done only with time that both ends' threads have to spare. Unless they have plenty, each connection starts
 //! at a random moment, so that the load rises slowly enough to be seen. It rises half as fast while a load is high, since
 //! the next sign is then a queue. All stop when a thread is full.
+//!
+//! The wait ends if a wider path fails during it. Nobody on the narrow path can bring that about, and the stream then
+//! needs all that is left.
 
 use crate::wire::control::ThreadLoad;
 use crate::{TICK, Time, TimeDelta};
@@ -24,12 +27,14 @@ pub struct CutTimer {
     configured_mtu: usize,
     /// The highest MTU since the wait began, and when the wait ends.
     start: Option<(usize, Time)>,
+    waiting_since: Time,
     held_until: Time,
 }
 
 impl CutTimer {
     pub fn new(configured_mtu: usize) -> Self {
-        Self { configured_mtu, start: None, held_until: Time::default() }
+        let never = Time::default();
+        Self { configured_mtu, start: None, waiting_since: never, held_until: never }
     }
 
     /// `load` is the higher of the two ends'. `draw` gives a random number from 0 to 1, which no observer may know.
@@ -51,12 +56,20 @@ impl CutTimer {
             _ if load == ThreadLoad::Light && mtu * LIGHT_LOAD_PIECES >= self.configured_mtu => {
                 (mtu, now)
             }
-            _ => (mtu, now + SPREAD.scaled(draw())),
+            _ => {
+                self.waiting_since = now;
+                (mtu, now + SPREAD.scaled(draw()))
+            }
         });
     }
 
     pub fn is_affordable(&self, now: Time) -> bool {
         self.start.is_some_and(|(_, at)| now >= at)
+    }
+
+    /// Whether it only waits for its turn, and did so already at `time`.
+    pub fn has_waited_since(&self, time: Time) -> bool {
+        self.start.is_some() && self.waiting_since < time
     }
 }
 

@@ -38,12 +38,19 @@ pub fn fit_to_mtus(
         let carriers =
             estimates.iter().filter(is_wider).filter(|it| !it.is_down() && it.capacity >= 1.0);
         let is_worth_it = mtu >= LEAST_TUNNEL_MTU || carriers.count() < 2;
-        if !is_tight
-            && (is_needed || (is_worth_it && paths[narrow.index].cut_timer.is_affordable(now)))
-        {
+        let timer = &paths[narrow.index].cut_timer;
+        let failures = estimates.iter().filter(is_wider).map(|it| paths[it.index].failing_for(now));
+        // If the narrow path has failed for about as long, it is the peer that stalls.
+        let own = paths[narrow.index].failing_for(now);
+        let mut failures = failures.filter(|&time| time > own * 2);
+        let is_due =
+            timer.is_affordable(now) || failures.any(|time| timer.has_waited_since(now - time));
+        if !is_tight && (is_needed || (is_worth_it && is_due)) {
             least = Some(mtu.min(least.unwrap_or(mtu)));
         } else if mtu < packet_size {
             estimates[rank].state = PathState::Down;
+            // The symbols that a cut catches are too long for it. So the others must be ready to do without it.
+            estimates[0].may_flap |= is_worth_it && timer.has_waited_since(now);
         }
     }
     least
