@@ -31,6 +31,9 @@ const ONE_COPY_TOTAL: f64 = 2.4;
 /// Those repairs leave this share of the misses that a whole copy on the second path would leave.
 /// From `journal/repair-shape.md`, "A cut that nobody has noticed".
 const ONE_COPY_GAIN: f64 = 0.2;
+/// That was measured with a second path that loses about this much. A cleaner one does no better, since it has only
+/// a part of the symbols, and the rest of a burst waits for repairs on all the others.
+const ONE_COPY_LEAST_FAILURE: f64 = 0.03;
 /// The total may be raised to this, so that proportional shares meet the paths' needs...
 const MAX_PROPORTIONAL_TOTAL: f64 = 3.0;
 /// ...and a share counts as proportional if it is within this factor.
@@ -173,10 +176,11 @@ impl Planner<'_> {
         let target = self.goal.redundancy.target_miss.unwrap_or(DEFAULT_TARGET);
         // A path that is new, or may be flapping, counts as lossy.
         let loss = first.proven_loss.filter(|_| !first.may_flap).unwrap_or(first.loss.max(LOSSY));
-        let mut miss = (loss + first.late) * second.failure();
-        if miss * ONE_COPY_GAIN <= target {
+        let failure = loss + first.late;
+        if failure * second.failure().max(ONE_COPY_LEAST_FAILURE) * ONE_COPY_GAIN <= target {
             return 1;
         }
+        let mut miss = failure * second.failure();
         let further = paths[2..].iter().take_while(|path| {
             let needed = miss > target;
             miss *= path.failure();
