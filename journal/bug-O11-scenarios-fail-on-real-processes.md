@@ -1,6 +1,6 @@
 # O11. Seven scenario files fail on real processes only; a liar that waits until it is trusted
 
-Status: open
+Status: fixed in part
 
 **How it shows.** `everyday`, `three-streams` (99.86%), `rain-passes`, `bulk-is-cheap`, `relays-add-the-repairs`, `jitter-spells` and `slow-catch-up` each failed one run on real processes, with no breach. They have not been run there again.
 
@@ -11,6 +11,10 @@ At most 0.001% missed, and a cut cost 0.001 to 0.002%. No liar has been measured
 
 **Lead.** Run the seven files on a quiet machine, and trace the misses as `docs/lab.md` says.
 
-No test shows either: the first needs real time on a quiet machine, and the second did not happen in virtual time.
+No test shows the seven files' failures, which need real time on a quiet machine.
+
+**The liar is fixed.** K2's sweep showed it on two paths. Dropping all data for 0.2 s in every 2.3 s cost 0.058% against the cut's 0.015%, since a failure was forgotten after 2 s.
+Now a path that fails again within 10 s is doubted for 10 s (`connection/path/state.rs`), which costs the bandwidth of a cut for that long. Test: `a_path_that_fails_as_soon_as_it_is_trusted_is_doubted_for_longer`.
+Pulses of partial loss, and of one stream's, have their own memories: see K2 and K3.
 
 The figures are of 2b92335.

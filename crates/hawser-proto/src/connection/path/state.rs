@@ -38,6 +38,8 @@ pub struct StateMachine {
     /// Whether it has ever worked, and when a failure since then last cost packets.
     has_worked: bool,
     harmed_at: Option<Time>,
+    /// That failure came soon after the path had been trusted again.
+    has_relapsed: bool,
 }
 
 impl StateMachine {
@@ -50,6 +52,7 @@ impl StateMachine {
             hold_down: TimeDelta::ZERO,
             has_worked: false,
             harmed_at: None,
+            has_relapsed: false,
         }
     }
 
@@ -62,15 +65,20 @@ impl StateMachine {
         if self.healthy { TimeDelta::ZERO } else { now - self.health_since }
     }
 
-    /// Whether it has failed so lately that it may be flapping.
+    /// Whether it has failed so lately that it may be flapping. After a relapse that lasts longer, or a relay could
+    /// wait until it is trusted, and cost the first moment of a cut again and again.
     pub fn may_flap(&self, now: Time) -> bool {
-        self.harmed_at.is_some_and(|at| now - at < MAX_HOLD_DOWN)
+        let memory = if self.has_relapsed { FAULT_MEMORY } else { MAX_HOLD_DOWN };
+        self.harmed_at.is_some_and(|at| now - at < memory)
     }
 
     /// Call it when a report shows lost or late packets. A failure with none was the peer's stall, or a cut
     /// of the way back. More redundancy would not have helped, and is more work for a busy peer.
     pub fn handle_missed_packets(&mut self, now: Time) {
         if self.has_worked && !self.healthy {
+            if !self.may_flap(now) {
+                self.has_relapsed = self.harmed_at.is_some_and(|at| now - at < FAULT_MEMORY);
+            }
             self.harmed_at = Some(now);
         }
     }
@@ -125,6 +133,21 @@ mod tests {
         let first = [(0, Active), (500, Suspect), (1_000, Down), (1_500, Probing), (1_600, Active)];
         let second = [(2_000, Suspect), (2_500, Down), (3_000, Probing), (3_200, Active)];
         assert_eq!(seen[..9], [&first[..], &second[..]].concat());
+    }
+
+    #[test]
+    fn a_path_that_fails_as_soon_as_it_is_trusted_is_doubted_for_longer() {
+        let at = |secs| Time::default() + TimeDelta::from_secs(secs);
+        let mut machine = StateMachine::new(at(0));
+        let context = Context { another_is_active: true, reports_arrive: true };
+        machine.update(at(0), true, context);
+        let doubted_5_s_after = [1, 4, 12, 30].map(|secs| {
+            machine.update(at(secs), false, context);
+            machine.handle_missed_packets(at(secs));
+            machine.update(at(secs), true, context);
+            machine.may_flap(at(secs + 5))
+        });
+        assert_eq!(doubted_5_s_after, [false, true, true, false]);
     }
 
     #[test]
