@@ -159,6 +159,24 @@ tests:
               peers: "Among them: crane-7"
       - { eval_time: 11m, alertname: HawserRelayQuarantined }
 
+  - name: A path that drops one stream is named, with its peers
+    interval: 15s
+    input_series:
+      - series: 'hawser_path_dropped_streams_total{instance="north", path="fibre"}'
+        values: 0 0 1x60
+      - series: 'hawser_peer_path_dropped_streams_total{instance="north", peer="crane-7"}'
+        values: 0 0 1x60
+    alert_rule_test:
+      - { eval_time: 15s, alertname: HawserStreamDropped }
+      - eval_time: 30s
+        alertname: HawserStreamDropped
+        exp_alerts:
+          - exp_labels: { instance: north, path: fibre, severity: warning }
+            exp_annotations:
+              summary: fibre drops one stream of north, and passes the others
+              peers: "Among them: crane-7"
+      - { eval_time: 11m, alertname: HawserStreamDropped }
+
   - name: Overload lasts, unlike a hiccup, and is not a flood of junk
     interval: 15s
     input_series:

@@ -70,6 +70,13 @@ groups:
           summary: "A relay of {{ $labels.path }} has sent false equations to {{ $labels.instance }}"
           peers: 'Among them:{{ range printf `hawser_peer_path_quarantines_total{instance="%s"} > 0` $labels.instance | query | sortByLabel "peer" }} {{ .Labels.peer }}{{ end }}'
 
+      - alert: HawserStreamDropped
+        expr: increase(hawser_path_dropped_streams_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.path }} drops one stream of {{ $labels.instance }}, and passes the others"
+          peers: 'Among them:{{ range printf `hawser_peer_path_dropped_streams_total{instance="%s"} > 0` $labels.instance | query | sortByLabel "peer" }} {{ .Labels.peer }}{{ end }}'
+
       - alert: HawserOverloaded
         expr: |
           sum without (reason) (rate(hawser_dropped_datagrams_total{reason=~"overflowed|overloaded"}[1m])) > 0

@@ -412,7 +412,11 @@ fn the_responders_frames() {
         StreamFrame::Accept { number: STREAM, deadline: ms(50) },
         StreamFrame::Refuse { number: StreamNumber(259), is_too_short: false },
         StreamFrame::Stop { number: StreamNumber(1) },
-        StreamFrame::Tally { number: STREAM, tally: Tally { next: Seq(3), lost: 1 } },
+        StreamFrame::Tally {
+            number: STREAM,
+            tally: Tally { next: Seq(3), lost: 1 },
+            arrived: [0, 5].into_iter().collect(),
+        },
     ];
     assert_frames("responder-frames", &control, &frames);
 

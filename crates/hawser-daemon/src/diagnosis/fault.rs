@@ -114,6 +114,8 @@ faults! {
     DriftExceeded = "drift_exceeded",
     /// See [`Alarm::RelayQuarantined`].
     RelayQuarantined = "relay_quarantined",
+    /// See [`Alarm::StreamDropped`].
+    StreamDropped = "stream_dropped",
     /// See [`Alarm::PeerTaken`].
     PeerTaken = "peer_taken",
     /// See [`Alarm::Overloaded`]. A relay also says it of itself.
@@ -147,6 +149,7 @@ impl Fault {
             Alarm::ClockClaimContradicted => Self::ClockClaimContradicted,
             Alarm::DriftExceeded => Self::DriftExceeded,
             Alarm::RelayQuarantined { .. } => Self::RelayQuarantined,
+            Alarm::StreamDropped { .. } => Self::StreamDropped,
             Alarm::DeadlineTooShort => Self::DeadlineTooShort,
             Alarm::PeerTaken => Self::PeerTaken,
             Alarm::Overloaded => Self::Overloaded,

@@ -152,6 +152,8 @@ counters! {
     ecn_marks as "path_ecn_marks_total" { Receiver: path.ecn_marks }
     /// The times that the path's relay was proved to send false symbols, and was quarantined.
     quarantines as "path_quarantines_total" { Receiver: path.quarantines }
+    /// The alarms that the path drops one stream and passes the others.
+    dropped_streams as "path_dropped_streams_total" { Sender: path.dropped_streams }
 }
 
 counters! {

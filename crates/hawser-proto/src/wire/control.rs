@@ -12,7 +12,7 @@ use super::handshake::Term;
 use super::packet::StreamNumber;
 use super::report::Report;
 use super::{FIRST_NUMBER, Reader, flags, write_field, write_varint};
-use crate::{DropReason, Priority, Seq, Time, TimeDelta, WallOffset};
+use crate::{DropReason, MAX_PATHS, Priority, Seq, Time, TimeDelta, WallOffset};
 
 /// The most earlier marks in one [`StreamFrame::Mark`].
 pub const MAX_EARLIER_MARKS: usize = 4;
@@ -117,7 +117,13 @@ pub enum StreamFrame {
         earlier: ArrayVec<HighWaterMark, MAX_EARLIER_MARKS>,
     },
     /// What the writer has told its application. It answers a Mark.
-    Tally { number: StreamNumber, tally: Tally },
+    Tally {
+        number: StreamNumber,
+        tally: Tally,
+        /// For each path, the data packets with this stream's byte that have arrived in the session, modulo 2¹⁶. It is
+        /// empty with one stream, for which the report says the same, and with one path, which has no substitute.
+        arrived: ArrayVec<u16, MAX_PATHS>,
+    },
     /// The writer is overloaded. For a short time, the reader should only number the messages.
     Pause { number: StreamNumber },
     /// The writer is about to stop receiving it, and waits for a closing Mark.
@@ -288,9 +294,10 @@ impl StreamFrame {
                 | Self::Stop { .. }
                 | Self::Pause { .. }
                 | Self::Close { .. } => {}
-                Self::Tally { tally, .. } => {
+                Self::Tally { tally, arrived, .. } => {
                     write_varint(tally.next.0, out);
                     write_varint(tally.lost, out);
+                    out.extend(arrived.iter().flat_map(|count| count.to_be_bytes()));
                 }
                 Self::Mark { mark, closing, idle, earlier, .. } => {
                     out.push((earlier.len() as u8) << 5 | flags([*closing, *idle]));
@@ -323,7 +330,8 @@ impl StreamFrame {
             CLOSE => Self::Close { number },
             TALLY => {
                 let tally = Tally { next: Seq(value.varint()?), lost: value.varint()? };
-                Self::Tally { number, tally }
+                let counts = std::iter::from_fn(|| value.array().ok().map(u16::from_be_bytes));
+                Self::Tally { number, tally, arrived: counts.take(MAX_PATHS).collect() }
             }
             _ => {
                 let (head, symbols, seq) = (value.u8()?, value.varint()?, value.varint()?);

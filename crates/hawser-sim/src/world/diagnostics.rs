@@ -96,7 +96,9 @@ impl Diagnostics {
             actions.any(|action| matches!(action, Action::Lie { path, .. } if path == name))
         };
         let blames = match alarm {
-            Alarm::RelayQuarantined { path } => !lies_on(&scenario.paths[path].name),
+            Alarm::RelayQuarantined { path } | Alarm::StreamDropped { path } => {
+                !lies_on(&scenario.paths[path].name)
+            }
             Alarm::MinDelayContradicted { .. } | Alarm::DriftExceeded => true,
             _ => false,
         };

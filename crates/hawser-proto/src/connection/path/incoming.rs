@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use super::arrivals::{Arrivals, Packet};
+use super::by_stream::CountsByStream;
 use super::pollution::PollutionCheck;
 use super::recent::Recent;
 use crate::clock::BestEcho;
@@ -19,6 +20,8 @@ pub struct Incoming {
     last_arrived: Time,
     /// The packets that were shed unread, and that no gap in the packet numbers has shown yet. And when the last arrived.
     unread: (u64, Time),
+    /// The sender's data packets that have arrived.
+    pub by_stream: CountsByStream,
     /// The best clock sample for the peer.
     pub echo: BestEcho,
     /// The last control packet's arrival time, and the upper bound on its one-way delay.

@@ -1,7 +1,7 @@
 //! How a path loses packets, and how many its relay adds. These figures change slowly, and set how
 //! much redundancy is sent.
 
-use super::state::DOWN_AFTER;
+use super::state::{DOWN_AFTER, FAULT_MEMORY};
 use crate::connection::schedule::CLEAN_LOSS;
 use crate::replay::{LossCounters, LossEstimate};
 use crate::wire::report::PathReport;
@@ -28,6 +28,11 @@ const MAX_BURST: u64 = 64;
 const MAX_FADE: u64 = 8;
 /// A gap is the first again after this long. The slowest stream meets several bursts in that time.
 const GAPS_RECUR_WITHIN: TimeDelta = TimeDelta::from_secs(60);
+/// An update shows that the path drops packets if it has lost this share, in at least so many bursts, with at most this
+/// mean square of their lengths. A fade is one long burst, perhaps with a few short ones where packets changed order.
+const DROPPING_LOSS: f64 = 0.2;
+const DROPPING_BURSTS: u64 = 12;
+const DROPPING_SQUARE: u64 = 16;
 /// The weight of a new sample in the mean of what the relay adds.
 const RECODED_GAIN: f64 = 0.25;
 
@@ -37,8 +42,10 @@ pub struct LossEstimator {
     pub recent: LossEstimate,
     /// Over about 10 s of it.
     long_term: LossEstimate<30_000>,
-    /// The two as they were before the last update.
-    previous: Option<(LossEstimate, LossEstimate<30_000>)>,
+    /// Until when it is taken to drop packets, although its loss rate may be low again.
+    drops_until: Time,
+    /// The three as they were before the last update.
+    previous: Option<(LossEstimate, LossEstimate<30_000>, Time)>,
     /// Recoded packets that the relay adds for each packet of the sender's.
     pub recoded: f64,
     /// The path has been congested lately. A long gap may then be its queue's, which more repairs would only fill.
@@ -56,6 +63,7 @@ impl LossEstimator {
         Self {
             recent: LossEstimate::default(),
             long_term: LossEstimate::default(),
+            drops_until: Time::default(),
             previous: None,
             recoded: 0.0,
             has_queued: false,
@@ -74,10 +82,18 @@ impl LossEstimator {
             return;
         }
         self.skip(now, report);
-        self.previous = Some((self.recent.clone(), self.long_term.clone()));
+        self.previous = Some((self.recent.clone(), self.long_term.clone(), self.drops_until));
         self.recent.update(before, after, now - then);
         self.long_term.update(before, after, now - then);
         let arrived = after.arrived.saturating_sub(before.arrived).max(1);
+        let missing = after.missing.saturating_sub(before.missing) as f64;
+        let bursts = after.bursts.saturating_sub(before.bursts);
+        if missing >= (missing + arrived as f64) * DROPPING_LOSS
+            && bursts >= DROPPING_BURSTS
+            && after.squares.saturating_sub(before.squares) / bursts < DROPPING_SQUARE
+        {
+            self.drops_until = now + FAULT_MEMORY;
+        }
         let recoded = report.recoded.saturating_sub(recoded_before) as f64 / arrived as f64;
         self.recoded += (recoded.min(2.0) - self.recoded) * RECODED_GAIN;
     }
@@ -109,7 +125,7 @@ impl LossEstimator {
     /// other connections, for as long as these estimates remember. The last update may have counted some of it.
     pub fn exclude_overload(&mut self, now: Time) {
         if let Some(previous) = self.previous.take() {
-            (self.recent, self.long_term) = previous;
+            (self.recent, self.long_term, self.drops_until) = previous;
         }
         self.exclude_outage(now);
     }
@@ -134,6 +150,11 @@ impl LossEstimator {
     /// The recent loss rate, once it rests on enough packets.
     pub fn proven(&self) -> Option<f64> {
         (self.recent.evidence() >= MIN_EVIDENCE).then(|| self.recent.loss())
+    }
+
+    /// Whether it has lately dropped much for a moment. The loss rate would hide that.
+    pub fn has_dropped(&self, now: Time) -> bool {
+        now < self.drops_until
     }
 
     /// The mean time for which a burst goes on after a lost packet.

@@ -16,15 +16,15 @@ pub struct SentPacket {
     pub departure: Time,
     /// Its size in bytes, with IP and UDP headers.
     pub size: usize,
-    /// It is a source or a repair.
-    pub is_data: bool,
+    /// Its stream's byte, if it is a source or a repair.
+    pub stream: Option<u8>,
     queued_nanos: u32,
 }
 
 impl SentPacket {
-    pub fn new(now: Time, departure: Time, size: usize, is_data: bool) -> Self {
+    pub fn new(now: Time, departure: Time, size: usize, stream: Option<u8>) -> Self {
         let queued_nanos = (departure - now).as_nanos().try_into().unwrap_or(u32::MAX);
-        Self { departure, size, is_data, queued_nanos }
+        Self { departure, size, stream, queued_nanos }
     }
 
     /// The time from its sending to its departure. The first hop is busy all that time.

@@ -3,6 +3,7 @@
 mod after_cut;
 mod allocate;
 mod budget;
+mod droppers;
 mod estimate;
 mod forecast;
 mod gap;

@@ -1,6 +1,7 @@
 //! A relay that lies never causes wrong data, and after a second is no worse than a cut.
 
 mod against_a_cut;
+mod droppers;
 mod future;
 mod work;
 

@@ -1,0 +1,51 @@
+//! A path that drops much of a stream must do no more harm than its cut.
+//!
+//! The forecast takes losses for chance, but a relay can choose what it drops. So the sound paths carry just what they
+//! would after the cut of such a path. That one keeps its usual share, and whatever it delivers is a gain.
+
+use arrayvec::ArrayVec;
+
+use super::allocate::{Allocation, Share};
+use super::estimate::{COVER_FAILURE, PathEstimate};
+use super::ratios::Goal;
+use crate::{MAX_PATHS, PathState};
+
+/// A path's loss rate marks it only if it is this many times that of the best path. Otherwise they need each other.
+const MUCH_WORSE: f64 = 1.5;
+
+type Allocations = [Allocation; MAX_PATHS];
+
+/// `allocate` gives the allocations for some estimates.
+pub fn with_droppers_cut(
+    goal: Goal,
+    paths: &[PathEstimate],
+    allocate: impl Fn(&[PathEstimate]) -> Allocations,
+) -> Allocations {
+    let usable = paths.iter().filter(|it| !it.is_down());
+    let least = usable.clone().map(PathEstimate::failure).fold(1.0, f64::min);
+    let heavy = COVER_FAILURE.max(least * MUCH_WORSE);
+    let drops =
+        |it: &PathEstimate| !it.is_down() && (it.has_dropped || it.proven_loss >= Some(heavy));
+    let mut sound = usable.filter(|it| !drops(it));
+    if !paths.iter().any(drops) || sound.clone().map(|it| it.capacity).sum::<f64>() < 1.0 {
+        return allocate(paths);
+    }
+    let allocate_as = |state| {
+        let judge = |it: &PathEstimate| if drops(it) { PathEstimate { state, ..*it } } else { *it };
+        allocate(&ArrayVec::<_, MAX_PATHS>::from_iter(paths.iter().map(judge)))
+    };
+    // A budget has no room for two plans. It is spent on the active paths first.
+    if goal.redundancy.budget.is_some() {
+        return allocate_as(PathState::Suspect);
+    }
+    let (mut allocations, usual) = (allocate_as(PathState::Down), allocate(paths));
+    let is_covered = sound.any(PathEstimate::is_active);
+    for path in paths.iter().filter(|it| drops(it)) {
+        let allocation = &mut allocations[path.index];
+        *allocation = usual[path.index];
+        if is_covered {
+            (allocation.sources, allocation.state) = (Share::default(), PathState::Suspect);
+        }
+    }
+    allocations
+}
