@@ -27,3 +27,17 @@ With the fixes of K3, K7 and X1, 1,000 fresh port days missed 0.0005% at a wire 
 A first test for pulses counted only bursts, and took an honest 5G with jitter for a liar.
 
 **Not covered.** A relay that loses under 10% in long bursts looks like a fading radio, and is planned as one.
+
+## The attack
+
+A second engineer ran the sweep on a fresh seed, with the fixes of K1 and O11. One liar of 194 was worse than its cut: 95% of the fibre's data, with 0.048% against 0.009%.
+That was chance: over four more seeds of 30 s it cost 0.025%, and the cut 0.038%.
+
+The first cases were run once each on real processes. Stalls of the host, of up to 22 ms, spoiled the timing of both. Every promise held.
+
+| % missed | 45% of the data dropped | cut |
+| --- | --- | --- |
+| `two-paths-fibre` | 0.004 | 0.209 |
+| `two-paths-radios` | 0.155 | 2.848 |
+
+The scenario files that moved to `found/` (K2, K3, K7, X1) are unchanged, and the tests of the Tally's format are as strict as before.

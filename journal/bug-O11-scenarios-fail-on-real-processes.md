@@ -18,3 +18,7 @@ Now a path that fails again within 10 s is doubted for 10 s (`connection/path/st
 Pulses of partial loss, and of one stream's, have their own memories: see K2 and K3.
 
 The figures are of 2b92335.
+
+## The attack
+
+A second engineer ran the liar's case again, on four fresh seeds of 30 s. It cost 0.001%, and the cut 0.038%.

@@ -45,7 +45,13 @@ impl Connection {
         let packet = Packet::new(envelope, head, body);
         self.hops[path].stats.recv.bytes += packet.size as u64;
         if let Some(session) = &mut self.session {
-            session.paths[path].incoming.count_unread(head.kind, packet);
+            let incoming = &mut session.paths[path].incoming;
+            if head.kind != Kind::Recoded
+                && let Ok(data) = DataPacket::parse(body)
+            {
+                incoming.by_stream.add(data.stream);
+            }
+            incoming.count_unread(head.kind, packet);
         }
     }
 }

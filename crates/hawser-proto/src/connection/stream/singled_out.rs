@@ -19,9 +19,8 @@ const PROOF_BURSTS: f64 = 2.0;
 const DISTRUST_FOR: TimeDelta = TimeDelta::from_secs(60);
 /// The dropping is over after this long with no new proof.
 const OVER_AFTER: TimeDelta = TimeDelta::from_secs(2);
-/// The path passes the other streams if it loses under this share of about so many of their packets.
+/// The path passes the other streams if it has lost under this share of their packets since the dropping began.
 const OTHERS_LOSS: f64 = 0.1;
-const OTHERS_MEMORY: f64 = 1_000.0;
 /// The alarm is raised when it has lasted for this long.
 const ALARM_AFTER: TimeDelta = TimeDelta::from_secs(5);
 
@@ -54,12 +53,14 @@ impl SingledOut {
         // bursts. Neither is a relay's fault.
         let is_only = self.0.iter().filter(|it| it.proved_within(now, OVER_AFTER)).count() == 1;
         for (watch, path) in self.0.iter_mut().zip(paths) {
-            let (lost, sent) = watch.others;
-            let passes_others = lost < sent * OTHERS_LOSS && !path.is_congested();
-            let is_guilty = is_only && passes_others && watch.proved_within(now, OVER_AFTER);
+            let is_guilty = is_only && !path.is_congested() && watch.proved_within(now, OVER_AFTER);
             let alarm = is_guilty.then_some(Alarm::StreamDropped { path: path.index });
-            path.dropped_streams +=
-                u64::from(watch.alarm.update(now, (alarm, ALARM_AFTER), events));
+            // A fade of the other streams puts the alarm off, but does not start its wait again.
+            let (lost, sent) = watch.others;
+            if !is_guilty || lost < sent * OTHERS_LOSS {
+                path.dropped_streams +=
+                    u64::from(watch.alarm.update(now, (alarm, ALARM_AFTER), events));
+            }
         }
     }
 
@@ -75,7 +76,7 @@ struct Watch {
     /// The cumulative sum, in packets.
     excess: f64,
     proved_at: Option<Time>,
-    /// Moving sums of the path's other packets: those that were lost, and all.
+    /// The path's other packets since the dropping began: those that were lost, and all.
     others: (f64, f64),
     alarm: LastingAlarm,
 }
@@ -98,12 +99,15 @@ impl Watch {
         let lost = covered.wrapping_sub(after.arrived.wrapping_sub(before.arrived)).cast_signed();
         let all = after.path.next.saturating_sub(before.path.next) as f64;
         let all_lost = all - after.path.arrived.saturating_sub(before.path.arrived) as f64;
+        // What an overloaded peer has dropped itself counts as arrived on the path, but for no stream.
+        let lost = f64::from(lost).min(all_lost.max(0.0));
         let path_loss = all_lost / all.max(1.0);
         let others = (all - f64::from(covered)).max(0.0);
-        let keep = OTHERS_MEMORY / (OTHERS_MEMORY + others);
-        let others_lost = all_lost - f64::from(lost);
-        self.others = (self.others.0 * keep + others_lost, self.others.1 * keep + others);
-        let excess = f64::from(lost) - f64::from(covered) * (path_loss.max(0.0) + ALLOWANCE);
+        if !self.proved_within(now, OVER_AFTER) {
+            self.others = (0.0, 0.0);
+        }
+        self.others = (self.others.0 + all_lost - lost, self.others.1 + others);
+        let excess = lost - f64::from(covered) * (path_loss.max(0.0) + ALLOWANCE);
         let proof = PROOF_PACKETS + PROOF_BURSTS * burst;
         self.excess = (self.excess + excess).clamp(0.0, 2.0 * proof);
         if excess > 0.0 && self.excess >= proof {
@@ -113,5 +117,42 @@ impl Watch {
 
     fn proved_within(&self, now: Time, time: TimeDelta) -> bool {
         self.proved_at.is_some_and(|at| now - at < time)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether 5 s of tallies prove anything. In each, the stream sends 50 of the path's 500 packets.
+    fn is_proved(stream_arrived: u16, path_arrived: u64) -> bool {
+        let mut watch = Watch::default();
+        for tally in 0..20u16 {
+            let count = u64::from(tally);
+            let path = LossCounters {
+                next: count * 500,
+                arrived: count * path_arrived,
+                ..Default::default()
+            };
+            // The counts wrap in the second tally.
+            let total = |each: u16| each.wrapping_mul(tally).wrapping_sub(10);
+            let reading = Reading { covered: total(50), arrived: total(stream_arrived), path };
+            watch.add(Time::default(), reading, 1.0);
+        }
+        watch.proved_at.is_some()
+    }
+
+    #[test]
+    fn a_stream_is_singled_out_only_by_losses_that_the_path_has_had() {
+        assert!(is_proved(0, 450));
+        assert!(!is_proved(25, 250), "all streams lose half");
+        assert!(!is_proved(0, 500), "the peer's socket has overflowed");
+    }
+
+    #[test]
+    fn counts_that_cannot_be_true_prove_nothing() {
+        for stream_arrived in [51, 32_818, u16::MAX] {
+            assert!(!is_proved(stream_arrived, 500) && !is_proved(stream_arrived, 1 << 56));
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! A relay that drops a part of the data, or one stream, or drops only now and then.
 
 use hawser_proto::Alarm;
+use hawser_sim::adversary::HopPacket;
 
 use super::{lies, turn, with_liar};
 use crate::rig::*;
@@ -97,14 +98,50 @@ fn one_loss_does_not_spoil_the_later_copies_of_a_stream_that_is_dropped() {
 
 #[test]
 fn a_relay_that_drops_one_stream_raises_an_alarm() {
-    for liar in [FIBRE, FIVE_G] {
-        let mut rig = with_status(port(1, 3), liar);
+    for (seed, liar) in [(1, FIBRE), (1, FIVE_G), (2, FIVE_G), (3, FIVE_G), (4, FIVE_G)] {
+        let mut rig = with_status(port(seed, 3), liar);
         turn(&mut rig, liar, lies::named("the second stream dropped").unwrap());
         rig.run(8 * SECOND);
         assert!(rig.alarms(CONSOLE).contains(&Alarm::StreamDropped { path: liar }));
         let stats = rig.connection(CONSOLE).stats();
         let counts = stats.paths.iter().map(|it| it.send.dropped_streams);
         assert!(counts.eq((0..3).map(|path| u64::from(path == liar))));
+    }
+}
+
+/// The packets do arrive, but are of no use.
+#[test]
+fn a_relay_that_delays_one_stream_is_found_out_like_one_that_drops_it() {
+    let missed = |seed| {
+        let mut rig = with_status(port(seed, 2), FIBRE);
+        let delay = |mut packet: HopPacket| {
+            let is_status = kind::DATA.contains(&packet.kind) && packet.body.get(2) == Some(&1);
+            packet.at += if is_status { 80 * MS } else { 0 };
+            vec![packet]
+        };
+        turn(&mut rig, FIBRE, Box::new(delay));
+        rig.run(SECOND);
+        let since = rig.now();
+        rig.run(7 * SECOND);
+        rig.settle();
+        let (missed, sent) = rig.missed_of(STATUS, since..rig.now());
+        let has_alarm = rig.alarms(CONSOLE).contains(&Alarm::StreamDropped { path: FIBRE });
+        assert!(has_alarm, "seed {seed}: no alarm, and {missed} of {sent} missed");
+        missed as f64 / sent as f64
+    };
+    let missed = (1..=3).map(missed).sum::<f64>() / 3.0;
+    assert!(missed <= 0.002, "{:.3}% missed", missed * 100.0);
+}
+
+/// It sheds the copies that it does not need, and those come on the slower path.
+#[test]
+fn a_receiver_that_is_behind_gets_no_relay_blamed() {
+    for message_us in [300.0, 400.0, 450.0, 500.0, 600.0, 1_000.0] {
+        let mut rig = with_status(port(1, 2).work_ns(1.0), FIBRE);
+        rig.thread_keys(End::Receiver).message_us = message_us;
+        rig.run(8 * SECOND);
+        let is_blame = |alarm: &Alarm| matches!(alarm, Alarm::StreamDropped { .. });
+        assert!(!rig.alarms(CONSOLE).iter().any(is_blame), "{message_us} µs for a message");
     }
 }
 
