@@ -1,21 +1,56 @@
 # O10. Other slow returns
 
-Status: open
+Status: fixed in part
 
-**How it shows.** Five cases were known, and all were played again.
+**How it shows.** Five cases were known. Two did not show when they were played again: a restarted relay, and a hop that is blocked for seconds. These three did.
 
-| case | result |
-| --- | --- |
-| A long round trip | A receiver's restart takes 462 ms with a round trip of 100 ms, and 527 ms with 110. With no relay, 90 ms give 517 ms |
-| A peer that was dead for over 10 s | With no relay and a `keep_alive` of 1 s, it is found within 500 ms after 3 s, but not after 15 s |
-| A hand-over on the microwave alone | About 246 ms. With 5 or 10% lost in bursts, 2 of 630 took over 300 ms, at worst 314. The test has one fade of 50 ms, so that it does not rest on chance |
-| A restarted relay took 795 to 885 ms in 0.1, and "some would pass the second" | Not shown: in 20 restarts on the radios, all 64 streams were back within a second |
-| A hop that is blocked for seconds "probably drains late" | Not shown: after 1 or 3 s at 0.01 or 0.35 Mbit/s, with a queue of up to 3 s, delivery resumed within 500 ms |
+## A long round trip: open
 
-**Cause.** A restart takes 45 ms to notice and four or five round trips. After 10 s an idle end stops its search (`RETRY_FOR` in `connection/search.rs`). A hand-over takes three round trips, which are 240 of its 300 ms, so one burst can cost the limit.
+**Cause.** An end waits for the server's answer to its InitialWithCookie before it sends anything more. If its last process still holds the attachment, that answer is a refusal, and the Attach costs another round trip. With no relay, the Initiation waits in the same way.
 
-**Lead.** The 45 ms and `RETRY_FOR` are our own timers, and a longer search costs a centre with many dead cranes. The rest needs a handshake with fewer round trips. Nothing has been tried.
+**Built, and left out.** If the cookie took 70 ms or more, Attaches and Initiations go under the new keys before the answer has come. A trunk that has never been open first waits 65 ms for it. The server's rules and the wire format are as before.
 
-**Tests,** expected to fail: `open/O10-*`, `an_idle_end_finds_a_peer_that_was_dead_for_long_within_500_ms`, `a_command_moves_both_streams_within_300_ms_on_the_microwave_alone`.
+The time to resume in ms, without and with that, on one path with no loss. The sender's hop has a round trip of 20 ms.
 
-The figures are of 2b92335. Source files are under `crates/hawser-proto/src/`. `open/` is in `crates/hawser-sim/tests/`.
+| round trip | receiver restarts | sender restarts | receiver, no relay | sender, no relay |
+| --- | --- | --- | --- | --- |
+| 80 | 372, 372 | 382, 382 | 472, 392 | 482, 362 |
+| 100 | 462, 442 | 432, 432 | 562, 462 | 592, 432 |
+| 110 | 527, 487 | 457, 457 | 607, 487 | 637, 457 |
+| 120 | 572, 532 | 482, 482 | 672, 552 | 702, 502 |
+| 150 | 567, 567 | 557, 557 | 807, 647 | 697, 597 |
+
+It costs an Attach and an Initiation more in each tick of an opening. With it, `found/thinner-than-its-chatter.toml` reports two losses late on its path of 42 kbit/s, on every seed. So it is not in.
+The next thing to try is to send nothing early on a thin path, or to try it again once S9 is fixed.
+
+**Impossible from 140 ms on.** A dead sender's last packet arrives half a round trip after its death. The receiver must then hear nothing for 150 ms, or a standby could replace a live sender.
+The Response, the key confirmation, its answer and the first message cross the path once each. That is 150 ms and 2.5 round trips, which is over 500 ms from 140 ms on. Between 110 and 140 ms the rest goes to the cookie and the ticks.
+Only a handshake that sends messages before their keys are confirmed is shorter. That was not built, since the confirmation is what makes a replayed Initiation harmless.
+
+An idle end also gives its peer time to answer over the slowest path. With a second, very slow path that makes 526 ms at a round trip of 84 ms.
+
+**Tried.** Not waiting for a path that is too slow to answer before a takeover: that file's path is just quick enough, so nothing changed. A shorter wait would let a standby replace a live end.
+Early requests on every hop moved the start of every session, and two marginal scenario files failed. Without the wait of 65 ms, a short hop that had lost Initials sent them too, and two others failed. That form was up to 60 ms quicker.
+
+## A hand-over on the microwave alone: in part
+
+**Cause.** The crane answered only when an Initiation came. A fade takes the Response and the console's repeats together, and the next repeat needs 30 ms to arrive. So a fade of 50 ms cost up to 80.
+
+**Fix.** `connection/offers.rs`. The crane repeats its Response to a take every 2 ms for up to 200 ms, on that path and within its budget. The bytes are the same, and no offer lasts longer.
+With one fade of 50 ms at each of 24 moments, one take is over 300 ms, at 307. Before, four were, at up to 325.
+
+**Cost.** One small packet every 2 ms on each path, for one round trip of a take. A relay that replays takes can cause the same on its own path.
+
+**Left.** That fade begins after 200 ms, as the crane's first video leaves. By the figures, the next message then waits in order for the deadline of the lost ones. That was not traced.
+
+## A peer that was dead for over 10 s: open
+
+With no relay and a `keep_alive` of 1 s, an idle end finds it within 500 ms after 3 s, but not after 15 s. After 10 s it calls only at its `keep_alive` (`connection/search.rs`).
+
+**No fix is free.** A listener that has restarted knows no address, so it can only wait for a call. To be found in 500 ms it must be called over twice a second for as long as it is dead. A longer `keep_alive` asks for fewer packets than that, and dead peers must not become costlier (O6, D10).
+So nothing was built. The default with a direct path is 100 ms, and a relay wakes an idle end whatever its `keep_alive`.
+
+**Tests.** `a_fade_during_the_handshake_of_a_take_costs_only_its_own_length`.
+Expected to fail: `open/O10-*`, `an_idle_end_finds_a_peer_that_was_dead_for_long_within_500_ms`, `a_command_moves_both_streams_within_300_ms_on_the_microwave_alone`.
+
+Source files are under `crates/hawser-proto/src/`. `found/` and `open/` are in `crates/hawser-sim/tests/`.
