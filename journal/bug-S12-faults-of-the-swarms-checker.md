@@ -1,26 +1,36 @@
 # S12. The swarm's checker fails runs that keep the promises, and its excuses hide bugs
 
-Status: open
+Status: fixed
 
-**How it shows.** 30 of 136,000 fresh runs fail. Some failures are the checker's own:
+**How it shows.** 30 of 136,000 fresh runs failed at 2b92335, and some failures were the checker's own. Its excuses also hid S6 to S8. None was found in the checks of bytes, order, numbers, lateness or epochs.
 
-- 402365081: a standby is killed just as it takes over, and two takeovers of under 300 ms count as one stall (`checker/rivals.rs`).
-- 420001859 and 770133466 have round trips of 84 and 147 ms, which is O10.
-- 91699914: with 96 ms of jitter a trunk takes two cookies to open, and the time to join leaves jitter out (`checker/availability.rs`).
+**The checker's own faults.**
 
-**Cause.** Besides those, these excuses in `hawser-sim` hide bugs. None was found in the checks of bytes, order, numbers, lateness or epochs.
+- 402365081: a standby is killed just as it takes over, and two takeovers counted as one stall. Now the death of a standby begins a new stall, if it has the holder's generation and no running host at its end has an epoch. Each of the two is still held to the limit.
+- 91699914: the time to join a path left jitter out. It now counts the longest round trip, as the time for a handshake always did.
+- 420001859 and 770133466 were no faults of the checker, but [O10](bug-O10-other-slow-returns.md). The first is an expected failure there.
 
-| what is forgiven, or never drawn | what it hides |
+All three seeds were played again as they were drawn then.
+
+**The excuses.**
+
+| before | now |
 | --- | --- |
-| A path counts only with three times the stream's rate | probably S1; no stall is ever timed on the port's own radios |
-| The good path has bursts of at most 2 packets, and lost handshakes raise the limit | S6 |
-| The good path's rate is always true | S7 |
-| Any `degrade` after the start, `copies` on a slow hop, and one path with fades excuse late reports | S8 |
-| `as_if_alone` leaves out every fault | the swarm does not test the 99.9% at a cut at all |
+| A path counted only with three times the stream's rate on the wire | It counts with twice the stream's own rate, as the port's 5G has. 15% of runs have such paths |
+| The fit path had bursts of at most 2 packets, and lost handshakes raised the limit | 15% of runs have fixed bursts of 20. Losses like the port's add at most 200 ms to the time for handshakes |
+| `resume_ms` went with any fault on a path | It is demanded if one fit path has no fault |
+| The fit path's rate was always true | In 10% of runs the ends are told no rates |
+| Any `degrade` after the start excused late reports | A lower rate excuses only the queue that a sender at the usual rate builds before a report can reach it |
+| One path with fades of 10 ms never counted as working | The checker plays the fades again. `S8-last-radio-slows-down` with `burst_ms = 10` passed, and now fails |
+| `as_if_alone` left out every fault | A cut counts if a fit path with no fault is left |
 
-**Lead.** Take the kill for an outage, and add the jitter to the time to join. Remove each excuse together with the fix of the bug that it hides. It has not been tried.
-Other excuses were removed for 365 to 2,076 runs each, and were not needed: a fault of one relay for its whole pool, a mild `degrade`, and that a bulk stream need not resume.
+`swarm/tight.rs` has dice of its own. So about two thirds of the seeds draw the same paths as before, and the others differ only in those three ways and in the demands that follow. The tests play seeds 0 to 599 in both forms.
 
-**Tests,** expected to fail: `open/S12-*`.
+**What it exposed.** [S15](bug-S15-no-rate-beside-bulk.md), which the swarm leaves out until it is fixed. Without it, 4,500 fresh runs had two late reports and no stall. Both reports fail the old checker too. Those builds also had the early requests that O10 left out.
 
-The figures are of 2b92335. `open/` is in `crates/hawser-sim/tests/`.
+**Still excused.** The bound for a fall assumes a sender that filled the link. A fall from 40 to 13 Mbit/s with a round trip of 54 ms excuses 230 ms. S8's file passes with such a fall in the place of its radio.
+Bursts of random length with a mean of 20, and longer fades, are still judged by chance. No stall is timed on a `radio`.
+
+**Tests.** `found/S12-*`, five tests in `tests/checker.rs`, from `a_stall_is_timed_on_the_ports_own_5g` on, and `misses_at_a_cut_count_if_a_fit_path_is_left`.
+
+Files are under `crates/hawser-sim/`.

@@ -12,7 +12,7 @@ Status: fixed
 
 **Cost.** At most 80 more small packets on each path at a start, within the eighth of the rate that requests may use. The first 100 ms of a burst are not hurried.
 
-**Tried.** Repeats that end with the handshake left 7 of 300 failures on 5G alone, since a burst can also meet the opening of a stream. Repeats from 100 ms after the start, whatever the progress, also came in handshakes that lost nothing. The swarm's good path still has bursts of at most two packets.
+**Tried.** Repeats that end with the handshake left 7 of 300 failures on 5G alone, since a burst can also meet the opening of a stream. Repeats from 100 ms after the start, whatever the progress, also came in handshakes that lost nothing.
 
 The first figures are of 2b92335. Source files are under `crates/hawser-proto/src/`. `found/` and `open/` are in `crates/hawser-sim/tests/`.
 

@@ -1,6 +1,7 @@
 //! Decides whether the other streams of a connection cost a stream a share that it keeps alone.
 //!
-//! Only the messages that no fault can have touched count. The scenario is played in pairs, with the
+//! Only the messages that no fault can have touched count, and those around a cut that leaves a fit path.
+//! The scenario is played in pairs, with the
 //! other streams and without them, and each pair has fresh losses. Misses come in bursts, so as in
 //! [`recovery`](crate::recovery) the pairs are compared by a sign test. But this one must also find
 //! harm that shows in only some pairs. So it is sequential, and a tie counts for neither side.
@@ -8,7 +9,7 @@
 use std::cmp::Ordering;
 
 use crate::checker::Verdict;
-use crate::scenario::{Priority, Reseed, Scenario, TrafficKeys};
+use crate::scenario::{Action, Fault, HopKeys, Priority, Reseed, Room, Scenario, TrafficKeys};
 use crate::time::{self, Nanos, SECOND};
 
 /// How long a stream may be worse than usual after a fault and its queue, besides two deadlines.
@@ -70,12 +71,15 @@ struct Count {
 }
 
 impl Count {
-    /// The messages of one `also` table, in the slots of the timeline that no fault touched.
+    /// The messages of one `also` table, in the slots of the timeline that no fault touched. A cut beside a
+    /// path that carries on is no such fault.
     fn outside_faults(scenario: &Scenario, deadline: Nanos, all: &Verdict, table: usize) -> Self {
         let timeline = all.also.get(table).map_or(&[][..], |verdict| &verdict.timeline);
+        let must_survive_cuts = has_a_spared_path(scenario, table);
+        let excuses = |it: &&Fault| !(must_survive_cuts && matches!(it.action, Action::Cut { .. }));
         let mut sum = Self::default();
         for (start, slot) in (0..).map(|n| n * scenario.slot()).zip(timeline) {
-            let touched = scenario.faults.iter().any(|fault| {
+            let touched = scenario.faults.iter().filter(excuses).any(|fault| {
                 let repeated = all.take_repeated_at.filter(|_| fault.action.is_take());
                 let lasts = repeated.map_or(0, |at| at - time::seconds(fault.at_s));
                 let aftermath = lasts + scenario.drain_time(fault) + AFTERMATH + 2 * deadline;
@@ -102,6 +106,17 @@ impl Count {
     }
 }
 
+/// Whether the streams of `table` have a path with no fault that can carry them, and loses no more than the port's.
+fn has_a_spared_path(scenario: &Scenario, table: usize) -> bool {
+    let streams = (0..scenario.stream_count()).flat_map(|main| scenario.streams_of(main));
+    let streams = Vec::from_iter(streams.filter(|&it| scenario.also_table_of(it) == Some(table)));
+    scenario.paths.iter().enumerate().any(|(index, path)| {
+        scenario.is_spared(path)
+            && [path.near, path.far].iter().all(HopKeys::loses_like_the_port)
+            && streams.iter().all(|&stream| scenario.is_fast_enough(stream, index, Room::ENOUGH))
+    })
+}
+
 /// The scenario in which the streams of `table` are alone on their connections.
 ///
 /// Every connection has a main stream, and a stream's traffic is drawn from its place in the list.
@@ -124,4 +139,29 @@ fn alone(scenario: &Scenario, table: usize) -> Scenario {
         break;
     }
     alone
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::checker::Slot;
+
+    #[test]
+    fn misses_at_a_cut_count_if_a_fit_path_is_left() {
+        let counted = |rate_mbit: u32| {
+            let hops = "near = { delay_ms = 1 }, far = { delay_ms = 5 }";
+            let traffic = "traffic = 'steady', pps = 2000, bytes = 1200";
+            let text = format!(
+                "about = 'A test.'\nseed = 1\nseconds = 1\ndeadline_ms = 60
+                streams = [{{ count = 1, {traffic}, also = [{{ name = 'x', {traffic} }}] }}]
+                paths = [{{ name = 'a', rate_mbit = 99, {hops} }}, {{ name = 'b', rate_mbit = {rate_mbit}, {hops} }}]
+                faults = [{{ do = 'cut', path = 'a', at_s = 0 }}]"
+            );
+            let timeline = vec![Slot { sent: 9, missed: 1, ..Slot::default() }];
+            let also = vec![Verdict { timeline, ..Verdict::default() }];
+            let verdict = Verdict { also, ..Verdict::default() };
+            Count::outside_faults(&text.parse().unwrap(), 0, &verdict, 0).missed
+        };
+        assert_eq!([99, 10].map(counted), [1, 0]);
+    }
 }

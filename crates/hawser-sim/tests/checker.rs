@@ -418,6 +418,53 @@ fn a_stall_is_timed_from_when_a_path_worked_and_only_beyond_chance() {
     }
 }
 
+#[test]
+fn a_stall_is_timed_on_the_ports_own_5g() {
+    let far = "jitter_ms = 2, loss = 0.02, burst_packets = 20, burst_shape = 'fixed'";
+    let stall_ms = |rate_mbit: &str| {
+        let text =
+            common::one_path_text(far, "").replace("1000, bytes = 100", "2000, bytes = 1200");
+        let text =
+            text.replace("rate_mbit = 100", rate_mbit).replace("delay_ms = 5", "delay_ms = 20");
+        let mut record = Record::of(&text.replace("steady", "console").parse().unwrap());
+        record.wait(1).deliver_one().lose_for(640).deliver_one().finish().stall / MILLI
+    };
+    assert_eq!(["rate_mbit = 40", "rate_mbit = 30"].map(stall_ms), [660, 0]);
+}
+
+/// Whether a report that comes 200 ms after the send is held against the transport.
+fn is_overdue(scenario: &Scenario, sent_ms: u64) -> bool {
+    let mut record = Record::of(scenario);
+    record.wait(sent_ms).send(2).deliver(0..1).wait(200).lose(1..2);
+    record.finish().offences.contains_key(&Offence::LossOverdue)
+}
+
+#[test]
+fn a_fall_of_the_rate_excuses_only_the_queue_that_no_sender_could_avoid() {
+    let fall = "[[faults]]\ndo = 'degrade'\npath = 'only'\nat_s = 1\nset = { rate_mbit = 25 }";
+    // For 32 ms the sender cannot know, and what it sends in that time takes 128 ms to leave.
+    let overdue = [700, 1_050, 1_150].map(|at| is_overdue(&one_path("", fall), at));
+    assert_eq!(overdue, [true, false, true]);
+}
+
+#[test]
+fn short_fades_excuse_a_late_report_only_if_they_really_hid_the_path() {
+    assert!(is_overdue(&one_path("loss = 0.05, burst_ms = 10", ""), 1_000));
+    assert!(!is_overdue(&one_path("loss = 0.99, burst_ms = 10", ""), 1_000));
+}
+
+#[test]
+fn jitter_lengthens_the_time_to_join_a_path() {
+    let slow = |far| Scenario { deadline_ms: 2_000.0, ..one_path(far, "") };
+    let is_overdue = |far, sent_ms| {
+        let mut record = Record::of(&slow(far));
+        record.wait(sent_ms).send(2).deliver(0..1).wait(2_101).lose(1..2);
+        record.finish().offences.contains_key(&Offence::LossOverdue)
+    };
+    assert!(is_overdue("", 100) && is_overdue("jitter_ms = 96", 410));
+    assert!(!is_overdue("jitter_ms = 96", 100));
+}
+
 fn sender(host: usize, generation: u32) -> Peer {
     Peer { end: End::Sender, host, generation }
 }
@@ -501,4 +548,16 @@ fn deliveries_do_not_end_the_stall_of_a_higher_generation() {
         (0..700).for_each(|_| _ = record.wait(1).deliver_one());
         assert_eq!(record.commits(&[]).stall, stall_ms * MILLI);
     }
+}
+
+#[test]
+fn the_death_of_a_standby_begins_a_new_stall_only_if_it_may_be_taking_over() {
+    let stall_ms = |generation, before, after| {
+        let mut record = with_rival(generation);
+        record.incident_at(sender(0, 1), Change::Kill).incident_at(sender(0, 1), Change::Restart);
+        record.lose_for(before).incident_at(sender(1, generation), Change::Kill).lose_for(after);
+        record.finish().stall / MILLI
+    };
+    assert!(stall_ms(1, 300, 300) < 500 && stall_ms(0, 300, 300) > 500);
+    assert!(stall_ms(1, 600, 300) > 500 && stall_ms(1, 300, 600) > 500);
 }

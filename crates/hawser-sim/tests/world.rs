@@ -8,6 +8,7 @@ use hawser_proto::Policy;
 use hawser_sim::report::Report;
 use hawser_sim::scenario::{Overrides, Scenario};
 use hawser_sim::swarm;
+use rayon::prelude::*;
 
 fn in_crate(path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(path)
@@ -317,6 +318,16 @@ fn a_swarm_passes() {
 }
 
 #[test]
+fn the_same_swarm_passes_before_its_paths_are_made_tight() {
+    (0..600).into_par_iter().for_each(|seed| {
+        let roomy = swarm::draw_with_room(seed);
+        if roomy != swarm::draw(seed) {
+            assert_passes(&roomy);
+        }
+    });
+}
+
+#[test]
 fn the_swarm_draws_everything_and_its_files_replay() {
     let mut all = String::new();
     for scenario in (0..400).map(swarm::draw) {
@@ -328,7 +339,12 @@ fn the_swarm_draws_everything_and_its_files_replay() {
         kill_receiver pause_receiver step_clock change_address claimed_error_ms fade_group ipv6 \
         back_delay_ms reorder min_bytes 65536 copies lean streams.also \"back\" \"high\" \"low\" \
         \"bulk\" \"log\" \"commands\" as_if_alone hold real_mtu rival relay_sharers radio lie sender_listens";
-    for word in drawn.split(' ').chain(["relays = 0", "start_s = 429"]) {
+    for word in drawn.split(' ').chain([
+        "relays = 0",
+        "start_s = 429",
+        "rates = false",
+        "burst_packets = 20.0\nburst_shape = \"fixed\"",
+    ]) {
         assert!(all.contains(word), "{word}");
     }
 }

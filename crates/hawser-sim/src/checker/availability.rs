@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use super::outage::Outages;
+use crate::link::{self, LinkId};
 use crate::scenario::{
-    Action, ActiveTimes, BurstShape, Direction, Fault, Hop, HopKeys, Path, Playback, Radio,
-    Scenario, StreamRef,
+    Action, ActiveTimes, BurstShape, Fault, Hop, HopKeys, Path, Playback, Radio, Room, Scenario,
+    StreamRef,
 };
 use crate::time::{self, MILLI, Nanos};
 
@@ -24,6 +25,9 @@ const MOST_QUEUE_MS: f64 = 50.0;
 const LEAST_RATE_SHARE: f64 = 1.0 / 9.0;
 const LEAST_RATE_MBIT: f64 = 0.25;
 
+/// The longest that a receiver waits with a report.
+const REPORT_INTERVAL: Nanos = 20 * MILLI;
+
 /// A radio counts as stalled if it has under half its mean capacity for this many milliseconds.
 const STALL_MS: u64 = 50;
 
@@ -40,8 +44,12 @@ pub(super) struct Availability {
 pub(super) struct PathAvailability {
     /// The faults that harm it, each with the time that its queues need to drain afterwards.
     faults: Vec<(ActiveTimes, Nanos)>,
-    /// The same for an [overstated rate](is_overstated_rate), which excuses no late report of a loss.
-    overstated: Vec<(ActiveTimes, Nanos)>,
+    /// The same for a [lower rate](lower_rate) that is too low for the stream. It excuses no late report of a loss.
+    too_narrow: Vec<(ActiveTimes, Nanos)>,
+    /// After each fall to a lower rate, the time until a perfect sender would have emptied the queue.
+    falls: Vec<Range<Nanos>>,
+    /// For each hop, its short fades in the stream's direction, if they are known.
+    fades: [Option<Vec<Range<Nanos>>>; 2],
     /// Every host at the stream's ends can use it.
     reachable: bool,
     hops: [HopKeys; 2],
@@ -66,13 +74,17 @@ impl Availability {
             let longest = |hop: &HopKeys| {
                 hop.longest_delay(spec.direction) + time::millis(path.queue_ms.min(MOST_QUEUE_MS))
             };
-            let [near, far] =
-                hops.map(|hop| hop.delay(Direction::Forward) + hop.delay(Direction::Back));
+            let [near, far] = hops.map(|hop| hop.longest_round_trip());
             // Other flows can keep a shared queue full. A stream's own queue is no excuse.
             let shared_queue = path.radio.iter().filter(|r| r.fifo && r.sharers() + r.tcp > 1);
             let shared_queue = time::millis(shared_queue.map(Radio::buffer_ms).sum());
-            let (overstated, faults): (Vec<_>, Vec<_>) =
-                harmful.partition(|fault| is_overstated_rate(path, fault));
+            let (mut slower, faults): (Vec<_>, Vec<_>) =
+                harmful.partition(|fault| lower_rate(path, fault).is_some());
+            let falls = falls(scenario, path, &slower);
+            let times_rate = scenario.group(main).rate_times.unwrap_or(1.0);
+            let needed_mbit = scenario.needed_mbit(stream, Room::ENOUGH) / times_rate;
+            slower.retain(|fault| lower_rate(path, fault).is_some_and(|it| it.1 < needed_mbit));
+            let link = |hop| LinkId { stream: main, path: index, hop, direction: spec.direction };
             let times = |faults: Vec<&Fault>| {
                 let times = |fault| (scenario.active_times(fault), scenario.drain_time(fault));
                 faults.into_iter().map(times).collect()
@@ -80,7 +92,9 @@ impl Availability {
             PathAvailability {
                 joining: 2 * if path.relays == 0 { near + far } else { near.max(far) },
                 faults: times(faults),
-                overstated: times(overstated),
+                too_narrow: times(slower),
+                falls,
+                fades: Hop::BOTH.map(|hop| link::short_fades(scenario, link(hop))),
                 reachable: scenario.rivals_reach(main, index),
                 radio: Playback::new(scenario, main, index),
                 longest_delay: shared_queue + hops.iter().map(longest).sum::<Nanos>(),
@@ -116,10 +130,15 @@ impl Availability {
             let window = (times.end - times.start).saturating_sub(path.longest_delay);
             let window = window.saturating_sub(radio);
             let datagrams = (time::as_seconds(window) * pps).floor();
-            let silence = path
-                .hops
-                .iter()
-                .map(|hop| chance_of_silence(hop, hop.spoiled_share(), window, datagrams));
+            let silence = path.hops.iter().zip(&path.fades).map(|(hop, fades)| {
+                let by_chance = chance_of_silence(hop, hop.spoiled_share(), window, datagrams);
+                let Some(fades) = fades else { return by_chance };
+                // Each hop may take its half of the datagrams, and no more.
+                let halves = path.hops.iter().filter(|hop| hop.spoiled_share() > 0.0).count();
+                let left = (datagrams / halves as f64).floor() - faded(fades, &times, pps);
+                let corrupt = hop.corrupt.unwrap_or(0.0);
+                if left >= 1.0 { by_chance.min(corrupt.powf(left)) } else { by_chance }
+            });
             let fades_with_others = path.hops.iter().any(|hop| hop.fade_group.is_some());
             (if window == 0 { 1.0 } else { silence.sum::<f64>().min(1.0) }, fades_with_others)
         });
@@ -133,7 +152,7 @@ impl Availability {
 impl PathAvailability {
     /// Since when the path has been free of faults and their queues, if it is so throughout `times`.
     pub(super) fn clear_since(&self, times: Range<Nanos>) -> Option<Nanos> {
-        self.clear_of(self.faults.iter().chain(&self.overstated), times)
+        self.clear_of(self.faults.iter().chain(&self.too_narrow), times)
     }
 
     fn clear_of<'a>(
@@ -144,18 +163,40 @@ impl PathAvailability {
         let ends = faults.filter_map(|(fault, drain)| {
             fault.last_before(times.end).map(|active| active.end + drain)
         });
-        Some(ends.max().unwrap_or(0)).filter(|&clear| self.reachable && clear <= times.start)
+        let falls = self.falls.iter().filter(|fall| fall.start < times.end).map(|fall| fall.end);
+        Some(ends.chain(falls).max().unwrap_or(0))
+            .filter(|&clear| self.reachable && clear <= times.start)
     }
 }
 
-/// Whether `fault` only makes a hop slower than the transport is told, from the start, and within what slow
-/// start is made for.
-fn is_overstated_rate(path: &Path, fault: &Fault) -> bool {
-    let Action::Degrade { hop, set, .. } = fault.action else { return false };
-    let least = (path.hop_rate_mbit(hop) * LEAST_RATE_SHARE).max(LEAST_RATE_MBIT);
-    fault.at_s == 0.0
-        && set
-            == HopKeys { rate_mbit: set.rate_mbit.filter(|&it| it >= least), ..HopKeys::default() }
+/// The hop's usual and lower rate, if `fault` only makes it slower than the transport is told, and within what
+/// slow start is made for.
+fn lower_rate(path: &Path, fault: &Fault) -> Option<(f64, f64)> {
+    let Action::Degrade { hop, set, .. } = fault.action else { return None };
+    let usual = path.hop_rate_mbit(hop);
+    let mbit = set.rate_mbit.filter(|&it| it >= (usual * LEAST_RATE_SHARE).max(LEAST_RATE_MBIT))?;
+    (set == HopKeys { rate_mbit: Some(mbit), ..HopKeys::default() }).then_some((usual, mbit))
+}
+
+/// A sender learns of a fall only by a report, a round trip later. Until then it may send at the usual rate, and
+/// all of that leaves at the lower one. The rate may fall whenever one of the `slower` faults begins or ends.
+fn falls(scenario: &Scenario, path: &Path, slower: &[&Fault]) -> Vec<Range<Nanos>> {
+    let blind = (path.longest_round_trip() + REPORT_INTERVAL) as f64;
+    let active = slower.iter().flat_map(|fault| scenario.active_times(fault).iter());
+    let edges = active.flat_map(|active| [active.start, active.end]).filter(|&at| at > 0);
+    let fall = |at| {
+        let in_force = slower.iter().filter(|fault| scenario.active_times(fault).contains(at));
+        let rates = in_force.filter_map(|fault| lower_rate(path, fault));
+        Some(at..at + rates.map(|(usual, mbit)| (blind * usual / mbit) as Nanos).max()?)
+    };
+    edges.filter_map(fall).collect()
+}
+
+/// The most datagrams that `fades` can take within `times`, of `pps` that come evenly.
+fn faded(fades: &[Range<Nanos>], times: &Range<Nanos>, pps: f64) -> f64 {
+    let later = &fades[fades.partition_point(|fade| fade.end <= times.start)..];
+    let within = later.iter().take_while(|fade| fade.start < times.end);
+    within.map(|fade| (time::as_seconds(fade.end - fade.start) * pps).ceil()).sum()
 }
 
 /// The most that a radio can add to the delay within `times`. It has no bound if the radio stalled

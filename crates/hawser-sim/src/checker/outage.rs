@@ -86,6 +86,14 @@ impl Outages {
         }
     }
 
+    /// An end was down for an instant. That excuses no message without a number.
+    pub(super) fn interrupt(&mut self, at: Nanos) {
+        if self.is_down == [false; 2] {
+            self.downtimes.push_back(at..at);
+            self.restart_wait(at);
+        }
+    }
+
     /// The time to resume counts from `at`, if both ends run and delivery has not resumed.
     pub(super) fn restart_wait(&mut self, at: Nanos) {
         self.open().into_iter().for_each(|outage| outage.back = outage.back.map(|_| at));

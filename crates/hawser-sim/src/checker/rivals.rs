@@ -86,6 +86,9 @@ impl Rivals {
         }
         // A kill dooms the receiver's epoch. With rivals, that may be another host's.
         let doomed = self.epoch(self.contested.map_or(Peer::sole(End::Receiver), |_| peer));
+        if change == Change::Kill && self.may_be_taking_over(peer) {
+            ledger.outages.interrupt(at);
+        }
         let host = self.host(peer);
         if change == Change::Kill {
             *host = HostState::default();
@@ -96,6 +99,17 @@ impl Rivals {
             ledger.outages.note(at, peer.end, change, doomed);
         }
         self.choose_holder(at, ledger);
+    }
+
+    /// Whether `peer` is a standby that is entitled to the stream, which no running host at its end has. It
+    /// may hold the relays and the other end before it announces an epoch, so its death begins another takeover.
+    fn may_be_taking_over(&self, peer: Peer) -> bool {
+        let hosts = &self.hosts[peer.end as usize];
+        self.contested == Some(peer.end)
+            && peer.host != self.holder
+            && hosts.get(peer.host).is_some_and(|it| it.running)
+            && peer.generation == hosts[self.holder].generation
+            && !hosts.iter().any(|it| it.running && it.epoch.is_some())
     }
 
     /// `peer` tells its application of a new epoch.

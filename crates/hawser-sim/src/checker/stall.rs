@@ -5,7 +5,7 @@
 //! had time for all handshakes, and has then worked for several more messages.
 
 use super::availability::{NEGLIGIBLE, PathAvailability, chance_of_silence};
-use crate::scenario::{BurstShape, Direction, HopKeys, Scenario, StreamRef};
+use crate::scenario::{BurstShape, Direction, HopKeys, Room, Scenario, StreamRef};
 use crate::time::{self, MILLI, Nanos};
 
 /// An end must be silent for this long before another process may replace it.
@@ -15,6 +15,9 @@ pub(super) const TAKEOVER: Nanos = 150 * MILLI;
 const SESSION_LOST: Nanos = 45 * MILLI;
 /// The interval at which a handshake message is repeated.
 const RETRY: Nanos = 20 * MILLI;
+/// The most that losses like the port's excuse. A burst of 20 lasts this long, since requests are repeated
+/// every 5 ms after the first 100.
+const ONE_BURST: Nanos = 200 * MILLI;
 /// How often the handshakes cross each hop: two round trips for the hop's own, two from end to end,
 /// and one way for the first clock sample.
 const CROSSINGS: usize = 9;
@@ -74,13 +77,15 @@ impl Stalls {
     pub(super) fn new(scenario: &Scenario, stream: StreamRef) -> Self {
         let spec = scenario.stream(stream);
         let fast = scenario.paths.iter().enumerate().filter_map(|(index, path)| {
-            scenario.is_fast_enough(stream, index).then_some(())?;
+            scenario.is_fast_enough(stream, index, Room::ENOUGH).then_some(())?;
             let (hops, round_trip) = ([path.near, path.far], path.longest_round_trip());
             let [near, far] = hops.map(|hop| hop.longest_round_trip());
             let first_hop = if path.relays == 0 { round_trip } else { near.max(far) };
             // A killed end is silent while its successor joins the hop. A displaced receiver falls
             // silent only after that, and the sender needs a round trip to see it.
-            let handshakes = first_hop + 2 * round_trip + retry_time(&hops)?;
+            let is_mild = hops.iter().all(HopKeys::loses_like_the_port);
+            let retries = retry_time(&hops)?.min(if is_mild { ONE_BURST } else { Nanos::MAX });
+            let handshakes = first_hop + 2 * round_trip + retries;
             let setup = TAKEOVER.max(first_hop / 2 + SESSION_LOST + first_hop) + handshakes;
             let handover = first_hop + TAKEOVER + round_trip + handshakes;
             Some(FastPath { index, hops, setup, handover, evidence: Evidence::default() })

@@ -1,5 +1,7 @@
 //! Which datagrams a hop loses: each by itself, in runs, or in outages.
 
+use std::ops::Range;
+
 use fastrand::Rng;
 
 use crate::scenario::{BurstShape, HopKeys};
@@ -74,6 +76,18 @@ impl Loss {
             self.until = self.until.saturating_add(length);
         }
         self.in_burst
+    }
+
+    /// Its outages that begin before `end`, if its losses come in outages.
+    pub(super) fn outages(mut self, end: Nanos) -> Vec<Range<Nanos>> {
+        let mut outages = Vec::new();
+        while matches!(self.model.bursts, Bursts::Nanos(_)) && self.until < end {
+            let start = self.until;
+            if self.takes(start) {
+                outages.push(start..self.until);
+            }
+        }
+        outages
     }
 
     /// A length from one up, which over nanoseconds is as good as exponential. A mean below one

@@ -23,6 +23,7 @@ use self::bottleneck::Outcome;
 use self::hold::Holder;
 use self::loss::Loss;
 pub use self::plan::capacity_mbit;
+pub(crate) use self::plan::short_fades;
 use self::plan::{Conditions, Plan};
 use self::queue::Queue;
 use self::sharing::Attachment;

@@ -5,10 +5,14 @@ use std::ops::Range;
 use super::LinkId;
 use super::loss::{Loss, LossModel};
 use crate::scenario::{
-    Action, ActiveTimes, BYTES_PER_MBIT_MS, Direction, Hop, HopKeys, Playback, Reseed, Scenario,
+    Action, ActiveTimes, BYTES_PER_MBIT_MS, DRIVER_TIMEOUT, Direction, Hop, HopKeys, Playback,
+    Reseed, Scenario,
 };
 use crate::seed::Seed;
 use crate::time::{self, MILLI, Nanos};
+
+/// The longest mean of the fades that the port's radios have.
+const SHORT_FADE_MS: f64 = 20.0;
 
 /// A link's parameters at one time.
 #[derive(Clone, Copy, Debug)]
@@ -163,4 +167,17 @@ pub fn capacity_mbit(scenario: &Scenario, stream: usize, path: usize) -> impl It
             plans.each_ref().map(|plan| plan.capacity_bytes(start..start + slot, flows));
         near.min(far) / BYTES_PER_MBIT_MS / time::as_millis(slot)
     })
+}
+
+/// When a link fades, if its fades are as short as the port's and nothing changes them during the run.
+pub(crate) fn short_fades(scenario: &Scenario, id: LinkId) -> Option<Vec<Range<Nanos>>> {
+    let keys = scenario.paths[id.path].hop(id.hop);
+    keys.burst_ms
+        .filter(|&ms| ms <= SHORT_FADE_MS && keys.loss.is_some_and(|share| share < 1.0))?;
+    let plan = Plan::new(scenario, id);
+    let conditions = plan.conditions(id.direction, None);
+    let changes = |(_, set): &(_, HopKeys)| LossModel::new(&keys.degraded(set)) != conditions.loss;
+    let is_fixed =
+        keys.shared != Some(true) && plan.reseed.is_none() && !plan.degrades.iter().any(changes);
+    is_fixed.then(|| plan.loss(&conditions, 0, 0).outages(plan.end + DRIVER_TIMEOUT))
 }

@@ -23,6 +23,7 @@ pub use self::fault::{Action, Change, CutDirection, Fault, Incident, OWN_GENERAT
 pub use self::hop::{BurstShape, Direction, End, Hop, HopKeys};
 pub use self::options::Options;
 pub use self::path::Path;
+pub(crate) use self::physics::{PORT_BURST, Room};
 pub(crate) use self::radio::{BYTES_PER_MBIT_MS, Playback};
 pub use self::radio::{Radio, Stalls, Swing};
 pub use self::schedule::ActiveTimes;

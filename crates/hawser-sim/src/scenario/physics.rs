@@ -1,10 +1,23 @@
 //! What a scenario's paths can physically do, whatever the transport is.
 
 use super::{
-    Action, Direction, End, Fault, Group, Hop, HopKeys, OWN_GENERATION, Path, Priority, Scenario,
-    StreamRef, TrafficKeys,
+    Action, BurstShape, Direction, End, Fault, Group, Hop, HopKeys, OWN_GENERATION, Path, Priority,
+    Scenario, StreamRef, TrafficKeys,
 };
 use crate::time::{self, Nanos};
+
+/// The port's radios lose so many packets in a row.
+pub(crate) const PORT_BURST: f64 = 20.0;
+
+/// How much room a path has, as a share of an [ample](TrafficKeys::needed_mbit) rate.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Room(f64);
+
+impl Room {
+    pub(crate) const AMPLE: Self = Self(1.0);
+    /// For messages of 1,200 bytes this is twice the stream's own rate, which the port's 5G has.
+    pub(crate) const ENOUGH: Self = Self(0.48);
+}
 
 impl TrafficKeys {
     /// The mean size of a message, or a little more.
@@ -14,12 +27,12 @@ impl TrafficKeys {
     }
 
     /// The rate at which a path carries one stream three times over, and sends its longest message
-    /// or its largest frame in a tenth of the deadline.
-    pub(crate) fn ample_mbit(&self, deadline_ms: f64) -> f64 {
+    /// or its largest frame in a tenth of the deadline. Or a share of that, with the same rate for control packets.
+    pub(crate) fn needed_mbit(&self, deadline_ms: f64, room: Room) -> f64 {
         let frames = self.cameras.zip(self.fps).map(|(cameras, fps)| cameras as f64 * fps);
         let bunch = frames.map_or(1.0, |frames| (1.5 * self.pps / frames).max(1.0));
         let steady = 3.0 * self.pps * on_the_wire(self.mean_bytes());
-        0.5 + steady.max(bunch * on_the_wire(self.bytes as f64) / (deadline_ms / 1e4))
+        0.5 + room.0 * steady.max(bunch * on_the_wire(self.bytes as f64) / (deadline_ms / 1e4))
     }
 }
 
@@ -29,14 +42,14 @@ fn on_the_wire(bytes: f64) -> f64 {
 }
 
 impl Group {
-    /// The rate that is [ample](TrafficKeys::ample_mbit) for the streams of one connection that go
+    /// The rate that is [needed](TrafficKeys::needed_mbit) for the streams of one connection that go
     /// in `direction` with at least this `priority`. Any of them may wait behind another, so the
     /// shortest deadline counts for all. A stream of lower priority can be one message ahead of them.
-    pub(crate) fn ample_mbit(
+    pub(crate) fn needed_mbit(
         &self,
-        direction: Direction,
-        priority: Priority,
+        (direction, priority): (Direction, Priority),
         deadline_ms: f64,
+        room: Room,
     ) -> f64 {
         let specs = self.specs(deadline_ms).filter(|spec| spec.direction == direction);
         let urgent = specs.clone().filter(|spec| spec.priority <= priority);
@@ -44,7 +57,7 @@ impl Group {
         let ahead =
             specs.filter(|spec| spec.priority > priority).map(|spec| spec.traffic.bytes).max();
         let ahead = ahead.map_or(0.0, |bytes| on_the_wire(bytes as f64) / (shortest_ms / 1e4));
-        ahead + urgent.map(|spec| spec.traffic.ample_mbit(shortest_ms)).sum::<f64>()
+        room.0 * ahead + urgent.map(|spec| spec.traffic.needed_mbit(shortest_ms, room)).sum::<f64>()
     }
 }
 
@@ -57,6 +70,15 @@ impl HopKeys {
     /// The round trip, with the worst jitter.
     pub(crate) fn longest_round_trip(&self) -> Nanos {
         Direction::BOTH.map(|direction| self.longest_delay(direction)).iter().sum()
+    }
+
+    /// Whether its losses are no worse than those of the port's radios.
+    pub(crate) fn loses_like_the_port(&self) -> bool {
+        let longest_run =
+            if self.burst_shape == Some(BurstShape::Fixed) { PORT_BURST } else { 2.0 };
+        self.spoiled_share() <= 0.05
+            && self.burst_ms.is_none_or(|ms| ms <= 10.0)
+            && self.burst_packets.is_none_or(|run| run <= longest_run)
     }
 
     /// The share of datagrams that is lost or corrupted.
@@ -81,20 +103,33 @@ impl Scenario {
     /// Whether `path` is fast enough to carry `stream` by itself while it has no fault. Its losses
     /// are not considered.
     ///
-    /// It must have an [ample](Group::ample_mbit) rate and the MTU that the transport is told. The
+    /// It must have the [needed](Group::needed_mbit) rate and the MTU that the transport is told. The
     /// age that a receiver can prove is the round trip less the claimed return delay
     /// (`docs/clocks.md`). That must leave 3 ms for timers, and 30% of the deadline for sending.
-    pub(crate) fn is_fast_enough(&self, stream: StreamRef, path: usize) -> bool {
+    pub(crate) fn is_fast_enough(&self, stream: StreamRef, path: usize, room: Room) -> bool {
         let (keys, spec) = (&self.paths[path], self.stream(stream));
         let back = spec.direction.reversed();
         let claimed = if keys.unknown_delay { 0 } else { self.least_delay(path, back) };
         let age_ms = time::as_millis(keys.longest_round_trip() - claimed);
-        let ample_mbit =
-            self.group(stream.main).ample_mbit(spec.direction, spec.priority, self.deadline_ms);
-        let ample = |hop| self.rate(stream.main, path, hop) >= ample_mbit * 1e6;
+        let is_wide =
+            |hop| self.rate(stream.main, path, hop) >= self.needed_mbit(stream, room) * 1e6;
         age_ms + 3.0 <= 0.7 * spec.deadline_ms
             && keys.radio.is_none()
-            && Hop::BOTH.into_iter().all(|hop| ample(hop) && keys.hop(hop).real_mtu.is_none())
+            && Hop::BOTH.into_iter().all(|hop| is_wide(hop) && keys.hop(hop).real_mtu.is_none())
+    }
+
+    /// The rate that `stream` [needs](Group::needed_mbit), with those that it may wait behind.
+    pub(crate) fn needed_mbit(&self, stream: StreamRef, room: Room) -> f64 {
+        let spec = self.stream(stream);
+        self.group(stream.main).needed_mbit((spec.direction, spec.priority), self.deadline_ms, room)
+    }
+
+    /// Whether no fault strikes `path`, but for replays and forgeries.
+    pub(crate) fn is_spared(&self, path: &Path) -> bool {
+        self.faults.iter().all(|Fault { action, .. }| {
+            action.path() != Some(&path.name)
+                || matches!(action, Action::Replay { .. } | Action::Garbage { .. })
+        })
     }
 
     /// When each rival of `stream`'s receiver starts that may take the stream over.

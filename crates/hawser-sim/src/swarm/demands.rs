@@ -4,8 +4,8 @@ use hawser_proto::Policy;
 
 use super::dice::round;
 use super::mix::{BULK, LOG};
-use crate::scenario::{Action, AlsoExpect, DRIVER_TIMEOUT, Expect, Hop, HopKeys, Priority};
-use crate::scenario::{Scenario, TrafficKeys};
+use crate::scenario::{AlsoExpect, DRIVER_TIMEOUT, Expect, Hop, HopKeys, Priority};
+use crate::scenario::{Room, Scenario, TrafficKeys};
 use crate::time;
 
 /// Promise 6. It applies to every outage, whatever caused it.
@@ -48,7 +48,7 @@ pub(super) fn set_demands(scenario: &mut Scenario, least_seconds: f64) {
         demands(traffic, scenario.deadline_ms);
     scenario.expect = Expect {
         stall_ms,
-        resume_ms: (is_busy(traffic) && only_ends_fail(scenario)).then_some(RESUME_MS),
+        resume_ms: (is_busy(traffic) && has_a_whole_path(scenario)).then_some(RESUME_MS),
         heal_ms,
         healed_on_time,
         recovers_fully: !scenario.faults.is_empty(),
@@ -81,37 +81,39 @@ fn is_busy(traffic: &TrafficKeys) -> bool {
     traffic.pps >= 100.0 && traffic.off_s.is_none()
 }
 
-/// With paths as short as the port's and none of them broken, no loss excuses a slow resumption.
-fn only_ends_fail(scenario: &Scenario) -> bool {
-    let spares_the_paths = |action: &Action| {
-        action.path().is_none() || matches!(action, Action::Replay { .. } | Action::Garbage { .. })
-    };
-    scenario.faults.iter().all(|fault| spares_the_paths(&fault.action))
-        && scenario.deadline_ms <= 60.0
+/// With a fit path that is as short as the port's and is never broken, no loss excuses a slow resumption.
+fn has_a_whole_path(scenario: &Scenario) -> bool {
+    scenario.deadline_ms <= 60.0
+        && fit_paths(scenario, Room::ENOUGH).any(|index| scenario.is_spared(&scenario.paths[index]))
 }
 
-/// Whether some path is fit to carry all streams but a bulk stream at once while nothing is broken, even by the cautious bound
-/// on a message's age that its return trip gives.
-pub(super) fn is_viable(scenario: &Scenario) -> bool {
+/// The paths that are fit to carry all streams but a bulk stream at once while nothing is broken, even by the cautious bound
+/// on a message's age that their return trip gives.
+pub(super) fn fit_paths(scenario: &Scenario, room: Room) -> impl Iterator<Item = usize> {
     // Without repairs, a long message needs every one of its pieces to come.
     let mtu = scenario.paths.iter().map(|path| usize::from(path.mtu)).min().unwrap_or_default();
     let longest =
         scenario.streams[0].specs(scenario.deadline_ms).map(|spec| spec.traffic.bytes).max();
     let pieces = 1 + longest.unwrap_or_default() / (mtu - 200);
     let unrepaired = scenario.transport.policy == Some(Policy::Copies);
-    let most_loss = if unrepaired { (0.25 / pieces as f64).min(0.05) } else { 0.05 };
-    scenario.paths.iter().enumerate().any(|(index, path)| {
-        let mild = |hop: &HopKeys| {
-            hop.spoiled_share() <= most_loss
-                && hop.burst_ms.is_none_or(|ms| ms <= 10.0)
-                && hop.burst_packets.is_none_or(|run| run <= 2.0)
-        };
+    let most_loss = if unrepaired { 0.25 / pieces as f64 } else { 1.0 };
+    (0..scenario.paths.len()).filter(move |&index| {
+        let path = &scenario.paths[index];
+        let mild = |hop: &HopKeys| hop.spoiled_share() <= most_loss && hop.loses_like_the_port();
         time::as_millis(path.longest_round_trip()) <= 160.0
             && Hop::BOTH.into_iter().all(|hop| mild(path.hop(hop)))
             && (0..scenario.stream_count()).all(|main| {
                 scenario.streams_of(main).all(|stream| {
-                    scenario.stream(stream).name == BULK || scenario.is_fast_enough(stream, index)
+                    scenario.stream(stream).name == BULK
+                        || scenario.is_fast_enough(stream, index, room)
                 }) && scenario.rivals_reach(main, index)
             })
+    })
+}
+
+/// Whether some path is fit with room to spare: it has an ample rate, and loses at most two packets in a row.
+pub(super) fn is_viable(scenario: &Scenario) -> bool {
+    fit_paths(scenario, Room::AMPLE).map(|index| &scenario.paths[index]).any(|path| {
+        [path.near, path.far].iter().all(|hop| hop.burst_packets.is_none_or(|run| run <= 2.0))
     })
 }

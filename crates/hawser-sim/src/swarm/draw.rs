@@ -1,8 +1,8 @@
 //! Draws a random scenario: its paths and clocks, around its streams and faults.
 //!
 //! Most of it may be as bad as it likes. But the promises are owed only where physics and the
-//! operator's claims allow, so one path must be fit to carry all streams once the faults are over,
-//! and what the transport is told of it is true.
+//! operator's claims allow, so one path must be fit to carry all streams once the faults are over.
+//! [`tight`](super::tight) then takes some of the room from such paths.
 
 use hawser_proto::Policy;
 
@@ -12,8 +12,9 @@ use super::faults::draw_faults;
 use super::impairments::{impairments, real_mtu};
 use super::mix::{Mix, is_affordable};
 use super::streams;
+use super::tight::tighten;
 use crate::scenario::{ClockKeys, Direction, Expect, Group, HopKeys};
-use crate::scenario::{Hop, Options, Path, Priority, Radio, Scenario, Stalls, Swing};
+use crate::scenario::{Hop, Options, Path, Priority, Radio, Room, Scenario, Stalls, Swing};
 use crate::seed::Seed;
 
 /// The most that each end's clock is off true time, so 200 ppm between them.
@@ -21,6 +22,11 @@ const MOST_DRIFT_PPM: f64 = 100.0;
 
 /// The scenario that `seed` stands for.
 pub fn draw(seed: u64) -> Scenario {
+    tighten(draw_with_room(seed))
+}
+
+/// The same before its fit paths are made narrower or lose longer bursts, or their rates are kept secret.
+pub fn draw_with_room(seed: u64) -> Scenario {
     let mut dice = Dice(Seed(seed).named("swarm").rng());
     // Fewer candidates with many streams are viable, so their number is drawn first.
     let also = streams::also_count(&mut dice);
@@ -44,8 +50,8 @@ fn candidate(seed: u64, also: usize, mix: Option<Mix>, dice: &mut Dice) -> Scena
     let mut group = streams::group(dice, also, seconds, off_s);
     mix.iter().for_each(|mix| mix.add_streams(dice, &mut group));
     let after_faults_s = mix.map_or(0.0, |mix| mix.seconds_after_faults(&group));
-    let [forward, back] =
-        Direction::BOTH.map(|direction| group.ample_mbit(direction, Priority::Low, deadline_ms));
+    let [forward, back] = Direction::BOTH
+        .map(|direction| group.needed_mbit((direction, Priority::Low), deadline_ms, Room::AMPLE));
     let ample_mbit = forward.max(back).max(mix.map_or(0.0, |mix| mix.least_mbit(dice)));
     let count = dice.pick(&[1, 1, 1, 2, 2, 2, 3, 3, 3, 3, 3, 4, 5, 8]);
     let good = dice.0.usize(..count);

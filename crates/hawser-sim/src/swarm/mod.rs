@@ -10,6 +10,7 @@ mod mix;
 mod networks;
 mod shrink;
 mod streams;
+mod tight;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -21,7 +22,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 pub use self::against_copies::{Comparison, Worse, against_copies};
-pub use self::draw::draw;
+pub use self::draw::{draw, draw_with_room};
 pub use self::networks::draw_network;
 use crate::scenario::Scenario;
 
