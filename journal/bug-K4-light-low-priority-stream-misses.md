@@ -1,6 +1,6 @@
 # K4. A light stream of low priority misses up to 2.3% after a cut
 
-Status: fixed in part
+Status: fixed
 
 **How it shows.** A stream of low priority and 0.6 Mbit/s misses 0.18%, and one of 1 Mbit/s 2.3%. Beside 20 Mbit/s of high priority in fades, light streams miss 0.23 and 0.31%.
 
@@ -13,8 +13,8 @@ The heavy stream's repairs leave that room, and the light packets overtake it. A
 
 **The first case** (`run k4`) misses 0.003% and 0.028% in two files, against 0.15% and 2.3%. In 200 random mixes, 54 light streams of low priority fit. They miss about 0.01% on average, against 0.5%.
 
-**What is left.** Beside 20 Mbit/s of high priority in fades, the light streams miss 0.15% and 0.11%, against 0.23% and 0.31%. They have room now, and plan too few repairs, as the large stream does (0.11%): see K1 and K10.
-Since the fix of K1, the main stream misses about 0.05% on 12 fresh seeds, and 0.1002% on the seed of its file. Expected to fail: `open/k4-large-urgent-stream.toml`.
+**Beside a large stream.** With 20 Mbit/s of high priority in fades, the light streams still missed 0.15% and 0.11%, against 0.23% and 0.31%. They had room, but planned too few repairs, as the large stream did (0.11%): see K1 and K10.
+With the fixes of K1 and K3, `found/k4-large-urgent-stream.toml` passes, also on seeds 1 to 12. The light streams miss at most 0.07% there. The large one has little margin: it misses up to 0.1% (see K10).
 
 **Cost.** Priority is no longer strict for that tenth of a path. A stream of lower priority that is not light still gets only what the higher ones and their redundancy leave.
 
