@@ -18,8 +18,16 @@ suspension is taken to be from before it.
 ## The attack
 
 **Open.** A `valid_until` that an application keeps through a suspension does not run out, because it is on `CLOCK_MONOTONIC`. No value on that clock can. Only another clock in every
-interface would mend it, and every application would then have to change. That was not tried. Expected failure: `a_time_that_an_application_keeps_through_a_suspension_has_passed`.
+interface would mend it, and every application would then have to change. Expected failure: `a_time_that_an_application_keeps_through_a_suspension_has_passed`.
 
 With the time asleep left out of the clock, both unit tests failed. The test on a real process still passed, since the fix of N11 also loses that message. It now demands that there is no `drift_exceeded` too, and fails without the fix.
 
 **The changed tests** were read again. The log's format test is as strict, with its new neighbour. The gateway's fixture allows 1 ms in `valid_until`, since each conversion reads the clocks; every other field is still exact.
+
+## The second attempt
+
+**Fixed for Rust, C and Python.** A message has an expiry on Hawser's own clock, which can be kept: `Message::expiry`, `hawser_has_expired` and `Message.has_expired`. `valid_until` is unchanged, so no application breaks, but one must ask the expiry to gain.
+C's event has one more field, at its end. Test: `an_expiry_that_is_kept_through_a_suspension_has_passed`, from C.
+
+**No fix for a kept number on `CLOCK_MONOTONIC`.** The application compares two numbers and calls nothing. Both are the same with and without the suspension. That leaves a gateway's frames, whose readers would break on another clock.
+Such an application can see a suspension itself, as [the guide](../docs/clocks.md#from-where-to-where) says. A `late` frame after waking was not tried; it would come behind the message.

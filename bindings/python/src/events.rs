@@ -90,6 +90,7 @@ fn describe<'py>(
             let fields = fields! {
                 py, data = PyBytes::new(py, message), epoch = message.epoch().0, seq = message.seq(),
                 age = message.age().as_secs_f64(), valid_until_ns = message.valid_until_nanos(),
+                _expiry = message.expiry().to_bits(),
             };
             ("Message", fields)
         }

@@ -200,10 +200,15 @@ fn public_key(key: &str) -> PyResult<String> {
     Ok(config::parse::<hawser::PrivateKey>(key, "key")?.public().to_string())
 }
 
+#[pyfunction]
+fn has_expired(expiry: u64) -> bool {
+    hawser::Expiry::from_bits(expiry).has_passed()
+}
+
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{Endpoint, Peer, Queue, Sender, generate_key, public_key};
+    use super::{Endpoint, Peer, Queue, Sender, generate_key, has_expired, public_key};
 
     #[pymodule_export]
     const MAX_MESSAGE: usize = hawser::MAX_MESSAGE;

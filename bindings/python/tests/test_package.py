@@ -90,6 +90,7 @@ class Connected(unittest.TestCase):
             self.assertEqual((event.peer, event.stream), ("console", "commands"))
             self.assertEqual((event.epoch, event.seq, event.data), (self.epoch, seq, message))
             self.assertTrue(event.age >= 0.25 and time.monotonic_ns() < event.valid_until_ns)
+            self.assertFalse(event.has_expired())
         stats = self.at_crane.stats()
         self.assertTrue(stats.connected and stats.paths["direct"].bytes_received > hawser.MAX_MESSAGE)
         self.assertEqual(stats.streams["commands"].received, len(messages))
@@ -105,6 +106,7 @@ class Connected(unittest.TestCase):
         self.assertEqual((type(late), late.numbers), (hawser.Late, range(1, 2)))
         self.assertEqual((type(lost), lost.numbers), (hawser.Lost, range(2, 3)))
         self.assertEqual(kept.data, b"released")
+        self.assertTrue(kept.has_expired())
 
     def test_a_sender_is_told_what_it_shed_and_that_a_stream_is_refused(self):
         events = self.at_console.events()

@@ -248,7 +248,8 @@ typedef struct hawser_event {
   size_t len;
   // An upper limit on the message's age when it was returned.
   uint64_t age_ns;
-  // Until `hawser_now_ns` reaches this, the message is provably within its deadline.
+  // Until `hawser_now_ns` reaches this, the message is provably within its deadline. That clock
+  // stands still while the host is suspended, so keep `expiry` and not this.
   uint64_t valid_until_ns;
   // What is wrong and what to do, or a console's name.
   const char *text;
@@ -259,6 +260,8 @@ typedef struct hawser_event {
   bool survives_a_cut;
   // The share of about the last second's messages that the receiver reported as lost, from 0 to 1.
   double missed;
+  // The end of the message's time, for `hawser_has_expired`. It may be kept after the event is freed.
+  uint64_t expiry;
 } hawser_event;
 
 // What the receiver will know a message as, whether it is delivered or lost. It will not grow.
@@ -393,6 +396,10 @@ uint64_t hawser_now_ns(void);
 
 // Why this thread's last failed call failed. The string lasts until another of its calls fails.
 const char *hawser_error(void);
+
+// Whether the message with this `expiry` may be late by now, also if the host was suspended meanwhile. Ask just
+// before an act that must not be late.
+bool hawser_has_expired(uint64_t expiry);
 
 // Frees an event, which may be null. Any thread may do so, also after its receiver has been freed.
 //

@@ -87,7 +87,8 @@ pub struct hawser_event {
     pub len: usize,
     /// An upper limit on the message's age when it was returned.
     pub age_ns: u64,
-    /// Until `hawser_now_ns` reaches this, the message is provably within its deadline.
+    /// Until `hawser_now_ns` reaches this, the message is provably within its deadline. That clock
+    /// stands still while the host is suspended, so keep `expiry` and not this.
     pub valid_until_ns: u64,
     /// What is wrong and what to do, or a console's name.
     pub text: *const c_char,
@@ -98,6 +99,8 @@ pub struct hawser_event {
     pub survives_a_cut: bool,
     /// The share of about the last second's messages that the receiver reported as lost, from 0 to 1.
     pub missed: f64,
+    /// The end of the message's time, for `hawser_has_expired`. It may be kept after the event is freed.
+    pub expiry: u64,
 }
 
 /// An event as C sees it, followed by what that points into.
@@ -125,6 +128,7 @@ impl Owned {
                 len: message.len(),
                 age_ns: nanos(message.age()),
                 valid_until_ns: message.valid_until_nanos(),
+                expiry: message.expiry().to_bits(),
                 ..of(HAWSER_MESSAGE)
             },
             Event::Lost(numbers) => of_range(HAWSER_LOST, numbers, None),
@@ -184,8 +188,16 @@ impl hawser_event {
             rate_bps: 0,
             survives_a_cut: false,
             missed: 0.0,
+            expiry: 0,
         }
     }
+}
+
+/// Whether the message with this `expiry` may be late by now, also if the host was suspended meanwhile. Ask just
+/// before an act that must not be late.
+#[unsafe(no_mangle)]
+pub extern "C" fn hawser_has_expired(expiry: u64) -> bool {
+    hawser::Expiry::from_bits(expiry).has_passed()
 }
 
 /// Frees an event, which may be null. Any thread may do so, also after its receiver has been freed.

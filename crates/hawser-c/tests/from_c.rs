@@ -81,6 +81,13 @@ fn misuse_lateness_and_closing_are_all_reported() {
 }
 
 #[test]
+fn an_expiry_that_is_kept_through_a_suspension_has_passed() {
+    run(r#"sed -i 's/deadline = "[0-9]*ms"/deadline = "10s"/' sender.toml receiver.toml
+        cc $STRICT "$HERE/tests/suspended.c" $(pkg-config --cflags --libs hawser)
+        timeout 60 ./a.out"#);
+}
+
+#[test]
 fn a_standby_with_no_file_takes_a_crane() {
     let address = hawser_testkit::reserve_address();
     let state = TempDir::new_in(hawser_testkit::in_memory()).unwrap();

@@ -46,8 +46,8 @@ mod error;
 #[doc(inline)]
 pub use config::{ConfigError, Direction, PathBuilder, PeerBuilder, StreamBuilder};
 pub use endpoint::{
-    Alarm, Endpoint, Event, Events, Message, PathStats, Peer, PeerStats, Receiver, RecvError,
-    SendError, Sender, Sent, Stream, StreamStats, TargetRate, generate_key,
+    Alarm, Endpoint, Event, Events, Expiry, Message, PathStats, Peer, PeerStats, Receiver,
+    RecvError, SendError, Sender, Sent, Stream, StreamStats, TargetRate, generate_key,
 };
 pub use error::Error;
 #[doc(inline)]

@@ -1,6 +1,8 @@
 """What a stream tells its program. Later versions may add events, and fields to them."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+
+from . import _native
 
 
 @dataclass(frozen=True, kw_only=True, slots=True)
@@ -25,7 +27,12 @@ class Message(Event):
     age: float
     """An upper limit on how long before its return it was sent, in seconds."""
     valid_until_ns: int
-    """Until `time.monotonic_ns()` reaches this, it is provably within its deadline."""
+    """Until `time.monotonic_ns()` reaches this, it is provably within its deadline, unless the host is suspended."""
+    _expiry: int = field(default=0, repr=False, compare=False)
+
+    def has_expired(self) -> bool:
+        """Whether it may be late by now, also if the host was suspended. Ask just before an act that must not be late."""
+        return _native.has_expired(self._expiry)
 
 
 @dataclass(frozen=True, kw_only=True, slots=True)

@@ -3,11 +3,12 @@ from typing import Any, final
 
 from ._config import Receive, Send
 
-__all__ = ["Endpoint", "Peer", "Queue", "Sender", "generate_key", "public_key", "MAX_MESSAGE"]
+__all__ = ["Endpoint", "Peer", "Queue", "Sender", "generate_key", "has_expired", "public_key", "MAX_MESSAGE"]
 
 MAX_MESSAGE: int
 
 def generate_key() -> str: ...
+def has_expired(expiry: int) -> bool: ...
 def public_key(key: str) -> str: ...
 @final
 class Endpoint:

@@ -31,7 +31,7 @@ use hawser_proto::PrivateKey;
 use parking_lot::Mutex;
 
 use self::adapter::LibraryAdapter;
-pub use self::event::{Alarm, Event, Message, TargetRate};
+pub use self::event::{Alarm, Event, Expiry, Message, TargetRate};
 use self::events::Queue;
 pub use self::events::{Events, Receiver, RecvError};
 pub use self::peer::Peer;
