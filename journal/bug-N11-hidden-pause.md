@@ -38,7 +38,7 @@ The receiver's decisions depend only on the packets that it gets and on its own 
    Test: `a_short_pause_in_which_the_route_grows_as_much_makes_nothing_silently_late`.
 3. **Both ends paused together,** with the network between them. No clock and no packet differs from a history with no pause.
 
-**Left, though not proved impossible.** A pause of under about 1 ms is not seen. One of under 2 ms, or a short one in a session's first half second, lowers the floor, but the few messages
+**Left at first** (see [the second attempt](#the-second-attempt)). A pause of under about 1 ms is not seen. One of under 2 ms, or a short one in a session's first half second, lowers the floor, but the few messages
 that waited through it are not named: that is the price of no false reports. A pause under `clock_error` makes that claim false: see [N16](bug-N16-false-claims.md).
 
 ## The attack
@@ -54,7 +54,7 @@ The outside check (`clocks-hidden-briefly`) was broken at both of the two seeds 
 
 After that, three seeds of that case and the five other cases of clocks held.
 
-**Open,** each with an expected failure:
+**Open then,** and taken up in the second attempt:
 
 - A pause of the sender within about 100 ms after one of the receiver. The first echo then restores the floor, as after a queue that drains for a moment.
 - A pause of under 2 ms, and a short one in a session's first 25 heartbeats. The first attempt had no such limit at a session's start, and gave false reports. N17 shows that a busy host's noise already reaches 2 ms. They were not tried again.
@@ -74,4 +74,48 @@ One more engineer read c763fad6 and 41fb7a53. The loopback tests have their exac
 
 **A cost that a larger run showed.** On 2,800 fresh port days, f9645b3a missed 0.00097%, against 0.00070% for 2b92335. The difference is 0.00028 ± 0.00005, and no day missed over 0.1%.
 Nearly all of it is on the days on which a route gets longer: 0.003% more on average, and 0.048% at worst (seeds 996002522 and 996000256). On four of the worst days, a build with the first fixes of the clocks
-missed 11 to 34 messages, and a build of the same hour without them 0 to 9. So the likely cause is the floor that falls when the route is short again. That was not traced. Issue 31 asks for no more misses than 2b92335 has, so this is still to mend.
+missed 11 to 34 messages, and a build of the same hour without them 0 to 9. So the likely cause is the floor that falls when the route is short again. That was not traced. Issue 31 asks for no more misses than 2b92335 has. It is mended below.
+
+## The second attempt
+
+**The cost on port days is mended.** When the fibre's route had been long for a second, 5G was watched. The fibre's return then counted as a fall of 17 ms, though 5G showed none. Now a path is compared only with its own level,
+and one that has just fallen waits a second before it is watched. Test: `a_route_that_is_short_again_costs_no_margin_while_another_path_is_heard`. On 1,147 fresh port days 2b92335 missed 427 messages, and this fix 410. The run was to have 2,000 days, and was stopped for time.
+
+**The rule for a doubt is now one sum.** Each fall adds to the pause that is feared, and each round trip limits it. What is left is reported, unless the delivery's margin of 0.5 ms covers it.
+
+| was silently late | fix |
+| --- | --- |
+| A pause of under 2 ms | There is no tolerance above the margin. A small doubt gets two seconds to clear. A margin of 2 ms was not tried: a steady latency of 58 ms leaves only that much |
+| A pause in a session's first 25 heartbeats | That exception is gone |
+| A pause of the sender 60 ms after the receiver's | Only the first answer clears a doubt without the ceiling staying low |
+| A route that grew up to two seconds before | Eight equally slow packets are a new level. From the fourth, the next quickest path is watched |
+| A pause of each end within one round trip left a floor too high for good | A sudden rise without the ceilings needs a second round trip |
+| A pause of the sender before the first floor, or one that began a conflict of claims, hid a later one of the receiver | The levels rise then too, and overtaken heartbeats are left out |
+| A doubt was cleared by another path's ceiling, or by a step that was taken for jitter | It keeps its path, and a single step is no jitter |
+| A path that was cut got back a floor that no echo had restored | It gets back only what the watched path does |
+
+The first three have their former expected failures as tests. The rest were found by `adversity/random_pauses.rs`. Those four tests failed before. On its first 400 days, 5,519 messages were silently late before, on 13 days, and 3 on 2 days after.
+Of 3,000 days, 25 had a silently late message. One had no excuse, and is the table's last row. The test's excuses are those below.
+
+**What is left.** Cases 1 to 3 above, and these forms of them:
+
+- **The sender pauses before a report has reached it** since the receiver's pause. The heartbeats were quick for a moment, and every report took its usual time: just a queue that drained briefly.
+  The same holds for the other order, with a queue that stood briefly. Test: `a_pause_of_the_sender_before_any_report_has_reached_it_makes_nothing_silently_late`.
+  The real limit is up to 60 ms longer than this proof's, since a heartbeat, a report and an echo each wait for a tick. Sending them at once was not tried.
+- **The forward delay has just grown:** by jitter, by a route in the last eight heartbeats, or by a queue in the last two seconds. The samples are those of a burst that drains while a queue forms on the way back. To name these is possible, but would make [N17](bug-N17-false-late.md) an everyday event.
+- By reading: a pause of under 0.5 ms, if the hand-over has also used up the margin.
+
+**Tried, and failed.** Moving the watch to any path that was at its usual level, whenever the watched one had a queue. A path with a long route was then watched when it returned: 1,613 misses on 2,000 days, against 385.
+
+**Cost.** A pause of the sender without a rise of the ceilings, or a lucky report, raises the floor a round trip later. Of 2,000 fresh seeds of the swarm one failed, 771501831, by a late report of a loss. It fails at 2b92335 too.
+
+| real processes | cores | result |
+| --- | --- | --- |
+| the six `clocks-` cases | overloaded tenfold | none silently late; `clocks-slewed` broke `recovers`, with the proxies up to 68 ms late |
+| the same | idle | all held; the three with no hidden pause named nothing late |
+| `clocks.py suspend`, `suspend ordered b froze`, `hidden 45` | overloaded tenfold | none silently late |
+| `clocks.py suspend 50ms b froze` | overloaded, then idle | the streams did not start; then none silently late |
+
+**A changed test.** `the_bound_overestimates_by_the_fastest_return_delay_and_loosens_by_drift` now needs two quick round trips to tighten the bound, and asserts that one does not.
+
+With this fix alone, `reported/narrow-path-at-a-thread-that-batches-more.toml` missed 54 where 48 are allowed, and 47 before. Four other seeds differed by at most 2. What made it marginal is mended in [X1](bug-X1-narrow-path-multiplies-packets.md#a-cut-during-the-wait).

@@ -1,5 +1,5 @@
 # N16. A false `min_delay` or `clock_error` can make messages silently late
-Status: open
+Status: fixed in part
 
 **How it shows.** A path takes 61 ms forward and 8 ms back, and the file claims 14 ms back. Or the receiver's wall clock is 7 ms behind, and the file claims 1 ms. Messages are then delivered 61 ms old, with no alarm.
 
@@ -19,5 +19,7 @@ The fix of C1 excused four conflicts a minute. So a false `min_delay` that only 
 
 - **Fixed for a quick heartbeat.** One gap cannot make a ceiling conflict with the floors both before and after it. So that gets no excuse. Test: `a_false_min_delay_that_one_quick_heartbeat_exposes_is_dropped`.
   A pause of the receiver, and one of the sender within a second, can now cost a true claim, with its alarm.
-- **Open for a quick report.** All its limits also fit a hidden pause of the receiver, with a true claim. To drop the claim there would bring back the false alarms of C1. No other rule was tried.
-  Expected failure: `a_false_min_delay_that_one_quick_report_exposes_is_dropped`.
+- **At first open for a quick report.** All its limits seemed to fit a hidden pause of the receiver, with a true claim. To drop the claim there would bring back the false alarms of C1.
+- **Then fixed for a quick report too** (`clock/excuses.rs`). That proof left out the ceilings from before the report left, with which a pause of the receiver makes no conflict. A report that conflicts with those and with a later one gets no excuse,
+  so the claim is dropped and what it may have made late is named. The former expected failure is the test, and failed before. A pause of the sender, and one of the receiver within a second, can now cost a true claim, with its alarm.
+- **What is left** is a round trip that is quick both ways at once, under five times a minute, where neither half conflicts with another sample. That is what one pause of the receiver looks like with a true claim, so the proof above covers it.

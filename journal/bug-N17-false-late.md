@@ -26,3 +26,7 @@ earlier numbers. So ends with no claim are judged exactly only in virtual time. 
 
 The other tests of real processes were read for a false `late`, which names only messages with less time left than the fall. Those that forbid one have deadlines of 1.5 s or more: the library's `connections`, C, Python, `reload` and `modems`.
 A fall that large needs a queue as long. The others, GStreamer's, the lab's and the independent checker, pass over such a report or assert no rate. None was changed for this.
+
+**With the second attempt at N11.** A report now begins at the last echo that reached the floor, and not two seconds earlier, unless a claim is in doubt. Test: `what_was_delivered_well_before_a_pause_is_not_named`.
+On 400 random days with hidden pauses, 168,900 messages were named though on time, against 191,050. But falls of under 2 ms are now reported too, and name messages that had less left than that. With no hidden pause, at a steady latency
+of 58 ms, one of those days had a false report, where none had before; 620 more days had none. That is the price of [N11](bug-N11-hidden-pause.md#the-second-attempt). The rate on a busy host was not measured again.

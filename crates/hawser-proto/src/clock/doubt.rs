@@ -1,22 +1,26 @@
 //! Whether earlier deliveries were as young as the bound said.
 //!
 //! The floor falls at the first sign of a pause, which costs only margin. A report of lateness is graver, so it
-//! waits until new echoes have had their chance to restore the floor.
+//! waits until new echoes have had their chance. Each fall adds to the pause that is feared, and each round trip
+//! limits it. What is left is reported, unless it is within the margin that every delivery has.
 
-use super::{Correction, Limit, Offset, SUDDEN, UNDATED, falls, nanos};
+use super::falls::{self, Falls};
+use super::{Correction, Limit, Offset, SUDDEN, UNDATED, drift, nanos};
 use crate::{GUARD, TICK, Time, TimeDelta};
 
 /// The doubt is confirmed when a report from this long after the fall has been echoed.
 const CONFIRMED_AFTER: TimeDelta = TimeDelta::from_secs(1);
 /// It is also confirmed if none has been in this time.
 const LONGEST_WAIT: TimeDelta = TimeDelta::from_secs(3);
-/// A floor that is back to within this is restored. The rest may be the jitter of the way back.
-const TOLERANCE: TimeDelta = GUARD;
+/// A fall of at most this is common on a busy host, so the echoes get twice as long to clear it.
+const SMALL: TimeDelta = GUARD;
 
 #[derive(Debug, Default)]
 pub struct Doubt {
     /// A round trip has shown that this end's clock had no long gap before this time.
     vouched_at: Time,
+    /// An echo has reached the floor, so it had not even a short one before this time.
+    supported_at: Time,
     open: Option<Open>,
 }
 
@@ -25,8 +29,8 @@ struct Open {
     /// The floor before it fell, and when that was.
     floor: Limit,
     fell_at: Time,
-    /// A ceiling from when the first echoes had failed to restore it.
-    ceiling: Option<Limit>,
+    /// The watched path and its ceiling, from when the first answer had failed to restore it.
+    ceiling: Option<(usize, Limit)>,
     correction: Correction,
     /// The echo of a report from this time confirms it.
     confirmed_by: Time,
@@ -39,43 +43,58 @@ impl Doubt {
         self.vouched_at = self.vouched_at.max(left);
     }
 
+    /// The echo of a report that `left` at this time is as high as the floor.
+    pub fn support(&mut self, left: Time) {
+        self.supported_at = self.supported_at.max(left);
+    }
+
+    /// A claim that the floor rested on is in doubt, and with it the echoes that have supported the floor.
+    pub fn forget_support(&mut self) {
+        self.supported_at = Time::default();
+    }
+
     /// The floor has fallen from `floor`, by `fall`.
     pub fn raise(&mut self, now: Time, floor: Limit, fall: Offset) {
         // A queue can hide the fall for as long as it takes to become a path's level.
-        let since = self.vouched_at - falls::WINDOW * 2;
+        let since = (self.vouched_at - falls::WINDOW * 2).max(self.supported_at - TICK);
         let correction = Correction { since, until: now, by: TimeDelta::ZERO };
-        let (confirmed_by, due) = (now + CONFIRMED_AFTER, now + LONGEST_WAIT);
+        let (confirmed_by, due) = (now + CONFIRMED_AFTER * 2, now + LONGEST_WAIT);
         let new = Open { floor, fell_at: now, ceiling: None, correction, confirmed_by, due };
         let open = self.open.get_or_insert(new);
-        open.correction.until = now;
         open.floor = std::cmp::max_by_key(open.floor, floor, |it| it.as_floor(now));
         // A great fall needs its own chance to be cleared. But a report must not be put off for ever.
-        if fall > nanos(TOLERANCE) {
-            if open.correction.by <= TOLERANCE {
-                *open = Open { floor: open.floor, ..new };
+        if fall > nanos(SMALL) {
+            if open.correction.by <= SMALL {
+                *open = Open { floor: open.floor, correction: open.correction, ..new };
             }
-            open.ceiling.iter_mut().for_each(|ceiling| ceiling.offset -= fall);
-            open.confirmed_by = confirmed_by.min(open.fell_at + CONFIRMED_AFTER * 2);
+            open.ceiling.iter_mut().for_each(|(_, ceiling)| ceiling.offset -= fall);
+            open.confirmed_by = (now + CONFIRMED_AFTER).min(open.fell_at + CONFIRMED_AFTER * 2);
         }
+        let by = duration(nanos(open.correction.by) + fall);
+        open.correction = Correction { since: since.min(open.correction.since), until: now, by };
     }
 
-    /// Takes in the present floor, the packet's ceiling if it came on the watched path, and that path's jitter.
-    pub fn follow(&mut self, floor: Limit, ceiling: Option<Limit>, jitter: Offset) {
+    /// Takes in the present floor, and the ceiling of a packet on `path`.
+    pub fn follow(&mut self, floor: Limit, path: usize, ceiling: Limit, falls: &Falls) {
+        let ceiling = Some(ceiling).filter(|&it| !falls.is_stale(it));
+        let now = floor.at;
         self.open = self.open.and_then(|mut open| {
-            let mut by = open.floor.as_floor(floor.at) - floor.offset;
-            if let Some(earlier) = open.ceiling {
+            let feared = nanos(open.correction.by);
+            // Both floors are taken back to the time of the fall.
+            let mut by = open.floor.as_floor(now) - floor.offset + 2 * drift(now - open.fell_at);
+            if let Some((watched, earlier)) = open.ceiling {
                 // A pause of the sender restores the floor too, but it raises the ceiling by as much.
-                let risen = ceiling.map(|it| by + it.offset - earlier.as_ceiling(floor.at));
-                let held = nanos(open.correction.by).min(risen.unwrap_or(Offset::MAX));
-                by = if held > jitter { by.max(held) } else { by };
-            } else if self.vouched_at >= open.fell_at + falls::PROMPT {
-                open.ceiling = ceiling;
+                let ceiling = ceiling.filter(|_| path == watched);
+                let risen = ceiling.map(|it| by + it.offset - earlier.as_ceiling(now));
+                let held = feared.min(risen.unwrap_or(Offset::MAX));
+                by = if held > falls.jitter() { by.max(held) } else { by };
+            } else if falls.is_answered(open.fell_at) && falls.is_watched(path) {
+                open.ceiling = ceiling.map(|it| (path, it));
             }
-            open.correction.by = TimeDelta::from_nanos(by.try_into().unwrap_or(u64::MAX));
+            open.correction.by = duration(by.min(feared));
             if self.vouched_at >= open.confirmed_by {
-                open.due = floor.at;
+                open.due = now;
             }
-            // One pause may show as several small falls, so a small one stays open until it is due.
             (by > SUDDEN).then_some(open)
         });
     }
@@ -100,12 +119,15 @@ impl Doubt {
     }
 
     pub fn take_correction(&mut self, now: Time) -> Option<Correction> {
-        let correction = self.unconfirmed();
-        self.open.take_if(|open| open.due <= now).and(correction)
+        Some(self.open.take_if(|open| open.due <= now)?.correction)
     }
 
     /// The correction that will be due, unless new echoes clear the doubt.
     pub fn unconfirmed(&self) -> Option<Correction> {
-        Some(self.open?.correction).filter(|correction| correction.by > TOLERANCE)
+        Some(self.open?.correction)
     }
+}
+
+fn duration(nanos: Offset) -> TimeDelta {
+    TimeDelta::from_nanos(nanos.clamp(0, u64::MAX.into()) as u64)
 }

@@ -64,7 +64,8 @@ fn nothing_is_promised_before_the_first_echo() {
 #[test]
 fn the_bound_overestimates_by_the_fastest_return_delay_and_loosens_by_drift() {
     let mut fixture = Fixture::claiming(TimeDelta::ZERO);
-    for (queued, overestimate) in [(30, 40), (0, 10), (30, 10)] {
+    // One quick round trip may be due to a pause of each end, so it takes two.
+    for (queued, overestimate) in [(30, 40), (0, 40), (0, 10), (30, 10)] {
         fixture.round_trip(ms(queued));
         assert_eq!(fixture.overestimate_ms(), overestimate);
     }

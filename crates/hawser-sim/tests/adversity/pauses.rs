@@ -12,7 +12,7 @@ use crate::rig::*;
 
 const DEADLINE: Nanos = 60 * MS;
 
-fn open(mut rig: Rig) -> Rig {
+pub fn open(mut rig: Rig) -> Rig {
     rig.hostile = Some(MAIN);
     let mut rig = rig.open();
     let phase = rig.rng.u64(..20 * MS);
@@ -32,16 +32,21 @@ fn steady(mut setup: Setup, claims: [u64; 2]) -> Rig {
 }
 
 fn pause(rig: &mut Rig, end: usize, span: Nanos) {
+    stop(rig, end, span, span);
+}
+
+/// The end stands still for `span`, and its clocks miss `hidden` of that.
+pub fn stop(rig: &mut Rig, end: usize, span: Nanos, hidden: Nanos) {
     rig.change_end(end, Change::Pause);
     rig.quiet = end == CONSOLE;
     rig.run(span);
-    rig.ends[end].host.clock.start -= span;
+    rig.ends[end].host.clock.start -= hidden;
     rig.change_end(end, Change::Wake);
     rig.quiet = false;
 }
 
 /// The messages that were delivered after their deadline.
-fn late(rig: &Rig) -> impl Iterator<Item = &SentMessage> {
+pub fn late(rig: &Rig) -> impl Iterator<Item = &SentMessage> {
     let is_late = |it: &&SentMessage| it.delivered_at.is_some_and(|at| at - it.at > DEADLINE);
     rig.history().messages.iter().filter(is_late)
 }
@@ -271,7 +276,64 @@ fn a_pause_of_the_sender_just_after_one_of_the_receiver_makes_nothing_silently_l
         rig.run(60 * MS);
     }
     rig.run(3 * SECOND);
+    assert_eq!(silently_late(&rig), 0);
+}
+
+#[test]
+fn a_pause_of_the_sender_before_any_report_has_reached_it_makes_nothing_silently_late() {
+    let mut rig = steady(Setup::one_clean_path(1), [0, 25]);
+    for end in [CRANE, CONSOLE] {
+        pause(&mut rig, end, 20 * MS);
+        rig.run(5 * MS);
+    }
+    rig.run(3 * SECOND);
     known_bug("N11", "silently late", || assert_eq!(silently_late(&rig), 0, "silently late"));
+}
+
+#[test]
+fn a_route_that_grew_a_moment_ago_does_not_hide_a_short_pause() {
+    let setup = Setup::one_clean_path(1).slowing(Hop::Near, OPENED + SECOND, 15.0);
+    let mut rig = steady(setup, [0, 25]);
+    rig.run(OPENED + SECOND + 300 * MS - rig.now());
+    pause(&mut rig, CRANE, 10 * MS);
+    rig.run(2 * SECOND);
+    assert_eq!(silently_late(&rig), 0);
+}
+
+/// The customer's paths with no loss, and a steady latency of 58 ms.
+fn three_steady_paths(setup: Setup) -> Rig {
+    let mut rig = setup.losing(0.0).streams(1, 500).build();
+    rig.ends[CRANE].config.paths.iter_mut().for_each(|path| path.min_delay = TimeDelta::ZERO);
+    rig.ends[CRANE].set_delivery(Delivery::Steady(TimeDelta::from_millis(58)));
+    open(rig)
+}
+
+#[test]
+fn another_path_shows_a_pause_in_which_the_quickest_route_grows() {
+    let mut rig = three_steady_paths(Setup::kestrel(1).slowing(Hop::Near, OPENED + SECOND, 14.0));
+    rig.run(OPENED + SECOND + 30 * MS - rig.now());
+    pause(&mut rig, CRANE, 6 * MS);
+    rig.run(2 * SECOND);
+    assert_eq!(silently_late(&rig), 0);
+}
+
+#[test]
+fn a_route_that_is_short_again_costs_no_margin_while_another_path_is_heard() {
+    let setup = Setup::kestrel(1).slowing(Hop::Near, OPENED, 95.0);
+    let mut rig = three_steady_paths(setup.slowing(Hop::Near, OPENED + 3 * SECOND, 0.0));
+    rig.run(5 * SECOND);
+    // A lowered floor makes messages look older, so they are handed over sooner.
+    let ages = rig.history().messages.iter().filter_map(|it| Some(it.delivered_at? - it.at));
+    assert!(ages.min().unwrap() > 54 * MS);
+}
+
+#[test]
+fn what_was_delivered_well_before_a_pause_is_not_named() {
+    let mut rig = steady(Setup::one_clean_path(1), [0, 25]);
+    let paused = rig.now();
+    pause(&mut rig, CRANE, 20 * MS);
+    rig.run(2 * SECOND);
+    assert!(named(&rig).count() > 0 && named(&rig).all(|it| it.at > paused - 600 * MS));
 }
 
 #[test]
@@ -323,7 +385,7 @@ fn a_short_pause_in_a_sessions_first_packets_makes_nothing_silently_late() {
     rig.restart_crane(400 * MS).expect("a new session");
     pause(&mut rig, CRANE, 20 * MS);
     rig.run(3 * SECOND);
-    known_bug("N11", "silently late", || assert_eq!(silently_late(&rig), 0, "silently late"));
+    assert_eq!(silently_late(&rig), 0);
 }
 
 #[test]
@@ -335,7 +397,7 @@ fn a_pause_of_under_2_ms_makes_nothing_silently_late() {
     rig.run(588 * MS / 10);
     pause(&mut rig, CRANE, 19 * MS / 10);
     rig.run(3 * SECOND);
-    known_bug("N11", "silently late", || assert_eq!(silently_late(&rig), 0, "silently late"));
+    assert_eq!(silently_late(&rig), 0);
 }
 
 /// The near hop takes so many ms longer towards the crane and back, from each of these times in ms.
@@ -425,5 +487,5 @@ fn a_false_min_delay_that_one_quick_heartbeat_exposes_is_dropped() {
 #[test]
 fn a_false_min_delay_that_one_quick_report_exposes_is_dropped() {
     let alarms = alarms_after_a_quick_moment(20.0, 0.0);
-    known_bug("N16", "no alarm", || assert!(!alarms.is_empty(), "no alarm"));
+    assert_eq!(alarms, [Alarm::MinDelayContradicted { path: FIBRE }]);
 }

@@ -1,0 +1,157 @@
+//! Random days with pauses of either end, hidden or not, among jitter, route changes and cuts.
+//!
+//! The claims are exact and the latency is steady, so any error of the bound shows as a late message. Nothing may be
+//! silently late, except as far as `docs/clocks.md` says that the samples cannot show a pause.
+
+use std::ops::Range;
+
+use fastrand::Rng;
+use hawser_proto::{Delivery, TimeDelta};
+use hawser_sim::scenario::{Action, Fault, Hop, HopKeys};
+use hawser_sim::time::as_seconds;
+
+use crate::pauses::{late, open, stop};
+use crate::rig::*;
+
+const DAY: Range<Nanos> = OPENED + 20 * MS..OPENED + 6 * SECOND;
+/// A round trip, with the waits for a heartbeat, a report and an echo.
+const NEAR: Nanos = 110 * MS;
+
+#[derive(Debug)]
+struct Day {
+    seed: u64,
+    paths: usize,
+    jitter: Nanos,
+    claims_forward: bool,
+    changes: Vec<Trouble>,
+    pauses: Vec<Pause>,
+}
+
+/// One path is cut, or takes so much longer forward and back.
+#[derive(Debug)]
+struct Trouble {
+    path: usize,
+    during: Range<Nanos>,
+    longer: Option<[Nanos; 2]>,
+}
+
+#[derive(Debug)]
+struct Pause {
+    end: usize,
+    during: Range<Nanos>,
+    is_hidden: bool,
+}
+
+/// Evenly spread over the orders of magnitude.
+fn any_length(rng: &mut Rng, range: Range<Nanos>) -> Nanos {
+    (range.start as f64 * (range.end as f64 / range.start as f64).powf(rng.f64())) as Nanos
+}
+
+impl Day {
+    fn draw(seed: u64) -> Self {
+        let rng = &mut Rng::with_seed(seed);
+        let (paths, jitter) = (rng.usize(1..=3), [0, 0, MS / 2, 2 * MS][rng.usize(..4)]);
+        let (mut changes, mut at) = (Vec::new(), DAY.start + rng.u64(..4 * SECOND));
+        while at < DAY.end {
+            let during = at..at + any_length(rng, 50 * MS..4 * SECOND);
+            at = during.end + rng.u64(MS..3 * SECOND);
+            let longer = [(); 2].map(|()| [0, any_length(rng, MS..100 * MS)][rng.usize(..2)]);
+            let longer = (rng.u8(..3) > 0).then_some(longer);
+            changes.push(Trouble { path: rng.usize(..paths), during, longer });
+        }
+        let (mut pauses, mut at) = (Vec::new(), DAY.start + rng.u64(..3 * SECOND));
+        while at < DAY.end && pauses.len() < 4 {
+            let longest = [50 * MS, 50 * MS, 2 * SECOND][rng.usize(..3)];
+            let during = at..at + any_length(rng, MS / 2..longest);
+            at = during.end + any_length(rng, 20 * MS..5 * SECOND);
+            pauses.push(Pause { end: rng.usize(..2), during, is_hidden: rng.u8(..4) > 0 });
+        }
+        Self { seed, paths, jitter, claims_forward: rng.bool(), changes, pauses }
+    }
+
+    fn play(&self) -> Rig {
+        let millis = |nanos: Nanos| nanos as f64 / MS as f64;
+        let mut setup = Setup::kestrel(self.seed).losing(0.0).streams(1, 300);
+        setup.scenario.paths.truncate(self.paths);
+        setup.scenario.paths[FIBRE].far.delay_ms = Some([6.0, 18.0][self.seed as usize % 2]);
+        setup = setup.each_path(|path| path.far.jitter_ms = Some(millis(self.jitter)));
+        for Trouble { path, during, longer } in &self.changes {
+            let path = &setup.scenario.paths[*path];
+            let set =
+                longer.map_or(HopKeys { loss: Some(0.999), ..HopKeys::default() }, |longer| {
+                    let [delay_ms, back_delay_ms] =
+                        longer.map(|it| Some(path.near.delay_ms? + millis(it)));
+                    HopKeys { delay_ms, back_delay_ms, ..HopKeys::default() }
+                });
+            let action = Action::Degrade { path: path.name.clone(), hop: Hop::Near, set };
+            let (at_s, for_s) = (as_seconds(during.start), as_seconds(during.end - during.start));
+            setup.scenario.faults.push(Fault { action, at_s, for_s: Some(for_s), every_s: None });
+        }
+        let mut rig = setup.build();
+        if !self.claims_forward {
+            let paths = &mut rig.ends[CRANE].config.paths;
+            paths.iter_mut().for_each(|path| path.min_delay = TimeDelta::ZERO);
+        }
+        rig.ends[CRANE].set_delivery(Delivery::Steady(TimeDelta::from_millis(58)));
+        let mut rig = open(rig);
+        for Pause { end, during, is_hidden } in &self.pauses {
+            rig.run(during.start - rig.now());
+            let span = during.end - during.start;
+            stop(&mut rig, *end, span, if *is_hidden { span } else { 0 });
+        }
+        let last = self.changes.iter().map(|it| it.during.end).fold(rig.now(), Nanos::max);
+        rig.run(last + 4 * SECOND - rig.now());
+        rig
+    }
+
+    /// By how much a message may be late, because no sample could show the pauses before its delivery.
+    fn excuse(&self, delivered_at: Nanos) -> Nanos {
+        let hidden = |end| self.pauses.iter().filter(move |it| it.is_hidden && it.end == end);
+        let unseen = |pause: &Pause| {
+            let mut near = pause.during.start - NEAR..pause.during.end + NEAR;
+            // No round trip ends while the only path is cut, and a longer route takes longer.
+            for Trouble { during, longer, .. } in &self.changes {
+                match longer {
+                    _ if !overlap(during, &near) => {}
+                    Some([forward, back]) => {
+                        near = near.start - forward - back..near.end + forward + back
+                    }
+                    None if self.paths == 1 => {
+                        near = near.start.min(during.start - NEAR)..near.end.max(during.end + NEAR)
+                    }
+                    None => {}
+                }
+            }
+            let of_sender = hidden(CONSOLE).filter(|it| overlap(&it.during, &near));
+            let just_before = near.start - NEAR..near.end;
+            let grown = self.changes.iter().filter(|it| just_before.contains(&it.during.start));
+            let cover = of_sender
+                .map(|it| length(&it.during))
+                .chain(grown.filter_map(|it| Some(it.longer?[0])));
+            length(&pause.during).min(cover.sum::<Nanos>() + self.jitter)
+        };
+        hidden(CRANE).filter(|it| it.during.start < delivered_at).map(unseen).sum()
+    }
+}
+
+fn overlap(one: &Range<Nanos>, other: &Range<Nanos>) -> bool {
+    one.start < other.end && other.start < one.end
+}
+
+fn length(span: &Range<Nanos>) -> Nanos {
+    span.end - span.start
+}
+
+#[test]
+fn a_message_is_silently_late_only_by_a_pause_that_no_sample_could_show() {
+    // The later seeds each once showed a fault.
+    for seed in (0..40).chain([88, 108, 227, 317, 424, 521, 552, 685, 965, 967, 1_465, 2_747]) {
+        let day = Day::draw(seed);
+        let rig = day.play();
+        for message in late(&rig).filter(|it| !it.is_named_late) {
+            let at = message.delivered_at.unwrap();
+            let (sent, by) = (message.at, at - message.at - 60 * MS);
+            assert!(by <= day.excuse(at), "sent at {sent}, late by {by}: {day:?}");
+        }
+    }
+}
