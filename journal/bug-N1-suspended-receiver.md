@@ -31,3 +31,5 @@ C's event has one more field, at its end. Test: `an_expiry_that_is_kept_through_
 
 **No fix for a kept number on `CLOCK_MONOTONIC`.** The application compares two numbers and calls nothing. Both are the same with and without the suspension. That leaves a gateway's frames, whose readers would break on another clock.
 Such an application can see a suspension itself, as [the guide](../docs/clocks.md#from-where-to-where) says. A `late` frame after waking was not tried; it would come behind the message.
+
+One more engineer read this, and found no fault. The library allocates C's event, so older programs are not affected by its new field; a new program can check `size`. No real host was suspended.

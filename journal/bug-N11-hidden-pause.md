@@ -119,3 +119,22 @@ Of 3,000 days, 25 had a silently late message. One had no excuse, and is the tab
 **A changed test.** `the_bound_overestimates_by_the_fastest_return_delay_and_loosens_by_drift` now needs two quick round trips to tighten the bound, and asserts that one does not.
 
 With this fix alone, `reported/narrow-path-at-a-thread-that-batches-more.toml` missed 54 where 48 are allowed, and 47 before. Four other seeds differed by at most 2. What made it marginal is mended in [X1](bug-X1-narrow-path-multiplies-packets.md#a-cut-during-the-wait).
+
+## The attack on the second attempt
+
+Four faults were found by reading it. Each test failed before its fix.
+
+| fault | fix | test |
+| --- | --- | --- |
+| Each great fall began a small doubt's wait again. So a queue that kept draining put off the report for ever, and a message was **silently late** | The report comes at most four seconds after the first fall, and drift since then does not shrink it. Drivers remember 6.4 s, in the same memory | `queues_that_keep_draining_do_not_put_off_the_report_of_a_short_pause` |
+| The second round trip for a sudden rise had to come within 100 ms. An idle connection's did not, so its floor stayed low | The next echo counts, whenever it comes | `the_second_quick_round_trip_tightens_the_bound_of_an_idle_connection_too` |
+| Two kinds of false report | See [N17](bug-N17-false-late.md#the-attack-on-the-second-attempt) | |
+
+**The excuses of `random_pauses.rs` were wider than the README's.** They allowed 110 ms whatever the round trip, and a longer route on any path. Now a fibre that is well gets its own round trip and 60 ms, and the other paths excuse nothing.
+The README now names the rest: a cut of the only path, and an error that lasts. Before the rule for drift, of 2,000 fresh days 13 had silently late messages, 46 in all, and each was within these excuses.
+
+**The changed test is as strict.** Each value is still exact, and it has one more. Its old demand was wrong: a pause of the sender and then one of the receiver give the same sample as one quick report.
+
+**The proofs** of the three cases hold. That for a sender's pause before any report assumes a queue that could have drained. It does not cover a pause that contradicts an exact forward `min_delay`; no rule uses that yet, and the test excuses it.
+
+**Not tried:** real processes with hidden pauses, port days and the swarm with these four fixes. A hostile peer's timestamps were only read.

@@ -30,3 +30,13 @@ A fall that large needs a queue as long. The others, GStreamer's, the lab's and 
 **With the second attempt at N11.** A report now begins at the last echo that reached the floor, and not two seconds earlier, unless a claim is in doubt. Test: `what_was_delivered_well_before_a_pause_is_not_named`.
 On 400 random days with hidden pauses, 168,900 messages were named though on time, against 191,050. But falls of under 2 ms are now reported too, and name messages that had less left than that. With no hidden pause, at a steady latency
 of 58 ms, one of those days had a false report, where none had before; 620 more days had none. That is the price of [N11](bug-N11-hidden-pause.md#the-second-attempt). The rate on a busy host was not measured again.
+
+## The attack on the second attempt
+
+- **With `same_host` a queue could cause a report.** The floor from the wall clocks has 0.6 ms of slack, and doubts now begin at 0.5 ms. That could have failed the loopback tests now and then. A floor that the wall clocks
+  confirm now raises no doubt. Test: `with_one_clock_no_queue_looks_like_a_pause`.
+- **A great fall was confirmed at once,** if it came at the end of a doubt that two small falls had made: 2,119 messages were named. A doubt's first great fall now always gets its second.
+  `a_small_fall_of_the_delay_does_not_cut_short_the_check_of_a_great_one` gained the times around two seconds, and failed before. They end where the small doubt is itself due:
+  25 ms later, 29 messages are named, since 1.5 ms of queue has then stood on the way back for two seconds. That is the open case above, which now begins at 0.5 ms.
+
+On 1,000 fresh random days with jitter, route changes, cuts and only visible stalls, nothing was named and there was no alarm. That was before a doubt's drift counted from its first fall.

@@ -7,8 +7,8 @@ use crate::{Epoch, Seq, Time, TimeDelta};
 
 /// Messages are remembered in runs of this duration, and a run is named as a whole.
 const RUN: TimeDelta = TimeDelta::from_millis(50);
-/// A correction can come three seconds after a fall of the floor, and reach back to two before it.
-const MAX_RUNS: usize = 100;
+/// A correction can come four seconds after a fall of the floor, and reach back to two before it.
+const MAX_RUNS: usize = 128;
 
 /// This end's clock may have stood still, or a claim about it was false.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -12,6 +12,8 @@ use crate::{GUARD, TICK, Time, TimeDelta};
 const CONFIRMED_AFTER: TimeDelta = TimeDelta::from_secs(1);
 /// It is also confirmed if none has been in this time.
 const LONGEST_WAIT: TimeDelta = TimeDelta::from_secs(3);
+/// No later fall puts a report off for longer than this after the first, since drivers forget what they delivered.
+const LATEST: TimeDelta = TimeDelta::from_secs(4);
 /// A fall of at most this is common on a busy host, so the echoes get twice as long to clear it.
 const SMALL: TimeDelta = GUARD;
 
@@ -35,6 +37,10 @@ struct Open {
     /// The echo of a report from this time confirms it.
     confirmed_by: Time,
     due: Time,
+    /// The time of its first fall.
+    began: Time,
+    /// One of its falls was not small.
+    is_great: bool,
 }
 
 impl Doubt {
@@ -58,13 +64,25 @@ impl Doubt {
         // A queue can hide the fall for as long as it takes to become a path's level.
         let since = (self.vouched_at - falls::WINDOW * 2).max(self.supported_at - TICK);
         let correction = Correction { since, until: now, by: TimeDelta::ZERO };
-        let (confirmed_by, due) = (now + CONFIRMED_AFTER * 2, now + LONGEST_WAIT);
-        let new = Open { floor, fell_at: now, ceiling: None, correction, confirmed_by, due };
+        let began = self.open.map_or(now, |open| open.began);
+        let (confirmed_by, due) =
+            (now + CONFIRMED_AFTER * 2, (began + LATEST).min(now + LONGEST_WAIT));
+        let is_great = fall > nanos(SMALL);
+        let new = Open {
+            floor,
+            fell_at: now,
+            ceiling: None,
+            correction,
+            confirmed_by,
+            due,
+            began,
+            is_great,
+        };
         let open = self.open.get_or_insert(new);
         open.floor = std::cmp::max_by_key(open.floor, floor, |it| it.as_floor(now));
         // A great fall needs its own chance to be cleared. But a report must not be put off for ever.
-        if fall > nanos(SMALL) {
-            if open.correction.by <= SMALL {
+        if is_great {
+            if !open.is_great || open.correction.by <= SMALL {
                 *open = Open { floor: open.floor, correction: open.correction, ..new };
             }
             open.ceiling.iter_mut().for_each(|(_, ceiling)| ceiling.offset -= fall);
@@ -80,8 +98,8 @@ impl Doubt {
         let now = floor.at;
         self.open = self.open.and_then(|mut open| {
             let feared = nanos(open.correction.by);
-            // Both floors are taken back to the time of the fall.
-            let mut by = open.floor.as_floor(now) - floor.offset + 2 * drift(now - open.fell_at);
+            // Both floors are taken back to the time of the first fall.
+            let mut by = open.floor.as_floor(now) - floor.offset + 2 * drift(now - open.began);
             if let Some((watched, earlier)) = open.ceiling {
                 // A pause of the sender restores the floor too, but it raises the ceiling by as much.
                 let ceiling = ceiling.filter(|_| path == watched);
@@ -113,6 +131,8 @@ impl Doubt {
                 correction,
                 confirmed_by: now,
                 due: now,
+                began: now,
+                is_great: true,
             });
         }
         self.open.iter_mut().for_each(|open| open.due = now);

@@ -198,7 +198,7 @@ impl Falls {
 
     /// The same, with the falls to which that report is the first answer.
     pub fn answered_by(&self, time: Time) -> Offset {
-        self.since(time - PROMPT)
+        self.since(self.answered.min(time - PROMPT))
     }
 
     /// That of the watched path.

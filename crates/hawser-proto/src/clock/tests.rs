@@ -1,7 +1,7 @@
 //! The receiver's clock is five seconds ahead of the sender's here, and the deadline is 60 ms.
 
 use super::*;
-use crate::TICK;
+use crate::{Epoch, Seq, TICK};
 
 const DEADLINE: TimeDelta = ms(60);
 const AHEAD: TimeDelta = TimeDelta::from_secs(5);
@@ -16,6 +16,8 @@ struct Fixture {
     /// On the receiver's clock.
     now: Time,
     ahead: TimeDelta,
+    /// The least delay each way.
+    delay: TimeDelta,
     alarms: Vec<Alarm>,
 }
 
@@ -24,12 +26,17 @@ impl Fixture {
         let min_delays = vec![MinDelay { forward: TimeDelta::ZERO, back: min_delay_back }];
         let claims = ClockClaims { min_delays, synchronised: true, any_dropped: false };
         let (bound, now) = (ClockBound::new(claims, None), Time::default() + AHEAD * 2);
-        Self { bound, now, ahead: AHEAD, alarms: Vec::new() }
+        Self { bound, now, ahead: AHEAD, delay: ms(10), alarms: Vec::new() }
     }
 
     /// Sends a control packet that is queued for `queued`, and returns its echo.
     fn round_trip(&mut self, queued: TimeDelta) {
-        let (left, arrived) = (self.now, self.now + ms(10) + queued - self.ahead);
+        self.round_trip_with(queued, TimeDelta::ZERO);
+    }
+
+    /// The same, and the echo is queued for `echo_queued`.
+    fn round_trip_with(&mut self, queued: TimeDelta, echo_queued: TimeDelta) {
+        let (left, arrived) = (self.now, self.now + self.delay + queued - self.ahead);
         let control = Control {
             handover: Default::default(),
             at: arrived,
@@ -39,10 +46,11 @@ impl Fixture {
             report: None,
             report_every: TICK,
             echo: Some(Echo { path: 0, left, arrived }),
-            wall: None,
+            wall: Some(WallOffset(AHEAD.as_nanos() as i64)),
         };
-        self.now += ms(20) + queued;
-        self.bound.sample(self.now, 0, &control, None, |alarm| self.alarms.push(alarm));
+        self.now += self.delay * 2 + queued + echo_queued;
+        let wall = Some(WallOffset(0));
+        self.bound.sample(self.now, 0, &control, wall, |alarm| self.alarms.push(alarm));
     }
 
     /// How much the bound overestimates the age of a message sent now, in whole milliseconds.
@@ -71,6 +79,48 @@ fn the_bound_overestimates_by_the_fastest_return_delay_and_loosens_by_drift() {
     }
     fixture.now += TimeDelta::from_secs(60);
     assert_eq!(fixture.overestimate_ms(), 10 + 12);
+}
+
+#[test]
+fn the_second_quick_round_trip_tightens_the_bound_of_an_idle_connection_too() {
+    let mut fixture = Fixture::claiming(TimeDelta::ZERO);
+    for queued in [30, 0, 0] {
+        fixture.now += ms(500);
+        fixture.round_trip(ms(queued));
+    }
+    assert_eq!(fixture.overestimate_ms(), 10);
+}
+
+#[test]
+fn queues_that_keep_draining_do_not_put_off_the_report_of_a_short_pause() {
+    let mut fixture = Fixture::claiming(TimeDelta::ZERO);
+    let mut handed = HandedOver::default();
+    let mut named = None;
+    for trip in 0..500 {
+        if trip == 10 {
+            // This trip's message seems to have 1 ms left.
+            fixture.ahead = AHEAD - TimeDelta::from_micros(1_500);
+        }
+        fixture.round_trip_with(TimeDelta::ZERO, ms(if trip % 20 >= 11 { 5 } else { 0 }));
+        let left = ms(if trip == 10 { 1 } else { 30 });
+        handed.note(fixture.now, Epoch(1), Seq(trip), fixture.now + left);
+        let correction = fixture.bound.take_correction(fixture.now);
+        named = named.or(correction.and_then(|it| handed.correct(it)));
+    }
+    assert!(named.is_some_and(|it| it.1.contains(&Seq(10))));
+}
+
+#[test]
+fn with_one_clock_no_queue_looks_like_a_pause() {
+    let mut fixture = Fixture::claiming(TimeDelta::ZERO);
+    (fixture.bound.wall_error, fixture.delay) = (Some(TimeDelta::ZERO), TimeDelta::from_micros(10));
+    for trip in 0..200 {
+        let (back, forward) = if trip < 5 { (0, 5) } else { (5, 0) };
+        fixture.round_trip_with(ms(back), ms(forward));
+        assert_eq!(fixture.bound.unconfirmed_correction(), None, "round trip {trip}");
+        fixture.now += TICK;
+    }
+    assert_eq!(fixture.alarms, []);
 }
 
 #[test]

@@ -436,7 +436,7 @@ fn a_standing_queue_that_drains_makes_no_message_be_named_as_late() {
 
 #[test]
 fn a_small_fall_of_the_delay_does_not_cut_short_the_check_of_a_great_one() {
-    for drains in (6_900..7_150).step_by(25) {
+    for drains in (6_900..7_150).step_by(25).chain((7_900..8_100).step_by(25)) {
         let queues =
             [(3_000, 21.5, 3.0), (6_000, 20.0, 3.0), (drains, 0.0, 3.0), (drains + 200, 0.0, 0.0)];
         assert_eq!(named_after(&queues), 0, "at {drains} ms");

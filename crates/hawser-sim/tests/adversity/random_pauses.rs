@@ -14,8 +14,12 @@ use crate::pauses::{late, open, stop};
 use crate::rig::*;
 
 const DAY: Range<Nanos> = OPENED + 20 * MS..OPENED + 6 * SECOND;
-/// A round trip, with the waits for a heartbeat, a report and an echo.
-const NEAR: Nanos = 110 * MS;
+/// The waits for a heartbeat, a report and an echo.
+const WAITS: Nanos = 60 * MS;
+/// Those, and a round trip of 5G.
+const NEAR: Nanos = WAITS + 50 * MS;
+/// Eight heartbeats, after which a longer route is a path's level.
+const JUST: Nanos = 160 * MS;
 
 #[derive(Debug)]
 struct Day {
@@ -69,11 +73,15 @@ impl Day {
         Self { seed, paths, jitter, claims_forward: rng.bool(), changes, pauses }
     }
 
+    fn fibre_delay(&self) -> Nanos {
+        [8 * MS, 20 * MS][self.seed as usize % 2]
+    }
+
     fn play(&self) -> Rig {
         let millis = |nanos: Nanos| nanos as f64 / MS as f64;
         let mut setup = Setup::kestrel(self.seed).losing(0.0).streams(1, 300);
         setup.scenario.paths.truncate(self.paths);
-        setup.scenario.paths[FIBRE].far.delay_ms = Some([6.0, 18.0][self.seed as usize % 2]);
+        setup.scenario.paths[FIBRE].far.delay_ms = Some(millis(self.fibre_delay() - 2 * MS));
         setup = setup.each_path(|path| path.far.jitter_ms = Some(millis(self.jitter)));
         for Trouble { path, during, longer } in &self.changes {
             let path = &setup.scenario.paths[*path];
@@ -108,9 +116,17 @@ impl Day {
     fn excuse(&self, delivered_at: Nanos) -> Nanos {
         let hidden = |end| self.pauses.iter().filter(move |it| it.is_hidden && it.end == end);
         let unseen = |pause: &Pause| {
-            let mut near = pause.during.start - NEAR..pause.during.end + NEAR;
+            let around = |by| pause.during.start - by..pause.during.end + by;
+            // While the fibre is well, it shows a pause whatever the other paths do.
+            let is_troubled =
+                |it: &Trouble| it.path == FIBRE && overlap(&it.during, &around(NEAR + JUST));
+            let (changes, mut near) = if self.changes.iter().any(is_troubled) {
+                (&self.changes[..], around(NEAR))
+            } else {
+                (&[][..], around(WAITS + 2 * (self.fibre_delay() + self.jitter)))
+            };
             // No round trip ends while the only path is cut, and a longer route takes longer.
-            for Trouble { during, longer, .. } in &self.changes {
+            for Trouble { during, longer, .. } in changes {
                 match longer {
                     _ if !overlap(during, &near) => {}
                     Some([forward, back]) => {
@@ -123,8 +139,8 @@ impl Day {
                 }
             }
             let of_sender = hidden(CONSOLE).filter(|it| overlap(&it.during, &near));
-            let just_before = near.start - NEAR..near.end;
-            let grown = self.changes.iter().filter(|it| just_before.contains(&it.during.start));
+            let just_before = near.start.min(pause.during.start - JUST)..near.end;
+            let grown = changes.iter().filter(|it| just_before.contains(&it.during.start));
             let cover = of_sender
                 .map(|it| length(&it.during))
                 .chain(grown.filter_map(|it| Some(it.longer?[0])));
