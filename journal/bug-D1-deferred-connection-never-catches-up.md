@@ -119,8 +119,45 @@ To excuse the wait that a stall explains made that test pass, but did much worse
 With the third draft, `stall-lab.py receiver 32 10 20 200` paused streams and missed 8.9 and 12%. So a receiver that lacks its core now waits 400 ms before it pauses: `a_busy_receiver_with_half_of_its_core_for_200_ms_pauses_nothing`, which was not run without that rule.
 **That rule, and the deferred connection's limit of 50 ms, have not been played on real processes.**
 
-**Cost.** While a thread is short of time, it does not authenticate what it sheds. A relay can then make its own path look better with junk, for at most 100 ms longer, and its false recoded packets are not sampled if they add nothing.
-A true loss at the time of an overflow is not reported, and bursts are not measured while packets are shed. A lost MTU probe can then count as arrived.
+**Cost.** While a thread is short of time, it does not authenticate what it sheds. A relay's false recoded packets are not sampled if they add nothing.
+A true loss at the time of an overflow is not reported, and bursts are not measured while packets are shed.
 
 **Still open.** During the silence itself a sender cannot tell a stall from a cut, and must act as for a cut. Stalls of 30 ms in every 300 add 8% to its packets, which the receiver now passes over.
-To wait for proof would delay every true failover, so that was not tried. Expected to fail: the last line of `a_receivers_short_stalls_hardly_make_its_senders_send_more`.
+To wait for proof would delay every true failover, so that was not tried. Expected to fail: `a_receivers_short_stalls_add_nothing_to_what_its_senders_send`.
+
+## The attack on the second fix
+
+A second engineer read it, and found two new bugs. Both are mended in `connection/path/shed.rs`.
+
+**A relay could hide all its losses, for as long as it liked.** It drops the data, sends an old source under each packet's number, and keeps the receiver short of time with more of those.
+The path stayed *active*, and 68 of 8,000 messages were lost, against none with the path cut. Copies of a true packet, and packets that were held back, also excused other losses.
+A shed packet now counts only under its own number, once, and only while that is not settled. One in 32 is authenticated at random. After a forgery, none of that relay's is believed for 64 s, and its needless packets are read and charged as before.
+`a_relay_cannot_hide_its_losses_behind_packets_that_are_shed` and three tests of `connection/tests.rs` failed before.
+
+**A stall confirmed MTU probes that the path had dropped.** A report with no loss tells the sender that its largest packet has passed. On a path of 1,000 bytes, stalls raised the MTU to 1,001, 1,005 and 1,023.
+An overflow now leaves one packet of each gap as lost. Test: `a_receivers_stalls_do_not_make_a_narrow_path_seem_wider`, whose scenario gave those figures without the rule.
+
+**Cost.** A receiver authenticates 3% of what it sheds, and those that come out of order. The simulator does not charge for that. After one damaged packet, what it sheds of that path counts as loss for 64 s.
+
+**By reading, no fault:** a shed header moves no replay window, clock sample, liveness or receive time. Marks and pauses are in control packets, which are never shed.
+**Seen, and not tried:** an overflow of one socket excuses the gaps of all the thread's paths. A stream with a long deadline is shed after 10 to 50 ms while the thread is losing.
+A packet that is believed and then read counts once for its path, but twice in its stream's tally.
+
+**Second reading of the changed tests.**
+
+- `a_receivers_short_stalls_hardly_make_its_senders_send_more` had not regressed: its limit of 12% was unwrapped and passed. The expected failure was a new limit of 1% in the same function, and now has a test of its own.
+- `a_small_part_of_the_load_keeps_high_priority_whatever_the_size_of_its_neighbours` was a little weaker. With 80 neighbours the claimants were 9% of an overload, where they had been 12%. A further port has 13%.
+- The simulated thread reads by the same rules as the worker, and now pays for a shed packet, which was free. It is as strict as before, but that price is an estimate.
+
+**Real processes,** with release builds, in the order of the runs. Timing was spoiled in all: the checker itself stood still for up to 21 to 29 ms in the first two rows, and for 28 to 54 ms in the others.
+So the last five rows show only that a machine so loaded breaks both builds. **P34 has held in none of these runs.** Nothing was wrong or silently late.
+
+| build | `stalls-receiving`: video, commands missed | `stalls-busy` | `overload-receiving`: commands missed |
+| --- | --- | --- | --- |
+| f3b750cf | 0.79%, 0.70%; no alarm | 0.88%, 0.57%; no alarm | 0, and it holds |
+| 2b92335 | 3.4%, 2.4%; pauses; 17,036 late reports | 18%, 0.48%; pauses; 795 late reports | 2.5%; 34 late reports |
+| with the two mends | 15%, 0.62%; pauses before the first stall | 40%, 0.55%; the same | 2.4% |
+| the same again | 30%, 0.95%; the same; 284 late reports | | 0.02%; 73 late reports |
+| f3b750cf, in turns with that | 25%, 0.83%; the same | | 0.91% |
+| with the mends, a third time | 28%, 2.0%; pauses | | 0, but a second with no whole video |
+| f3b750cf, in turns with that | 26%, 1.1%; pauses; 44 late reports | | the same |

@@ -40,3 +40,7 @@ A stall between two turns now has a test, which fails without its rule: `a_gap_b
 
 The backlog outlasted the 400 ms, because the senders took the sockets' overflow for loss and the receiver worked through all that was stale. [D1](bug-D1-deferred-connection-never-catches-up.md#the-second-fix) has the fix and the runs on real processes.
 `a_stall_in_each_second_pauses_nothing_on_a_nearly_full_thread` now passes: no alarm and 9.0% missed, for stalls that take 10% of the time. It had 15 alarms and 24%.
+
+## The attack on the second fix
+
+See [D1](bug-D1-deferred-connection-never-catches-up.md#the-attack-on-the-second-fix). With f3b750cf, `stalls-receiving` and `stalls-busy` raised no alarm on the quieter machine, but still missed 0.8 and 0.9%.

@@ -78,3 +78,7 @@ One port of `a_small_part_of_the_load_keeps_high_priority_whatever_the_size_of_i
 
 **Still open.** At 64 cranes, reading the datagrams alone takes more than the core, so the sockets overflow until the pauses act. With the fibre cut, a command has under 20 ms to spare on its last path.
 Only a socket of their own for urgent streams would mend those, which needs a second trunk to each relay. Expected to fail: `a_receiver_keeps_the_commands_from_the_start_of_a_fourfold_overload`.
+
+## The attack on the second fix
+
+[D1](bug-D1-deferred-connection-never-catches-up.md#the-attack-on-the-second-fix) has the findings, the second reading and the runs. `overload-receiving` held once with f3b750cf, and broke on a machine that stalled more. It was not attacked by other loads.

@@ -150,9 +150,7 @@ impl PacketProtection {
         data: &DataPacket<'_>,
         is_true: impl FnOnce() -> bool,
     ) -> Result<(), DropReason> {
-        // After a gap of over 2^15 packets this expansion is wrong, until a control packet brings
-        // the full packet number.
-        let number = expand(data.packet_number.into(), 16, self.replay_window.counters().next);
+        let number = self.number_of(data);
         let outcome = self.accept(data.session, number, |cipher| {
             tags_are_equal(&data_tag(cipher, kind, stream, number, data.content), data.tag)
                 && is_true()
@@ -162,6 +160,12 @@ impl PacketProtection {
             self.wrong_repairs[key as usize % 2] = (key, count.saturating_add(1));
         }
         outcome
+    }
+
+    /// The packet number that a source or a repair claims. After a gap of over 2^15 packets it is wrong, until a
+    /// control packet brings the full number.
+    pub fn number_of(&self, data: &DataPacket<'_>) -> u64 {
+        expand(data.packet_number.into(), 16, self.replay_window.counters().next)
     }
 
     /// Whether the repair that was last accepted may be a lucky guess. A source cannot: its symbol has a full tag.

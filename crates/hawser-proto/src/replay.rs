@@ -58,6 +58,16 @@ impl<const WORDS: usize> ReplayWindow<WORDS> {
             || (self.covers(packet_number) && self.seen[word] & bit == 0)
     }
 
+    /// Whether a packet with this number would count as arrived.
+    pub fn would_count(&self, packet_number: u64) -> bool {
+        packet_number >= self.settled && self.is_fresh(packet_number)
+    }
+
+    /// How many numbers the last packet has skipped.
+    pub fn gap(&self) -> u64 {
+        self.gap
+    }
+
     /// Records a new packet number. Call this only after the packet is authenticated.
     pub fn record(&mut self, packet_number: u64) {
         let counters = &mut self.counters;

@@ -84,6 +84,14 @@ fn a_receivers_short_stalls_hardly_make_its_senders_send_more() {
     let [calm, stalled] = [String::new(), stalls(30, 300)]
         .map(|thread| play(Receiver, &cranes(14), (0.8, 4.8), &thread).report.sender_ratio);
     assert!(stalled <= 1.12 * calm, "{stalled} against {calm}");
+}
+
+/// During the silence itself, a sender cannot tell a stall from a cut.
+#[test]
+fn a_receivers_short_stalls_add_nothing_to_what_its_senders_send() {
+    let [calm, stalled] = [String::new(), stalls(30, 300)]
+        .map(|thread| play(Receiver, &cranes(14), (0.8, 4.8), &thread).report.sender_ratio);
+    println!("{stalled} against {calm}");
     known_bug("D1", "they send more", || assert!(stalled <= 1.01 * calm, "they send more"));
 }
 
@@ -378,6 +386,7 @@ fn a_small_part_of_the_load_keeps_high_priority_whatever_the_size_of_its_neighbo
     let ports = [
         cranes(30) + &claimants(1, 3_000, 1_200),
         small(80, 500, 1_200) + &claimants(2, 2_000, 1_200),
+        small(80, 500, 1_200) + &claimants(3, 2_000, 1_200),
         cranes(24) + &small(20, 150, 100) + &claimants(2, 333, 64),
     ];
     ports.par_iter().for_each(|streams| {

@@ -228,3 +228,72 @@ fn a_process_that_is_restored_from_a_snapshot_uses_no_nonce_again() {
         assert_ne!(one, other, "the same key stream");
     });
 }
+
+impl Ends {
+    /// The next repair of the first path.
+    fn repair(&mut self) -> Vec<u8> {
+        let (mut body, session) = (Vec::new(), self.ends[0].session.as_mut().unwrap());
+        let write = |out: &mut Vec<u8>| out.extend([9; 100]);
+        session.paths[0].protection.tag_data(Kind::Repair, StreamNumber(0), &mut body, write);
+        body
+    }
+
+    fn shed(&mut self, body: &[u8]) {
+        let record = Record { head: RecordHead::new(Kind::Repair, Console::FIRST, 1), body };
+        let (from, arrived) = (address(0, 0), self.now);
+        let envelope = Envelope { socket: 0, from, to: None, arrived, congested: false };
+        self.ends[1].count_unread((0, envelope), None, record);
+    }
+
+    /// How many of the first path's packets the next report would show as not arrived.
+    fn absent(&mut self) -> u64 {
+        self.run(1, true);
+        let session = self.ends[1].session.as_ref().unwrap();
+        let counters = session.paths[0].protection.replay_window.counters();
+        counters.next - FIRST_NUMBER - counters.arrived
+    }
+}
+
+#[test]
+fn true_packets_that_are_shed_count_as_arrived() {
+    let mut ends = Ends::new(1, 1);
+    [(); 200].map(|()| ends.repair()).iter().for_each(|body| ends.shed(body));
+    assert_eq!(ends.absent(), 0);
+    // Out of order, each one that is picked for a check may settle the other.
+    for _ in 0..100 {
+        let [first, second] = [ends.repair(), ends.repair()];
+        [second, first].iter().for_each(|body| ends.shed(body));
+    }
+    assert!(ends.absent() <= 10);
+}
+
+#[test]
+fn forged_packets_that_are_shed_hide_few_losses() {
+    let mut ends = Ends::new(1, 1);
+    for _ in 0..500 {
+        let mut body = ends.repair();
+        *body.last_mut().unwrap() ^= 1;
+        ends.shed(&body);
+    }
+    assert!(ends.absent() >= 500 - 64);
+}
+
+#[test]
+fn copies_of_a_true_packet_that_are_shed_hide_no_loss() {
+    let mut ends = Ends::new(1, 1);
+    for _ in 0..10 {
+        let [.., last] = [(); 10].map(|()| ends.repair());
+        (0..10).for_each(|_| ends.shed(&last));
+    }
+    assert_eq!(ends.absent(), 90);
+}
+
+#[test]
+fn packets_that_a_relay_has_held_back_hide_no_loss_when_they_are_shed() {
+    let mut ends = Ends::new(1, 1);
+    let held = [(); 100].map(|()| ends.repair());
+    ends.run(60, true);
+    held.iter().for_each(|body| ends.shed(body));
+    (0..100).for_each(|_| _ = ends.repair());
+    assert_eq!(ends.absent(), 200);
+}

@@ -1,7 +1,7 @@
 //! What an endpoint that is behind asks of a connection: what a packet is worth, and to count one that it sheds.
 
 use super::Connection;
-use super::path::Packet;
+use super::path::{Claim, Packet};
 use crate::wire::Kind;
 use crate::wire::packet::{DataPacket, RecodedPacket};
 use crate::wire::trunk::Record;
@@ -9,7 +9,7 @@ use crate::{Envelope, Priority, Time, TimeDelta};
 
 /// What the header of a source, a repair or a recoded packet shows.
 pub(crate) struct Worth {
-    /// Its stream is not paused, and lacks a symbol that it includes.
+    /// Its stream is not paused, and lacks a symbol that it includes. Or the header cannot be believed.
     pub is_needed: bool,
     /// That of its stream. A stream that is too slow to be paused counts as high.
     pub priority: Priority,
@@ -30,28 +30,43 @@ impl Connection {
         let (stream, priority, pace) =
             self.receivers.peek(tag).filter(|_| session == path.protection.session())?;
         Some(Worth {
-            is_needed: !pace.is_paused() && stream.may_need(head.kind, content),
+            is_needed: !path.incoming.shed.is_trusted(now)
+                || (!pace.is_paused() && stream.may_need(head.kind, content)),
             priority: if pace.is_sparse(now) { Priority::High } else { priority },
             may_wait: stream.parameters.deadline - path.incoming.least_delay(),
         })
     }
 
-    /// Counts a packet that has a [`worth`](Self::worth) as arrived on its path.
+    /// Counts a packet that has a [`worth`](Self::worth) as arrived on its path, as far as it can be believed.
     pub(crate) fn count_unread(
         &mut self,
         (path, envelope): (usize, Envelope),
+        overflowed_at: Option<Time>,
         Record { head, body }: Record<'_>,
     ) {
-        let packet = Packet::new(envelope, head, body);
+        let packet = Packet { overflowed_at, ..Packet::new(envelope, head, body) };
         self.hops[path].stats.recv.bytes += packet.size as u64;
-        if let Some(session) = &mut self.session {
-            let incoming = &mut session.paths[path].incoming;
-            if head.kind != Kind::Recoded
-                && let Ok(data) = DataPacket::parse(body)
-            {
-                incoming.by_stream.add(data.stream);
+        let Some(session) = &mut self.session else { return };
+        let way = &mut session.paths[path];
+        if head.kind == Kind::Recoded {
+            return way.incoming.count_shed_recoded(packet);
+        }
+        let Ok(data) = DataPacket::parse(body) else { return };
+        let claimed = (way.protection.number_of(&data), packet.arrived);
+        match way.incoming.shed.claim(claimed, &way.protection.replay_window, &mut self.entropy) {
+            Claim::Believed => {
+                way.incoming.arrivals.count(packet);
+                way.incoming.by_stream.add(data.stream);
             }
-            incoming.count_unread(head.kind, packet);
+            Claim::ToCheck => {
+                if self.accept_data(path, (head.kind, &data), packet.arrived).is_ok()
+                    && let Some(session) = &mut self.session
+                {
+                    let way = &mut session.paths[path];
+                    way.incoming.record(&mut way.protection, packet);
+                }
+            }
+            Claim::Ignored => {}
         }
     }
 }

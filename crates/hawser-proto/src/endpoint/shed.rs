@@ -76,7 +76,8 @@ impl Endpoint {
             return false;
         }
         if !arrival.is_duplicate {
-            connection.count_unread((path, envelope), record);
+            let overflowed_at = self.absence.overflow_before(envelope.arrived);
+            connection.count_unread((path, envelope), overflowed_at, record);
         }
         self.drops.overflowed += u64::from(worth.is_needed);
         // One costly connection's own queue says nothing about the thread.

@@ -2,7 +2,7 @@
 //! the other paths. That needs no key: only the length of each datagram.
 
 use hawser_sim::adversary::HopPacket;
-use hawser_sim::scenario::ThreadKeys;
+use hawser_sim::scenario::{Preempted, ThreadKeys};
 use hawser_testkit::known_bug;
 
 use crate::rig::centre::*;
@@ -134,4 +134,25 @@ fn a_narrow_path_that_was_left_out_is_used_as_soon_as_it_is_needed() {
     let since = rig.now();
     rig.run(2 * SECOND);
     rig.expect_the_promise(since);
+}
+
+/// The receiver reports what its sockets drop in a stall as arrived. That must not confirm a probe that its path has dropped.
+#[test]
+fn a_receivers_stalls_do_not_make_a_narrow_path_seem_wider() {
+    let mut setup = port(1).losing(0.0).streams(4, 1_000);
+    setup.scenario.paths[FIBRE].far.real_mtu = Some(1_000);
+    let keys = ThreadKeys { connections: 4, socket_kib: 128, ..ThreadKeys::default() };
+    setup.scenario.receiver_thread = Some(keys);
+    let mut rig = setup.open();
+    rig.run(3 * SECOND);
+    let mtu_after_a_stall = |millis: u64| {
+        let for_ms = millis as f64;
+        rig.thread_keys(End::Receiver).preempted =
+            Some(Preempted { for_ms, every_ms: 2.0 * for_ms });
+        rig.run(2 * millis * MS);
+        rig.thread_keys(End::Receiver).preempted = None;
+        rig.run(SECOND);
+        rig.connection(CONSOLE).stats().paths[FIBRE].send.mtu
+    };
+    assert_eq!([60, 80, 100, 120, 140, 160].map(mtu_after_a_stall), [Some(1_000); 6]);
 }

@@ -6,9 +6,9 @@ use super::arrivals::{Arrivals, Packet};
 use super::by_stream::CountsByStream;
 use super::pollution::PollutionCheck;
 use super::recent::Recent;
+use super::shed::ShedPackets;
 use crate::clock::BestEcho;
 use crate::protection::PacketProtection;
-use crate::wire::Kind;
 use crate::wire::control::{Control, Echo};
 use crate::wire::packet::RecodedPacket;
 use crate::{DropReason, LINK_DOWN_AFTER, TICK, Time, TimeDelta};
@@ -18,8 +18,7 @@ pub struct Incoming {
     pub arrivals: Arrivals,
     /// When the last packet arrived that was read.
     last_arrived: Time,
-    /// The packets that were shed unread, and that no gap in the packet numbers has shown yet. And when the last arrived.
-    unread: (u64, Time),
+    pub shed: ShedPackets,
     /// The sender's data packets that have arrived.
     pub by_stream: CountsByStream,
     /// The best clock sample for the peer.
@@ -34,7 +33,7 @@ pub struct Incoming {
     /// Recoded packets accepted.
     pub recoded: u64,
     pub pollution: PollutionCheck,
-    /// The relay that `pollution` is about.
+    /// The relay that `pollution` and `shed` are about.
     relay: Option<SocketAddr>,
     /// How often a relay of this path has been quarantined.
     pub quarantines: u64,
@@ -71,27 +70,15 @@ impl Incoming {
         self.arrivals.record(protection.last_accepted, packet);
         let previous = std::mem::replace(&mut self.last_arrived, packet.arrived);
         let has_overflowed = packet.overflowed_at.is_some_and(|at| previous <= at);
-        let unread = self.unread_at(packet.arrived);
-        let most = if has_overflowed { u64::MAX } else { unread };
-        let excused = protection.replay_window.excuse_gap(most);
-        self.unread.0 = unread.saturating_sub(excused);
+        self.shed.excuse_gap(packet.arrived, &mut protection.replay_window, has_overflowed);
     }
 
-    /// Counts a packet that was shed unread. Its number is not authentic, so it waits for the next gap.
-    pub fn count_unread(&mut self, kind: Kind, packet: Packet) {
-        if kind != Kind::Recoded {
-            self.unread = (self.unread_at(packet.arrived) + 1, packet.arrived);
-        } else if self.pollution.is_quarantined(packet.arrived) {
-            return;
-        } else {
+    /// Counts a recoded packet that was shed, unless its relay is in quarantine.
+    pub fn count_shed_recoded(&mut self, packet: Packet) {
+        if !self.pollution.is_quarantined(packet.arrived) {
             self.recoded += 1;
+            self.arrivals.count(packet);
         }
-        self.arrivals.count(packet);
-    }
-
-    /// A relay must not save up junk to hide later losses.
-    fn unread_at(&self, time: Time) -> u64 {
-        if time - self.unread.1 <= LINK_DOWN_AFTER { self.unread.0 } else { 0 }
     }
 
     /// Whether control packets arrive. `peer_interval` is the time between two of them.
@@ -105,12 +92,12 @@ impl Incoming {
         (self.report_every < TICK && self.is_heard(now, TICK)).then_some(self.report_every)
     }
 
-    /// Starts the pollution check afresh if the path now goes through a different relay. Returns whether it does.
+    /// Starts the checks of its relay afresh if the path now goes through a different relay. Returns whether it does.
     #[must_use]
     pub fn set_relay(&mut self, relay: Option<SocketAddr>) -> bool {
         let is_new = std::mem::replace(&mut self.relay, relay) != relay;
         if is_new {
-            self.pollution = PollutionCheck::default();
+            (self.pollution, self.shed) = Default::default();
         }
         is_new
     }
@@ -129,30 +116,5 @@ impl Incoming {
         self.recoded += 1;
         self.arrivals.count(counted);
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::Role;
-    use crate::handshake::Agreement;
-    use crate::wire::FIRST_NUMBER;
-
-    /// How many of ten skipped numbers are missing, if four packets were shed so long before.
-    fn missing_after(millis: u64) -> u64 {
-        let mut protection = PacketProtection::new(&Agreement::example(), Role::Responder, 0);
-        let (mut incoming, packet) = (Incoming::default(), Packet::default());
-        protection.replay_window.record(FIRST_NUMBER);
-        (0..4).for_each(|_| incoming.count_unread(Kind::Source, packet));
-        protection.replay_window.record(FIRST_NUMBER + 11);
-        let arrived = packet.arrived + TimeDelta::from_millis(millis);
-        incoming.record(&mut protection, Packet { arrived, ..packet });
-        protection.replay_window.counters().missing
-    }
-
-    #[test]
-    fn shed_packets_excuse_only_as_many_losses_and_only_for_a_short_time() {
-        assert_eq!([20, 200].map(missing_after), [6, 10]);
     }
 }

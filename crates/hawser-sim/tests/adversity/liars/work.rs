@@ -1,10 +1,11 @@
 //! One relay serves many connections of a thread. The work that it causes them must cost no more than its cut.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 
 use hawser_codec::Encoder;
-use hawser_proto::Alarm;
+use hawser_proto::{Alarm, PathState};
 use hawser_sim::adversary::{HopPacket, Lie};
+use hawser_sim::scenario::ThreadKeys;
 use hawser_testkit::known_bug;
 
 use super::future::equations_of_the_future;
@@ -134,4 +135,45 @@ fn a_lying_relay_costs_other_connections_nothing() {
     let lost = of_others(&rig) - before;
     println!("24 other connections lost {lost} of 384,000");
     assert!(lost <= 384);
+}
+
+/// A receiver that is short of time sheds a source that it has already, and counts it as arrived. This relay drops
+/// all the data, sends an old source under each packet's number, and keeps the receiver short of time with more of them.
+#[test]
+fn a_relay_cannot_hide_its_losses_behind_packets_that_are_shed() {
+    let lost = |lies: bool| {
+        let mut setup = port().streams(1, 2_000);
+        let keys = ThreadKeys { read_us: 5.0, packet_us: 40.0, ..ThreadKeys::default() };
+        setup.scenario.receiver_thread = Some(keys);
+        let mut rig = super::with_liar(setup, FIBRE);
+        let (mut old, mut burst_at) = (VecDeque::new(), 0);
+        let lie = move |it: HopPacket| {
+            if !it.to_receiver || !kind::DATA.contains(&it.kind) {
+                return vec![it];
+            }
+            old.extend((it.kind == kind::SOURCE).then(|| it.body[..40].to_vec()));
+            let is_full = old.len() > 100;
+            old.pop_front_if(|_| is_full);
+            let Some(mut body) = old.front().cloned().filter(|_| it.kind != kind::RECODED) else {
+                return vec![];
+            };
+            body[3..5].copy_from_slice(&it.body[3..5]);
+            let copies = if it.at >= burst_at { 100 } else { 1 };
+            burst_at = if copies > 1 { it.at + 5 * MS } else { burst_at };
+            vec![HopPacket { kind: kind::SOURCE, body, ..it }; copies]
+        };
+        rig.run(2 * SECOND);
+        if lies {
+            turn(&mut rig, FIBRE, Box::new(lie))
+        } else {
+            rig.cut_at_cranes(FIBRE, true)
+        }
+        rig.run(SECOND);
+        let before = rig.losses()[0];
+        rig.run(4 * SECOND);
+        let state = rig.connection(CONSOLE).stats().paths[FIBRE].send.state;
+        (rig.losses()[0] - before, state)
+    };
+    let ((cut, _), (lied, state)) = (lost(false), lost(true));
+    assert!(lied <= cut + 8 && state != PathState::Active, "{lied} against {cut}, {state:?}");
 }
