@@ -1,6 +1,6 @@
 # K1. A stream of under 600 messages a second misses 0.1 to 0.27%
 
-Status: fixed
+Status: fixed in part
 
 **How it showed.** With the fibre cut, 10, 100, 200, 400 and 1,000 messages a second missed 0.13, 0.20, 0.27, 0.10 and 0.025% at 2b92335. High priority still missed 0.12%. Real processes showed the same.
 
@@ -49,5 +49,34 @@ Filler is a Repair with no equation, so a relay, a pause and a priority treat it
 - Filler for video too. It gained nothing, and took `relays-add-the-repairs` over its limit of bytes.
 - To count the first gap too. One short fault then made a clean path look lossy, and `found/S11-path-order-*` failed. The figures above are from before that exception.
 - Repeats in place of dense repairs where bursts are short. `found/repairs-overtake-a-short-source` then missed 0.2%.
+
+## The attack
+
+**Found, by running: filler cost up to 25 times the misses that it saved.** It started at its full rate if the load was light, and again after each shortage. But a light thread has time for three times its packets,
+and filler can be twenty times. A shared radio gives no sign at all before it queues. Now filler always rises over 2 s. After congestion, a high load or a relay's overload it comes back at half, and regains the rest within 30 s.
+
+| percent missed after the cut, in the simulator | no filler (99ec7fc5) | first form | now |
+| --- | --- | --- | --- |
+| 20 cranes × 100 messages share radios of 8 Mbit/s, with a queue of 50 ms | 0.33 | 1.57 | 0.12 |
+| the same in fades of 10 ms | 0.025 | 1.36 | 0.054 |
+| 14 Mbit/s, with a queue of 500 ms | 0.27 | 1.15 | 0.12 |
+| 80 cranes × 50 messages on a receiver's thread that was lightly loaded | 0.17 | 3.89 | 0.025 |
+| 120 of them, so a moderate load | 0.15 | 0.058 | 0.075 |
+| 80 on a sender's thread | 0.19 | 0.12 | 0.081 |
+
+Each is one seed. With a rise over 1 s, the first row missed 0.66%. Tests: `found/k1-filler-fills-a-shared-radio.toml`, `filler_does_not_swamp_a_thread_that_had_a_light_load`, and one in `path/filler.rs`.
+
+**Cost.** The first second after a cut has less cover. On 24 fresh mixes, slow streams missed 0.0046%, against 0.0028%, and none was over 0.1%.
+
+**Still open.** With no room for filler, the bug is as before: 0.17% on radios of 1 Mbit/s (`open/k1-no-room-for-filler.toml`), and 0.12 to 0.18% in a full cell. In fades filler gains nothing, and finding a full cell's limit
+costs a little, as in the second row.
+
+**Only read.** The receiver returns before its decoder sees filler, a relay does not buffer it, and the dissector reads no equation. Filler ends one window after a stream's last symbol, and a stream with a budget has none.
+A liar can start it, but only up to its limits. Both ends count it as its stream's packet. So after a cut, a relay that passes only the filler of a stream of about 10 messages a second may go unnoticed. The other radio then already has a copy and a repeat.
+
+**Second reading.** `a_sender_with_a_quarter_of_its_core_keeps_the_commands_from_the_start` is as strict: it keeps seed 1 and both limits, and adds three seeds. `found/k1-random-bursts.toml` fails at 99ec7fc5.
+A case like `filler_after_a_cut_takes_only_the_time_that_a_thread_has` passes there, so that test only guards against too much filler.
+
+**Not tried.** Real processes, the fuzzers, and a relay's overload, since simulated relays take no time. A relay tells of its load only when it already drops, so filler can still push a nearly full one over for a moment.
 
 Source files are under `crates/hawser-proto/src/connection/`. `found/` is in `crates/hawser-sim/tests/`.

@@ -21,4 +21,8 @@ In fades of 10 ms the mean stays near 0.055%, so a single stream can still miss 
 
 **Tried.** Without the exception for congestion, `congestion/shared-radios` missed 0.214%, over its limit. The estimator's fix alone missed 0.091 and 0.095% in fades of 15 and 20 ms, and `k10-fades-of-15-ms` still failed. Filling both radios missed 0.053 and 0.062%, but the estimate cannot tell 15 ms from 10 ms well enough to do that within the limits above.
 
+## The attack
+
+Only read, with nothing found: the added repairs stop for an overload and for 30 s after congestion. The loss in `shared-radios` was not traced. [K1](bug-K1-slow-stream-misses-in-bursts.md#the-attack) has the rest.
+
 Source files are under `crates/hawser-proto/src/connection/`. `found/` and `open/` are in `crates/hawser-sim/tests/`.

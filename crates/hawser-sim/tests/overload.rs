@@ -243,3 +243,15 @@ fn filler_after_a_cut_takes_only_the_time_that_a_thread_has() {
         assert!(outcome.report.on_time >= 0.997, "{end}: {outcome}");
     });
 }
+
+/// Filler is many times the packets of these streams, so even a thread that was mostly idle has no time for all of it.
+#[test]
+fn filler_does_not_swamp_a_thread_that_had_a_light_load() {
+    let cut = "[[faults]]\ndo = 'cut'\npath = 'fibre'\nat_s = 2";
+    let mut scenario = Scenario { seconds: 6.0, ..port(End::Receiver, 80, "", cut) };
+    let traffic = &mut scenario.streams[0].traffic;
+    (traffic.shape, traffic.pps, traffic.bytes) = (Shape::Steady, 50.0, 64);
+    let outcome = play(&scenario);
+    assert_eq!(alarms(&outcome, "this host"), 0, "{outcome}");
+    assert!(outcome.report.on_time >= 0.997, "{outcome}");
+}

@@ -2,16 +2,22 @@
 //!
 //! A burst that is counted in packets lasts until so many have been sent. On a slow stream it would take a
 //! message and all its repairs. The allocation says when that matters, and how close the packets should be.
-//! This file adds what the path's other packets leave, as far as the threads have time for it.
+//! This file adds what the path's other packets leave, as far as there is room for it.
+//!
+//! Filler can be twenty times a slow stream's own packets, and a cut starts it on all the connections that share a thread,
+//! a relay or a radio. So it has a congestion control of its own: it rises slowly, and comes back at half after a shortage.
 
-use crate::wire::control::ThreadLoad;
 use crate::{TICK, Time, TimeDelta};
 
 /// Filler for this much time leaves together, which saves wake-ups and system calls.
 const BATCH: TimeDelta = TimeDelta::from_millis(4);
-/// A cut strikes all of a thread's connections at once. So with a moderate load the filler takes this long to reach
-/// its rate, and the load rises slowly enough to be seen.
-const RAMP: TimeDelta = TimeDelta::from_secs(1);
+/// Filler takes this long to reach its rate, so that a shortage is seen while its queue is still short.
+const RAMP: TimeDelta = TimeDelta::from_secs(2);
+/// What a shortage has withheld comes back over this time. A share that is not used fades as slowly, so it is ready if the
+/// same path fails again.
+const MEMORY: TimeDelta = TimeDelta::from_secs(30);
+/// One shortage leaves at least this part of the limit. One that comes while the filler is starting may have another cause.
+const LEAST_KEPT: f64 = 0.1;
 
 #[derive(Debug, Default)]
 pub struct Filler {
@@ -23,19 +29,27 @@ pub struct Filler {
     batch_at: Time,
     /// The time between packets that was last kept to.
     gap: Option<TimeDelta>,
-    /// The share of the wanted packets that the threads and the relay have time for.
+    /// The share of the wanted packets that it sends.
     share: f64,
+    /// The share stays this far below one, because of shortages.
+    withheld: f64,
 }
 
 impl Filler {
-    /// `load` is the highest of the two ends' and the relay's. `is_wanted` says whether any stream may ask for filler.
-    pub fn tick(&mut self, load: ThreadLoad, is_wanted: bool) {
-        let step = TICK.as_secs_f64() / RAMP.as_secs_f64();
-        self.share = match load {
-            ThreadLoad::Light => 1.0,
-            ThreadLoad::Moderate if is_wanted => (self.share + step).min(1.0),
-            _ => 0.0,
-        };
+    /// `has_room` says that the path is not congested, and that its relay and both ends' threads have time.
+    /// `is_wanted` says whether any stream may ask for filler.
+    pub fn tick(&mut self, has_room: bool, is_wanted: bool) {
+        if !has_room {
+            if self.share > 0.0 {
+                self.withheld = 1.0 - (self.share / 2.0).max((1.0 - self.withheld) * LEAST_KEPT);
+            }
+            self.share = 0.0;
+            return;
+        }
+        let step = |time: TimeDelta| TICK.as_secs_f64() / time.as_secs_f64();
+        self.withheld = (self.withheld - step(MEMORY)).max(0.0);
+        let change = if is_wanted { step(RAMP) } else { -step(MEMORY) };
+        self.share = (self.share + change).clamp(0.0, 1.0 - self.withheld);
     }
 
     /// Call it for each packet of any kind.
@@ -82,22 +96,23 @@ mod tests {
 
     #[test]
     fn filler_adds_only_what_the_other_packets_leave() {
-        let mut filler = Filler::default();
-        filler.tick(ThreadLoad::Light, true);
+        let mut filler = Filler { share: 1.0, ..Filler::default() };
         assert_eq!([0, 1, 4].map(|others| filler_beside(&mut filler, others)), [1_000, 750, 0]);
     }
 
     #[test]
-    fn filler_stops_under_a_high_load_and_starts_slowly_under_a_moderate_one() {
+    fn filler_starts_slowly_and_comes_back_at_half_after_a_shortage() {
         let mut filler = Filler::default();
-        let mut after = |ticks, load, is_wanted| {
-            (0..ticks).for_each(|_| filler.tick(load, is_wanted));
+        let mut after = |ticks, has_room, is_wanted| {
+            (0..ticks).for_each(|_| filler.tick(has_room, is_wanted));
             (filler_beside(&mut filler, 0) + 5) / 10 * 10
         };
-        assert_eq!(after(1, ThreadLoad::Light, true), 1_000);
-        assert_eq!(after(1, ThreadLoad::High, true), 0);
-        assert_eq!(after(200, ThreadLoad::Moderate, false), 0);
-        assert_eq!(after(25, ThreadLoad::Moderate, true), 500);
-        assert_eq!(after(200, ThreadLoad::Moderate, true), 1_000);
+        assert_eq!(after(200, true, false), 0);
+        assert_eq!(after(50, true, true), 500);
+        assert_eq!(after(200, true, true), 1_000);
+        assert_eq!(after(150, true, false), 900, "it is ready for the next cut");
+        assert_eq!(after(5, false, true), 0);
+        assert_eq!(after(150, true, true), 550);
+        assert_eq!(after(700, true, true), 1_000);
     }
 }
