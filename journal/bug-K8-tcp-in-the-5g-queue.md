@@ -6,8 +6,11 @@ Status: open
 
 **Cause.** `connection/path/congestion.rs` takes TCP's queue for its own, and holds 5G to 0.74 of a copy. So a quarter of the messages have one path.
 
+**Tried, and not kept.** A lossy path with room to spare tolerated a queue of 70% of the slack, unless it grew as quickly as its own would. The file then missed 0.35 to 0.41%, as other changes came and went, against its limit of 0.4%.
+So it would have passed by luck, and TCP can get less. Without the test for growth it missed 0.26%, but `congestion/overstated` failed. To tolerate a queue only after a drain has failed gained nothing.
+
 **Lead.** A floor of one copy while only one other path is left. That would cost TCP its share, and has not been tried.
 
 **Tests,** expected to fail: `open/k8-*`.
 
-The figures are of 2b92335. Source files are under `crates/hawser-proto/src/`. `open/` is in `crates/hawser-sim/tests/`.
+The first figures are of 2b92335. Source files are under `crates/hawser-proto/src/`. `open/` is in `crates/hawser-sim/tests/`.

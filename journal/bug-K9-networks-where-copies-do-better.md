@@ -6,8 +6,12 @@ Status: open
 
 **Cause.** In the first two, no path has 1.2 times the stream's rate, and the controller holds one below a copy. The third has paths of about 1 Mbit/s, and is not diagnosed.
 
+**Since S8,** `copies` slows down for a queue too, and missed 0.63, 0.25 and 0.36% in one trial. So the files' limits are those of a sender that ignores congestion. We last missed 0.14, 0.34 and 0.52%.
+
+**Tried.** Longer tolerated queues, a capacity 10% over the measured rate, and no full drain. None brought a file near its limit.
+
 **Lead.** None. [An earlier entry](worse-than-copies.md) has what was tried.
 
 **Tests,** expected to fail: `open/k9-*`.
 
-The figures are of 2b92335. `open/` is in `crates/hawser-sim/tests/`.
+The first figures are of 2b92335. `open/` is in `crates/hawser-sim/tests/`.

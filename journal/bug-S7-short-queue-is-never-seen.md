@@ -24,10 +24,21 @@ The first figures are of 2b92335. Source files are under `crates/hawser-proto/sr
 
 **Video is not mended.** A second engineer played one camera on a link of 15 Mbit/s with a queue of 3 ms, configured at 100. At 600 packets a second, three seeds miss 4.8 to 10.5%, and 23 to 25% with the limit turned off.
 At 1,000 they miss 52% either way. With the true rate, one seed misses nothing at either. The limit is set and lifted again, or is never set: it must be above 1.5 times the delivery and under a quarter of the configured rate, and here that leaves little room.
-No further fix was tried. Expected to fail: `open/S7-video-overflows-a-short-queue.toml`.
+A second fix failed: see below. Expected to fail: `open/S7-video-overflows-a-short-queue.toml`.
 
 **False limits are common with no `rate`, but did not break the 99.9%.** 89 short scenarios were played with the limit on and off, each with a cut of the fibre. The radios lost 5% in bursts or 10% in fades, with up to 8 ms of jitter. In most, both also dropped 35 to 40% for 0.5 s before the cut.
 With no `rate`, nearly every scenario set a limit. With true rates few did, and all of those were lifted again. No scenario that kept 99.9% without the limit fell below it with the limit.
 The clearest cost is for a steady stream with no `rate` after such drops: 0.014% missed, against 0.004%. Large keyframes with no `rate` miss 0.8 to 1.6%, against over 5%. So the fix stays.
 
 **Not tried.** Real processes, recorded radios, and a stream that grows much larger after a limit was set.
+
+## A second fix, which was not kept
+
+If the trains of six of twelve intervals agreed, four lost over a tenth, and the trains were under half of the configured rate, the path was paced at their mean rate, with no bursts.
+The open file passed, and of 60 variations 7 failed in place of 26.
+
+An attack showed that **the limit outlasts the fault, for good.** A paced path has only short trains, and on a healed link those show about 0.4 of the configured rate. Of 60 links that were slow for 2 s, 4 then went on missing up to 17%. Without the fix none does. `found/S7-short-queue-heals.toml` is the worst of them.
+
+A second try ended the limit at a quarter of the configured rate, or once the path filled it with no loss. All 60 healed, but 22 of the variations failed again, and so did the open file.
+
+**Lead.** A train whose middle was dropped overstates the rate: up to 42 Mbit/s on a link of 15. That raises or ends a true limit. Count only the packets that have arrived.

@@ -10,11 +10,31 @@ Status: fixed in part
 
 **Cost.** `copies` no longer keeps to the configured rate on a congested link. So it is a stronger baseline: the figures for it in `docs/performance.md`, K8 and K9 are from before, and `hawser sim --against-copies` may list more networks. That was not measured.
 
-**Left.** Reports are still late until a new queue has drained, at a session's start and after a fall of the rate. The first window on every path was tried earlier. It mends three of six files but one of five seeds, and costs `busy-host` and `jitter-spells` 7 to 11% more misses. Nothing else was tried.
+**Left.** Reports are still late until a new queue has drained, at a session's start and after a fall of the rate. The first window on every path was tried earlier. It mends three of six files but one of five seeds, and costs `busy-host` and `jitter-spells` 7 to 11% more misses.
 
 **Tests,** expected to fail: `open/S8-*`.
 
 The first figures are of 2b92335. Source files are under `crates/hawser-proto/src/`. `found/` and `open/` are in `crates/hawser-sim/tests/`.
+
+## A second fix, which was not kept
+
+It is the best lead. Each path's queue was predicted, from the newest reported packet and all that was sent after it. The model assumed a ninth of the configured rate, raised that with what arrived, and lowered it at once when a queue grew.
+No data of any priority was sent while the queue would make a mark late. Until a link had been full, a path that messages need was trusted, if another could carry the marks.
+
+| runs with a late report | without | with |
+| --- | --- | --- |
+| 60 slow radios behind a cut | 16, with 9,302 reports | 3, with 231 |
+| 150 paths of 0.04 to 0.25 Mbit/s (S9) | 18 | 8 |
+| 31 seeds of the swarm | 26 | 13, one of them new |
+
+Four of the six open files of S8 and S9 passed. 300 port days missed 0.0006% against 0.0005%, and 600 runs of the swarm passed. `open/k8-*` missed 0.67% in place of 0.54%. The program that it was compared with had a trial fix of S7.
+
+**Why it was not kept.** On each of two bases, tests failed with it, and there was no time to find their causes. Nobody has shown that the fix is to blame, or that it is not.
+
+- On the newest: `a_swarm_passes`, with the stricter checker of S12, and one seed of `a_fade_during_the_handshake_of_a_take…`, with 301 ms against 300.
+- On an older one: two seeds of `after_two_seconds_of_rain…` never got their rate back, and `reported/narrow-path-at-a-nearly-full-thread.toml` missed 0.108%. Both passed after a rebase, and none of 60 more seeds of the rain stalled.
+
+It does not mend a sudden fall: in `open/S8-last-radio-slows-down.toml`, what was already sent takes 200 ms to drain. To trust every path until it has been full is simpler, but mends only one of the four files. To trust none cost the networks of K9 up to five times their misses.
 
 ## The attack
 

@@ -7,6 +7,8 @@ Status: open
 **Cause.** Control and hop packets alone take 90 kbit/s on a failing path, and the least capacity is 600 (`connection/path/congestion.rs`).
 
 **Lead.** Send fewer control packets there. One attempt failed: with no least window behind a long queue, and no extra marks there, none of 16 seeds was mended.
+A second attempt was part of [S8's model of the queue](bug-S8-late-reports-on-a-slow-last-path.md), which was not kept. Behind a queue on a thin link it sent no extra marks and no initiations, spaced the usual marks, and shortened the reports.
+Both open files passed with it. Paths of under about 0.12 Mbit/s still failed: at 50 kbit/s one mark takes 20 ms on each hop.
 
 **Tests,** expected to fail: `open/S9-*`.
 
