@@ -33,13 +33,29 @@ These are all the runs on real processes, at the same stage and with a debug bui
 | `transfer-at-cut` | video 0.003%, light video 0.006% | held |
 | `upload-at-cut` | camera 0.002%, status none, commands 0.098%, and over 0.1% on two of four cranes (K1) | commands 0.06 to 0.5% |
 
-**What is left.** The fix has moved some loss to transfers with little time. In a few of the mixes, one with a deadline of 300 or 500 ms that fits misses 0.3 to 2.6%, where it missed up to 0.8%.
-That is not traced. Expected to fail: `open/k5-transfer-with-300-ms.toml`.
+**What is left.** The video keeps its second copy even where that leaves transfers less than their even share. On two clean paths, three transfers of 13 Mbit/s then miss 12%.
+Before the fix they missed nothing, and the video 8%, so the fix stays. Without that copy the video would miss at a cut. Expected to fail: `open/k5-second-copy-*`.
 
 **Cost.** The wire ratio of the mixes goes from 2.65 to 2.66. A transfer that does not fit loses more: 3.1% in the first case, against 2.2%, and in some mixes 50 to 80%, against 3 to 22%.
 
 **Tried.** The first form judged the even share by the streams' rates, without their redundancy. In a fresh mix, a fast transfer then cost a slow one with more time 69%.
 It also gave a transfer that did not fit its whole even share, and video of 20 Mbit/s missed 0.35%, against 0.025% now.
 A fixed need of 1.2 copies cost a transfer with a deadline of 300 ms 2%.
+
+## The attack
+
+A second engineer traced the transfers with 300 ms, which the fix had made worse, and played transfers that send in bursts.
+
+| what was wrong | now | test |
+| --- | --- | --- |
+| A transfer spent all its room on second copies and had no repairs. It missed 0.75%. | With a long window and no room to spare on lossy paths, it sends each symbol once, and the rest as dense repairs. It misses nothing. | `found/k5-transfer-with-300-ms.toml` |
+| An upload kept its repairs from leaving. It missed 0.64%. | See [K4](bug-K4-light-low-priority-stream-misses.md). It misses nothing. | `reported/upload-beside-a-tight-transfer.toml` |
+| Bursts of three transfers put the video over its even share, and so behind all of them. It missed 13%, against 0.013% before the fix. | Their lag and their margin no longer count against it. If it does go last, they take turns with it. It misses nothing, and they 8 to 20%: see *What is left*. | `reported/video-beside-three-bursty-transfers.toml` |
+| After a cut, the video kept a second copy on clean radios, and transfers missed 16%. | It gives that copy up, and nothing is missed. | `reported/transfers-on-clean-radios.toml` |
+
+In 100 fresh mixes, before the last of these, the 22 transfers of normal priority that fit miss nothing. Two were over 0.1% before K5's fix, and one after it.
+Those that do not fit miss 17% on average, as after that fix, against 11% before it. In seed 9029 a transfer that is within its even share, beside video and a flood, misses 7.3% against 0.56%. That is the bug that is left.
+
+Letting every stream with more time join one that goes last was tried. It cost a slow transfer 4.3%. Dense repairs cost more processor time than copies, which was not measured.
 
 Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. Figures are from the simulator, unless they say otherwise.

@@ -10,7 +10,7 @@ Status: fixed
 - The stream fell silent, since only new symbols earn repairs.
 
 **Fix.** A receiver that has waited 40 ms for one message answers each Mark with a Tally (`stream/tally.rs`). If that message should have come, each active path sends repairs for the symbols around it (`schedule/gap.rs`).
-They at most double a path's repairs, and stop 50 ms after the last such tally. And a path with no room for a whole copy resends no window of over 200 ms (`schedule/queue.rs`).
+They double a steady stream's repairs, and stop 50 ms after the last such tally. And a path with no room for a whole copy resends no window of over 200 ms (`schedule/queue.rs`).
 Symbols still leave the window only at their deadline. Nothing changes with a deadline of up to 100 ms.
 
 **Tests.** `found/k6-*`, `reported/transfer-falls-silent.toml`, and those in `schedule/gap.rs`.
@@ -22,5 +22,12 @@ One mix is over 0.1%, against 13: 0.27% with a deadline of 500 ms in fades of 10
 
 **Tried.** Repairs that leave late covered the symbols that had earned them, with no feedback. That missed 0.040%, and added nothing beside the tally.
 A first form took a tally that had not grown for 50 ms for a gap. Tallies come every 250 ms, so most of its repairs were wasted.
+
+## The attack
+
+A second engineer read the fix. A receiver could name the first message of one burst until its deadline, which may be a minute. It then drew hundreds of repairs for each symbol, held only by the path's rate.
+Now a path sends at most one such repair for each symbol. Test: `a_receiver_that_always_waits_gets_one_repair_for_each_symbol`. No hostile receiver was played from end to end.
+
+The brief says that the window closes on a deadline and not on feedback. That still holds, and a deadline of up to 100 ms uses no such feedback. But a tally now says *where* repairs go, which it did not before.
 
 Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. Figures are from the simulator, unless they say otherwise.

@@ -20,4 +20,8 @@ The other seeds are not traced.
 
 **Tried.** Do not take the rule that [the swarm's entry](swarm.md) left out, repeats under a `target_miss`. It mends two seeds, and stalls another stream for 1.4 s in 404199095 and 0.8 s in 405129270.
 
+## The attack
+
+A second engineer only read the fix for thin paths, and found nothing. The moved files are unchanged. The seeds that are left were not traced.
+
 Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. Figures are from the simulator, unless they say otherwise.

@@ -19,4 +19,8 @@ In 50078378 the only clean path has a round trip of 2 s, and may just be slow to
 
 **Cost.** None was measured. A lossy path that is 3 ms quicker than a clean one has no hysteresis, so the two may change places often.
 
+## The attack
+
+A second engineer only read the fix for the repair limit, and found nothing. The moved files are unchanged. The seeds that are left were not traced.
+
 Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. Figures are from the simulator, unless they say otherwise.

@@ -1,7 +1,7 @@
 //! Whose packet is next on one path.
 
 use super::send::SendStream;
-use super::sharing::{LIGHT_PART, Precedence, TIERS};
+use super::sharing::{LIGHT_PART, Precedence, TIERS, TIME_PER_COPY};
 use crate::{Priority, Time, TimeDelta};
 
 /// Light streams may use their part of this time at once. That is 2 ms of the path, like a short burst.
@@ -16,6 +16,8 @@ pub struct FairQueue {
     virtual_time: [[u64; TIERS]; Priority::ALL.len()],
     /// The light streams have used their part of the path until this time.
     light_until: Time,
+    /// For each priority, the shortest deadline of the sources that wait.
+    shortest: [Option<TimeDelta>; Priority::ALL.len()],
 }
 
 /// A stream's place in the queue. The lowest goes first.
@@ -30,6 +32,16 @@ pub struct Rank {
 }
 
 impl FairQueue {
+    /// Call it before each choice.
+    pub fn prepare<'a>(&mut self, streams: impl Iterator<Item = &'a SendStream>, path: usize) {
+        self.shortest = Default::default();
+        for stream in streams.filter(|it| it.queue(path).source_bytes() > 0) {
+            let (shortest, own) =
+                (&mut self.shortest[stream.priority as usize], stream.parameters.deadline);
+            *shortest = Some(shortest.map_or(own, |it| it.min(own)));
+        }
+    }
+
     /// Within a precedence, a stream's repairs wait for the sources of the others, unless some of those have more
     /// time: `longest` is the longest deadline of the sources of its priority that wait.
     pub fn rank(&self, now: Time, stream: &SendStream, path: usize, longest: TimeDelta) -> Rank {
@@ -44,10 +56,14 @@ impl FairQueue {
         }
     }
 
-    /// The priority of the heavy stream that this one may overtake now, if it is light.
+    /// The priority of the heavy stream that this one may overtake now, if it is light. It overtakes no source
+    /// of a higher priority, unless that has a long deadline, and twice its own.
     pub fn overtaken(&self, now: Time, stream: &SendStream, path: usize) -> Option<Priority> {
         let reserved = stream.place.reserved[path]?;
-        (self.light_until - now <= LIGHT_DEPTH).then_some(reserved.overtakes)
+        let mut higher = self.shortest[..stream.priority as usize].iter().flatten();
+        let may_overtake =
+            higher.all(|&deadline| deadline >= TIME_PER_COPY.max(stream.parameters.deadline * 2));
+        (may_overtake && self.light_until - now <= LIGHT_DEPTH).then_some(reserved.overtakes)
     }
 
     fn served(&self, stream: &SendStream, path: usize) -> u64 {
