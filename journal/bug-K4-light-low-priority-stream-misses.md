@@ -15,6 +15,7 @@ The heavy stream's repairs leave that room, and the light packets overtake it. A
 
 **Beside a large stream.** With 20 Mbit/s of high priority in fades, the light streams still missed 0.15% and 0.11%, against 0.23% and 0.31%. They had room, but planned too few repairs, as the large stream did (0.11%): see K1 and K10.
 With the fixes of K1 and K3, `found/k4-large-urgent-stream.toml` passes, also on seeds 1 to 12. The light streams miss at most 0.07% there. The large one has little margin: it misses up to 0.1% (see K10).
+Since the attack, their symbols are also repeated in the room that is kept for them (`schedule/after_cut.rs`). Without the fix of K3, they missed at most 0.018% on three seeds.
 
 **Cost.** A heavy stream gives up repairs for that tenth of a path. Beside frames of a higher priority that hold every path for longer than it can wait, a light stream misses as before. A stream of lower priority that is not light still gets only what the higher ones and their redundancy leave.
 
@@ -26,7 +27,7 @@ A second engineer read the fix, and played streams whose frames only just fit. *
 Now no lower priority passes a packet of high priority. Nor does it pass a source of normal priority, unless that has a long deadline and twice its own. Tests: `reported/light-streams-beside-*`.
 A first form stopped the overtaking only when the frame had no time left. That changed nothing.
 
-A high priority still gives up repairs for the light streams. In `k4-large-urgent-stream` it misses 0.108% with that rule and 0.107% without, and the light streams 0.12% against 1.6 and 3.2%. So the rule stays.
+A high priority still gives up repairs for the light streams. In `k4-large-urgent-stream`, before the fix of K1, it missed 0.108% with that rule and 0.107% without, and the light streams 0.12% against 1.6 and 3.2%. So the rule stays.
 
 An upload also kept a higher priority's repairs from leaving. On a tight path those wait until the path is nearly idle, and the upload's sources never let it be. Now the lower priority waits too, unless it is very light.
 It gets less while the paths are that full, and may get nothing. Test: `reported/upload-beside-a-tight-transfer.toml`.

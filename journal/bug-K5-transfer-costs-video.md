@@ -56,6 +56,8 @@ A second engineer traced the transfers with 300 ms, which the fix had made worse
 In 100 fresh mixes, before the last of these, the 22 transfers of normal priority that fit miss nothing. Two were over 0.1% before K5's fix, and one after it.
 Those that do not fit miss 17% on average, as after that fix, against 11% before it. In seed 9029 a transfer that is within its even share, beside video and a flood, misses 7.3% against 0.56%. That is the bug that is left.
 
+With all of these, 1,000 fresh runs of the swarm pass, and 200 port days miss 0.0006%, against 0.0005% before them.
+
 Letting every stream with more time join one that goes last was tried. It cost a slow transfer 4.3%. Dense repairs cost more processor time than copies, which was not measured.
 
 Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. Figures are from the simulator, unless they say otherwise.

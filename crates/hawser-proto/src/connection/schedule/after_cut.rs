@@ -68,7 +68,8 @@ fn lose_too_much(goal: Goal, paths: &[PathEstimate]) -> bool {
 /// Whether a repeat of each symbol takes nothing that the other streams need.
 fn has_room(goal: Goal, path: &PathEstimate) -> bool {
     let all_fit = path.capacity.min(path.capacity_alone * goal.share) >= DOUBLING_CAPACITY;
-    (all_fit || path.capacity >= CHEAP_CAPACITY) && path.room_for_repairs() >= 2.0
+    let is_spare = path.capacity >= CHEAP_CAPACITY || path.reserved >= 2.0;
+    (all_fit || is_spare) && path.room_for_repairs() >= 2.0
 }
 
 #[cfg(test)]
