@@ -34,3 +34,23 @@ Bursts of random length with a mean of 20, and longer fades, are still judged by
 **Tests.** `found/S12-*`, five tests in `tests/checker.rs`, from `a_stall_is_timed_on_the_ports_own_5g` on, and `misses_at_a_cut_count_if_a_fit_path_is_left`.
 
 Files are under `crates/hawser-sim/`.
+
+## The attack
+
+By a second engineer, who was also the second reader of the changed tests.
+
+**The draws are as strict.** `draw_with_room` makes the same choices as the old `draw`, and demands at least as much. Each of seeds 0 to 599 is still played in that form, by one of the two tests.
+The smaller rate, the cap of 200 ms, the replayed fades and `resume_ms` only add demands.
+
+**The checker was not as strict in every case.** It passed these, which the old one failed:
+
+| where | verdict |
+| --- | --- |
+| A short fall of the rate excused up to nine times a round trip and 20 ms, even long after the rate was back | Mended: a fall ends at the latest where the old excuse did. A fall of 10 ms made a stall of 633 ms count as 378. Test: `a_short_fall_of_the_rate_excuses_no_stall_after_its_queue_has_drained` |
+| The time to join counts jitter | Right. It is at most two round trips' worth |
+| A standby's death restarts the stall, and also `resume_ms` and the time that the shares leave out | Needed for 402365081, but wider than that. The checker cannot see whether the standby was taking over. If it was not, a stall of 400 ms before its death and 400 ms after it passes. Not mended |
+| `as_if_alone` had one count for cuts and calm times | Mended: a stream that missed its share at a cut even alone was not judged for the calm times. Now the old count is judged first, and then the new. Test: `misses_at_a_cut_hide_no_harm_at_other_times`, which was not run without the fix |
+
+Only the checker's own tests were run with these two changes, and no swarm. `misses_at_a_cut_count_if_a_fit_path_is_left` now asks for the verdict and not for the count, with the same two rates.
+
+The two late reports of the 4,500 runs are seeds 1200001446 and 1200003390. Nobody has yet said which bug they show.

@@ -1,8 +1,8 @@
 //! Decides whether the other streams of a connection cost a stream a share that it keeps alone.
 //!
-//! Only the messages that no fault can have touched count, and those around a cut that leaves a fit path.
-//! The scenario is played in pairs, with the
-//! other streams and without them, and each pair has fresh losses. Misses come in bursts, so as in
+//! Only the messages that no fault can have touched count. A second judgement adds those around a cut that
+//! leaves a fit path. The scenario is played in pairs, with the other streams and without them,
+//! and each pair has fresh losses. Misses come in bursts, so as in
 //! [`recovery`](crate::recovery) the pairs are compared by a sign test. But this one must also find
 //! harm that shows in only some pairs. So it is sequential, and a tie counts for neither side.
 
@@ -32,10 +32,25 @@ pub(crate) fn harm_by_others(
     verdict: &Verdict,
     play: impl Fn(&Scenario) -> Verdict,
 ) -> Option<[f64; 2]> {
+    // A stream that misses its share at a cut even alone must still keep it at other times.
+    let judge = |counts_cuts| harm_in(scenario, table, counts_cuts, verdict, &play);
+    let has_cut = scenario.faults.iter().any(|it| matches!(it.action, Action::Cut { .. }));
+    judge(false).or_else(|| (has_cut && has_a_spared_path(scenario, table)).then(|| judge(true))?)
+}
+
+/// The same for the messages outside faults. With `counts_cuts`, a cut is no fault.
+fn harm_in(
+    scenario: &Scenario,
+    table: usize,
+    counts_cuts: bool,
+    verdict: &Verdict,
+    play: impl Fn(&Scenario) -> Verdict,
+) -> Option<[f64; 2]> {
     let also = scenario.also_tables().nth(table)?;
     let least = also.expect.as_if_alone?;
     let deadline = time::millis(also.deadline_ms.unwrap_or(scenario.deadline_ms));
-    let count = |verdict: &Verdict| Count::outside_faults(scenario, deadline, verdict, table);
+    let count =
+        |verdict: &Verdict| Count::outside_faults(scenario, deadline, verdict, table, counts_cuts);
     let (mut shared, mut alone) = (scenario.clone(), alone(scenario, table));
     let ([mut with_sum, mut without_sum], mut ratio) = ([Count::default(); 2], 1.0);
     for pair in 0..MOST_PAIRS {
@@ -71,12 +86,16 @@ struct Count {
 }
 
 impl Count {
-    /// The messages of one `also` table, in the slots of the timeline that no fault touched. A cut beside a
-    /// path that carries on is no such fault.
-    fn outside_faults(scenario: &Scenario, deadline: Nanos, all: &Verdict, table: usize) -> Self {
+    /// The messages of one `also` table, in the slots of the timeline that no fault touched.
+    fn outside_faults(
+        scenario: &Scenario,
+        deadline: Nanos,
+        all: &Verdict,
+        table: usize,
+        counts_cuts: bool,
+    ) -> Self {
         let timeline = all.also.get(table).map_or(&[][..], |verdict| &verdict.timeline);
-        let must_survive_cuts = has_a_spared_path(scenario, table);
-        let excuses = |it: &&Fault| !(must_survive_cuts && matches!(it.action, Action::Cut { .. }));
+        let excuses = |it: &&Fault| !(counts_cuts && matches!(it.action, Action::Cut { .. }));
         let mut sum = Self::default();
         for (start, slot) in (0..).map(|n| n * scenario.slot()).zip(timeline) {
             let touched = scenario.faults.iter().filter(excuses).any(|fault| {
@@ -146,22 +165,36 @@ mod tests {
     use super::*;
     use crate::checker::Slot;
 
+    /// One of two paths is cut for the second half. Each pair is the misses before the cut and in it.
+    fn is_harmed(rate_mbit: u32, shared: [u64; 2], alone: [u64; 2]) -> bool {
+        let hops = "near = { delay_ms = 1 }, far = { delay_ms = 5 }";
+        let traffic = "traffic = 'steady', pps = 2000, bytes = 1200";
+        let text = format!(
+            "about = 'A test.'\nseed = 1\nseconds = 10\ndeadline_ms = 60
+            streams = [{{ count = 1, {traffic}, also = [{{ name = 'x', {traffic} }}] }}]
+            paths = [{{ name = 'a', rate_mbit = 99, {hops} }}, {{ name = 'b', rate_mbit = {rate_mbit}, {hops} }}]
+            faults = [{{ do = 'cut', path = 'a', at_s = 5 }}]"
+        );
+        let mut scenario: Scenario = text.parse().unwrap();
+        scenario.streams[0].also[0].expect.as_if_alone = Some(0.999);
+        let play = |played: &Scenario| {
+            let misses = if played.streams == scenario.streams { shared } else { alone };
+            let [before, during] = misses.map(|missed| Slot { sent: 9, missed, ..Slot::default() });
+            let mut timeline = vec![before];
+            timeline.resize_with((7 * SECOND / scenario.slot()) as usize, Slot::default);
+            timeline.push(during);
+            Verdict { also: vec![Verdict { timeline, ..Verdict::default() }], ..Verdict::default() }
+        };
+        harm_by_others(&scenario, 0, &play(&scenario), play).is_some()
+    }
+
     #[test]
     fn misses_at_a_cut_count_if_a_fit_path_is_left() {
-        let counted = |rate_mbit: u32| {
-            let hops = "near = { delay_ms = 1 }, far = { delay_ms = 5 }";
-            let traffic = "traffic = 'steady', pps = 2000, bytes = 1200";
-            let text = format!(
-                "about = 'A test.'\nseed = 1\nseconds = 1\ndeadline_ms = 60
-                streams = [{{ count = 1, {traffic}, also = [{{ name = 'x', {traffic} }}] }}]
-                paths = [{{ name = 'a', rate_mbit = 99, {hops} }}, {{ name = 'b', rate_mbit = {rate_mbit}, {hops} }}]
-                faults = [{{ do = 'cut', path = 'a', at_s = 0 }}]"
-            );
-            let timeline = vec![Slot { sent: 9, missed: 1, ..Slot::default() }];
-            let also = vec![Verdict { timeline, ..Verdict::default() }];
-            let verdict = Verdict { also, ..Verdict::default() };
-            Count::outside_faults(&text.parse().unwrap(), 0, &verdict, 0).missed
-        };
-        assert_eq!([99, 10].map(counted), [1, 0]);
+        assert_eq!([99, 10].map(|mbit| is_harmed(mbit, [0, 1], [0, 0])), [true, false]);
+    }
+
+    #[test]
+    fn misses_at_a_cut_hide_no_harm_at_other_times() {
+        assert!(is_harmed(99, [1, 1], [0, 1]));
     }
 }

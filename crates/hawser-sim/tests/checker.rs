@@ -448,6 +448,19 @@ fn a_fall_of_the_rate_excuses_only_the_queue_that_no_sender_could_avoid() {
 }
 
 #[test]
+fn a_short_fall_of_the_rate_excuses_no_stall_after_its_queue_has_drained() {
+    let stall_ms = |mbit: u32| {
+        let fall = "[[faults]]\ndo = 'degrade'\npath = 'only'\nat_s = 1\nfor_s = 0.01";
+        let scenario = one_path("", &format!("{fall}\nset = {{ rate_mbit = {mbit} }}"));
+        let mut record = Record::of(&scenario);
+        record.wait(1_000).deliver_one().lose_for(640).deliver_one().finish().stall / MILLI
+    };
+    // The first is too deep to count as only slower, so it is a fault like any other.
+    let [fault, fall] = [11, 12].map(stall_ms);
+    assert!(fault > 500 && fall + 1 >= fault, "{fault} and {fall} ms");
+}
+
+#[test]
 fn short_fades_excuse_a_late_report_only_if_they_really_hid_the_path() {
     assert!(is_overdue(&one_path("loss = 0.05, burst_ms = 10", ""), 1_000));
     assert!(!is_overdue(&one_path("loss = 0.99, burst_ms = 10", ""), 1_000));

@@ -180,6 +180,7 @@ fn lower_rate(path: &Path, fault: &Fault) -> Option<(f64, f64)> {
 
 /// A sender learns of a fall only by a report, a round trip later. Until then it may send at the usual rate, and
 /// all of that leaves at the lower one. The rate may fall whenever one of the `slower` faults begins or ends.
+/// But no queue outlasts the faults that came during the run, and the time that theirs need to drain.
 fn falls(scenario: &Scenario, path: &Path, slower: &[&Fault]) -> Vec<Range<Nanos>> {
     let blind = (path.longest_round_trip() + REPORT_INTERVAL) as f64;
     let active = slower.iter().flat_map(|fault| scenario.active_times(fault).iter());
@@ -187,7 +188,11 @@ fn falls(scenario: &Scenario, path: &Path, slower: &[&Fault]) -> Vec<Range<Nanos
     let fall = |at| {
         let in_force = slower.iter().filter(|fault| scenario.active_times(fault).contains(at));
         let rates = in_force.filter_map(|fault| lower_rate(path, fault));
-        Some(at..at + rates.map(|(usual, mbit)| (blind * usual / mbit) as Nanos).max()?)
+        let lasts = rates.map(|(usual, mbit)| (blind * usual / mbit) as Nanos).max()?;
+        let drained = slower.iter().filter(|fault| fault.at_s > 0.0).filter_map(|fault| {
+            Some(scenario.active_times(fault).last_before(at + 1)?.end + scenario.drain_time(fault))
+        });
+        Some(at..drained.max()?.min(at + lasts))
     };
     edges.filter_map(fall).collect()
 }
