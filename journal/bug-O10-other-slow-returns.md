@@ -54,3 +54,15 @@ So nothing was built. The default with a direct path is 100 ms, and a relay wake
 Expected to fail: `open/O10-*`, `an_idle_end_finds_a_peer_that_was_dead_for_long_within_500_ms`, `a_command_moves_both_streams_within_300_ms_on_the_microwave_alone`.
 
 Source files are under `crates/hawser-proto/src/`. `found/` and `open/` are in `crates/hawser-sim/tests/`.
+
+## The attack
+
+By a second engineer, by reading only, on the repeated Response. No fault was found.
+
+- **Amplification.** One Initiation can now bring 100 Responses. But it must be an authentic take that the arbiter grants, and they go only to the hop that it came from. They spend the budget that Responses had before: an eighth of the path's rate, shared among the consoles.
+- **Replays.** The same take does not prolong the repeats while its offer stands. A relay that alternates two takes that would still be granted can keep them going: 500 more a second, beside the 100 that it could cause before. They stay on its own path and within that budget. No test plays this.
+- **Nonces.** A repeat is the stored Response. No key is agreed and nothing is encrypted under the session's keys again.
+- **Hand-over.** No offer lasts longer, and each change of controller discards the offers, which ends the repeats. An expired offer can be repeated, but cannot be confirmed. The console drops a Response once its attempt is over, and counts its 1.5 s from the one that it accepted.
+- **Wake-ups.** Every poll moves or clears a repeat that is due, so none can spin.
+
+The microwave test has the same 24 phases, seeds and limit as before. The renamed file has the same content and the same expected words.

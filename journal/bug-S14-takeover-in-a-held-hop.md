@@ -18,3 +18,15 @@ At 2b92335 the seed has no takeover at all, so it never meets this. Which fix ma
 **Cost.** A responder that really is new, and is only at that relay, is called up to 250 ms later. The failed migration itself still interrupts delivery, for about 220 ms here.
 
 Source files are under `crates/hawser-proto/src/`. `found/` is in `crates/hawser-sim/tests/`.
+
+## The attack
+
+By a second engineer, by reading only. No fault was found.
+
+- The doubt only holds back Initiations, so it changes no rule about who may have a session. A responder never doubts a relay.
+- The return to the old relay cannot put that one in doubt too, since it leaves a relay that brought no report.
+- A real restart is called at once through every other relay and path. If no other relay has the responder, the doubted one is used.
+- A relay that falsely says that it has the responder can delay the call on its own path by 250 ms. That needs a restart within 250 ms of a migration. P23 may then be missed, if this is the only path. It was not played.
+- The standby can still answer first through another path, or through a third relay.
+
+No test fails without the exception for a pool in which no other relay has the responder. The one test is a single seed.

@@ -343,3 +343,16 @@ After those runs the cranes were started ten at a time, the idle cases got a rul
 | `cranes-paused` | **broken:** P26, P34 | a gap of 2.47 s, 115 alarms, and 0.18% missed away from the pause (D11) |
 
 The last run was meant to pause a centre, and took the wrong process. It was kept as a run of its own, with the same limits but for the one about the other centre's streams, and the script was mended for `centre-paused`.
+
+### A second reading of the timed cases
+
+By an engineer who did not write them, by reading only. Each constant in `timed.py` is its promise's: P14, P23, P26, P31 to P34, P40 and P65. The cases can fail: four of the 15 did, and one run of the lab. A share with nothing to judge is an error, and *spoiled* is not a pass.
+No false record was fed to this judge. These rules are looser than their promises, so *held* says less there:
+
+- `reported-in-time` adds 45 ms, the slowest path's delay, after a pause of the centre. P14 names no such time.
+- `alarm-in-time` looks only at the first 2 s of the peak, and only if under 95% of the load arrived in them. An `overload-` case with no overload holds.
+- `all-resume` judges the watched cranes only, and not the 28 that make the load. P32's whole video is not judged.
+- `overload-hand-over` excuses 500 ms after each take has returned, so it says nothing about the 300 ms of a hand-over. `epoch-goes-on` accepts any end of an epoch after the first kill or take, also another crane's (P24, P36).
+- The three `narrow-` cases with one path of 1.5 Mbit/s or less judge no share. `narrow-last-trickle` may have few losses that can be timed.
+- The radios lose 1%, so `survives-a-cut` is milder than P3's 5%.
+- The lab's paused runs leave out three whole seconds, from 0.8 s before the pause until 1.2 s after it. P26 allows 1.12 s. They do not judge P34's alarms.
