@@ -29,7 +29,7 @@ No data of any priority was sent while the queue would make a mark late. Until a
 
 Four of the six open files of S8 and S9 passed. 300 port days missed 0.0006% against 0.0005%, and 600 runs of the swarm passed. `open/k8-*` missed 0.67% in place of 0.54%. The program that it was compared with had a trial fix of S7.
 
-**Why it was not kept.** On each of two bases, tests failed with it, and there was no time to find their causes. Nobody has shown that the fix is to blame, or that it is not.
+**Why it was not kept.** On each of two bases, tests failed with it, and there was no time to find their causes. Both tests of the newest base have passed without it, on bases close to that one.
 
 - On the newest: `a_swarm_passes`, with the stricter checker of S12, and one seed of `a_fade_during_the_handshake_of_a_take…`, with 301 ms against 300.
 - On an older one: two seeds of `after_two_seconds_of_rain…` never got their rate back, and `reported/narrow-path-at-a-nearly-full-thread.toml` missed 0.108%. Both passed after a rebase, and none of 60 more seeds of the rain stalled.
