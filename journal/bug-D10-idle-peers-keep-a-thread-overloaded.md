@@ -22,7 +22,7 @@ So each peer missed it again, and called again. Its own input waited 800 ms in a
 **Fix.** While either end's thread is full, ends that would otherwise be idle give each other a whole keep-alive before they call (`Session::overdue_at`). Control packets already say that a thread is full.
 So one answer ends a peer's calls, and both go idle. A connection whose last message was under 500 ms past its deadline when its peer was last heard calls as before.
 
-**Cost.** For such an unused connection on a full thread, a dead peer is found only after its `keep_alive`, as on an idle one. If the overload has taken the packets that announce idleness, an end can say `link_down` until the next keep-alive.
+**Cost.** For such an unused connection on a full thread, a dead peer is found only after its `keep_alive`, as on an idle one. A full thread that has read a peer's last packets too late says `link_down`, and learns better only at the next keep-alive.
 The peers that have woken still take their 340 ms to go idle, and what they send must be read. So at 90 times the ten get nothing for about 5 s after the stall. At 120 times, keep-alives that come together cost them about 4 s with no stall, and that ends too.
 
 **Tried,** only to find the cause:
@@ -44,3 +44,14 @@ So shedding is not the cause, and a slower search alone is not the fix.
 With both ends on threads, the 200 recovered within a second at 100 times, and needed 4 s at 200 times. 4,000 simulated peers at the usual costs recovered within a second. 2b92335 was not played in virtual time.
 
 Source files are under `crates/hawser-proto/src/`.
+
+## The attack
+
+**Found, and mended.** The fix put off the call, but went on counting the peer's silence. If the packets that announce idleness were lost or late, a live peer was dead for up to a keep-alive.
+That was more than a false `link_down`: `takeover_after` counts the same silence, so by reading, a standby could have taken a crane from a live, idle console.
+Now each control packet decides whether its sender is excused (`Liveness::excuse`), and an excused peer's silence counts from the call, as an idle one's does. A stale packet excuses no silence, and a crane with `takeover_after` always calls after one.
+
+**Tests.** `a_peer_that_is_not_called_because_a_thread_is_full_is_not_taken_for_dead` and `a_crane_calls_its_controller_after_stale_packets_whichever_thread_is_full` failed before that. They look at the silence, and play no standby.
+`a_dead_peer_of_a_full_thread_is_found_as_soon_as_an_idle_one` holds the other limit. The first case's test is as strict as before: its helper only gained parameters.
+
+**Not run:** a restart beside a full thread. By reading it takes the same steps as on an idle connection. Nor was any of this played on real processes.

@@ -40,6 +40,8 @@ pub struct Liveness {
     /// An idle peer that does not hear this end never answers, but its keep-alives still come. The link
     /// is reported as up until this time, so that it does not flap between them.
     deaf_until: Time,
+    /// See [`excuse`](Self::excuse). It holds until the next control packet.
+    is_excused: bool,
 }
 
 impl Liveness {
@@ -54,6 +56,7 @@ impl Liveness {
             interval: TICK,
             answer_due: None,
             deaf_until: Time::default(),
+            is_excused: false,
         }
     }
 
@@ -69,7 +72,7 @@ impl Liveness {
         self.quickest = Some((known.max(proven).min(now.nanos_after(control.at)), now));
         self.handle_packet(now, control.at);
         if self.is_newest(control) {
-            (self.newest, self.newest_arrived_at) = (control.at, now);
+            (self.newest, self.newest_arrived_at, self.is_excused) = (control.at, now, false);
             // A packet that is too old to be of use does not excuse the silence after it.
             let longest = if self.heard_at == now { *KEEP_ALIVE_RANGE.end() } else { TICK };
             self.interval = control.interval.clamp(TICK, longest);
@@ -101,9 +104,34 @@ impl Liveness {
         self.interval
     }
 
+    /// Lets the peer of an unused connection go idle unheard, because a thread is full. Its last message was at `used_at`.
+    /// A peer that is not called must not be taken for dead, so its silence then counts as an idle one's does.
+    /// That is so only if its newest packet was new enough to be of use.
+    pub fn excuse(&mut self, used_at: Time) {
+        self.is_excused |= self.is_unused(used_at) && self.heard_at >= self.newest_arrived_at;
+    }
+
+    pub fn is_excused(&self) -> bool {
+        self.is_excused
+    }
+
+    fn is_unused(&self, used_at: Time) -> bool {
+        self.newest_arrived_at - used_at > self.deadline + UNUSED_AFTER
+    }
+
+    /// Whether its silence counts only once it has been called.
+    fn may_be_idle(&self) -> bool {
+        self.interval > TICK || self.is_excused
+    }
+
+    /// Whether a busy end is now waking the peer. One that said it was awake is not idle before it is overdue.
+    pub fn needs_waking(&self, now: Time) -> bool {
+        self.interval > TICK || (self.may_be_idle() && now >= self.overdue_at())
+    }
+
     /// Notes that this end is sending a wake-up request, and expects the answer by `due`.
     pub fn expect_answer(&mut self, due: Time) {
-        if self.interval > TICK {
+        if self.may_be_idle() {
             self.answer_due.get_or_insert(due);
         }
     }
@@ -116,9 +144,8 @@ impl Liveness {
     /// The same, but no sooner than a keep-alive after the newest one was read, if the connection had by then gone
     /// without messages for about as long as makes it idle. The last was at `used_at`.
     pub fn overdue_at_if_unused(&self, used_at: Time, keep_alive: TimeDelta) -> Time {
-        let is_unused = self.newest_arrived_at - used_at > self.deadline + UNUSED_AFTER;
         let usual = self.overdue_at();
-        if is_unused { usual.max(self.newest_arrived_at + keep_alive) } else { usual }
+        if self.is_unused(used_at) { usual.max(self.newest_arrived_at + keep_alive) } else { usual }
     }
 
     /// Whether another initiator of the same generation may replace the peer. If an idle peer's
@@ -161,7 +188,7 @@ impl Liveness {
 
     fn silence_since(&self, last: Time, now: Time) -> TimeDelta {
         match self.answer_due {
-            _ if self.interval == TICK => now - last,
+            _ if !self.may_be_idle() => now - last,
             Some(due) => now - last.max(due),
             None => TimeDelta::ZERO,
         }

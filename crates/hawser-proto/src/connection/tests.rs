@@ -297,3 +297,70 @@ fn packets_that_a_relay_has_held_back_hide_no_loss_when_they_are_shed() {
     (0..100).for_each(|_| _ = ends.repair());
     assert_eq!(ends.absent(), 200);
 }
+
+const LONG_KEEP_ALIVE: TimeDelta = TimeDelta::from_secs(5);
+
+impl Ends {
+    /// They have had no message, and one has a full thread. The initiator has just called, and has had its answer.
+    fn woken_with_a_full_thread(full: usize) -> Self {
+        let mut ends = Self::new(2, 1);
+        ends.ends.iter_mut().for_each(|end| end.set_keep_alive(LONG_KEEP_ALIVE));
+        ends.ends[full].set_full(true);
+        ends.run(2_000, false);
+        let now = ends.now;
+        ends.ends[0].keep_busy(now, TICK * 2);
+        ends.run(30, false);
+        ends
+    }
+
+    /// Nothing arrives while both go idle, so neither hears the other say so.
+    fn lose_the_announcements(&mut self) {
+        let delay = std::mem::replace(&mut self.delay, |_, _| None);
+        self.run(400, false);
+        self.delay = delay;
+    }
+
+    fn seems_alive_at(&self, end: usize) -> bool {
+        let liveness = &self.ends[end].session.as_ref().unwrap().liveness;
+        liveness.link_is_up(self.now) && liveness.is_alive(self.now)
+    }
+}
+
+/// It would otherwise be reported as `link_down`, and a standby could take its crane.
+#[test]
+fn a_peer_that_is_not_called_because_a_thread_is_full_is_not_taken_for_dead() {
+    for full in 0..2 {
+        let mut ends = Ends::woken_with_a_full_thread(full);
+        ends.lose_the_announcements();
+        for _ in 0..60 {
+            ends.run(100, false);
+            assert!(ends.seems_alive_at(0) && ends.seems_alive_at(1), "end {full} is full");
+        }
+    }
+}
+
+#[test]
+fn a_dead_peer_of_a_full_thread_is_found_as_soon_as_an_idle_one() {
+    for (sends, within) in [(false, 5_170), (true, 170)] {
+        let mut ends = Ends::woken_with_a_full_thread(1);
+        ends.lose_the_announcements();
+        ends.is_deaf = true;
+        ends.run(within - if sends { 0 } else { 400 }, sends);
+        assert!(!ends.seems_alive_at(0));
+    }
+}
+
+/// Packets that are too old excuse no silence, so the crane must call before a standby may take over.
+#[test]
+fn a_crane_calls_its_controller_after_stale_packets_whichever_thread_is_full() {
+    for full in 0..2 {
+        let mut ends = Ends::woken_with_a_full_thread(full);
+        let takeover_after = Some(TimeDelta::from_millis(500));
+        ends.ends[1].config.handover = Some(Handover { standby: false, takeover_after });
+        let delay = std::mem::replace(&mut ends.delay, |_, _| Some(TimeDelta::from_millis(400)));
+        ends.run(400, false);
+        ends.delay = delay;
+        ends.run(500, false);
+        assert!(ends.seems_alive_at(1), "end {full} is full");
+    }
+}

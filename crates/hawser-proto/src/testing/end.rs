@@ -47,6 +47,12 @@ impl TestEnd {
         self.endpoint.flush(driver);
     }
 
+    /// Says whether its thread is full, from its next transmission on.
+    #[cfg(test)]
+    pub(crate) fn set_full(&mut self, is_full: bool) {
+        self.endpoint.set_full(is_full);
+    }
+
     /// Changes a path's pool, token or address.
     pub fn set_route(&mut self, now: Time, path: usize, route: Route) {
         self.endpoint.set_route(now, self.handle, path, path, route);
