@@ -71,3 +71,42 @@ With a tenth of its core, 60 connections' control packets alone are too much, an
 With a quarter of a simulated core, the first turns still take 40 to 50 ms, and about 1% of the commands are missed in them. Giving streams that have just started less time did not help.
 And no video of 19 Mbit/s is whole there, since a path sends one burst for each time that the thread runs (D7). Shorter stalls of the same share did not change that.
 Expected to fail: the three tests that begin with `a_sender_with_a_quarter_of_its_core`.
+
+## The attack on the bounded turn
+
+**Safety, by reading only.** A message that waits across turns keeps its number, age and order in the gateway, the library, the tunnel and two-way UDP. Each takes its last messages when it closes, a removal forgets the connection's entries, and a worker does not sleep while any wait.
+The tunnel's waiting packets are bounded only by their deadline. A starved gateway drops its next datagrams until its next feed, even if it is slow, and the simulator does not model that.
+
+**The simulated thread** was as strict as before but for one thing: a stream that was no longer paused sent all that waited, and paid for reading only a part. It pays for all again.
+`a_sender_keeps_video_of_high_priority_from_the_start_of_an_overload` then failed, and two faults were mended:
+
+1. A starved gateway only stops its socket from filling. Unless it was paused by its next turn, what was in the socket had to starve all over again before it got its numbers. It now keeps its place once.
+2. The time for slow streams, which include all that start, did not count the sending, which is most of a backlog's cost. The first turns took 50 ms. A late turn now sends as it goes.
+   Doing that for every kind of stream made reports later, and a short lack of the core paused streams.
+
+In six overloads with 56 to 75 cranes, video of high priority missed 4 messages, against 249. With a quarter of a core, about 30% fewer reports are late in three runs, and 1% more in the fourth.
+
+**19 cranes and stalls of 100 ms** is no new bug: the build before the bounded turn fails on the next seed. After the stall, the streams are fed one by one for about 50 ms, and the last ones number their oldest messages just too late.
+Expected to fail: `a_nearly_full_sender_reports_the_losses_of_a_long_stall_in_time`.
+
+**Just over capacity** the cost is as stated: 21 cranes get 93% where they got 100%, and 23 get 83% where they got 98%. No command is missed. That was left.
+
+**Which reports are late.** In `overload-crowded` and `-deep` they are video and uploads from the first 0.2 s. One stream was paused after 0.12 s, and numbered its backlog 0.22 s later. The paused sockets are emptied one by one, in 6 ms of each turn of 30 to 40 ms.
+So the last connections are late with their first messages, and the first ones with their second lot. To give that more of a turn would make commands late. The lead above was not tried: by estimate it leaves the backlog's 120 ms as a lag, which is still at the limit.
+
+**Real processes,** with builds of the test profile. The timing was spoiled in all. Safety was not reported broken. From the fourth row on the host was much slower: the same traffic took 0.8 of a core, against 0.55.
+The centre then had too little of its core with either build, and lost many commands. So these runs neither show that the two changes help, nor rule out that they cost something there.
+In the simulator, with a quarter to a twelfth of a core, the two builds miss the same share of commands, within 2.5 points. On the slow host, P33 broke too in four of these fifteen runs.
+
+| build, in the order played | % of commands missed in `-crowded`; `-collapse`; `-deep` | late reports |
+| --- | --- | --- |
+| 55bb842e, with two later fixes | 0; not played; 0 | 7,155; not played; 16,252 |
+| a draft, which sent early for every kind | 0; 0; 0 | 4,244; 30,979; 39,671 |
+| without the two changes | 0; 0; 0 | 361; 269; 30,364 |
+| with them | 37; 13; 45 | not judged; 73,224; 305,200 |
+| without | 33; 18; 3 | 243,625; 52,623; 79,686 |
+| with | 6; 4; 6 | 46,759; 61,935; 177,884 |
+| with | 64; 54; 30 | 456,226; 51,123; 205,360 |
+| without | 8; 0.7; 73 | 126,209; 3,996; 907,515 |
+
+The draft held P34 in its one run of `stalls-sending`, with 0.005% missed and no alarm, and kept 11 or 12 videos whole in `overload-sending`.

@@ -27,3 +27,4 @@ This was on the first fix. What it found is followed up in D3.
 
 The fix of [D2](bug-D2-passing-stall-pauses-streams.md#the-attack) could delay a sender's first pause by seconds, and that is mended in the simulator. **The first case on real processes still fails,** and is shared with D3, as is the expected failure. On real processes see [D3](bug-D3-sender-far-behind-pauses-nothing.md#the-attack).
 **`overload-sending` was worse with these fixes than without,** also after the peak, and not all of that is explained: see [the record](promise-checks.md#2027-01-05-stalls-and-overloads-at-6e9d903).
+The attack on the second fix is in [D3](bug-D3-sender-far-behind-pauses-nothing.md#the-attack-on-the-bounded-turn).

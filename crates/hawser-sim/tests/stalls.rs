@@ -424,3 +424,10 @@ fn cranes_that_fill_a_thread_do_not_stop_a_neighbour_of_low_priority() {
     let on_time = play(Receiver, &streams, (1.0, 1.5), "").report.also["upload"].on_time;
     known_bug("O5", "is paused", || assert!(on_time >= 0.999, "it is paused"));
 }
+
+/// It sends what the stall has left stream by stream, and numbers the last streams' oldest messages too late.
+#[test]
+fn a_nearly_full_sender_reports_the_losses_of_a_long_stall_in_time() {
+    let report = play(Sender, &with_commands(19), (0.8, 2.5), &stalls(100, 1000)).report;
+    known_bug("D3", "was not reported", || assert!(report.pass, "{:?}", report.failures));
+}

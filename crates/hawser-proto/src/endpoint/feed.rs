@@ -15,6 +15,8 @@ pub(super) const SENDERS_TURN: TimeDelta = TimeDelta::from_millis(6);
 /// A stream starves a tick before its deadline, but no sooner than this. A thread that keeps up can need that long for
 /// what a stall has left.
 const STARVES_AFTER: TimeDelta = TimeDelta::from_millis(50);
+/// To send a backlog takes longer than to take it in. So a late turn sends this many bytes at once, and counts that time too.
+const LATE_FLUSH_BYTES: usize = 64 << 10;
 
 /// The send streams that have messages waiting.
 #[derive(Default)]
@@ -57,6 +59,7 @@ struct Waiting {
     seen_at: Time,
     /// The two longest times between two looks, the longest first. They begin with the last two turns.
     gaps: [TimeDelta; 2],
+    was_shed: bool,
 }
 
 impl Endpoint {
@@ -67,7 +70,7 @@ impl Endpoint {
         let (priority, seen_at, [last, before]) =
             (demand.priority, self.turn_began, self.feeds.last_turns);
         let (since, gaps) = (seen_at - last, [last.max(before), last.min(before)]);
-        let waiting = Waiting { handle, stream, priority, since, seen_at, gaps };
+        let waiting = Waiting { handle, stream, priority, since, seen_at, gaps, was_shed: false };
         self.feeds.waiting.push(waiting);
         self.feeds.is_in_order = false;
     }
@@ -111,12 +114,22 @@ impl Endpoint {
                     self.overload.note_starved(handle, next.priority);
                 }
                 costliest = costliest.max(Some(Feed::Starved));
+                // A gateway has only stopped its socket from filling. What is in it must not have to starve again.
+                if !std::mem::replace(&mut next.was_shed, true) {
+                    self.feeds.left.push(next);
+                }
             } else {
                 self.feeds.left.push(next);
             }
         }
         if let Some(kind) = costliest {
             self.after_messages(driver, handle, kind > Feed::Starved);
+            if kind == Feed::Slow
+                && self.feeds.is_late(began - self.turn_began)
+                && self.trunks.outbox.bytes().len() >= LATE_FLUSH_BYTES
+            {
+                self.flush(driver);
+            }
             let spent = &mut self.feeds.spent[kind as usize];
             *spent = *spent + (driver.now() - began);
         }
@@ -175,9 +188,14 @@ impl Feeds {
                 spent < SENDERS_TURN || lasted < TICK
             }
             // On a shared core the other work can take most of the time. One connection then gets what is left.
-            (Feed::Bulk, _) if lasted.max(self.last_turns[0]) >= TICK => spent == TimeDelta::ZERO,
+            (Feed::Bulk, _) if self.is_late(lasted) => spent == TimeDelta::ZERO,
             (Feed::Slow | Feed::Bulk, _) => spent < SENDERS_TURN,
         }
+    }
+
+    /// Whether a turn that has `lasted` so long, or the one before it, has taken a whole tick.
+    fn is_late(&self, lasted: TimeDelta) -> bool {
+        lasted.max(self.last_turns[0]) >= TICK
     }
 
     pub fn is_empty(&self) -> bool {

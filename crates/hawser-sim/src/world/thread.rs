@@ -336,8 +336,8 @@ impl ThreadDriver<'_, '_> {
                 end.undiscarded = end.ingress.waiting.len();
                 return self.spend(self.core.keys.read_us);
             }
-            let kept =
-                if was_paused { 1 + std::mem::take(&mut end.undiscarded) } else { usize::MAX };
+            let undiscarded = std::mem::take(&mut end.undiscarded);
+            let kept = if is_paused { 1 + undiscarded } else { usize::MAX };
             let read = kept.min(end.ingress.waiting.len()) as f64;
             let sealed = stream.send_waiting(now, &self.core.clock, end, connection) as f64;
             self.spend(read * self.core.keys.read_us + sealed * self.core.keys.message_us);
