@@ -86,6 +86,9 @@ The tunnel's waiting packets are bounded only by their deadline. A starved gatew
 
 In six overloads with 56 to 75 cranes, video of high priority missed 4 messages, against 249. With a quarter of a core, about 30% fewer reports are late in three runs, and 1% more in the fourth.
 
+**A pause after the stall was over.** After later fixes to the sender, `a_thread_that_waits_for_its_core_for_a_moment_pauses_nothing` failed, with and without those two changes. One stream starved while the thread was catching up,
+and was paused when nothing waited any more. A sender that has caught up after a stall now pauses nothing for that. This came after the runs below.
+
 **19 cranes and stalls of 100 ms** is no new bug: the build before the bounded turn fails on the next seed. After the stall, the streams are fed one by one for about 50 ms, and the last ones number their oldest messages just too late.
 Expected to fail: `a_nearly_full_sender_reports_the_losses_of_a_long_stall_in_time`.
 
