@@ -66,3 +66,8 @@ By a second engineer, by reading only, on the repeated Response. No fault was fo
 - **Wake-ups.** Every poll moves or clears a repeat that is due, so none can spin.
 
 The microwave test has the same 24 phases, seeds and limit as before. The renamed file has the same content and the same expected words.
+
+## A test that was wrong
+
+`a_fade_during_the_handshake_of_a_take_costs_only_its_own_length` took 301 ms once other fixes were merged, and 297 after some more. In that run the streams were open after 254 ms, and a message would have arrived at 295.
+But the test's application sends at random times, and its first message came 6 ms later. The test now leaves that wait out, and its limit is lower by the wait's mean: 296 ms. The expected failure still counts the wait.
