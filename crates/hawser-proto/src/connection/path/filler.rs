@@ -98,6 +98,7 @@ mod tests {
     fn filler_adds_only_what_the_other_packets_leave() {
         let mut filler = Filler { share: 1.0, ..Filler::default() };
         assert_eq!([0, 1, 4].map(|others| filler_beside(&mut filler, others)), [1_000, 750, 0]);
+        assert_eq!(filler_beside(&mut Filler { share: 0.5, ..Filler::default() }, 0), 500);
     }
 
     #[test]
@@ -105,7 +106,7 @@ mod tests {
         let mut filler = Filler::default();
         let mut after = |ticks, has_room, is_wanted| {
             (0..ticks).for_each(|_| filler.tick(has_room, is_wanted));
-            (filler_beside(&mut filler, 0) + 5) / 10 * 10
+            (filler.share * 1_000.0).round() as u64
         };
         assert_eq!(after(200, true, false), 0);
         assert_eq!(after(50, true, true), 500);
