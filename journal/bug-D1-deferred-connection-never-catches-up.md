@@ -161,3 +161,10 @@ So the last five rows show only that a machine so loaded breaks both builds. **P
 | f3b750cf, in turns with that | 25%, 0.83%; the same | | 0.91% |
 | with the mends, a third time | 28%, 2.0%; pauses | | 0, but a second with no whole video |
 | f3b750cf, in turns with that | 26%, 1.1%; pauses; 44 late reports | | the same |
+
+## A last reading
+
+By another engineer, who ran nothing.
+
+The checks of shed packets show no fault. A packet that is only believed never enters the replay window, one that is checked takes the usual steps, and the list of believed numbers is bounded.
+`shed_packets_excuse_only_as_many_losses_and_only_for_a_short_time` moved with the same figures, and is as strict.

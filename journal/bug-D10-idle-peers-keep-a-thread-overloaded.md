@@ -55,3 +55,9 @@ Now each control packet decides whether its sender is excused (`Liveness::excuse
 `a_dead_peer_of_a_full_thread_is_found_as_soon_as_an_idle_one` holds the other limit. The first case's test is as strict as before: its helper only gained parameters.
 
 **Not run:** a restart beside a full thread. By reading it takes the same steps as on an idle connection. Nor was any of this played on real processes.
+
+## A last reading
+
+By another engineer, who ran nothing.
+
+The excuse for a full thread's peer shows no fault. It can only lengthen the silence before a takeover, so it lets no standby replace a live end. It ends with the next new control packet.

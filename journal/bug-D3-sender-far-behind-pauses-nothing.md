@@ -113,3 +113,9 @@ In the simulator, with a quarter to a twelfth of a core, the two builds miss the
 | without | 8; 0.7; 73 | 126,209; 3,996; 907,515 |
 
 The draft held P34 in its one run of `stalls-sending`, with 0.005% missed and no alarm, and kept 11 or 12 videos whole in `overload-sending`.
+
+## A last reading
+
+By another engineer, who ran nothing.
+
+The second look at a starved stream, the late flush, and the pause that is left out after a stall show no fault. A stream is kept for one more look only once, so no turn can spin, and what is shed still gets its numbers.

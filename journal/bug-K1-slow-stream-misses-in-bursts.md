@@ -79,4 +79,11 @@ A case like `filler_after_a_cut_takes_only_the_time_that_a_thread_has` passes th
 
 **Not tried.** Real processes, the fuzzers, and a relay's overload, since simulated relays take no time. A relay tells of its load only when it already drops, so filler can still push a nearly full one over for a moment.
 
+## A last reading
+
+By another engineer, who ran nothing.
+
+The slow start of filler shows no fault: its share stays between 0 and 1, and the times that a tiny share gives saturate.
+The unit test's old demand, all filler at once under a light load, was the fault itself. The new one is as exact, but no longer covers which load stops filler; only the tests in `overload.rs` do.
+
 Source files are under `crates/hawser-proto/src/connection/`. `found/` is in `crates/hawser-sim/tests/`.

@@ -36,3 +36,9 @@ A second engineer found four faults, and mended them.
 
 *By reading,* false counts from a hostile peer change only its own streams' plans, which false reports could do already, and cannot overflow. Filler is counted at both ends.
 Not tried: a delay of one stream that is too short to count as a loss but too long for a radio's slack, a policer on real processes, and the fuzzers.
+
+## A last reading
+
+By another engineer, who ran nothing.
+
+The rules for what a receiver sheds show no fault. A peer's counts wrap or saturate, and cannot make a limit negative or not a number.

@@ -34,4 +34,10 @@ It gets less while the paths are that full, and may get nothing. Test: `reported
 
 The moved files are unchanged. Real processes were not tried.
 
+## A last reading
+
+By another engineer, who ran nothing.
+
+The rules for light streams and their repeats show no fault. They change only the order and the number of packets, and a stream that waits for an idle path has a wake-up in the future.
+
 Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. Figures are from the simulator, unless they say otherwise.

@@ -60,4 +60,10 @@ With all of these, 1,000 fresh runs of the swarm pass, and 200 port days miss 0.
 
 Letting every stream with more time join one that goes last was tried. It cost a slow transfer 4.3%. Dense repairs cost more processor time than copies, which was not measured.
 
+## A last reading
+
+By another engineer, who ran nothing.
+
+The changes to the tiers and to the limit on gap repairs (K6) show no panic or hang. The window's end never goes back, and the sorts use a total order. The test in `gap.rs` keeps its values.
+
 Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. Figures are from the simulator, unless they say otherwise.

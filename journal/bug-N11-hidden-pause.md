@@ -138,3 +138,11 @@ The README now names the rest: a cut of the only path, and an error that lasts. 
 **The proofs** of the three cases hold. That for a sender's pause before any report assumes a queue that could have drained. It does not cover a pause that contradicts an exact forward `min_delay`; no rule uses that yet, and the test excuses it.
 
 **Not tried:** real processes with hidden pauses, port days and the swarm with these four fixes. A hostile peer's timestamps were only read.
+
+## A last reading
+
+By another engineer, who ran nothing.
+
+**The new excuses of `random_pauses.rs` are stricter.** The old ones were too wide. Each new one lies within an old one (at most 104 ms beside a fibre that is well, against 110), and the seeds and days are the same.
+
+The bound on a doubt's wait shows no silently late message, overflow or hang. A fall that the wall clocks excuse is at most their slack of 0.6 ms.

@@ -40,3 +40,11 @@ of 58 ms, one of those days had a false report, where none had before; 620 more 
   25 ms later, 29 messages are named, since 1.5 ms of queue has then stood on the way back for two seconds. That is the open case above, which now begins at 0.5 ms.
 
 On 1,000 fresh random days with jitter, route changes, cuts and only visible stalls, nothing was named and there was no alarm. That was before a doubt's drift counted from its first fall.
+
+## A last reading
+
+By another engineer, who ran nothing.
+
+**`a_small_fall_of_the_delay_does_not_cut_short_the_check_of_a_great_one` is stricter.** It was not wrong, keeps all its old times and its limit, and has eight more times. Two further times that were tried are left out, and no test holds the one that failed (8,100 ms).
+
+If repeated falls keep a doubt open for nearly four seconds, a great fall then is reported before an echo can clear it. That is one more way to this bug, and makes nothing silently late.

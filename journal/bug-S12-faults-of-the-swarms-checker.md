@@ -54,3 +54,9 @@ The smaller rate, the cap of 200 ms, the replayed fades and `resume_ms` only add
 Only the checker's own tests were run with these two changes, and no swarm. `misses_at_a_cut_count_if_a_fit_path_is_left` now asks for the verdict and not for the count, with the same two rates.
 
 The two late reports of the 4,500 runs are seeds 1200001446 and 1200003390. Nobody has yet said which bug they show.
+
+## A last reading
+
+By another engineer, who ran nothing.
+
+**`misses_at_a_cut_count_if_a_fit_path_is_left` is as strict.** The old form was not wrong, but called a function whose rule has moved. The new one has the same two rates and outcomes, and goes through the whole judgement.
