@@ -67,14 +67,9 @@ By a second engineer, by reading only, on the repeated Response. No fault was fo
 
 The microwave test has the same 24 phases, seeds and limit as before. The renamed file has the same content and the same expected words.
 
-## A test that was wrong
+## A test with little margin
 
-`a_fade_during_the_handshake_of_a_take_costs_only_its_own_length` took 301 ms once other fixes were merged, and 297 after some more. In that run the streams were open after 254 ms, and a message would have arrived at 295.
-But the test's application sends at random times, and its first message came 6 ms later. The test now leaves that wait out, and its limit is lower by the wait's mean: 296 ms. The expected failure still counts the wait.
+`a_fade_during_the_handshake_of_a_take_costs_only_its_own_length` took 301 ms at 7f62161a, and at most 297 at 7722f254. No fix was aimed at it. In the failing run the streams were open after 254 ms, and a message would have arrived at 295.
+But the test's application sends at random times, and its first message came 6 ms later. So any change to the handshake's packets can tip it.
 
-## A last reading
-
-By another engineer, who ran nothing.
-
-**The new form of the fade test is not as strict in every run.** It passes a take of up to 304 ms, if the application's first message waits over 4 ms. That is one wait in four: the mean wait is 2.7 ms, and 4 ms is the mean time between messages.
-The old form did count a wait that is not the transport's, but so do the other tests of this limit. It is as strict again only with both assertions.
+A form that left that wait out, with a limit of 296 ms, was taken back: its second reader showed that it passes takes of up to 304 ms. The test is as it was. Real margin needs a round trip less before the crane's streams open.

@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::ops::{Deref, DerefMut, Range};
 
 use hawser_proto::{Connection, ConnectionEvent, Console, Handover, HandoverError, PeerKey};
-use hawser_proto::{ControlRecord, Epoch, PrivateKey, Route, TimeDelta, TokenClaims};
+use hawser_proto::{ControlRecord, PrivateKey, Route, TimeDelta, TokenClaims};
 use hawser_sim::world::Disk;
 
 use crate::rig::*;
@@ -230,31 +230,15 @@ impl Port {
 
     /// The time from `since` until both streams have delivered a message in an epoch of this console's.
     pub fn moved_after(&self, since: Nanos, console: usize) -> Nanos {
-        let first = |stream| self.first_delivery(stream, since, console).0;
-        first(MAIN).max(first(VIDEO)) - since
-    }
-
-    /// The same, less the time for which each new epoch waited for its application's first message.
-    pub fn carried_after(&self, since: Nanos, console: usize) -> Nanos {
         let first = |stream| {
-            let (delivered_at, epoch) = self.first_delivery(stream, since, console);
-            let events = self.history().events.iter();
-            let began = events.filter(|it| it.event == ConnectionEvent::NewEpoch(epoch));
-            // The sender is the last to hear of an epoch.
-            let began = began.map(|it| it.at).max().unwrap();
-            let mut offered = self.history().messages.iter().filter(|it| it.stream == stream);
-            delivered_at - (offered.find(|it| it.at >= began).unwrap().at - began)
+            let epochs = self.epochs_of(stream, console);
+            let later =
+                self.history().messages.iter().filter(|it| it.stream == stream && it.at >= since);
+            let own =
+                later.filter(|it| it.delivered_in.is_some_and(|epoch| epochs.contains(&epoch)));
+            own.filter_map(|it| it.delivered_at).min().expect("the stream has moved")
         };
         first(MAIN).max(first(VIDEO)) - since
-    }
-
-    fn first_delivery(&self, stream: usize, since: Nanos, console: usize) -> (Nanos, Epoch) {
-        let epochs = self.epochs_of(stream, console);
-        let later =
-            self.history().messages.iter().filter(|it| it.stream == stream && it.at >= since);
-        let delivered = later.filter_map(|it| it.delivered_at.zip(it.delivered_in));
-        let own = delivered.filter(|(_, epoch)| epochs.contains(epoch));
-        own.min_by_key(|it| it.0).expect("the stream has moved")
     }
 
     /// At any time, all of the crane's epochs are with the one console that it has named, and no other console ever has them.
