@@ -70,3 +70,15 @@ Now the wait ends when a wider path fails during it, and while it lasts the othe
 The tests are `the_wait_for_a_narrow_path_ends_when_a_wider_one_is_cut` and seed 4, which passes now. The cost is a few more repairs during the wait. Seed 9 misses 84, and I did not find out why.
 
 **Still open:** a cut while the narrow path is left out after an overload, or is the only other one. Its live symbols are too long for that path, and cannot be cut again. A cure needs a packet that carries half a symbol, on that path alone. It was not tried.
+
+## A cut during the search
+
+`the_wait_for_a_narrow_path_ends_when_a_wider_one_is_cut` failed with seed 2 at 7f62161a, and passed again by luck at 0e8be51c: of seeds 1 to 48, eight failed there.
+In most, the search had not yet raised the MTU to 1,000. Such a path is left out while two wider ones carry the stream, and the cut fibre counted as one until it was down, after 500 ms.
+Now a path that has failed for 50 ms does not count. The test is `a_path_that_was_too_narrow_to_be_worth_it_is_used_soon_after_a_cut`, which fails without that rule.
+The cost is that the symbols are also cut, for a path under 1,000 bytes, during a fade of over 50 ms on a wider one.
+
+Two of the 48 seeds still fail. With seed 27 the reduced MTU is found only after the cut. With seed 22 the wait ends 160 ms after the failure is seen, and I did not find out why.
+
+`reported/narrow-path-at-a-busy-thread.toml` failed at 7f62161a too, with 82% on time. At f3b750cf (D1) it failed with 6 of seeds 1 to 12, and at 0e8be51c with none of 24.
+The likely cause is that a lost MTU probe counted as arrived, which ba5ab063 mended. I did not trace that.

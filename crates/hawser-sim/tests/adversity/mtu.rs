@@ -104,6 +104,21 @@ fn the_wait_for_a_narrow_path_ends_when_a_wider_one_is_cut() {
     }
 }
 
+/// A tunnel's MTU also seems this low until the search has found it. The fibre counts as down only after 500 ms.
+#[test]
+fn a_path_that_was_too_narrow_to_be_worth_it_is_used_soon_after_a_cut() {
+    let narrow = |path: &mut hawser_sim::scenario::Path| {
+        path.far.real_mtu = (path.name == "5g").then_some(900)
+    };
+    let mut rig = port(3).streams(1, 500).each_path(narrow).open();
+    rig.run(3 * SECOND);
+    assert!(longest_source(&mut rig, FIBRE) > 1_200);
+    rig.cut_at_cranes(FIBRE, true);
+    // The capture is still on, so this drops what the next one would include.
+    rig.overhear(150 * MS);
+    assert!(longest_source(&mut rig, MICROWAVE) < 900);
+}
+
 /// The thread was full for a moment, so the narrow path is left out. Then it is the only one.
 fn cut_while_the_narrow_path_is_left_out() -> Rig {
     let mut setup = port(2).losing(0.0).streams(1, 500).work_ns(1.0);

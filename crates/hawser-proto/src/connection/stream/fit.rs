@@ -5,7 +5,7 @@
 
 use crate::connection::path::Path;
 use crate::connection::schedule::{PathEstimate, relied_on};
-use crate::{PathState, Time};
+use crate::{PathState, Time, TimeDelta};
 
 /// Shorter symbols cost more headers, and can take this many times the bytes.
 const FRAGMENTATION_COST: f64 = 1.4;
@@ -13,6 +13,8 @@ const FRAGMENTATION_COST: f64 = 1.4;
 const WIDER: f64 = 1.5;
 /// A tunnel passes at least this. A narrower path is not worth the packets while two others carry the stream.
 const LEAST_TUNNEL_MTU: usize = 1_000;
+/// A path that has failed for this long no longer counts as one of those two. A late report is over sooner.
+const LASTING_FAILURE: TimeDelta = TimeDelta::from_millis(50);
 
 /// Returns the MTU to cut symbols for, if any. A path that the stream's usual packets then exceed is marked as down.
 pub fn fit_to_mtus(
@@ -35,14 +37,17 @@ pub fn fit_to_mtus(
             |it: &&PathEstimate| mtu_of(it).is_none_or(|it| it as f64 >= mtu as f64 * WIDER);
         let capacities = relied_on(estimates).filter(is_wider).map(|it| it.capacity);
         let is_needed = capacities.sum::<f64>() < 1.0;
-        let carriers =
-            estimates.iter().filter(is_wider).filter(|it| !it.is_down() && it.capacity >= 1.0);
-        let is_worth_it = mtu >= LEAST_TUNNEL_MTU || carriers.count() < 2;
-        let timer = &paths[narrow.index].cut_timer;
-        let failures = estimates.iter().filter(is_wider).map(|it| paths[it.index].failing_for(now));
         // If the narrow path has failed for about as long, it is the peer that stalls.
         let own = paths[narrow.index].failing_for(now);
-        let mut failures = failures.filter(|&time| time > own * 2);
+        let failure_of = |it: &PathEstimate| {
+            Some(paths[it.index].failing_for(now)).filter(|&time| time > own * 2)
+        };
+        let carriers = estimates.iter().filter(is_wider).filter(|it| {
+            !it.is_down() && it.capacity >= 1.0 && failure_of(it) < Some(LASTING_FAILURE)
+        });
+        let is_worth_it = mtu >= LEAST_TUNNEL_MTU || carriers.count() < 2;
+        let timer = &paths[narrow.index].cut_timer;
+        let mut failures = estimates.iter().filter(is_wider).filter_map(failure_of);
         let is_due =
             timer.is_affordable(now) || failures.any(|time| timer.has_waited_since(now - time));
         if !is_tight && (is_needed || (is_worth_it && is_due)) {
