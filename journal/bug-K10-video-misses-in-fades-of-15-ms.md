@@ -10,7 +10,19 @@ Status: fixed in part
 and repairs leave at most 1 ms early, where they left 4 ms early. Neither happens while a thread or the relay is overloaded, and none of this on a path that has been congested lately.
 
 **Measured.** The first cases now miss 0.089% at a wire ratio of 3.75, and 0.080% at 4.05. The ratio was 2.9. On fresh seeds, fades of 20 ms miss 0.087%, and fades of 40 ms 0.11 to 0.15%.
-In one run of `fades-10ms` on real processes, the worst video missed 0.096%. `congestion/shared-radios` misses 0.145% over six fresh seeds, where it missed 0.129%; the cause is not traced.
+In one run of `fades-10ms` on real processes, the worst video missed 0.096%.
+
+**A bug that the fix caused.** `congestion/shared-radios` missed 0.21%, where 0.2% is allowed, and the added misses came in the second after the cut. Two seconds hold few fades, so some cranes took fades of 10 ms for long ones.
+They tried a far higher rate beforehand, and sent it together at the cut, before they had seen a queue. Now the lower target does not apply to a cut that is only feared, nor for 1 s after one. By then a full radio has queued, which keeps it off.
+
+| missed of 960,000, by seed | 11 (the file's) | 1 | 2 | 3 | mean |
+| --- | --- | --- | --- | --- | --- |
+| before the fix (99ec7fc5) | 1,415 | 1,337 | 1,522 | 1,667 | 1,485 |
+| with it | 2,039 | 1,556 | 1,838 | 1,868 | 1,825 |
+| with no added repairs at all | 1,499 | 1,504 | 1,581 | 1,387 | 1,493 |
+| now | 1,484 | 1,483 | 1,551 | 1,540 | 1,515 |
+
+Turning off the rules of K1, of S3, or of K2, K3, K7 and O11 did not help. The cost is that long fades have only the usual repairs in that second: the first cases miss 0.093 and 0.082%. `schedule/allocate.rs` has a test of the wait.
 
 **What is left.** From 30 ms on both radios are full, with 2.1 and 1.6 copies. A repeat 30 ms later is lost again half of the time in fades of 40 ms, and one 15 ms later 70% of the time. With room for 60% of the latter,
 that leaves 0.25% × 0.5 × 0.82 = 0.10%. This is no proof for every code. For over 60 ms see [U1](bug-U1-long-fades.md).
@@ -23,6 +35,6 @@ In fades of 10 ms the mean stays near 0.055%, so a single stream can still miss 
 
 ## The attack
 
-Only read, with nothing found: the added repairs stop for an overload and for 30 s after congestion. The loss in `shared-radios` was not traced. [K1](bug-K1-slow-stream-misses-in-bursts.md#the-attack) has the rest.
+Only read, with nothing found: the added repairs stop for an overload and for 30 s after congestion. [K1](bug-K1-slow-stream-misses-in-bursts.md#the-attack) has the rest.
 
 Source files are under `crates/hawser-proto/src/connection/`. `found/` and `open/` are in `crates/hawser-sim/tests/`.

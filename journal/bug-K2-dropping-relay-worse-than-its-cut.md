@@ -42,4 +42,4 @@ The first cases were run once each on real processes. Stalls of the host, of up 
 
 The scenario files that moved to `found/` (K2, K3, K7, X1) are unchanged, and the tests of the Tally's format are as strict as before.
 
-`congestion/shared-radios.toml` missed 0.206% with these fixes, where 0.2% is allowed. It did so too with this rule off (0.210%), and with O11's off. The cause was not found.
+`congestion/shared-radios.toml` missed 0.206% with these fixes, where 0.2% is allowed. It did so too with this rule off (0.210%), and with O11's off. The cause was [K10's fix](bug-K10-video-misses-in-fades-of-15-ms.md), and is mended.
