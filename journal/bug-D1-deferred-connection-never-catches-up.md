@@ -140,8 +140,13 @@ An overflow now leaves one packet of each gap as lost. Test: `a_receivers_stalls
 **Cost.** A receiver authenticates 3% of what it sheds, and those that come out of order. The simulator does not charge for that. After one damaged packet, what it sheds of that path counts as loss for 64 s.
 
 **By reading, no fault:** a shed header moves no replay window, clock sample, liveness or receive time. Marks and pauses are in control packets, which are never shed.
-**Seen, and not tried:** an overflow of one socket excuses the gaps of all the thread's paths. A stream with a long deadline is shed after 10 to 50 ms while the thread is losing.
-A packet that is believed and then read counts once for its path, but twice in its stream's tally.
+
+**Still open,** with no fix tried:
+
+- An overflow of one socket excuses the gaps of all the thread's paths, since `note_overflow` is not told the socket. Of 100 drops and 100 true losses, 2 are reported. Expected to fail: `one_sockets_overflow_hides_no_loss_of_another_path`.
+- A packet that is believed and then read counts once for its path, but twice in its stream's tally: 100 count as 198. Expected to fail: `a_packet_that_is_believed_and_then_read_counts_once_for_its_stream`.
+- A stream with a long deadline is shed after 10 to 50 ms while the thread is losing. No test shows it. In eight simulated runs with stalls, bulk with a deadline of 2 s lost nothing in the four with no alarm, and 1 to 56% in the others, where shedding was not told apart from pauses.
+  With 16 cranes and stalls of 200 ms, a slower stream lost 5% with no alarm. That was not traced to this rule.
 
 **Second reading of the changed tests.**
 

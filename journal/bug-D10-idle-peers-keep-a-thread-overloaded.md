@@ -1,6 +1,6 @@
 # D10. Idle peers wake together and keep a thread overloaded
 
-Status: fixed
+Status: fixed in part
 
 **How it showed.** `many_peers.rs` has 4,000 peers on one endpoint. After a stall of 6 s, or on a shared core, the same streams got nothing for tens of seconds.
 2b92335 did that too: see [the comparison](test-isolation.md).
@@ -55,6 +55,12 @@ Now each control packet decides whether its sender is excused (`Liveness::excuse
 `a_dead_peer_of_a_full_thread_is_found_as_soon_as_an_idle_one` holds the other limit. The first case's test is as strict as before: its helper only gained parameters.
 
 **Not run:** a restart beside a full thread. By reading it takes the same steps as on an idle connection. Nor was any of this played on real processes.
+
+## Still open
+
+A stale packet excuses no silence, but a full thread with no `takeover_after` still waits a keep-alive before it calls. So it says `link_down` for a live, idle peer until then. No fix was tried for this alone.
+The attack's first draft, in which a full thread did not wait so, failed `idle_peers_do_not_keep_a_slow_thread_overloaded`.
+Expected to fail: `a_full_thread_that_has_read_stale_packets_does_not_say_that_a_live_link_is_down`. With a `keep_alive` of 5 s, the link is still down 2 s after a wait of 0.8 s.
 
 ## A last reading
 

@@ -17,7 +17,7 @@ Commands missed 48% against 99.5%. The latest loss report took 415 ms against 5,
 
 That left about 3,000 late reports, and on real processes much more. The second fix is [below](#the-bounded-turn).
 
-**Cost.** None was seen.
+**Cost.** None was seen for this first fix. The second has one: just over its capacity, a sender delivers less.
 
 Source files are under `crates/hawser-proto/src/`. Figures are from the simulator, unless they say otherwise.
 

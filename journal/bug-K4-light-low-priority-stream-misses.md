@@ -1,6 +1,6 @@
 # K4. A light stream of low priority misses up to 2.3% after a cut
 
-Status: fixed
+Status: fixed in part
 
 **How it shows.** A stream of low priority and 0.6 Mbit/s misses 0.18%, and one of 1 Mbit/s 2.3%. Beside 20 Mbit/s of high priority in fades, light streams miss 0.23 and 0.31%.
 
@@ -33,6 +33,12 @@ An upload also kept a higher priority's repairs from leaving. On a tight path th
 It gets less while the paths are that full, and may get nothing. Test: `reported/upload-beside-a-tight-transfer.toml`.
 
 The moved files are unchanged. Real processes were not tried.
+
+## Still open
+
+On overfull paths, a light stream of low priority can lose far more than before the fix. The attack saw 57% against 2.7% in one random mix. In another, a stream of 0.15 Mbit/s with a deadline of 1 s loses 91 to 93% on three seeds, and lost 3 to 4% at 2b92335.
+The video beside it now misses under 0.1%, where it missed 0.7%. The likely cause is that no room is kept for a light stream when the streams before it lack room for their copies. That was not proved, and no fix was tried.
+Expected to fail: `open/k4-light-stream-on-overfull-paths.toml`, which is the second mix. It asks only for 90%.
 
 ## A last reading
 

@@ -1,6 +1,6 @@
 # S12. The swarm's checker fails runs that keep the promises, and its excuses hide bugs
 
-Status: fixed
+Status: fixed in part
 
 **How it shows.** 30 of 136,000 fresh runs failed at 2b92335, and some failures were the checker's own. Its excuses also hid S6 to S8. None was found in the checks of bytes, order, numbers, lateness or epochs.
 
@@ -53,7 +53,10 @@ The smaller rate, the cap of 200 ms, the replayed fades and `resume_ms` only add
 
 Only the checker's own tests were run with these two changes, and no swarm. `misses_at_a_cut_count_if_a_fit_path_is_left` now asks for the verdict and not for the count, with the same two rates.
 
-The two late reports of the 4,500 runs are seeds 1200001446 and 1200003390. Nobody has yet said which bug they show.
+The two late reports of the 4,500 runs are seeds 1200001446 and 1200003390. They show [S9](bug-S9-late-reports-on-a-thin-path.md) and [S8](bug-S8-late-reports-on-a-slow-last-path.md).
+
+**Still open** is the standby's death in the table above. The checker would need a sign that the standby had begun to take over, and no fix was tried.
+Expected to fail: `the_death_of_a_standby_that_took_nothing_over_hides_no_stall`. `the_death_of_a_standby_begins_a_new_stall_only_if_it_may_be_taking_over` asks for today's rule, so a fix must add that sign to its record.
 
 ## A last reading
 

@@ -14,6 +14,9 @@ Status: fixed in part
 
 **Tests,** expected to fail: `open/S8-*`.
 
+Seed 1200003390 of the swarm is such a first queue, and still has 19 late reports. Its only path starts with a seventh of its rate, and the ends are told no rates. It has no bulk stream, so it is not S15, and it passes if the rates are told.
+With only that fault it fails on five seeds of five, and on four of them at 2b92335. `open/S8-first-queue-with-no-rate.toml` is the one with the most late reports, 64.
+
 The first figures are of 2b92335. Source files are under `crates/hawser-proto/src/`. `found/` and `open/` are in `crates/hawser-sim/tests/`.
 
 ## A second fix, which was not kept

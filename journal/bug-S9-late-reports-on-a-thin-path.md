@@ -12,4 +12,7 @@ Both open files passed with it. Paths of under about 0.12 Mbit/s still failed: a
 
 **Tests,** expected to fail: `open/S9-*`.
 
-The figures are of 2b92335. Source files are under `crates/hawser-proto/src/`. `open/` is in `crates/hawser-sim/tests/`.
+Seed 1200001446 of the swarm is this bug, and still has 13 late reports: a radio of 0.19 Mbit/s is alone for 0.4 s. Its shrunk form fails at 2b92335 too, and passes with 0.4 Mbit/s.
+`open/S9-thin-radio-while-a-relay-is-dead.toml` is that form with 0.12 Mbit/s, which gives 26 or 27 late reports on five seeds.
+
+The other figures are of 2b92335. Source files are under `crates/hawser-proto/src/`. `open/` is in `crates/hawser-sim/tests/`.

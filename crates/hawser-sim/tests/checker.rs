@@ -574,3 +574,14 @@ fn the_death_of_a_standby_begins_a_new_stall_only_if_it_may_be_taking_over() {
     assert!(stall_ms(1, 300, 300) < 500 && stall_ms(0, 300, 300) > 500);
     assert!(stall_ms(1, 600, 300) > 500 && stall_ms(1, 300, 600) > 500);
 }
+
+/// Nothing in the record shows that the standby had begun to take over.
+#[test]
+fn the_death_of_a_standby_that_took_nothing_over_hides_no_stall() {
+    let mut record = with_rival(1);
+    record.incident_at(sender(0, 1), Change::Kill).incident_at(sender(0, 1), Change::Restart);
+    record.lose_for(400).incident_at(sender(1, 1), Change::Kill).lose_for(400);
+    let stall_ms = record.finish().stall / MILLI;
+    println!("{stall_ms} ms");
+    hawser_testkit::known_bug("S12", "is hidden", || assert!(stall_ms > 500, "a stall is hidden"));
+}

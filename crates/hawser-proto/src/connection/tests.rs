@@ -298,6 +298,47 @@ fn packets_that_a_relay_has_held_back_hide_no_loss_when_they_are_shed() {
     assert_eq!(ends.absent(), 200);
 }
 
+/// The second copy of each is not believed, but checked, as if it were read.
+#[test]
+fn a_packet_that_is_believed_and_then_read_counts_once_for_its_stream() {
+    let mut ends = Ends::new(1, 1);
+    let count = |ends: &Ends| {
+        let incoming = &ends.ends[1].session.as_ref().unwrap().paths[0].incoming;
+        incoming.by_stream.get(StreamNumber(0).tag())
+    };
+    let before = count(&ends);
+    for _ in 0..100 {
+        let body = ends.repair();
+        (0..2).for_each(|_| ends.shed(&body));
+    }
+    let counted = count(&ends) - before;
+    println!("{counted} of 100");
+    hawser_testkit::known_bug("D1", "counted twice", || assert!(counted <= 100, "counted twice"));
+}
+
+/// Both paths lack 100 packets after a stall. One socket has dropped that many, so the other path has lost its own.
+#[test]
+fn one_sockets_overflow_hides_no_loss_of_another_path() {
+    let [calm, overflowed] = [0, 100].map(|dropped| {
+        let mut ends = Ends::new(2, 1);
+        ends.run(50, true);
+        for path in &mut ends.ends[0].session.as_mut().unwrap().paths {
+            for _ in 0..100 {
+                path.protection.tag_data(Kind::Repair, StreamNumber(0), &mut Vec::new(), |_| ());
+            }
+        }
+        ends.now += TimeDelta::from_millis(30);
+        ends.ends[1].note_overflow(dropped);
+        ends.run(10, true);
+        let paths = ends.ends[1].session.as_ref().unwrap().paths.iter();
+        let counters = paths.map(|path| path.protection.replay_window.counters());
+        counters.map(|it| it.next - FIRST_NUMBER - it.arrived).sum::<u64>()
+    });
+    assert_eq!(calm, 200);
+    println!("{overflowed} of 200");
+    hawser_testkit::known_bug("D1", "are hidden", || assert!(overflowed >= 100, "they are hidden"));
+}
+
 const LONG_KEEP_ALIVE: TimeDelta = TimeDelta::from_secs(5);
 
 impl Ends {
@@ -363,4 +404,23 @@ fn a_crane_calls_its_controller_after_stale_packets_whichever_thread_is_full() {
         ends.run(500, false);
         assert!(ends.seems_alive_at(1), "end {full} is full");
     }
+}
+
+/// The thread reads the peer's last packets, which say that it goes idle, too late to be of use.
+#[test]
+fn a_full_thread_that_has_read_stale_packets_does_not_say_that_a_live_link_is_down() {
+    let mut ends = Ends::woken_with_a_full_thread(1);
+    ends.delay = |_, _| Some(STEP);
+    let mut unread = VecDeque::new();
+    for _ in 0..800 {
+        ends.run(1, false);
+        unread.append(&mut ends.in_flight[1]);
+    }
+    ends.in_flight[1] = unread;
+    let [is_up, is_up_later] = [2_000, 4_000].map(|steps| {
+        ends.run(steps, false);
+        ends.ends[1].session.as_ref().unwrap().liveness.link_is_up(ends.now)
+    });
+    assert!(is_up_later, "a keep-alive does not bring it up");
+    hawser_testkit::known_bug("D10", "still down", || assert!(is_up, "still down"));
 }

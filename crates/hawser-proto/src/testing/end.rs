@@ -53,6 +53,12 @@ impl TestEnd {
         self.endpoint.set_full(is_full);
     }
 
+    /// Says that one of its sockets has dropped so many datagrams.
+    #[cfg(test)]
+    pub(crate) fn note_overflow(&mut self, datagrams: u64) {
+        self.endpoint.note_overflow(datagrams);
+    }
+
     /// Changes a path's pool, token or address.
     pub fn set_route(&mut self, now: Time, path: usize, route: Route) {
         self.endpoint.set_route(now, self.handle, path, path, route);
