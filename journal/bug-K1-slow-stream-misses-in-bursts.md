@@ -87,3 +87,5 @@ The slow start of filler shows no fault: its share stays between 0 and 1, and th
 The unit test's old demand, all filler at once under a light load, was the fault itself. The new one is as exact, but no longer covers which load stops filler; only the tests in `overload.rs` do.
 
 Source files are under `crates/hawser-proto/src/connection/`. `found/` is in `crates/hawser-sim/tests/`.
+
+The fuzz target `liar` parsed each repair that it recoded, and so stopped at filler, on its saved corpus. It now passes over filler, as a relay does. What it asserts of the ends is unchanged.

@@ -155,7 +155,8 @@ impl End {
             if let (true, Some((number, symbol))) = (is_source, content.split_first_chunk()) {
                 near = hawser_codec::expand(u32::from_be_bytes(*number).into(), 32, near);
                 recoder.hold_source(near, symbol, 0);
-            } else {
+            } else if !content.is_empty() {
+                // A repair with no equation is filler, and has nothing to combine.
                 recoder
                     .hold_equation(&Equation::parse(content, near).expect("a sender's repair"), 0);
             }
