@@ -1,0 +1,32 @@
+# D12. A flood of short repairs stops a neighbour on a thread that shares its core
+
+Status: fixed
+
+**How it showed.** `neighbours::wide_repairs_do_not_stop_a_neighbour_at_a_centre` failed on a busy machine. The centre had 0.18 cores,
+and the honest stream missed 468 of 726 messages. It is not new: 99ec7fc5 missed 75% in 12 runs on shared cores, and e10338f0 65%.
+
+**Cause.** No slice bounds the time that it takes to queue or shed a deferred connection's packets, and this attack sends several hundred
+thousand a second. So the sockets fell behind, and the turns grew long. The neighbour was then deferred too, and with one short slice in each
+long turn it did not catch up. In the two traces that were read, nothing was paused.
+
+**Fix.** A turn drops a deferred connection's repairs after the first 1,024, unread. And the time that it takes to queue one connection's
+packets lengthens the slices of the others.
+
+**Tests.** The test above, unchanged. In `fair_queue.rs`: `a_turn_takes_in_only_so_many_repairs_of_each_deferred_connection` and
+`the_intake_of_a_flood_lengthens_only_the_slices_of_its_neighbours`. No test in virtual time plays the whole case.
+
+**The first case again.** `hawser bench neighbours --seconds 3 wide-repairs`, on 16 cores beside spinners and builds, at a load of up to 200.
+One build had a switch for each rule, and the variants ran at the same time. The centre had about 0.2 cores.
+
+| | runs | mean missed | runs that missed half or more |
+|---|---|---|---|
+| without the fix | 73 | 55% | 42 |
+| with it | 73 | 7% | 1 |
+
+So a host that is starved enough can still fail the test.
+
+**Cost.** The dropped repairs count as `overflowed`, and their sender takes them for losses of the path. Ordinary traffic was not compared
+on port days or in the swarm.
+
+**What failed.** Either rule alone did less. It was no better to end a slice in the middle of shedding, to shed only when a packet leaves
+the queue, or to count the queueing in a turn's time for reading.
