@@ -13,16 +13,19 @@ and repairs leave at most 1 ms early, where they left 4 ms early. Neither happen
 In one run of `fades-10ms` on real processes, the worst video missed 0.096%.
 
 **A bug that the fix caused.** `congestion/shared-radios` missed 0.21%, where 0.2% is allowed, and the added misses came in the second after the cut. Two seconds hold few fades, so some cranes took fades of 10 ms for long ones.
-They tried a far higher rate beforehand, and sent it together at the cut, before they had seen a queue. Now the lower target does not apply to a cut that is only feared, nor for 1 s after one. By then a full radio has queued, which keeps it off.
+They tried a far higher rate beforehand, and sent it together at the cut, before they had seen a queue. Now the lower target does not apply for 1 s after a quicker path has failed. By then a full radio has queued, which keeps it off.
 
 | missed of 960,000, by seed | 11 (the file's) | 1 | 2 | 3 | mean |
 | --- | --- | --- | --- | --- | --- |
 | before the fix (99ec7fc5) | 1,415 | 1,337 | 1,522 | 1,667 | 1,485 |
 | with it | 2,039 | 1,556 | 1,838 | 1,868 | 1,825 |
 | with no added repairs at all | 1,499 | 1,504 | 1,581 | 1,387 | 1,493 |
-| now | 1,484 | 1,483 | 1,551 | 1,540 | 1,515 |
+| the first form of the wait | 1,484 | 1,483 | 1,551 | 1,540 | 1,515 |
 
 Turning off the rules of K1, of S3, or of K2, K3, K7 and O11 did not help. The cost is that long fades have only the usual repairs in that second: the first cases miss 0.093 and 0.082%. `schedule/allocate.rs` has a test of the wait.
+
+That first form (94193143) also left the margin out before a cut. With it, two tests failed on one seed each: see [N17](bug-N17-false-late.md#a-lead) and [X1](bug-X1-narrow-path-multiplies-packets.md#a-cut-during-the-search).
+It was replaced by this narrower form, which misses 0.165% on the file's seed, against 0.154%, and was not played on others. That mends neither of those two bugs: it only does not meet them on those seeds.
 
 **What is left.** From 30 ms on both radios are full, with 2.1 and 1.6 copies. A repeat 30 ms later is lost again half of the time in fades of 40 ms, and one 15 ms later 70% of the time. With room for 60% of the latter,
 that leaves 0.25% × 0.5 × 0.82 = 0.10%. This is no proof for every code. For over 60 ms see [U1](bug-U1-long-fades.md).

@@ -48,3 +48,8 @@ By another engineer, who ran nothing.
 **`a_small_fall_of_the_delay_does_not_cut_short_the_check_of_a_great_one` is stricter.** It was not wrong, keeps all its old times and its limit, and has eight more times. Two further times that were tried are left out, and no test holds the one that failed (8,100 ms).
 
 If repeated falls keep a doubt open for nearly four seconds, a great fall then is reported before an echo can clear it. That is one more way to this bug, and makes nothing silently late.
+
+## A lead
+
+At fdb36bb2, `jitter_and_cuts_make_no_message_be_named_as_late` fails with seed 5: radios with 2 ms of jitter, no claim, a cut of the fibre and a quiet time, and no pause. That commit differs from a passing one only in the repairs that it plans.
+So ordinary jitter can give a false `late`, and the test passes now by the luck of its seeds. It is not diagnosed.

@@ -68,6 +68,7 @@ Now the wait ends when a wider path fails during it, and while it lasts the othe
 | both | 13 | 1 | 8 and 10 |
 
 The tests are `the_wait_for_a_narrow_path_ends_when_a_wider_one_is_cut` and seed 4, which passes now. The cost is a few more repairs during the wait. Seed 9 misses 84, and I did not find out why.
+At fdb36bb2, which plans other repairs before the cut, seed 2 fails again. So the test still passes by the luck of its seeds.
 
 **Still open:** a cut while the narrow path is left out after an overload, or is the only other one. Its live symbols are too long for that path, and cannot be cut again. A cure needs a packet that carries half a symbol, on that path alone. It was not tried.
 
@@ -79,6 +80,7 @@ Now a path that has failed for 50 ms does not count. The test is `a_path_that_wa
 The cost is that the symbols are also cut, for a path under 1,000 bytes, during a fade of over 50 ms on a wider one.
 
 Two of the 48 seeds still fail. With seed 27 the reduced MTU is found only after the cut. With seed 22 the wait ends 160 ms after the failure is seen, and I did not find out why.
+At fdb36bb2, which plans other repairs before the cut, seed 2 fails again. So the test still passes by the luck of its seeds.
 
 `reported/narrow-path-at-a-busy-thread.toml` failed at 7f62161a too, with 82% on time. At f3b750cf (D1) it failed with 6 of seeds 1 to 12, and at 0e8be51c with none of 24.
 The likely cause is that a lost MTU probe counted as arrived, which ba5ab063 mended. I did not trace that.

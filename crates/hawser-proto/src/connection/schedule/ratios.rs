@@ -20,8 +20,8 @@ const PROMISE_TARGET: f64 = 6e-4;
 /// Long fades are few, so their estimate is rough, and each costs many messages. So that margin grows with this power
 /// of their length. From `journal/bug-K10-video-misses-in-fades-of-15-ms.md`.
 const MARGIN_GROWTH: i32 = 6;
-/// A cut moves all who share a radio at once. So that margin waits this long, until a queue would have shown.
-const MARGIN_AFTER_CUT: TimeDelta = TimeDelta::from_secs(1);
+/// A cut moves every connection to the slower paths at once. The margin waits this long, for a shared one to show its queue.
+const MARGIN_AFTER: TimeDelta = TimeDelta::from_secs(1);
 
 /// The repairs to add when only dense ones can be used and fades are long. From `journal/connection.md`.
 const FORCED_DENSE_REPAIRS: f64 = 0.35;
@@ -156,9 +156,7 @@ impl Planner<'_> {
         copies.iter().for_each(|path| give(path, 1.0));
 
         let others_repair = copies.len() == 1 && paths.len() > 1;
-        let margin = self.fade_margin(first);
-        let repairs =
-            if others_repair { 0.0 } else { self.repairs(copies, margin) }.max(MIN_REPAIRS);
+        let repairs = if others_repair { 0.0 } else { self.repairs(copies) }.max(MIN_REPAIRS);
         let second = copies.get(1).unwrap_or(&copies[0]);
         give(copies[0], repairs.min(1.0));
         give(second, repairs - repairs.min(1.0));
@@ -193,19 +191,14 @@ impl Planner<'_> {
         2 + further.count()
     }
 
-    /// By what factor the target falls for long fades, if `first` is the quickest path that works. It does not fall
-    /// for a cut of a quicker path that is only feared, or has just happened.
-    fn fade_margin(&self, first: &PathEstimate) -> f64 {
-        let quickest = &self.paths[0];
-        let has_just_failed =
-            quickest.failing_for > TimeDelta::ZERO && quickest.failing_for < MARGIN_AFTER_CUT;
-        let waits = quickest.index != first.index && (!quickest.is_down() || has_just_failed);
-        if waits { 1.0 } else { first.fade_excess().powi(MARGIN_GROWTH) }
-    }
-
     /// The repairs for each symbol, beside a whole copy on each of `paths`.
-    fn repairs(&self, paths: &[&PathEstimate], margin: f64) -> f64 {
+    fn repairs(&self, paths: &[&PathEstimate]) -> f64 {
         let cheap = if paths.len() <= 2 { CHEAP_REPAIRS } else { 0.0 };
+        let is_new = |it: &PathEstimate| {
+            !it.is_active() && it.failing_for < MARGIN_AFTER && it.delay < paths[0].delay
+        };
+        let excess = if self.paths.iter().any(is_new) { 1.0 } else { paths[0].fade_excess() };
+        let margin = excess.powi(MARGIN_GROWTH);
         let repairs = match self.goal.redundancy.target_miss {
             Some(target) => repairs_for(paths, target),
             None => repairs_for(paths, DEFAULT_TARGET)
