@@ -67,3 +67,15 @@ Expected to fail: `a_full_thread_that_has_read_stale_packets_does_not_say_that_a
 By another engineer, who ran nothing.
 
 The excuse for a full thread's peer shows no fault. It can only lengthen the silence before a takeover, so it lets no standby replace a live end. It ends with the next new control packet.
+
+## On a shared core
+
+`many_peers` timed out twice in CI, at a load of 120 to 170. Traces of real processes showed one thread whose input waited 2 to 6 s, with hundreds of idle connections awake.
+Their peers seemed missing, and the time for missing peers counts as spare. So the thread was under 90% busy, did not count as full, and the fix above was off.
+
+Three rules changed. A *swamped* thread (`Load::is_swamped`) counts as full. It reads up to 32 batches of its backlog in a turn. And a sparse stream's sources are no longer shed after 50 ms, but only after their deadline.
+
+Four copies of each ran side by side, at a load of 130 to 170 on 22 cores. Before, all four timed out, after 48 to 80 s. After, two passed, and two timed out after 99 and 127 s. The build from before this round of fixes also timed out in such a trial.
+**So this is better, and not cured.** In the stalls that remained in trials, a thread had about 70 busy connections and too little of a core for them. Their streams are too slow to be paused.
+
+Tests: `a_swamped_thread_is_full_although_its_time_for_missing_peers_counts_as_spare` and `a_swamped_thread_reads_on_while_its_datagrams_are_old_unless_it_is_flooded`. The rule for sparse streams has no test of its own. No port days or swarm were played.

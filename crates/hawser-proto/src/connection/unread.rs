@@ -13,6 +13,8 @@ pub(crate) struct Worth {
     pub is_needed: bool,
     /// That of its stream. A stream that is too slow to be paused counts as high.
     pub priority: Priority,
+    /// Its stream is that slow.
+    pub is_sparse: bool,
     /// After a longer wait at this end, all its messages are past their deadline.
     pub may_wait: TimeDelta,
 }
@@ -33,6 +35,7 @@ impl Connection {
             is_needed: !path.incoming.shed.is_trusted(now)
                 || (!pace.is_paused() && stream.may_need(head.kind, content)),
             priority: if pace.is_sparse(now) { Priority::High } else { priority },
+            is_sparse: pace.is_sparse(now),
             may_wait: stream.parameters.deadline - path.incoming.least_delay(),
         })
     }

@@ -18,7 +18,7 @@ use crate::wire::trunk::Record;
 use crate::{Priority, TICK, Time, TimeDelta};
 
 /// Marks that wait for longer come too late to report the losses in time.
-const LONGEST_WAIT: TimeDelta = TimeDelta::from_millis(50);
+pub(super) const LONGEST_WAIT: TimeDelta = TimeDelta::from_millis(50);
 
 /// After this wait a packet is in the way. So the sockets hold no longer a queue than the lower priorities allow.
 /// Repairs go first: with sources missing, each would be decoded in vain.
@@ -68,7 +68,10 @@ impl Endpoint {
         }
         let (record, waited) = (Record { head, body }, self.clock - envelope.arrived);
         let Some(worth) = connection.worth(self.clock, path, record) else { return false };
-        let is_in_the_way = is_losing && waited > longest_wait(worth.priority, head.kind);
+        // A sparse stream's sources are too few to be the cause of a queue, and its deadline may be long.
+        let may_stay = worth.is_sparse && head.kind == Kind::Source;
+        let is_in_the_way =
+            is_losing && !may_stay && waited > longest_wait(worth.priority, head.kind);
         // A small socket overflows before any wait is long, and does so again while its gaps are decoded.
         let adds_to_overflow =
             self.load.overflows && head.kind != Kind::Source && worth.priority != Priority::High;
