@@ -79,3 +79,7 @@ Four copies of each ran side by side, at a load of 130 to 170 on 22 cores. Befor
 **So this is better, and not cured.** In the stalls that remained in trials, a thread had about 70 busy connections and too little of a core for them. Their streams are too slow to be paused.
 
 Tests: `a_swamped_thread_is_full_although_its_time_for_missing_peers_counts_as_spare` and `a_swamped_thread_reads_on_while_its_datagrams_are_old_unless_it_is_flooded`. The rule for sparse streams has no test of its own. No port days or swarm were played.
+
+## A last reading
+
+By reading only, a second engineer found no wrong data, lost number, panic or hang in e49cb26a, and a fast stream cannot stay sparse, since its sources are counted before they are shed. But many sparse streams with long deadlines can now be neither paused nor shed early, so other streams' commands and marks can wait behind them, and a swamped thread's own messages wait for up to 32 batches of each socket.

@@ -1,6 +1,6 @@
 # D12. A flood of short repairs stops a neighbour on a thread that shares its core
 
-Status: fixed
+Status: fixed in part
 
 **How it showed.** `neighbours::wide_repairs_do_not_stop_a_neighbour_at_a_centre` failed on a busy machine. The centre had 0.18 cores,
 and the honest stream missed 468 of 726 messages. It is not new: 99ec7fc5 missed 75% in 12 runs on shared cores, and e10338f0 65%.
@@ -30,3 +30,9 @@ on port days or in the swarm.
 
 **What failed.** Either rule alone did less. It was no better to end a slice in the middle of shedding, to shed only when a packet leaves
 the queue, or to count the queueing in a turn's time for reading.
+
+## A last reading
+
+By reading only, a second engineer found no wrong data, lost number, panic or hang in 770c6a08. But the 1,024 repairs are counted for each connection and not for each path, so a hostile relay's flood can now cost that connection its other paths' repairs; recoded packets are not counted; and `owed` has no upper limit, so one hostile connection lengthens the slice of another.
+
+The status was `fixed`, although the table shows that it can still fail. What is left has no expected failure yet.

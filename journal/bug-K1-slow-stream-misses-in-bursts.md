@@ -89,3 +89,5 @@ The unit test's old demand, all filler at once under a light load, was the fault
 Source files are under `crates/hawser-proto/src/connection/`. `found/` is in `crates/hawser-sim/tests/`.
 
 The fuzz target `liar` parsed each repair that it recoded, and so stopped at filler, on its saved corpus. It now passes over filler, as a relay does. What it asserts of the ends is unchanged.
+
+By reading only, a second engineer found `liar` as strict as before fdb36bb2. It passes over only empty content, which `is_filler` also does for a repair; any other repair that does not parse still stops it, and no assertion changed.

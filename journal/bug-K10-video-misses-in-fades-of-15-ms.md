@@ -41,3 +41,7 @@ In fades of 10 ms the mean stays near 0.055%, so a single stream can still miss 
 Only read, with nothing found: the added repairs stop for an overload and for 30 s after congestion. [K1](bug-K1-slow-stream-misses-in-bursts.md#the-attack) has the rest.
 
 Source files are under `crates/hawser-proto/src/connection/`. `found/` and `open/` are in `crates/hawser-sim/tests/`.
+
+## A last reading
+
+By reading only, a second engineer found no wrong data, lost number, panic or hang in 558bab75. But its wait can last far over 1 s, since a healthy path has `failing_for` zero: a quicker path that is held down, flaps (which its relay can bring about) or is left out for its MTU keeps the repairs for long fades off for that long.
