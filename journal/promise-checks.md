@@ -356,3 +356,56 @@ No false record was fed to this judge. These rules are looser than their promise
 - The three `narrow-` cases with one path of 1.5 Mbit/s or less judge no share. `narrow-last-trickle` may have few losses that can be timed.
 - The radios lose 1%, so `survives-a-cut` is milder than P3's 5%.
 - The lab's paused runs leave out three whole seconds, from 0.8 s before the pause until 1.2 s after it. P26 allows 1.12 s. They do not judge P34's alarms.
+
+## 2027-01-05, at fdb36bb2: after the next fixes
+
+A release build, on ten cores of its own. The other 22 were busy with builds and CI, at a load of 70 to 130. **No message was wrong, repeated, out of order or silently late.**
+**Much is worse than at f9645b3.** The machine was worse too: the stream check counted 816 stalls of its own, against 296. The comparisons below tell the two causes apart for only two cases.
+
+### The stream check
+
+One run. Timing was spoiled in 33 of 35 cases, by stalls of up to 55 ms, in some cases about once a second. The self-test caught all 25 false records.
+These held: P1, P2, P4 to P6, P12, P13, P15, P17, P19 to P25, P27, P28, P30, P31, P33, P36, P43, P57 and P63. **P27 was broken before;** it now missed 0.038%, against 0.23% for the cut.
+P10 (0.11%, against 0.63%) and P11 were spoiled. So were P3 in `cut-often`, `cut-fibre` and `cut-at-centre`, and P7 in the first two. **P3, P16 and P26 held in the last run.**
+
+| broken | case | here | the last run |
+| --- | --- | --- | --- |
+| P3, P7 | `cut-microwave` | **new:** video 0.60%, slow streams 0.38%. Most misses were in one second | held |
+| P7 | `slow-alone` | **worse:** commands 0.48%. The other streams were spoiled, at up to 0.44% | 0.13 to 0.26% |
+| P8 | `fades-10ms`, `random-bursts`, `fades-40ms` | **worse:** video up to 0.38, 0.46 and 0.46% | one video 0.115%; held; 0.29% |
+| P9 | `long-cut-fleet`, with no claim | 1.97% (U3) | the same |
+| P14 | `overload-crowded`, `-collapse`, `-deep` | **worse:** 135,252, 59,170 and 449,470 late reports, after up to 1.7, 0.77 and 4.0 s | 0.42, 0.59 and 1.1 s, and `overload-receiving` |
+| P14 | `stalls-receiving` | **new:** 10 reports, after up to 102 ms | held |
+| P16 | `idle` | **new:** video 0.63% | held |
+| P26 | `storm`; `blackouts` | **new:** 902 ms to resume; 0.21% afterwards | held |
+| P26 | `stalls-sending`, `-receiving`, `-busy` | **new: 16.6, 6.5 and 12.5 s to resume** | held |
+| P32 | `overload-receiving`, `-crowded`, `-collapse`, `-deep` | **worse:** 0.65, 8.2, 7.0 and 43% of the commands. The last three kept no video whole in any second | held; 3.1, 1.8 and 3.6% |
+| P34 | `stalls-sending`, `-receiving`, `-busy` | **worse: 35, 39 and 42% of the video,** and 218 to 314 lines of the alarm | held; held; 17% |
+
+### The timed fault cases and the lab
+
+Each ran once. Ten of the 15 cases held, against 11. `narrow-deep-queue` (S8) now holds. No run of the lab had a breach.
+
+| broken | case | here | the last run |
+| --- | --- | --- | --- |
+| P2, P12, P14, P26 | `stalls-idle-crowded` | **worse:** 99% of the video missed before the stall, and it never resumed. Reports took up to 7 s. **1,968 messages had no number yet when the run ended,** about 1 s after the last send | 3.3 s to resume; reports after 1.4 s; all numbered |
+| P14, P26 | `stalls-idle-peers` | **worse:** 2.5 s to resume, then 34% of the video; reports after 1.2 s | 1.7 s, 14% and 541 ms |
+| P32 | `overload-cut-sending` | **new:** 0.27% of an urgent stream | held |
+| P14 | `narrow-last-trickle` | **new:** 28 reports, after up to 148 ms | held, at 77 ms |
+| P6 | `narrow-frames` | 18% of the video (S7) | 17% |
+| P4 | the lab's `centre-killed` | **new:** 41% missed | held, at 0.004% |
+| P26 | the lab's `centre-paused`; `cranes-paused` | **worse:** gaps of 21 and 24 s; 37 and 29% missed away from the pause | held; 2.5 s and 0.18% |
+
+### The machine, or the fixes?
+
+Two cases were then played once more with each of three builds, within five minutes and under much the same load. These runs replace no verdict. 99ec7fc5 has the program of f9645b3. The *later build* was made at 17:16, while more fixes of K10, D10 and D12 were landing.
+
+| build | `stalls-sending`: video missed | lines of the alarm | time to resume | the lab's `centre-killed` |
+| --- | --- | --- | --- | --- |
+| 99ec7fc5 | 0.55% | 0 | held | 13% |
+| fdb36bb2 | **26%** | 276 | **7.6 s** | 41% (the run above) |
+| the later build | **27%** | 250 | **7.8 s** | 4.5% |
+
+- **`stalls-sending` is a regression of the fixes, and it is open.** A sending centre that is about 90% busy now pauses streams for seconds after short stalls, where the old build paused none. Its cause was not looked for.
+- The lab fails with the old build too, so the machine explains a part of that. One run each cannot say how much.
+- The other cases were not compared. Their verdicts stand as broken.
