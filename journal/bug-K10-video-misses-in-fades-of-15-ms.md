@@ -45,3 +45,6 @@ Source files are under `crates/hawser-proto/src/connection/`. `found/` and `open
 ## A last reading
 
 By reading only, a second engineer found no wrong data, lost number, panic or hang in 558bab75. But its wait can last far over 1 s, since a healthy path has `failing_for` zero: a quicker path that is held down, flaps (which its relay can bring about) or is left out for its MTU keeps the repairs for long fades off for that long.
+
+**A fault in the wait.** It also held the repairs back for a quicker path that was healthy but not active, as after a cut has healed, or when it is left out for its MTU. It no longer does. Nobody has attacked that change, and it has no test of its own.
+It was found when `frames_keep_their_spacing_through_a_fibre_cut` failed. That test's own weakness is [N17](bug-N17-false-late.md#a-lead). Waits of 0.5 and 2 s failed it too, and with no margin at all the two tests above failed.

@@ -52,4 +52,7 @@ If repeated falls keep a doubt open for nearly four seconds, a great fall then i
 ## A lead
 
 At fdb36bb2, `jitter_and_cuts_make_no_message_be_named_as_late` fails with seed 5: radios with 2 ms of jitter, no claim, a cut of the fibre and a quiet time, and no pause. That commit differs from a passing one only in the repairs that it plans.
-So ordinary jitter can give a false `late`, and the test passes now by the luck of its seeds. It is not diagnosed.
+So ordinary jitter can give a false `late`, and the test passes now by the luck of its seeds. That run was not traced.
+
+`frames_keep_their_spacing_through_a_fibre_cut` was, when it failed at e49cb26a with 2.16 ms against 2. While the fibre is cut, 5G is watched, and each new least delay within its jitter counts as a fall of 0.5 to 1.2 ms. The fibre's return then counted as two more, of 0.8 and 2.2 ms.
+With no falls at all, its eight runs have 0.1 to 0.9 ms, where they have 0.2 to 1.7. So any change to the sender can tip both tests. The thing to try is a level that allows for the path's jitter, without hiding a pause that is larger.

@@ -195,7 +195,9 @@ impl Planner<'_> {
     fn repairs(&self, paths: &[&PathEstimate]) -> f64 {
         let cheap = if paths.len() <= 2 { CHEAP_REPAIRS } else { 0.0 };
         let is_new = |it: &PathEstimate| {
-            !it.is_active() && it.failing_for < MARGIN_AFTER && it.delay < paths[0].delay
+            // A path that is healthy again, and not yet active, has not just failed.
+            let has_just_failed = it.failing_for > TimeDelta::ZERO && it.failing_for < MARGIN_AFTER;
+            !it.is_active() && has_just_failed && it.delay < paths[0].delay
         };
         let excess = if self.paths.iter().any(is_new) { 1.0 } else { paths[0].fade_excess() };
         let margin = excess.powi(MARGIN_GROWTH);
