@@ -398,14 +398,37 @@ Each ran once. Ten of the 15 cases held, against 11. `narrow-deep-queue` (S8) no
 
 ### The machine, or the fixes?
 
-Two cases were then played once more with each of three builds, within five minutes and under much the same load. These runs replace no verdict. 99ec7fc5 has the program of f9645b3. The *later build* was made at 17:16, while more fixes of K10, D10 and D12 were landing.
+Two cases were then played once more with each of three builds, within five minutes and under much the same load. These runs replace no verdict. 99ec7fc5 has the program of f9645b3. e49cb26a has more fixes of K10, D10 and D12.
 
 | build | `stalls-sending`: video missed | lines of the alarm | time to resume | the lab's `centre-killed` |
 | --- | --- | --- | --- | --- |
 | 99ec7fc5 | 0.55% | 0 | held | 13% |
 | fdb36bb2 | **26%** | 276 | **7.6 s** | 41% (the run above) |
-| the later build | **27%** | 250 | **7.8 s** | 4.5% |
+| e49cb26a | **27%** | 250 | **7.8 s** | 4.5% |
 
 - **`stalls-sending` is a regression of the fixes, and it is open.** A sending centre that is about 90% busy now pauses streams for seconds after short stalls, where the old build paused none. Its cause was not looked for.
 - The lab fails with the old build too, so the machine explains a part of that. One run each cannot say how much.
 - The other cases were not compared. Their verdicts stand as broken.
+
+## 2027-01-05, at e49cb26a: the last check
+
+A release build, on ten cores of its own. The other 22 were busy with builds and CI, at a load that fell from about 60 to 14. **No safety promise was broken.**
+Later fixes, from 55cb4062 on, were not checked. There was no time for the fault cases, and of the lab there is only the one run above.
+
+### The stream check
+
+One run. Timing was spoiled in 31 of 35 cases, with 543 stalls of the checker. The self-test caught all 25 false records.
+These held: P1, P2, P4 to P6, P11 to P13, P15 to P17, P19 to P25, P27, P28, P30, P31, P33, P36, P43, P57 and P63. P3 held in six cases, and was spoiled in `cut-at-centre` and `cut-one-way`. P10 was spoiled in `transfer-heavy`, at 0.12%.
+
+**Against f9645b3, P7, P10 and P27 are better. P8, P14, P26, P32 and P34 are worse.** The regression in stalls is still there.
+
+| broken | case | here | f9645b3, the second time |
+| --- | --- | --- | --- |
+| P7 | `slow-alone` | one stream, 0.17%. `cut-at-centre` was spoiled | up to 0.26%, in four cases |
+| P8 | `fades-10ms`, `random-bursts`, `fades-40ms` | **worse:** video up to 0.24, 0.30 and 0.37%; slow streams 0.14 to 0.17%. In the first two, most misses were near stalls of the checker | one video 0.115%; held; 0.29% |
+| P9 | `long-cut-fleet`, with no claim | 2.05% (U3) | 1.97% |
+| P14 | `overload-crowded`, `-collapse`, `-deep` | **worse:** 74,096, 72,764 and 285,945 late reports, after up to 1.3, 0.94 and 1.8 s | 0.42, 0.59 and 1.1 s, and `overload-receiving` |
+| P26 | `stalls-sending`, `-receiving`, `-busy` | **worse: 5.2, 13.7 and 9.5 s to resume** | held |
+| P32 | `overload-crowded`, `-collapse`, `-deep` | **worse: 16, 22 and 12% of the commands,** and no video whole in any second | 3.1, 1.8 and 3.6% |
+| P32 | `overload-receiving` | **worse:** a second with no whole video | held |
+| P34 | `stalls-sending`, `-receiving`, `-busy` | **worse: 18, 32 and 39% of the video,** up to 0.82% of the commands, and 132 to 252 lines of the alarm | held; held; 17% |
