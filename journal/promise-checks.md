@@ -432,3 +432,7 @@ These held: P1, P2, P4 to P6, P11 to P13, P15 to P17, P19 to P25, P27, P28, P30,
 | P32 | `overload-crowded`, `-collapse`, `-deep` | **worse: 16, 22 and 12% of the commands,** and no video whole in any second | 3.1, 1.8 and 3.6% |
 | P32 | `overload-receiving` | **worse:** a second with no whole video | held |
 | P34 | `stalls-sending`, `-receiving`, `-busy` | **worse: 18, 32 and 39% of the video,** up to 0.82% of the commands, and 132 to 252 lines of the alarm | held; held; 17% |
+
+### The hand-over check
+
+One run, on the same cores. All 42 cases and the five seeds held, and all ten false records were caught, as at f9645b3.

@@ -5,7 +5,7 @@ Figures of speed and cost are left out. *The brief* and *design.md* are the cust
 
 A *record* is every send, every frame that a client got, every JSON line, and the time of every fault. *On time* means delivered within the stream's deadline.
 
-**The last verdicts are of 2027-01-05: of e49cb26a for the stream check, of fdb36bb2 for the timed cases, and of f9645b3 for the rest.** [promise-checks.md](promise-checks.md) has every run. *Not checked* means that none of those runs played the promise. *Shared cores* are those of runs that, by mistake, had another check on them.
+**The last verdicts are of 2027-01-05: of e49cb26a for the stream check and the hand-over check, of fdb36bb2 for the timed cases, and of f9645b3 for the rest.** [promise-checks.md](promise-checks.md) has every run. *Not checked* means that none of those runs played the promise. *Shared cores* are those of runs that, by mistake, had another check on them.
 Names such as H1 are known bugs; a `bug-` file in this folder tells what became of one.
 
 ## The brief's five promises
