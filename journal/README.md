@@ -113,7 +113,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [N13](bug-N13-raced-renewal.md) | An outsider steals a path when a token is renewed | fixed |
 | [N14](bug-N14-terms-run-out.md) | The terms run out, and two takes both succeed | fixed |
 | [N15](bug-N15-report-outgrows-the-mtu.md) | A report outgrows the least MTU | fixed |
-| [N16](bug-N16-false-claims.md) | A false `min_delay` or `clock_error` can make messages silently late | open |
+| [N16](bug-N16-false-claims.md) | A false `min_delay` or `clock_error` can make messages silently late | fixed in part |
 | [N17](bug-N17-false-late.md) | Messages that were on time were reported as `late` | fixed in part |
 | [X1](bug-X1-narrow-path-multiplies-packets.md) | Dropping long datagrams on one path triples the packets on every path | fixed in part |
 | [X2](bug-X2-forged-icmp.md) | One forged ICMP message makes a centre fragment a path for ten minutes | fixed in part |
@@ -131,46 +131,49 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [O7](bug-O7-standby-uses-the-urgent-allowance.md) | A standby uses up the controller's urgent allowance at a relay | fixed |
 | [O8](bug-O8-raced-first-initial-and-guessed-tags.md) | A raced first Initial becomes the path, and guesses at a 64-bit tag are not limited | fixed in part |
 | [O9](bug-O9-overloaded-receiver-loses-commands.md) | An overloaded receiver loses commands of high priority, and reports losses late | fixed in part |
-| [O10](bug-O10-other-slow-returns.md) | Other slow returns | open |
-| [O11](bug-O11-scenarios-fail-on-real-processes.md) | Seven scenario files fail on real processes only; a liar that waits until it is trusted | open |
+| [O10](bug-O10-other-slow-returns.md) | Other slow returns | fixed in part |
+| [O11](bug-O11-scenarios-fail-on-real-processes.md) | Seven scenario files fail on real processes only; a liar that waits until it is trusted | fixed in part |
 | [O12](bug-O12-4000-cranes-missed-1-7-percent.md) | 4,000 cranes missed 1.7% | open |
 | [O13](bug-O13-waking-cranes-cost-their-neighbours.md) | Cranes that wake from a pause cost their neighbours messages | open |
 | [O14](bug-O14-one-token-eight-times-its-rate.md) | One token gives eight times its rate at a relay | fixed |
 | [D1](bug-D1-deferred-connection-never-catches-up.md) | A connection that a stall has deferred never catches up | fixed in part |
-| [D2](bug-D2-passing-stall-pauses-streams.md) | A passing stall pauses streams, which costs more than the stall | fixed in part |
+| [D2](bug-D2-passing-stall-pauses-streams.md) | A passing stall pauses streams, which costs more than the stall | fixed |
 | [D3](bug-D3-sender-far-behind-pauses-nothing.md) | A sender that is far behind pauses nothing, and raises no alarm | fixed in part |
-| [D4](bug-D4-overloaded-sender-pauses-too-slowly.md) | An overloaded sender needs seconds to pause enough | fixed in part |
+| [D4](bug-D4-overloaded-sender-pauses-too-slowly.md) | An overloaded sender needs seconds to pause enough | fixed |
 | [D5](bug-D5-paused-streams-never-resume.md) | Paused streams never resume | fixed |
 | [D6](bug-D6-overloaded-receiver-keeps-nothing-whole.md) | An overloaded receiver keeps no stream whole | fixed |
 | [D7](bug-D7-sender-just-over-capacity-has-no-alarm.md) | A sender just over its capacity loses messages with no alarm | fixed |
 | [D8](bug-D8-slow-streams-are-paused.md) | Slow streams are paused, in both directions | fixed |
 | [D9](bug-D9-relay-bars-an-honest-urgent-stream.md) | An overloaded relay bars an honest urgent stream | fixed |
-| [D10](bug-D10-idle-peers-keep-a-thread-overloaded.md) | Idle peers wake together and keep a thread overloaded | open |
+| [D10](bug-D10-idle-peers-keep-a-thread-overloaded.md) | Idle peers wake together and keep a thread overloaded | fixed in part |
+| [D11](bug-D11-one-long-stall-pauses-slow-streams.md) | One long stall makes a receiver with many slow streams pause them | fixed in part |
+| [D12](bug-D12-flood-of-repairs-on-a-shared-core.md) | A flood of short repairs stops a neighbour on a thread that shares its core | fixed in part |
 | [S1](bug-S1-displaced-sender-floods.md) | A displaced sender floods its successor's hop for 60 s | fixed |
 | [S2](bug-S2-woken-sender-and-standby-both-fail.md) | A sender that wakes and its standby both fail to deliver | fixed |
-| [S3](bug-S3-longer-route-taken-for-a-queue.md) | A longer route is taken for a queue | fixed in part |
+| [S3](bug-S3-longer-route-taken-for-a-queue.md) | A longer route is taken for a queue | fixed |
 | [S4](bug-S4-capacity-regrows-slowly.md) | After a short fall of the rate, the capacity hardly grows | fixed |
 | [S5](bug-S5-idle-direct-restart.md) | An idle direct connection needs over 600 ms after a restart | fixed |
 | [S6](bug-S6-burst-delays-a-restart.md) | One burst of 20 packets makes a restart take 0.7 s | fixed |
 | [S7](bug-S7-short-queue-is-never-seen.md) | A queue of 3 ms is never seen if the configured rate is too high | fixed in part |
 | [S8](bug-S8-late-reports-on-a-slow-last-path.md) | Losses are reported late on a last path that is too slow | fixed in part |
 | [S9](bug-S9-late-reports-on-a-thin-path.md) | Losses are reported late on a last path of under 0.25 Mbit/s | open |
-| [S10](bug-S10-urgent-stream-beside-others.md) | An urgent stream has 99.1 to 99.9% beside others | open |
-| [S11](bug-S11-more-misses-after-healing.md) | A few more misses in the second after healing | open |
-| [S12](bug-S12-faults-of-the-swarms-checker.md) | The swarm's checker fails runs that keep the promises, and its excuses hide bugs | open |
+| [S10](bug-S10-urgent-stream-beside-others.md) | An urgent stream has 99.1 to 99.9% beside others | fixed in part |
+| [S11](bug-S11-more-misses-after-healing.md) | A few more misses in the second after healing | fixed in part |
+| [S12](bug-S12-faults-of-the-swarms-checker.md) | The swarm's checker fails runs that keep the promises, and its excuses hide bugs | fixed in part |
 | [S13](bug-S13-false-backlog-delays-a-failover.md) | A short false backlog can delay the notice of a cut | open |
-| [S14](bug-S14-takeover-in-a-held-hop.md) | A receiver that takes over while its only hop is held can resume late | open |
-| [K1](bug-K1-slow-stream-misses-in-bursts.md) | A stream of under 600 messages a second misses 0.1 to 0.27% | open |
-| [K2](bug-K2-dropping-relay-worse-than-its-cut.md) | On two paths, a relay that drops data is worse than its cut | open |
-| [K3](bug-K3-relay-drops-one-light-stream.md) | A relay that drops one light stream is worse than its cut | open |
-| [K4](bug-K4-light-low-priority-stream-misses.md) | A light stream of low priority misses up to 2.3% after a cut | open |
-| [K5](bug-K5-transfer-costs-video.md) | A transfer of the same priority costs video 0.9% after a cut | open |
-| [K6](bug-K6-fast-stream-with-a-long-deadline.md) | A fast stream with a long deadline misses 0.8% after a cut | open |
-| [K7](bug-K7-clean-second-path-gets-part-of-a-copy.md) | A clean second path gets only part of a copy | open |
+| [S14](bug-S14-takeover-in-a-held-hop.md) | A receiver that takes over while its only hop is held can resume late | fixed |
+| [S15](bug-S15-no-rate-beside-bulk.md) | With no `rate`, a bulk stream hurts the commands, and losses are reported late | open |
+| [K1](bug-K1-slow-stream-misses-in-bursts.md) | A stream of under 600 messages a second misses 0.1 to 0.27% | fixed in part |
+| [K2](bug-K2-dropping-relay-worse-than-its-cut.md) | On two paths, a relay that drops data is worse than its cut | fixed |
+| [K3](bug-K3-relay-drops-one-light-stream.md) | A relay that drops one light stream is worse than its cut | fixed |
+| [K4](bug-K4-light-low-priority-stream-misses.md) | A light stream of low priority misses up to 2.3% after a cut | fixed in part |
+| [K5](bug-K5-transfer-costs-video.md) | A transfer of the same priority costs video 0.9% after a cut | fixed in part |
+| [K6](bug-K6-fast-stream-with-a-long-deadline.md) | A fast stream with a long deadline misses 0.8% after a cut | fixed |
+| [K7](bug-K7-clean-second-path-gets-part-of-a-copy.md) | A clean second path gets only part of a copy | fixed |
 | [K8](bug-K8-tcp-in-the-5g-queue.md) | With TCP in the 5G queue, copies do better | open |
 | [K9](bug-K9-networks-where-copies-do-better.md) | On some networks copies do better | open |
-| [K10](bug-K10-video-misses-in-fades-of-15-ms.md) | The main case misses 0.13 to 0.17% in fades of 15 and 20 ms | open |
-| [K11](bug-K11-silent-stream-costs-the-video.md) | A silent stream with a short deadline costs the video 0.3% | open |
+| [K10](bug-K10-video-misses-in-fades-of-15-ms.md) | The main case misses 0.13 to 0.17% in fades of 15 and 20 ms | fixed in part |
+| [K11](bug-K11-silent-stream-costs-the-video.md) | A silent stream with a short deadline costs the video 0.3% | fixed |
 | [F1](bug-F1-x264-test-races-the-next-shower.md) | The GStreamer test raced the example's next shower | fixed |
 | [F2](bug-F2-short-stall-makes-a-relay-refuse.md) | A stall of 30 ms made a relay refuse honest connections | fixed |
 | [F3](bug-F3-low-rate-is-tried-again-quickly.md) | On a slow path, a rate that had failed twice was approached quickly | fixed |

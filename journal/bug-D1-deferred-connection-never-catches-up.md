@@ -173,3 +173,7 @@ By another engineer, who ran nothing.
 
 The checks of shed packets show no fault. A packet that is only believed never enters the replay window, one that is checked takes the usual steps, and the list of believed numbers is bounded.
 `shed_packets_excuse_only_as_many_losses_and_only_for_a_short_time` moved with the same figures, and is as strict.
+
+## Worse on real processes
+
+At e49cb26a, `stalls-receiving` missed 18% of the video and paused streams for up to 4 s, against 2.5% for 99ec7fc5 beside it. That is one run each. It is not diagnosed, and no test shows it.

@@ -119,3 +119,10 @@ The draft held P34 in its one run of `stalls-sending`, with 0.005% missed and no
 By another engineer, who ran nothing.
 
 The second look at a starved stream, the late flush, and the pause that is left out after a stall show no fault. A stream is kept for one more look only once, so no turn can spin, and what is shed still gets its numbers.
+
+## A bug that the fix brought in
+
+In `stalls-sending` on a host that stalled often, a centre that was about 90% busy paused video for up to 8 s, and 26% missed. 99ec7fc5 missed 0.55% in the run beside it, with no alarm: see [the record](promise-checks.md).
+It was found too late to be diagnosed, and no test shows it yet. The likely cause is that a stream which starves between two stalls is paused at once.
+
+**It also loses more commands in an overload.** At e49cb26a, `overload-deep` lost 16% of them and `overload-crowded` 8.2%, against 1.4 and 2.1% for 99ec7fc5 beside it. The runs above lost none, so a later change may be the cause. That is not diagnosed either.
