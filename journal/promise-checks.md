@@ -436,3 +436,18 @@ These held: P1, P2, P4 to P6, P11 to P13, P15 to P17, P19 to P25, P27, P28, P30,
 ### The hand-over check
 
 One run, on the same cores. All 42 cases and the five seeds held, and all ten false records were caught, as at f9645b3.
+
+## 2027-01-05, e49cb26a beside 99ec7fc5
+
+Their developer played four cases once with each build, at the same time, on ten cores each. The hand-over check ran on ten others. No safety promise was broken. **The newer build is worse in all four.**
+
+| case | build | % of video | % of commands | broken | timing |
+| --- | --- | --- | --- | --- | --- |
+| `stalls-sending` | 99ec7fc5 | 0.011 | 0 | none | spoiled |
+| | e49cb26a | 0.019 | 0 | P34 | spoiled |
+| `stalls-receiving` | 99ec7fc5 | 2.5 | 0.029 | P14, P34 | good |
+| | e49cb26a | 18 | 0.084 | P26, P34 | spoiled |
+| `overload-crowded` | 99ec7fc5 | 84 | 2.1 | P14, P32 | good |
+| | e49cb26a | 98 | 8.2 | P14, P32 | spoiled |
+| `overload-deep` | 99ec7fc5 | 94 | 1.4 | P14, P32 | good |
+| | e49cb26a | 99 | 16 | P14, P32 | good |

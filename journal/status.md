@@ -39,7 +39,7 @@ Of 120 bugs, 76 are fixed, 33 are fixed in part and 11 are open. [The index](REA
 | check | result |
 | --- | --- |
 | the stream check, at e49cb26a | **P7 to P9, P14, P26, P32 and P34 are broken.** P26 held before. P27 holds now, and P11 held. P10 was spoiled in `transfer-heavy` |
-| the hand-over check, at e49cb26a | see the record |
+| the hand-over check, at e49cb26a | all cases hold |
 | the 15 timed cases of `tests/faults`, at fdb36bb2 | 10 hold, against 11 before. Its other 21 cases were not repeated, but for the six of the clocks, on a draft |
 | 200 cranes in the lab, at fdb36bb2 | no breach, but all three runs miss 34 to 41% on a busy machine. Two held before, on a quieter one |
 | 557 port days from 997,000,000, at fdb36bb2 | no breach, and no day over 0.1%. They miss 0.0007% at a wire ratio of 3.09, against 0.0008% and 3.06 for 2b92335. The run was cut short |
