@@ -84,6 +84,21 @@ At fdb36bb2, which plans other repairs before the cut, seed 2 fails again. So th
 `reported/narrow-path-at-a-busy-thread.toml` failed at 7f62161a too, with 82% on time. At f3b750cf (D1) it failed with 6 of seeds 1 to 12, and at 0e8be51c with none of 24.
 The likely cause is that a lost MTU probe counted as arrived, which ba5ab063 mended. I did not trace that.
 
+## Why that test passed by luck
+
+At 05bc39f0 it failed with 15 of seeds 1 to 300. There were five causes, and each now has a test that fails without its rule.
+
+| cause | the rule now | test |
+| --- | --- | --- |
+| A repair was lost, and the path then got only sources, which are 6 bytes shorter. Their loss did not count, so no probe was sent | the search starts again with the shorter size | `lost_sources_start_the_probes_after_a_lost_repair` |
+| A source had passed just before the MTU fell, and was the limit for 168 probes | only what passes once the probes begin counts | `a_size_that_passed_just_before_the_mtu_fell_is_not_the_limit` |
+| Only one probe in 14 halved the range | each arrival starts the halvings again | `the_search_halves_its_range_in_each_round_trip` |
+| A fade of the narrow path at the cut was taken for a stall of the peer | a report that was written since shows that the peer runs | `the_wait_also_ends_if_the_narrow_path_fades_at_the_cut` |
+| The MTU was found only after the cut, so the wait began then | a failure in the second before the wait ends it too | `there_is_no_wait_if_the_narrow_mtu_is_found_just_after_the_cut` |
+
+Now 3 of seeds 1 to 1,600 fail. In those, both radios fade on the way back at the cut, and no report comes for over 100 ms. That looks the same as a stall of the peer.
+The cost is a probe now and then on a path that loses a repair and then two sources.
+
 ## A last reading
 
 By reading only, a second engineer found no wrong data, lost number, panic or hang in a5c33086. Somebody who narrows one path to under 1,000 bytes now needs only a failure of 50 ms on another to have the symbols cut, which is the cost named above.

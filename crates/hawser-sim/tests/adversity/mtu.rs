@@ -104,6 +104,42 @@ fn the_wait_for_a_narrow_path_ends_when_a_wider_one_is_cut() {
     }
 }
 
+/// A half busy thread, and radios that lose nothing. The 5G begins to drop long datagrams.
+fn narrow_5g_beside_a_fibre_that_loses(loss: f64, seed: u64) -> Rig {
+    let mut setup = Setup::kestrel(seed).losing(0.0).streams(1, 500).work_ns(1.0);
+    setup.scenario.paths[FIBRE].far.loss = Some(loss);
+    let mut rig = setup.build();
+    rig.relays[FIVE_G].compromise();
+    let mut rig = rig.open();
+    rig.thread_keys(End::Receiver).message_us = 1_000.0;
+    rig.run(SECOND);
+    drop_over(&mut rig, FIVE_G, 1_280);
+    rig
+}
+
+/// Reports still come over the microwave, so it is not the peer that stalls.
+#[test]
+fn the_wait_also_ends_if_the_narrow_path_fades_at_the_cut() {
+    for seed in 1..=4 {
+        let mut rig = narrow_5g_beside_a_fibre_that_loses(0.05, seed);
+        rig.run(SECOND);
+        [FIBRE, FIVE_G].into_iter().for_each(|path| rig.cut_at_cranes(path, true));
+        rig.run(150 * MS);
+        rig.cut_at_cranes(FIVE_G, false);
+        assert!(longest_source(&mut rig, MICROWAVE) < 1_200, "seed {seed}");
+    }
+}
+
+#[test]
+fn there_is_no_wait_if_the_narrow_mtu_is_found_just_after_the_cut() {
+    for seed in 1..=4 {
+        let mut rig = narrow_5g_beside_a_fibre_that_loses(0.0, seed);
+        rig.cut_at_cranes(FIBRE, true);
+        rig.run(700 * MS);
+        assert!(longest_source(&mut rig, MICROWAVE) < 1_200, "seed {seed}");
+    }
+}
+
 /// A tunnel's MTU also seems this low until the search has found it. The fibre counts as down only after 500 ms.
 #[test]
 fn a_path_that_was_too_narrow_to_be_worth_it_is_used_soon_after_a_cut() {

@@ -20,12 +20,14 @@ const PROVED_AFTER: u32 = 12;
 const SLOW_PROBE_INTERVAL: TimeDelta = TimeDelta::from_millis(100);
 /// Every third probe has the size that fails. The others add half of the range between the size that
 /// passes and that one, then a quarter, and so on, down to nothing. A probe is never declared lost.
-/// Each arrival narrows the range, so random loss only slows the search.
+/// Each arrival narrows the range, and the next probe adds half of it again. So random loss only slows the search.
 const FULL_SIZE_EVERY: u32 = 3;
 const HALVINGS: u32 = 14;
 /// The size that passes is forgotten unless it passes again within so many probes, because the MTU
 /// may fall further.
 const CONFIRM_WITHIN: u32 = 2 * FULL_SIZE_EVERY * HALVINGS;
+/// A stream's sources are shorter than its repairs, by less than this.
+const SIMILAR_BYTES: usize = 64;
 /// An IPv6 header is this many bytes longer than an IPv4 one, and the hop behind a relay may need it.
 const IPV6_ROOM: usize = 20;
 
@@ -49,6 +51,8 @@ struct Search {
     /// How many of them showed the loss of a probe.
     lost_probes: u32,
     probes: u32,
+    /// How many had been sent when `passes` last rose.
+    rose_at: u32,
     next_probe: Time,
 }
 
@@ -62,6 +66,7 @@ impl Search {
             failures: 1,
             lost_probes: 0,
             probes: 0,
+            rose_at: 0,
             next_probe,
         }
     }
@@ -88,8 +93,20 @@ impl MtuDiscovery {
         if largest_arrived == 0 {
             return;
         }
+        // A path that has lost a repair may then be given only sources. Their loss must start the probes too.
+        self.search.take_if(|search| {
+            search.failures < PROBE_AFTER
+                && largest_covered > largest_arrived
+                && (largest_covered + 1..largest_covered + SIMILAR_BYTES).contains(&search.fails)
+        });
         if let Some(search) = &mut self.search {
-            search.passes = search.passes.max(largest_arrived);
+            // What passed before the probes began may have passed before the MTU fell.
+            if search.failures < PROBE_AFTER {
+                (search.passes, search.passed_lately) = (0, 0);
+            }
+            if largest_arrived > search.passes {
+                (search.passes, search.rose_at) = (largest_arrived, search.probes);
+            }
             search.passed_lately = search.passed_lately.max(largest_arrived);
             search.failures =
                 search.failures.saturating_add((largest_covered >= search.fails).into());
@@ -132,7 +149,8 @@ impl MtuDiscovery {
         if search.failures < BLACK_HOLE_AFTER || search.probes.is_multiple_of(FULL_SIZE_EVERY) {
             return Some(search.fails);
         }
-        Some(search.passes + ((search.fails - search.passes) >> (1 + search.probes % HALVINGS)))
+        let halvings = 1 + search.probes.wrapping_sub(search.rose_at).wrapping_sub(1) % HALVINGS;
+        Some(search.passes + ((search.fails - search.passes) >> halvings))
     }
 }
 
@@ -153,5 +171,37 @@ mod tests {
         assert_eq!(mtu.proved_limit(), None);
         (0..PROVED_AFTER).for_each(|_| mtu.handle_feedback(&report(1_300)));
         assert_eq!(mtu.proved_limit(), Some(100));
+    }
+
+    fn report(largest_covered: usize, largest_arrived: usize) -> Feedback {
+        Feedback { largest_covered, largest_arrived, ..Feedback::default() }
+    }
+
+    #[test]
+    fn lost_sources_start_the_probes_after_a_lost_repair() {
+        let mut mtu = MtuDiscovery::new(1_400);
+        [1_299, 1_293, 1_293].iter().for_each(|&lost| mtu.handle_feedback(&report(lost, 190)));
+        assert_eq!(mtu.poll_probe(Time::default()), Some(1_293));
+    }
+
+    #[test]
+    fn a_size_that_passed_just_before_the_mtu_fell_is_not_the_limit() {
+        let mut mtu = MtuDiscovery::new(1_400);
+        mtu.handle_feedback(&report(1_299, 1_293));
+        (0..BLACK_HOLE_AFTER).for_each(|_| mtu.handle_feedback(&report(1_299, 190)));
+        assert_eq!(mtu.limit(), Some(190));
+    }
+
+    /// Each probe is reported three ticks later.
+    #[test]
+    fn the_search_halves_its_range_in_each_round_trip() {
+        let (mut mtu, mut in_flight) = (MtuDiscovery::new(1_400), vec![1_293; 3]);
+        (0..BLACK_HOLE_AFTER).for_each(|_| mtu.handle_feedback(&report(1_293, 190)));
+        for tick in 0..20 {
+            let probe = in_flight.remove(0);
+            mtu.handle_feedback(&report(probe, if probe <= 1_280 { probe } else { 190 }));
+            in_flight.extend(mtu.poll_probe(Time::default() + TICK * tick));
+        }
+        assert!(mtu.limit() > Some(1_200), "{:?}", mtu.limit());
     }
 }
