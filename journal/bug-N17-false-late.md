@@ -49,10 +49,31 @@ By another engineer, who ran nothing.
 
 If repeated falls keep a doubt open for nearly four seconds, a great fall then is reported before an echo can clear it. That is one more way to this bug, and makes nothing silently late.
 
-## A lead
+## A radio's jitter
 
-At fdb36bb2, `jitter_and_cuts_make_no_message_be_named_as_late` fails with seed 5: radios with 2 ms of jitter, no claim, a cut of the fibre and a quiet time, and no pause. That commit differs from a passing one only in the repairs that it plans.
-So ordinary jitter can give a false `late`, and the test passes now by the luck of its seeds. That run was not traced.
+**How it showed.** With the fibre cut, 5G is watched, and each new least delay is a fall of 0.5 to 4 ms. `jitter_and_cuts_make_no_message_be_named_as_late` and `frames_keep_their_spacing_through_a_fibre_cut` passed by the luck of their seeds.
 
-`frames_keep_their_spacing_through_a_fibre_cut` was, when it failed at e49cb26a with 2.16 ms against 2. While the fibre is cut, 5G is watched, and each new least delay within its jitter counts as a fall of 0.5 to 1.2 ms. The fibre's return then counted as two more, of 0.8 and 2.2 ms.
-With no falls at all, its eight runs have 0.1 to 0.9 ms, where they have 0.2 to 1.7. So any change to the sender can tip both tests. The thing to try is a level that allows for the path's jitter, without hiding a pause that is larger.
+A fall is right to lower the floor, since a pause may hide in it. So the falls count as before. The faults were in how a doubt is cleared:
+
+| cause | fix | test |
+| --- | --- | --- |
+| One slow first answer counted as proof. When the ceiling came back, that counted as a pause of the sender | A shortfall within the jitter's range, and of at most 2 ms, must last for half a second | `one_report_that_jitter_made_slow_does_not_prove_a_pause` |
+| The sender echoed only the newest report, one in three, though only a lucky one restores the floor | It echoes the quickest since its last echo | `a_receiver_that_wants_a_new_echo_gets_the_quickest_report_since_the_last_one` |
+| The cut fibre's floor stayed low if 5G's echo came while microwave was watched | Any path's echo counts, once | `a_cut_path_gets_back_what_the_echo_of_a_path_that_is_not_watched_rules_out` |
+| A small fall just before a report was reported with it | It gets half a second | `a_small_fall_just_before_a_report_gets_its_own_chance_to_be_cleared` |
+| A steady latency followed the lowered floor | It ignores up to 4 ms of a doubt, but keeps the guard of 2 ms | `a_radios_jitter_neither_moves_a_steady_latency_nor_makes_a_message_be_named_as_late` |
+
+`jitter_and_cuts_make_no_message_be_named_as_late_that_has_only_2_ms_left` has six seeds that failed before.
+
+| on other seeds | before | after |
+| --- | --- | --- |
+| the test of jitter and cuts: runs with a false correction, at either end | 15 of 200, of up to 1.5 ms | 4 of 300, of up to 0.7 ms |
+| the same at a steady latency of 58 ms: runs that name a message | 6 of 200 | 0 of 300 |
+| the test of the spacing: runs over its 2 ms | a quarter of 99, up to 4.3 ms | 0 of 197, up to 1.5 ms |
+| a real hidden pause of 0.5 to 40 ms on the radios, half with one of the sender after it: runs with a silently late message | 22 of 600 | 23 of 600 |
+
+The false corrections that are left name only a message with under 1 ms left. Those that were traced had a loaded way back, or an idle connection with few echoes.
+
+**Cost.** For a second after a real pause, a steady latency is up to 4 ms longer, so the report may name a tenth of a second of messages that it would have spared. On a path with jitter, a pause of under 2 ms can hide behind one of the sender for half a second.
+
+**Tried, and failed.** Half a second for a shortfall of any size within the jitter's range: 28 of those 600 runs had a silently late message.

@@ -5,17 +5,15 @@
 //! limits it. What is left is reported, unless it is within the margin that every delivery has.
 
 use super::falls::{self, Falls};
-use super::{Correction, Limit, Offset, SUDDEN, UNDATED, drift, nanos};
-use crate::{GUARD, TICK, Time, TimeDelta};
+use super::{Correction, Limit, Offset, SMALL, SUDDEN, UNDATED, drift, duration, nanos};
+use crate::{TICK, Time, TimeDelta};
 
-/// The doubt is confirmed when a report from this long after the fall has been echoed.
+/// The doubt is confirmed when a report from this long after the fall has been echoed. A small one gets twice that.
 const CONFIRMED_AFTER: TimeDelta = TimeDelta::from_secs(1);
 /// It is also confirmed if none has been in this time.
 const LONGEST_WAIT: TimeDelta = TimeDelta::from_secs(3);
 /// No later fall puts a report off for longer than this after the first, since drivers forget what they delivered.
 const LATEST: TimeDelta = TimeDelta::from_secs(4);
-/// A fall of at most this is common on a busy host, so the echoes get twice as long to clear it.
-const SMALL: TimeDelta = GUARD;
 
 #[derive(Debug, Default)]
 pub struct Doubt {
@@ -31,7 +29,7 @@ struct Open {
     /// The floor before it fell, and when that was.
     floor: Limit,
     fell_at: Time,
-    /// The watched path and its ceiling, from when the first answer had failed to restore it.
+    /// The watched path and its ceiling, from when the answers had clearly failed to restore it.
     ceiling: Option<(usize, Limit)>,
     correction: Correction,
     /// The echo of a report from this time confirms it.
@@ -88,6 +86,7 @@ impl Doubt {
             open.ceiling.iter_mut().for_each(|(_, ceiling)| ceiling.offset -= fall);
             open.confirmed_by = (now + CONFIRMED_AFTER).min(open.fell_at + CONFIRMED_AFTER * 2);
         }
+        open.confirmed_by = open.confirmed_by.max(now + falls::LUCKY_WITHIN);
         let by = duration(nanos(open.correction.by) + fall);
         open.correction = Correction { since: since.min(open.correction.since), until: now, by };
     }
@@ -106,7 +105,7 @@ impl Doubt {
                 let risen = ceiling.map(|it| by + it.offset - earlier.as_ceiling(now));
                 let held = feared.min(risen.unwrap_or(Offset::MAX));
                 by = if held > falls.jitter() { by.max(held) } else { by };
-            } else if falls.is_answered(open.fell_at) && falls.is_watched(path) {
+            } else if falls.is_watched(path) && falls.is_shown(by.min(feared)) {
                 open.ceiling = ceiling.map(|it| (path, it));
             }
             open.correction.by = duration(by.min(feared));
@@ -142,12 +141,13 @@ impl Doubt {
         Some(self.open.take_if(|open| open.due <= now)?.correction)
     }
 
+    /// The floor as it was before the falls that are in doubt.
+    pub fn floor(&self) -> Option<Limit> {
+        Some(self.open?.floor)
+    }
+
     /// The correction that will be due, unless new echoes clear the doubt.
     pub fn unconfirmed(&self) -> Option<Correction> {
         Some(self.open?.correction)
     }
-}
-
-fn duration(nanos: Offset) -> TimeDelta {
-    TimeDelta::from_nanos(nanos.clamp(0, u64::MAX.into()) as u64)
 }

@@ -6,23 +6,34 @@ use crate::wire::control::Echo;
 
 /// The sender's state for one path: the recent report with the lowest one-way delay.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct BestEcho(pub Option<Echo>);
+pub struct BestEcho {
+    best: Option<Echo>,
+    /// That report asked for a new echo, and has not had it.
+    is_awaited: bool,
+}
 
 impl BestEcho {
     /// The best echo is replaced after this time, even if the receiver has not asked for that.
     const KEEP: TimeDelta = TimeDelta::from_secs(1);
 
-    /// A receiver that has lowered or discarded its floor has no use for an old echo, and `wants_new`.
+    /// A receiver that has lowered or discarded its floor has no use for an old echo, and `wants_new`. On a path with
+    /// jitter only a lucky report restores that floor, so it gets the best of those since the last echo.
     pub fn offer(&mut self, echo: Echo, wants_new: bool) {
         let floor =
             |echo: Echo| Limit { offset: between(echo.left, echo.arrived), at: echo.arrived };
         let better = |best: Echo| {
             echo.arrived - best.arrived > Self::KEEP
                 || floor(echo).offset >= floor(best).as_floor(echo.arrived)
-                || (wants_new && echo.left > best.left)
+                || (wants_new && !self.is_awaited && echo.left > best.left)
         };
-        if self.0.is_none_or(better) {
-            self.0 = Some(echo);
+        if self.best.is_none_or(better) {
+            *self = Self { best: Some(echo), is_awaited: wants_new };
         }
+    }
+
+    /// Returns the echo for a control packet.
+    pub fn send(&mut self) -> Option<Echo> {
+        self.is_awaited = false;
+        self.best
     }
 }

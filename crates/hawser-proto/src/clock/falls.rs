@@ -13,7 +13,7 @@
 
 use std::collections::VecDeque;
 
-use super::{Limit, Offset, SUDDEN};
+use super::{Limit, Offset, SMALL, SUDDEN, nanos};
 use crate::wire::control::Echo;
 use crate::{Time, TimeDelta};
 
@@ -26,6 +26,10 @@ const PACKETS_IN_STEP: u32 = 8;
 const PROMPT: TimeDelta = TimeDelta::from_millis(100);
 /// A path is no longer heard when its next control packet is this late.
 const OVERDUE: TimeDelta = TimeDelta::from_millis(60);
+/// A path's delays differ by up to so many times their mean change. It is three if they are evenly spread.
+const JITTER_RANGE: Offset = 4;
+/// In this time, some report is nearly as quick as the quickest.
+pub const LUCKY_WITHIN: TimeDelta = TimeDelta::from_millis(500);
 /// With more falls than this, the oldest two count as one at the later time.
 const MAX_FALLS: usize = 8;
 
@@ -153,9 +157,12 @@ impl Falls {
         self.answered = self.answered.max(left);
     }
 
-    /// Whether a fall at this time has had its first answer.
-    pub fn is_answered(&self, time: Time) -> bool {
-        time <= self.answered
+    /// Whether the answers show that the floor stays so much lower. Jitter can make any one report slow, by up to its
+    /// whole range, but it does not do that to all of them for long. A small shortfall is given that time.
+    pub fn is_shown(&self, shortfall: Offset) -> bool {
+        let beyond = |noise: Offset, time: Time| shortfall - self.since(time) > noise.max(SUDDEN);
+        let range = (JITTER_RANGE * self.jitter()).min(nanos(SMALL)).max(self.jitter());
+        beyond(range, self.answered) || beyond(self.jitter(), self.answered - LUCKY_WITHIN)
     }
 
     /// A packet with this ceiling has an echo that is so much above the floor. Unless the ceiling has risen too,

@@ -10,6 +10,10 @@ const fn ms(millis: u64) -> TimeDelta {
     TimeDelta::from_millis(millis)
 }
 
+const fn micros(micros: u64) -> TimeDelta {
+    TimeDelta::from_micros(micros)
+}
+
 /// One path that takes 10 ms each way.
 struct Fixture {
     bound: ClockBound,
@@ -18,6 +22,8 @@ struct Fixture {
     ahead: TimeDelta,
     /// The least delay each way.
     delay: TimeDelta,
+    /// The paths of the next report and of its echo.
+    route: [usize; 2],
     alarms: Vec<Alarm>,
 }
 
@@ -26,7 +32,7 @@ impl Fixture {
         let min_delays = vec![MinDelay { forward: TimeDelta::ZERO, back: min_delay_back }];
         let claims = ClockClaims { min_delays, synchronised: true, any_dropped: false };
         let (bound, now) = (ClockBound::new(claims, None), Time::default() + AHEAD * 2);
-        Self { bound, now, ahead: AHEAD, delay: ms(10), alarms: Vec::new() }
+        Self { bound, now, ahead: AHEAD, delay: ms(10), route: [0; 2], alarms: Vec::new() }
     }
 
     /// Sends a control packet that is queued for `queued`, and returns its echo.
@@ -45,12 +51,22 @@ impl Fixture {
             interval: TICK,
             report: None,
             report_every: TICK,
-            echo: Some(Echo { path: 0, left, arrived }),
+            echo: Some(Echo { path: self.route[0], left, arrived }),
             wall: Some(WallOffset(AHEAD.as_nanos() as i64)),
         };
         self.now += self.delay * 2 + queued + echo_queued;
         let wall = Some(WallOffset(0));
-        self.bound.sample(self.now, 0, &control, wall, |alarm| self.alarms.push(alarm));
+        let path = self.route[1];
+        self.bound.sample(self.now, path, &control, wall, |alarm| self.alarms.push(alarm));
+    }
+
+    /// Makes round trips with a jitter of 0.6 ms forward, and these queues. Returns the greatest correction.
+    fn jitter(&mut self, trips: u64, back: TimeDelta, forward: TimeDelta) -> Option<TimeDelta> {
+        let corrections = (0..trips).filter_map(|trip| {
+            self.round_trip_with(back, forward + micros(trip % 2 * 600));
+            Some(self.bound.take_correction(self.now)?.by)
+        });
+        corrections.max()
     }
 
     /// How much the bound overestimates the age of a message sent now, in whole milliseconds.
@@ -108,6 +124,65 @@ fn queues_that_keep_draining_do_not_put_off_the_report_of_a_short_pause() {
         named = named.or(correction.and_then(|it| handed.correct(it)));
     }
     assert!(named.is_some_and(|it| it.1.contains(&Seq(10))));
+}
+
+#[test]
+fn one_report_that_jitter_made_slow_does_not_prove_a_pause() {
+    let mut fixture = Fixture::claiming(TimeDelta::ZERO);
+    fixture.jitter(100, ms(0), ms(3));
+    // The queue drains for a moment.
+    fixture.jitter(2, micros(1_500), ms(0));
+    assert_eq!(fixture.jitter(200, ms(0), ms(3)), None);
+}
+
+#[test]
+fn many_slow_reports_prove_a_pause_that_is_within_the_jitter_although_the_sender_pauses_next() {
+    let mut fixture = Fixture::claiming(TimeDelta::ZERO);
+    fixture.jitter(100, ms(0), ms(0));
+    fixture.ahead = AHEAD - ms(2);
+    fixture.jitter(32, ms(0), ms(0));
+    fixture.ahead = AHEAD;
+    assert!(fixture.jitter(200, ms(0), ms(0)) > Some(micros(1_500)));
+}
+
+#[test]
+fn a_small_fall_just_before_a_report_gets_its_own_chance_to_be_cleared() {
+    let mut fixture = Fixture::claiming(TimeDelta::ZERO);
+    fixture.jitter(100, ms(0), ms(5));
+    fixture.ahead = AHEAD - micros(700);
+    assert_eq!(fixture.jitter(76, ms(0), ms(5)), None);
+    let early = fixture.jitter(10, ms(2), micros(3_500));
+    let by = early.or(fixture.jitter(100, ms(0), micros(3_500)));
+    assert!(by.is_some_and(|by| by < micros(1_500)), "{by:?}");
+}
+
+#[test]
+fn a_cut_path_gets_back_what_the_echo_of_a_path_that_is_not_watched_rules_out() {
+    let mut fixture = Fixture::claiming(TimeDelta::ZERO);
+    fixture.bound.claims.min_delays.resize(3, MinDelay::default());
+    fixture.bound = ClockBound::new(fixture.bound.claims, None);
+    fixture.round_trip(ms(0));
+    fixture.delay = ms(20);
+    for (route, forward) in [([2, 1], 3), ([1, 1], 3), ([2, 1], 0), ([1, 1], 0)] {
+        fixture.route = route;
+        (0..4).for_each(|_| fixture.round_trip_with(ms(0), ms(forward)));
+        assert_eq!(fixture.overestimate_ms(), 10, "{route:?}");
+    }
+}
+
+#[test]
+fn a_receiver_that_wants_a_new_echo_gets_the_quickest_report_since_the_last_one() {
+    let at = |millis| Time::default() + ms(millis);
+    let mut best = BestEcho::default();
+    let mut echo_after = |reports: &[(u64, u64, bool)]| {
+        for &(left, delay, wants_new) in reports {
+            best.offer(Echo { path: 0, left: at(left), arrived: at(left + delay) }, wants_new);
+        }
+        best.send().map(|echo| echo.left)
+    };
+    let reports = [(0, 10, false), (20, 12, true), (40, 11, true), (60, 12, true)];
+    assert_eq!(echo_after(&reports), Some(at(40)));
+    assert_eq!(echo_after(&[(80, 13, true)]), Some(at(80)));
 }
 
 #[test]

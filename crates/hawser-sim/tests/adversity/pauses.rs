@@ -186,14 +186,31 @@ fn a_pause_of_either_end_costs_no_true_min_delay() {
 fn jitter_and_cuts_make_no_message_be_named_as_late() {
     for seed in 0..6 {
         let setup = Setup::kestrel(seed).losing(0.05);
-        let mut rig = if seed % 2 == 0 { setup.build() } else { unclaimed(setup) }.open();
-        for (is_cut, is_quiet) in [(true, false), (true, true), (true, false), (false, false)] {
-            rig.cut_at_cranes(FIBRE, is_cut);
-            rig.quiet = is_quiet;
-            rig.run(4 * SECOND);
-        }
+        let rig =
+            cut_and_quiet(if seed % 2 == 0 { setup.build() } else { unclaimed(setup) }.open());
         assert!(!rig.history().messages.iter().any(|it| it.is_named_late), "seed {seed}");
     }
+}
+
+#[test]
+fn jitter_and_cuts_make_no_message_be_named_as_late_that_has_only_2_ms_left() {
+    // The later seeds each once showed a fault.
+    for seed in (0..4).chain([1_001, 1_005, 1_065, 1_075, 1_081, 1_115]) {
+        let setup = Setup::kestrel(seed).losing(0.05);
+        let mut rig = if seed % 2 == 0 { setup.build() } else { unclaimed(setup) };
+        rig.ends[CRANE].set_delivery(Delivery::Steady(TimeDelta::from_millis(58)));
+        assert_eq!(named(&cut_and_quiet(rig.open())).count(), 0, "seed {seed}");
+    }
+}
+
+/// The fibre is cut for twelve seconds, of which the middle four are quiet.
+fn cut_and_quiet(mut rig: Rig) -> Rig {
+    for (is_cut, is_quiet) in [(true, false), (true, true), (true, false), (false, false)] {
+        rig.cut_at_cranes(FIBRE, is_cut);
+        rig.quiet = is_quiet;
+        rig.run(4 * SECOND);
+    }
+    rig
 }
 
 #[test]

@@ -10,6 +10,12 @@ const MESSAGES_IN_A_FRAME: usize = 8;
 /// Plays frames for twelve seconds, of which the middle four have the fibre cut. Returns the 99th
 /// percentile of how far a frame's latency is from the median, and from that of the frame before it.
 fn jitter(seed: u64, delivery: Delivery, claims_delays: bool) -> [Nanos; 2] {
+    let mut rig = play_frames(seed, delivery, claims_delays);
+    rig.expect_the_promise(OPENED + 1);
+    jitter_of(&rig)
+}
+
+fn play_frames(seed: u64, delivery: Delivery, claims_delays: bool) -> Rig {
     let mut rig = Setup::kestrel(seed).build();
     rig.ends[CRANE].set_delivery(delivery);
     if !claims_delays {
@@ -26,8 +32,10 @@ fn jitter(seed: u64, delivery: Delivery, claims_delays: bool) -> [Nanos; 2] {
             (0..MESSAGES_IN_A_FRAME).for_each(|_| rig.send(MAIN, 1_200));
         }
     }
-    rig.expect_the_promise(OPENED + 1);
+    rig
+}
 
+fn jitter_of(rig: &Rig) -> [Nanos; 2] {
     let sent = Vec::from_iter(rig.history().messages.iter().filter(|it| it.at > OPENED));
     let frames = sent.chunks(MESSAGES_IN_A_FRAME).filter_map(|frame| frame.last());
     let latencies = Vec::from_iter(frames.filter_map(|last| Some(last.delivered_at? - last.at)));
@@ -56,6 +64,17 @@ fn frames_keep_their_spacing_through_a_fibre_cut() {
                 "seed {seed}: there was no jitter to hide"
             );
         }
+    }
+}
+
+#[test]
+fn a_radios_jitter_neither_moves_a_steady_latency_nor_makes_a_message_be_named_as_late() {
+    let steady = Delivery::Steady(TimeDelta::from_millis(55));
+    for seed in 4..16 {
+        let rig = play_frames(seed, steady, seed % 2 == 0);
+        let held = jitter_of(&rig);
+        assert!(held.iter().all(|&it| it < 2 * MS), "seed {seed}: {held:?}");
+        assert!(!rig.history().messages.iter().any(|it| it.is_named_late), "seed {seed}");
     }
 }
 
