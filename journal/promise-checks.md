@@ -451,3 +451,57 @@ Their developer played four cases once with each build, at the same time, on ten
 | | e49cb26a | 98 | 8.2 | P14, P32 | spoiled |
 | `overload-deep` | 99ec7fc5 | 94 | 1.4 | P14, P32 | good |
 | | e49cb26a | 99 | 16 | P14, P32 | good |
+
+## 2027-01-05, at 05bc39f0: before the third set of fixes
+
+A release build. Each check ran once. **No safety promise was broken.**
+
+### The stream check
+
+**Its ten cores were not idle.** By mistake, release builds could use them too, and about 30 of their threads were seen there. They had gone from `stalls-receiving` on, but the checker went on stalling. The machine's load was 60 to 215.
+The canaries have real-time priority, so they do not see such a program, and `timing good` proves less than usual. The verdicts stand as broken, but this run cannot tell the build from the machine.
+Timing was spoiled in 22 of 35 cases. The self-test caught all 25 false records.
+These held: P1, P2, P5, P6, P11 to P13, P15, P17, P19 to P25, P27, P28, P30, P31, P36, P43, P57 and P63. P10 held in `transfer-heavy`, and was spoiled in `transfer-at-cut`.
+
+| broken | case | here | timing | e49cb26a |
+| --- | --- | --- | --- | --- |
+| P3, P7 | `cut-fibre` * | video up to 1.3%, nearly all within 2 s | good | P3 held |
+| P3, P7 | `cut-often` * | video up to 2.7% | spoiled | P3 held |
+| P4 | `relay-faults` * | video up to 0.29%, nearly all within 0.4 s | good | held |
+| P7 | `slow-alone` | 0.12 and 0.16% | spoiled | 0.17% |
+| P8 | `fades-10ms`; `fades-40ms` | one video 0.13%; video up to 0.64% | good | 0.24%; 0.37% |
+| P9 | `long-cut-fleet`, with no claim | 2.1% (U3) | spoiled | 2.05% |
+| P14, P26 | `restarts` * | 750 reports after up to 194 ms; 0.19% afterwards | spoiled | held |
+| P16, P26 | `idle` * | 14 to 35% of the video, in three of the wakes | good | held |
+| P26 | `storm` * | 4.2 s to resume | spoiled | held |
+| P14 | `stalls-receiving`; `overload-receiving`, `-crowded`, `-collapse`, `-deep` | reports after up to 0.14; 0.11, 2.8, 0.18 and 1.7 s | spoiled | held; held, 1.3, 0.94 and 1.8 s |
+| P26 | `stalls-receiving`, `-busy` | 0.57 and 9.3 s to resume | spoiled | 13.7 and 9.5 s |
+| P32 | `overload-receiving`, `-crowded`, `-collapse`, `-deep` | 0.70, 37, 0.46 and 3.7% of the commands. Each had a second with no whole video | spoiled | the last three 16, 22 and 12% |
+| P33 | `overload-crowded` | afterwards 1.9% of the video, and 9.1% of the upload | spoiled | held |
+| P34 | `stalls-sending`, `-receiving`, `-busy` | 3.7, 6.6 and 44% of the video, and 18 to 314 lines of the alarm | spoiled | 18, 32 and 39% |
+
+\* An end raised `overloaded` in each of these, with only eight cranes. The builds probably took its core. That is not proved: the cases were not played again.
+
+### The hand-over check and the fault cases
+
+All 42 cases of the hand-over check and its five seeds held, and all ten false records were caught.
+The 21 fault cases of disks, reloads, clocks and terms all held, on busy cores. The 15 timed cases and the lab were not played.
+
+### The swarm
+
+Of 26,000 runs from seed 1,300,000,000, eleven failed. None failed on safety. The older builds draw other scenarios from some seeds, so each shrunk file was played on all three builds, with other seeds. The table counts the failures.
+A file is shrunk for as long as this build fails it, which favours the others. No cause was traced in the code.
+
+| seed, less 1,300,000,000 | what fails | here | 99ec7fc5 | 2b92335 | of | bug |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6927 | After a path has been slow, urgent commands stay on one that is barely in time. They miss 8.4%, against 1.0% at 99ec7fc5, and do not recover | 20 | 0 | 0 | 20 | **new** |
+| 20897 | After an outage of the only path, beside a bulk stream that overfills it, a normal stream stalls for 850 ms. It misses 29%, against 7% | 20 | 0 | 0 | 20 | **new** |
+| 10201 | With no fault and no `rate`, long messages overflow a queue of 3 ms, and an alarm says that the honest relay drops one stream (P22) | 8 | 0 | 0 | 20 | **new**, in the alarm of K3 |
+| 24217 | With no `rate`, 31 messages miss after a pause of the receiver, against 6.5 without it | 5 | 0 | 0 | 10 | like S11, and worse |
+| 8260 | Commands miss 0.23% beside a bulk stream, with queues of 3 ms | 2 | 0 | 0 | 20 | S10 |
+| 3507 | A link with a queue of 3 ms falls far below its `rate`, and delivery stalls for 937 ms. The longest gap of 99ec7fc5 is longer, but is not counted as a stall | 40 | 0 | 0 | 40 | S7 |
+| 3342 | The same in steps, for 656 ms. The longest gap of 99ec7fc5 is as long | 12 | 2 | 1 | 40 | S7 |
+| 12600 | With no fault, no `rate` and plain copies, messages of 26 kB overflow a queue of 10 ms. **None is ever delivered,** though the link has over four times their rate | 19 | 19 | 20 | 20 | like S7, and worse than its known issue says |
+| 13686 | The same with the default policy, 64 KiB and 3 ms: a stall of 1.9 s | 5 | 5 | 16 | 20 | S7 |
+| 23025 | On one path with a queue of 3 ms, 25 messages miss after a change of address has healed | 10 | 10 | 10 | 10 | like S11 |
+| 13297 | With no `rate`, one command misses beside another stream. All three builds fail with the file's own seed | 0 | 0 | 0 | 20 | S10 |
