@@ -116,7 +116,7 @@ impl Backlog {
             if let Some(start) =
                 overflow.into_iter().find(|&index| self.records[index].event.begins_epoch())
             {
-                dropped = self.records.drain(start..).map(|record| record.event.records()).sum();
+                dropped = self.drop_epochs(start);
             }
         } else if let Some(index) = overflow.into_iter().find(|&index| {
             self.records[index].epoch == record.epoch
@@ -130,6 +130,20 @@ impl Backlog {
         }
         self.records.push_back(record);
         dropped
+    }
+
+    /// Drops the records from `start` on, and returns how many that was. The last that names a controller stays, in
+    /// the place of an earlier one: the next epoch's messages are that console's.
+    fn drop_epochs(&mut self, start: usize) -> u64 {
+        let mut dropped = Vec::from_iter(self.records.drain(start..));
+        if let Some(last) = dropped.iter().rposition(|it| it.event.names_controller()) {
+            let last = dropped.remove(last);
+            let earlier =
+                (self.detailed..start).rfind(|&it| self.records[it].event.names_controller());
+            dropped.extend(earlier.and_then(|index| self.records.remove(index)));
+            self.records.push_back(last);
+        }
+        dropped.iter().map(|record| record.event.records()).sum()
     }
 }
 
@@ -187,6 +201,10 @@ impl StreamEvent {
 
     fn begins_epoch(&self) -> bool {
         matches!(self, Self::Connection(ConnectionEvent::NewEpoch(_)))
+    }
+
+    fn names_controller(&self) -> bool {
+        matches!(self, Self::Connection(ConnectionEvent::Controller(_)))
     }
 
     /// The number of records that this one stands for.
@@ -258,6 +276,22 @@ mod tests {
         let last_event =
             read_back.iter().rfind(|event| matches!(event, StreamEvent::Connection(_)));
         assert_eq!(last_event, Some(&StreamEvent::Connection(ConnectionEvent::LinkDown)));
+    }
+
+    #[test]
+    fn the_controller_that_was_named_last_is_that_of_the_last_epoch() {
+        let named = |epoch: u64| {
+            let console = hawser_proto::Console::new((epoch % 7) as u8);
+            StreamEvent::Connection(ConnectionEvent::Controller(console))
+        };
+        let begun = |epoch| StreamEvent::Connection(ConnectionEvent::NewEpoch(Epoch(epoch)));
+        for last in [1_000, 1_001] {
+            let hand_over = |epoch| [(epoch - 1, named(epoch)), (epoch, begun(epoch))];
+            let mut events = read_back((1..=last).flat_map(hand_over));
+            assert_eq!(events.iter().map(StreamEvent::records).sum::<u64>(), 2 * last);
+            events.retain(|it| !matches!(it, StreamEvent::Dropped(_)));
+            assert_eq!(events[events.len() - 2..], [named(last), begun(last)]);
+        }
     }
 
     #[test]
