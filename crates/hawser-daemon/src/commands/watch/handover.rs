@@ -1,6 +1,7 @@
 //! `hawser take` and `hawser release`
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind::{ConnectionRefused, NotFound};
 use std::process::ExitCode;
 use std::sync::mpsc;
 use std::thread;
@@ -97,9 +98,7 @@ impl Cranes {
         for (index, process) in processes.iter().cloned().enumerate() {
             let (answer, pid) = (answer.clone(), *pid);
             thread::spawn(move || {
-                let cranes =
-                    process.is_trusted(pid).unwrap_or(false).then(|| process.cranes().ok());
-                answer.send((index, cranes.flatten().unwrap_or_default()))
+                cranes_of(&process, pid).map(|cranes| answer.send((index, cranes)))
             });
         }
         drop(answer);
@@ -134,6 +133,17 @@ impl Cranes {
             );
         }
         Ok(Consoles { processes, of_crane, listed, silent })
+    }
+}
+
+/// A process that has ended, a relay and a stranger have none. After any other error its cranes are not known.
+fn cranes_of(process: &Target, named: Option<u32>) -> Option<monitor::Cranes> {
+    let ask = |is_trusted| if is_trusted { process.cranes() } else { Ok(Default::default()) };
+    match process.is_trusted(named).and_then(ask) {
+        Err(error) if matches!(error.kind(), ConnectionRefused | NotFound) => {
+            Some(Default::default())
+        }
+        outcome => outcome.ok(),
     }
 }
 
