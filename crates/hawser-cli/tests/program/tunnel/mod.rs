@@ -261,6 +261,36 @@ fn a_peer_that_a_reload_removes_never_gets_the_addresses_of_the_peer_that_takes_
 }
 
 #[test]
+fn an_address_that_a_reload_takes_from_a_peer_is_not_that_peers_once_the_reload_is_done() {
+    let Some(()) = may_make_devices() else { return };
+    let tunnel = Tunnel::new();
+    let ends = tunnel.start();
+    on("crane", "ip address add 10.88.0.77 dev lo");
+    let [from, to] = [("centre", "10.88.0.1:7390"), ("crane", "0.0.0.0:7390")]
+        .map(|(host, address)| within(host, || UdpSocket::bind(address).unwrap()));
+    to.set_read_timeout(Some(std::time::Duration::from_millis(20))).unwrap();
+    let expect_only = |address: &str, wanted: [u8; 2]| {
+        eventually("a datagram arrives", || {
+            from.send_to(&wanted, address).unwrap();
+            let mut bytes = [0; 2];
+            while to.recv(&mut bytes).is_ok() && bytes != wanted {
+                assert_ne!(&bytes, b"no", "the old owner has got it");
+            }
+            bytes == wanted
+        });
+    };
+    for round in 0..5 {
+        tunnel.fixture.edit("centre.toml", "allowed = [", "allowed = ['10.88.0.77', ");
+        ends.centre.reload().unwrap();
+        expect_only("10.88.0.77:7390", [0, round]);
+        tunnel.fixture.edit("centre.toml", "'10.88.0.77', ", "");
+        ends.centre.reload().unwrap();
+        from.send_to(b"no", "10.88.0.77:7390").unwrap();
+        expect_only("10.88.0.2:7390", [1, round]);
+    }
+}
+
+#[test]
 fn a_download_keeps_every_byte_while_each_end_crashes_and_starts_again() {
     let Some(()) = may_make_devices() else { return };
     let tunnel = Tunnel::new();

@@ -153,6 +153,11 @@ impl Tunnel {
         self.settings = new.clone();
         Ok(())
     }
+
+    /// Whether every worker goes by the last update. Each takes it up at its next periodic work.
+    pub fn is_in_force(&self) -> bool {
+        Arc::strong_count(&self.shared.table.read()) > self.shared.passed.read().len()
+    }
 }
 
 impl Table {
