@@ -33,8 +33,18 @@ that the host can bind now counts as one. Test: `two_addresses_of_this_host_are_
 
 A stream that keeps a shared gateway, and so does not wait for other peers, now has a test in `outputs.rs`. The random reloads on real processes held with other seeds, before and after these changes.
 
-**Read, and left.** In the library, one thread may add a peer while another still waits in `close` for one of the same name. Their events then overlap, but each
-comes with its own stream's handle, and the program has given the two calls no order. A hand-over ends the session, and so every closing stream, before the new console is heard; that was not run.
+**Read, and left.** A hand-over ends the session, and so every closing stream, before the new console is heard; that was not run.
 Two addresses of one *other* host cannot be known to be one.
 
 **A third engineer** read the rule for the addresses of this host, and found no fault. Where any address can be bound, it only makes a successor wait that need not.
+
+## A `close` that races `add_peer`
+
+In the library, one thread could add a peer while another still waited in `close` for one of the same name, and the new peer ran before the old epoch had ended. A fourth engineer proved it.
+By reading, the same held for streams and for `set_peers`. And a handle checked that it still had its name and then used that name, so a second `close` could close the successor.
+
+**Fix.** `endpoint/changing.rs`. A change waits for the earlier ones that concern the same peer or stream, and a reload for all. Other names do not wait.
+
+**Test.** `what_takes_the_name_of_one_that_another_thread_is_closing_starts_when_that_has_ended`, for a peer and for a stream. Its first half failed before. No test plays the race of two `close` calls.
+
+**Cost.** Such a call waits as long as the `close` does.

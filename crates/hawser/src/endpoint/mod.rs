@@ -5,11 +5,13 @@
 //! | [`peer`], [`stream`], [`sender`] | the handles, and the state that each shares with a worker |
 //! | [`unread`] | one stream's events, until the application takes them |
 //! | [`events`] | the queues through which it takes them |
+//! | [`changing`] | the order of changes that several threads make |
 //! | [`adapter`] | a worker's side of all this |
 //!
 //! Locks are taken in this order: a peer, one of its streams, a queue.
 
 mod adapter;
+mod changing;
 mod event;
 mod events;
 mod instant;
@@ -31,6 +33,7 @@ use hawser_proto::PrivateKey;
 use parking_lot::Mutex;
 
 use self::adapter::LibraryAdapter;
+use self::changing::Changing;
 pub use self::event::{Alarm, Event, Expiry, Message, TargetRate};
 use self::events::Queue;
 pub use self::events::{Events, Receiver, RecvError};
@@ -52,7 +55,7 @@ use crate::runtime::{Adapter, Changes, EndpointControl, Engine};
 pub struct Endpoint {
     engine: Engine,
     registry: Arc<Registry>,
-    /// It is locked during each change of the peers, so that changes do not overlap.
+    /// It is locked before a change of all peers begins, and never during any other.
     origin: Mutex<Origin>,
 }
 
@@ -71,6 +74,7 @@ struct Registry {
     queue: Mutex<Option<Arc<Queue>>>,
     /// It is set before any handle is given out.
     control: OnceLock<EndpointControl>,
+    changing: Changing,
     process: Process,
 }
 
@@ -111,13 +115,16 @@ impl Endpoint {
     }
 
     /// Starts a connection to one more peer, without disturbing the others. It blocks while DNS names
-    /// are looked up, but does not wait for the peer.
+    /// are looked up, and while a peer of its name is closing, but does not wait for the peer.
     pub fn add_peer(&self, peer: PeerBuilder) -> Result<Peer, Error> {
         let (peer, warnings) = peer.build_with_warnings()?;
-        let (name, mut origin) = (peer.name.clone(), self.origin.lock());
+        let name = peer.name.clone();
+        let change = self.registry.changing.begin(&[&name]);
         self.engine.control.add_peer(peer)?;
-        origin.warnings = warnings;
-        self.peer(&name)
+        let added = self.peer(&name);
+        drop(change);
+        self.origin.lock().warnings = warnings;
+        added
     }
 
     /// The peer of this name.
@@ -165,6 +172,7 @@ impl Endpoint {
         }
         let mut origin = self.origin.lock();
         origin.warnings = warnings;
+        let _change = self.registry.changing.begin(&[]);
         self.engine.control.reload(&wanted)
     }
 
@@ -175,6 +183,7 @@ impl Endpoint {
         let mut source = origin.file.as_ref().ok_or(Error::NoFile)?.read_again()?;
         let EndpointSettings { peers, warnings, .. } = source.resolve()?;
         *origin = Origin { file: Some(source), warnings };
+        let _change = self.registry.changing.begin(&[]);
         self.engine.control.reload(&peers)
     }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use hawser_proto::{Console, Role};
 use parking_lot::Mutex;
 
+use super::changing::Change;
 use super::events::Queue;
 use super::{Event, Events, PeerStats, Receiver, Registry, Sender, Stream};
 use crate::Error;
@@ -73,10 +74,11 @@ impl Peer {
         self.0.state.lock().streams.iter().filter(|stream| stream.is_open()).cloned().collect()
     }
 
-    /// Starts one more stream, without disturbing the others.
+    /// Starts one more stream, without disturbing the others. It waits while another thread closes one of its name.
     pub fn add_stream(&self, stream: StreamBuilder) -> Result<Stream, Error> {
         let settings = stream.settings();
         let name = settings.name.clone();
+        let _change = self.begin_change(&name);
         self.control()?.add_stream(self.name(), settings)?;
         self.stream(&name)
     }
@@ -115,6 +117,7 @@ impl Peer {
     /// Closes each stream as [`Stream::close`] does, and then the connection. It does nothing if the
     /// peer is closed already.
     pub fn close(&self) {
+        let _change = self.0.registry.changing.begin(&[self.name()]);
         // The only errors say that it has gone.
         self.control().and_then(|control| control.remove_peer(self.name())).ok();
     }
@@ -124,6 +127,10 @@ impl Peer {
         let Registry { peers, control, .. } = &*self.0.registry;
         let control = control.get().filter(|_| peers.lock().get(self.name()) == Some(self));
         control.ok_or_else(|| Error::NoPeer(self.name().into()))
+    }
+
+    pub(super) fn begin_change(&self, stream: &str) -> Change<'_> {
+        self.0.registry.changing.begin(&[self.name(), stream])
     }
 
     pub(super) fn path_name(&self, index: usize) -> &str {

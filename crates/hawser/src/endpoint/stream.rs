@@ -101,6 +101,7 @@ impl Stream {
     /// stream asks its sender for that number, and reports what it cannot deliver as lost. That takes no
     /// longer, unless two round trips do. It does nothing if the stream is closed already.
     pub fn close(&self) {
+        let _change = self.peer().begin_change(self.name());
         if let Some(control) = self.peer().control().ok().filter(|_| self.is_open()) {
             // The only errors say that it has gone.
             control.remove_stream(self.peer().name(), self.name()).ok();
