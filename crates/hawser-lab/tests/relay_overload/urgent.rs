@@ -67,44 +67,58 @@ fn a_standbys_list_makes_no_stream_urgent() {
     assert!(refused >= 3_900, "{refused} records were refused");
 }
 
-/// Bare hops of a higher generation take the place of a connection that has only its urgent streams left.
-#[test]
-fn a_console_that_takes_the_crane_does_not_inherit_the_bar_of_the_one_before() {
-    const OLD: usize = 0;
-    const CRANE: usize = 1;
-    const NEW: usize = 2;
-    let (mut world, victim) = overloaded();
-    let mut hops = [(0, 0), (1, 0), (0, 1)].map(|(side, console)| {
+const OLD: usize = 0;
+const CRANE: usize = 1;
+const NEW: usize = 2;
+
+/// They have a higher generation, and so take the place of a connection's ends.
+fn bare_hops(victim: usize) -> [TestHops; 3] {
+    [(0, 0), (1, 0), (0, 1)].map(|(side, console)| {
         let config = ConnectionConfig { generation: 1, ..config_of(victim, side, console) };
         let mut hops = TestHops::new(&config, [7 + side as u8 + 2 * console; 32]);
         hops.call_urgent(&[9]);
         hops
-    });
-    // For half a second, a console sends so many sources in each 10 ms. Returns those that reached the crane.
-    let mut send = |hops: &mut [TestHops; 3], console: usize, sources: usize| {
-        let mut arrived = 0;
-        for step in 0..1_000 {
-            let mut outbox = Outbox::default();
-            if step % 40 == 0 {
-                hops.iter_mut().for_each(|it| it.poll(world.now, &mut outbox));
-                // This asks a relay that has dropped the connection to carry it again.
-                let control = HopPayload { kind: kind::CONTROL, path: 0, body: vec![1; 40] };
-                hops[console].send(&control, &mut outbox);
-            }
-            let source = HopPayload { kind: kind::SOURCE, path: 0, body: vec![9; 40] };
-            for _ in (0..sources).filter(|index| index % 20 == step % 20) {
-                hops[console].send(&source, &mut outbox);
-            }
-            outbox.iter().for_each(|(_, datagram)| world.arrive(address(STRANGER), datagram));
-            world.run_on(STEP, BUSY);
-            for datagram in world.to_stranger.drain(..) {
-                for it in &mut *hops {
-                    let payloads = it.receive(world.now, world.relay_address, &datagram);
-                    arrived += payloads.iter().filter(|it| it.body == source.body).count();
-                }
+    })
+}
+
+/// For half a second, a console sends so many records of a kind in each 10 ms. Returns those that reached the crane.
+fn exchange(
+    world: &mut World,
+    hops: &mut [TestHops; 3],
+    console: usize,
+    (kind, count): (u8, usize),
+) -> usize {
+    let mut arrived = 0;
+    for step in 0..1_000 {
+        let mut outbox = Outbox::default();
+        if step % 40 == 0 {
+            hops.iter_mut().for_each(|it| it.poll(world.now, &mut outbox));
+            // This asks a relay that has dropped the connection to carry it again.
+            let control = HopPayload { kind: kind::CONTROL, path: 0, body: vec![1; 40] };
+            hops[console].send(&control, &mut outbox);
+        }
+        let record = HopPayload { kind, path: 0, body: vec![9; 40] };
+        for _ in (0..count).filter(|index| index % 20 == step % 20) {
+            hops[console].send(&record, &mut outbox);
+        }
+        outbox.iter().for_each(|(_, datagram)| world.arrive(address(STRANGER), datagram));
+        world.run_on(STEP, BUSY);
+        for datagram in world.to_stranger.drain(..) {
+            for it in &mut *hops {
+                let payloads = it.receive(world.now, world.relay_address, &datagram);
+                arrived += payloads.iter().filter(|it| it.body == record.body).count();
             }
         }
-        arrived
+    }
+    arrived
+}
+
+#[test]
+fn a_console_that_takes_the_crane_does_not_inherit_the_bar_of_the_one_before() {
+    let (mut world, victim) = overloaded();
+    let mut hops = bare_hops(victim);
+    let mut send = |hops: &mut [TestHops; 3], console: usize, sources: usize| {
+        exchange(&mut world, hops, console, (kind::SOURCE, sources))
     };
     send(&mut hops, OLD, 0);
     assert_eq!(send(&mut hops, OLD, 1), 50);
@@ -118,4 +132,19 @@ fn a_console_that_takes_the_crane_does_not_inherit_the_bar_of_the_one_before() {
     hops[CRANE].name_controller(Some(Console::FIRST));
     send(&mut hops, OLD, 0);
     assert_eq!(send(&mut hops, OLD, 1), 0, "two hand-overs have ended its bar");
+}
+
+/// The take's handshake must pass, or nothing would ever name the new console.
+#[test]
+fn a_console_can_take_the_crane_while_the_controller_is_barred() {
+    let (mut world, victim) = overloaded();
+    let mut hops = bare_hops(victim);
+    exchange(&mut world, &mut hops, OLD, (kind::SOURCE, 0));
+    exchange(&mut world, &mut hops, OLD, (kind::SOURCE, 40));
+    assert_eq!(exchange(&mut world, &mut hops, OLD, (kind::SOURCE, 1)), 0, "it is not barred");
+    for kind in [kind::INITIATION, kind::CONTROL] {
+        assert_eq!(exchange(&mut world, &mut hops, NEW, (kind, 1)), 50);
+    }
+    assert_eq!(exchange(&mut world, &mut hops, NEW, (kind::SOURCE, 1)), 0);
+    assert_eq!(exchange(&mut world, &mut hops, OLD, (kind::CONTROL, 1)), 0);
 }
