@@ -45,6 +45,7 @@ A third engineer built that: see [H2](bug-H2-old-or-empty-disk.md#the-consoles-s
 **The cost.** Suppose the crane loses power before its second write, and the new controller dies before its own write. The crane then goes back to the old controller, where it used to count as released. No command was confirmed in that case.
 
 **Still open** for a console with no state directory, or with a lost disk. Nothing is left then that tells the two histories apart. The old test stays for that, under a longer name.
+The crane no longer counts as released then. It [waits for a take, and says so](bug-H2-old-or-empty-disk.md#a-console-that-has-forgotten). No fix is left: to obey the old controller there is what H2 forbids.
 
 **The second reading of the attack,** from the diffs. No fault was found in the Unsaved frame, the void reservation or the wait after a reload. That covered a stale `saved_controller`, reordered control packets, and a Busy during the wait for the disk.
 `a_command_is_confirmed_only_when_...` is stricter, and the wire test only counts the new frame. The move of the tests' cranes into memory changes no assertion or limit. It does mean that no hand-over on real processes meets a real `fdatasync` in CI; slow disks are played in virtual time.

@@ -97,3 +97,33 @@ A loss of a number that the sender never used still fails, and the test now show
 The replay test that was removed had passed without its rule; the one in `responder.rs` takes its place.
 
 One more engineer read 6ea4882c and its two changed tests, and ran nothing. The tests are as strict as before. `TermFile::recall` takes the greatest number among the lines of other keys, although terms wrap; such a line never asks for control.
+
+## A console that has forgotten
+
+By a fifth engineer, who read the proofs again. Two of the three open cases could be mended.
+
+**An old disk, and consoles with no disks.** The crane cannot tell whether its disk is old. But it can tell that a console knows no term, and so may have forgotten a command. Such a console no longer counts as heard, unless nobody at all knows of a term.
+The crane goes on waiting, `controller_unknown` names that console, and a take ends the wait. `an_old_disk_undoes_no_take_if_consoles_with_no_disks_restart` was the expected failure.
+
+**The cost.** The crane cannot tell a good disk either. So one that boots beside a console with no term needs a `take`: a console that has restarted with no state directory, or one that was added while the crane was off.
+In the swarm whose consoles have no disks, 31 of 60 runs now end so. In the swarm with saved terms none does.
+
+**Three tests demanded the unsafe answer,** and were replaced. In each, the crane had and heard just what it does after a take that its disk and a console have forgotten.
+
+| test | now |
+| --- | --- |
+| `a_command_is_confirmed_only_when_...` | The consoles restart with their terms from before the command, so still only the crane's disk knows of it. The crane must also have decided |
+| `no_timer_ends_the_wait_...` | Its consoles save their terms. The steps and assertions are the same |
+| the swarm with faulty disks and no saved terms | A run may end in the wait, if the crane's alarm names a console that knows no term. Its seeds, steps and judge are the same |
+
+**A later term of another crane.** A console now names a term from under another key only after a Wait, that is to a crane that asks. A running crane never hears it, and one with an old disk still does. So a crane challenges a single console too, if that stands by with no term.
+`a_later_term_of_another_crane_does_not_stop_this_one` was the expected failure. Its console now has that term marked as foreign, as the program marks it. `a_term_from_under_another_key_still_corrects_an_old_disk` guards the other side.
+
+**The model** now has consoles that save their terms, on a disk that finishes at any time or never. A command counts as confirmed when that disk has it. It finds three more planted bugs: a command that is confirmed sooner, a saved term that is ignored,
+and a console with no term that counts as heard. A verdict now needs a term at each console, so one planted bug and one new run have a fifth Initiation.
+
+**No fix is left** for these.
+
+- Every disk that knew of the command is old, or all are empty. Each party then has just what it had before the command, or at its first start. Test: `no_take_is_undone_if_every_disk_is_old`.
+- A crane that is behind hears only a console that is behind too. It could ask all its consoles after every silence of its controller. But then any outage of a radio, with one standby switched off, would stop the crane until a take, where 500 ms are promised.
+  That would not mend it either: the two processes can run side by side with no silence at all, each with the console that it can reach.

@@ -309,7 +309,8 @@ fn explain(obstacle: Obstacle) -> Cause {
         Obstacle::ControllerUnknown => (
             Fault::ControllerUnknown,
             "the crane's saved state may be old, so it waits to hear all its consoles. Its alarm \
-             names those that are missing. Start them, or run `hawser take` at one console",
+             names those that are missing or have lost their state. Start them with their state \
+             directories, or run `hawser take` at one console",
         ),
         Obstacle::MtuTooHigh => (
             Fault::MtuTooHigh,

@@ -16,6 +16,8 @@ pub struct Candidate {
     /// It has released control, but the crane still names it and has lost the session that could carry the
     /// Release frame.
     needs_session: bool,
+    /// See [`recall_foreign`](Self::recall_foreign).
+    foreign: Option<Term>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -42,6 +44,7 @@ impl Candidate {
             known: None,
             command: None,
             needs_session: false,
+            foreign: None,
         }
     }
 
@@ -56,6 +59,12 @@ impl Candidate {
     pub fn recall(&mut self, ControlState { term, controller }: ControlState) {
         let intent = if controller == Some(self.own) { Intent::Resume } else { Intent::StandBy };
         self.usual = Request { intent, term };
+    }
+
+    /// Goes on from a term that may be another crane's. So it does not ask for control, and names that term only in an
+    /// inquiry: a crane that runs would take it for a hand-over that it has missed, and stop.
+    pub fn recall_foreign(&mut self, term: Term) {
+        (self.usual.intent, self.foreign) = (Intent::StandBy, Some(term));
     }
 
     /// The fields of its next Initiation. When they change, it needs a new ephemeral key.
@@ -173,6 +182,9 @@ impl Candidate {
     pub fn handle_inquiry(&mut self) {
         // A take would end the inquiry, so it must not be sent only to carry a Release frame.
         self.needs_session = false;
+        if let (Term::NONE, Some(foreign)) = (self.usual.term, self.foreign) {
+            self.usual.term = foreign;
+        }
         if let Some(Command::Take { from, .. }) = &mut self.command {
             from.get_or_insert(None);
         }

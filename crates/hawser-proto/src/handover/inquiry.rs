@@ -1,6 +1,7 @@
 //! A crane whose disk may be old asks its consoles who had control last.
 //!
-//! It must hear all of them, since any one may be the only one that knows of a take or a release.
+//! It must hear all of them, since any one may be the only one that knows of a take or a release. For the
+//! same reason, one that has forgotten its term does not count as heard.
 
 use crate::wire::handshake::{ControlState, Intent, Request, Term};
 use crate::{Console, ConsoleSet};
@@ -9,14 +10,17 @@ use crate::{Console, ConsoleSet};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Inquiry {
     listed: ConsoleSet,
+    /// The disk shows that the crane has given out a term.
+    has_had_term: bool,
     /// A term that the disk has reserved. Some console may have got it.
     reserved: Option<Term>,
     heard: [Option<Request>; Console::COUNT as usize],
 }
 
 impl Inquiry {
-    pub fn new(listed: ConsoleSet, reserved: Option<Term>) -> Self {
-        Self { listed, reserved, heard: Default::default() }
+    pub fn new(listed: ConsoleSet, saved: Option<ControlState>, reserved: Option<Term>) -> Self {
+        let has_had_term = saved.is_some() || reserved.is_some();
+        Self { listed, has_had_term, reserved, heard: Default::default() }
     }
 
     pub fn reserved(&self) -> Option<Term> {
@@ -31,7 +35,16 @@ impl Inquiry {
         }
     }
 
+    /// The consoles that it waits for. If nobody knows of a term, the crane is new, and none has forgotten one.
     pub fn unheard(&self) -> ConsoleSet {
+        let is_new = !self.has_had_term && self.last_term(Term::NONE) == Term::NONE;
+        let may_have_forgotten = !is_new && self.listed.iter().count() > 1;
+        let forgetful = self.requests().filter(|it| may_have_forgotten && it.1.term == Term::NONE);
+        self.silent().iter().chain(forgetful.map(|(console, _)| console)).collect()
+    }
+
+    /// The consoles that have said nothing at all.
+    pub fn silent(&self) -> ConsoleSet {
         self.requests().fold(self.listed, |unheard, (console, _)| unheard.without(console))
     }
 
@@ -48,7 +61,7 @@ impl Inquiry {
         unordered: ConsoleSet,
         clock: Term,
     ) -> Option<ControlState> {
-        // A console that has had the reserved term knows it, unless it has restarted with no disk and knows none.
+        // A console that has had the reserved term knows it, unless it is the only one and has forgotten all.
         // One that died before it could save the term has had no command confirmed.
         let may_have_had = |term: Term| {
             self.requests().any(|(_, it)| it.term == Term::NONE || !term.is_after(it.term))

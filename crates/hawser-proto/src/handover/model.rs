@@ -16,7 +16,8 @@
 //! | [`Breach::LaterRefused`] | nor is it refused in favour of one that got control earlier |
 //!
 //! They hold across the crane's restarts, with each kind of [`Disk`]. A slow disk finishes a write at any time or never,
-//! which covers one that fails. If the disk is old or empty, the consoles must not forget too.
+//! which covers one that fails. A console that saves its terms has such a disk too. One that does not may restart beside an
+//! old disk, but not beside an empty one: that looks like a new crane.
 
 mod runs;
 
@@ -60,6 +61,8 @@ struct Handover {
     /// At the last restart but one, and at the last.
     disks: [Disk; 2],
     is_disk_slow: bool,
+    /// A command then counts as confirmed only when its console's disk has the term.
+    consoles_save_terms: bool,
     /// The crane's wall clock after a restart, if it does not go on. It may be the very second of an earlier term.
     wrong_clock: Option<Term>,
     bug: Option<Bug>,
@@ -81,6 +84,9 @@ enum Bug {
     ReplayIsBelieved,
     AllTermsAreOrdered,
     TermsAreUnique,
+    ConfirmedBeforeTermIsSaved,
+    SavedTermIsIgnored,
+    ForgetfulConsoleIsHeard,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -158,8 +164,11 @@ struct Process {
     attempt: Option<u8>,
     session: Option<Keys>,
     is_confirmed: bool,
-    /// For the checks.
+    /// What its disk has.
+    saved: Option<ControlState>,
+    /// For the checks: the controller that it knows of, and the last of its own changes that it has heard of.
     knew: Option<Console>,
+    heard_of: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -190,6 +199,7 @@ enum Action {
     StopAsking(Console),
     GiveUp(Console),
     RestartConsole(Console),
+    SaveTerm(Console),
     RestartCrane,
     /// The disk finishes a write, and the crane hears of that.
     Sync,
@@ -201,7 +211,8 @@ impl Process {
     /// Console 0 is the primary.
     fn new(console: Console) -> Self {
         let candidate = Candidate::new(console, console != Console::FIRST);
-        Self { candidate, attempt: None, session: None, is_confirmed: false, knew: None }
+        let (attempt, session, is_confirmed, saved, knew, heard_of) = Default::default();
+        Self { candidate, attempt, session, is_confirmed, saved, knew, heard_of }
     }
 }
 
@@ -312,8 +323,20 @@ impl Handover {
         !self.is_disk_slow || state.synced.and_then(|it| it.control?.controller) == Some(console)
     }
 
+    /// A console has heard that the crane has made its take, its takeover or its release.
+    fn hear_of(&self, state: &mut State, console: Console, change: u8) {
+        let waits = self.consoles_save_terms && !self.has(Bug::ConfirmedBeforeTermIsSaved);
+        let last =
+            if waits { &mut state.console(console).heard_of } else { &mut state.changes.confirmed };
+        *last = change.max(*last);
+    }
+
     fn answer(&self, state: &mut State, initiation: Initiation) {
-        let Initiation { id, console, request, current, is_fresh, .. } = initiation;
+        let Initiation { id, console, mut request, current, is_fresh, .. } = initiation;
+        if self.has(Bug::ForgetfulConsoleIsHeard) && state.crane.arbiter.unheard().is_some() {
+            // It is before every term that the crane gives out.
+            request.term = request.term.later(Term(1));
+        }
         let is_believed = is_fresh || self.has(Bug::ReplayIsBelieved);
         if (current.is_some() && current == state.crane.session)
             || (state.crane.arbiter.unheard().is_some() && !is_believed)
@@ -453,6 +476,9 @@ impl Handover {
         state.copy.take_if(|_| !reads(Disk::SameBoot));
         state.backup = state.backup.or(state.synced.filter(|it| it.control.is_some()));
         state.backup.take_if(|_| !reads(Disk::Old));
+        if state.left.console_restarts == 0 {
+            state.consoles.iter_mut().for_each(|it| it.saved = None);
+        }
     }
 
     fn deliver(&self, state: &mut State, message: Message) {
@@ -509,7 +535,7 @@ impl Handover {
                 let mut outcome = None;
                 state.update(console, |it| *outcome.insert(it.handle_busy(control)));
                 if outcome == Some(Some(Ok(()))) {
-                    state.changes.confirmed = state.changes.confirmed.max(release);
+                    self.hear_of(state, console, release);
                 }
             }
             Message::ToConsole { keys, tenure, is_saved } => {
@@ -518,7 +544,7 @@ impl Handover {
                 let process = state.console(console);
                 let is_first = !std::mem::replace(&mut process.is_confirmed, true);
                 process.knew = Some(console);
-                state.changes.confirmed = state.changes.confirmed.max(tenure.order);
+                self.hear_of(state, console, tenure.order);
                 let mut outcome = None;
                 state.update(console, |it| {
                     if is_first {
@@ -564,7 +590,7 @@ impl Model for Handover {
         actions.extend(state.network.iter().copied().map(Deliver));
         for console in (0..self.consoles).filter_map(Console::new) {
             actions.extend(
-                [Ask, Take, Release, StopAsking, GiveUp, RestartConsole]
+                [Ask, Take, Release, StopAsking, GiveUp, RestartConsole, SaveTerm]
                     .map(|action| action(console)),
             );
         }
@@ -626,7 +652,17 @@ impl Model for Handover {
             }
             Action::RestartConsole(console) => {
                 spend(&mut state.left.console_restarts)?;
-                *state.console(console) = Process::new(console);
+                let process = state.console(console);
+                *process = Process { saved: process.saved, ..Process::new(console) };
+                let saved = process.saved.filter(|_| !self.has(Bug::SavedTermIsIgnored));
+                saved.into_iter().for_each(|it| process.candidate.recall(it));
+            }
+            Action::SaveTerm(console) => {
+                self.consoles_save_terms.then_some(())?;
+                let process = state.console(console);
+                process.saved = process.candidate.memory();
+                let heard_of = std::mem::take(&mut process.heard_of);
+                state.changes.confirmed = state.changes.confirmed.max(heard_of);
             }
             Action::RestartCrane => {
                 spend(&mut state.left.crane_restarts)?;

@@ -15,6 +15,8 @@ pub struct ControlRecord {
     /// The consoles that were out of reach when a take ended the wait for them. Their terms may look later
     /// than that take's, and be older.
     pub unordered: ConsoleSet,
+    /// At a console with no term: one that it was told under another key of the crane, or by another crane with this id.
+    pub foreign: Option<Term>,
     /// The highest generation that has had a session, by the console's number.
     pub generations: [u32; Console::COUNT as usize],
     /// Nothing has happened since. Otherwise the crane must ask its consoles.

@@ -26,6 +26,10 @@ fn slow(disk: Disk, counts: [u8; 5]) -> Handover {
     Handover { is_disk_slow: true, ..model(disk, counts) }
 }
 
+fn with_saved_terms(disk: Disk, counts: [u8; 5]) -> Handover {
+    Handover { consoles_save_terms: true, ..model(disk, counts) }
+}
+
 /// The crane loses its disk, its clock goes back, and it is taken and boots again.
 fn with_a_wrong_clock() -> Handover {
     let wrong_clock = Some(Term(50));
@@ -49,6 +53,7 @@ fn a_crane_that_saves_its_state_is_not_taken_back_after_a_restart() {
     assert_eq!(check(model(NewBoot, [1, 1, 0, 1, 4])), None);
     assert_eq!(check(slow(SameBoot, [1, 1, 0, 1, 3])), None);
     assert_eq!(check(slow(NewBoot, [1, 1, 1, 0, 4])), None);
+    assert_eq!(check(slow(NewBoot, [1, 1, 0, 0, 5])), None);
 }
 
 #[test]
@@ -57,6 +62,18 @@ fn a_crane_with_an_old_or_empty_disk_is_not_taken_back() {
     {
         assert_eq!(check(model), None);
     }
+}
+
+#[test]
+fn no_disk_undoes_a_command_whose_console_saves_its_term() {
+    for disk in [Old, Empty] {
+        assert_eq!(check(with_saved_terms(disk, [1, 1, 1, 0, 4])), None);
+    }
+}
+
+#[test]
+fn an_old_disk_undoes_no_command_whose_console_forgets_its_term() {
+    assert_eq!(check(model(Old, [1, 1, 1, 0, 4])), None);
 }
 
 #[test]
@@ -71,6 +88,10 @@ fn no_order_of_more_events_breaks_a_property() {
     for counts in [[2, 1, 0, 0, 5], [2, 1, 1, 1, 4], [1, 2, 0, 1, 5]] {
         assert_eq!(check(model(NewBoot, counts)), None);
     }
+    for disk in [Old, Empty] {
+        assert_eq!(check(with_saved_terms(disk, [1, 1, 2, 0, 5])), None);
+        assert_eq!(check(with_saved_terms(disk, [2, 1, 1, 0, 4])), None);
+    }
 }
 
 #[test]
@@ -82,13 +103,20 @@ fn each_planted_bug_is_found() {
         (Bug::ResponseMeansControl, model(SameBoot, [0, 0, 0, 0, 1]), Breach::FalseControl),
         (Bug::SavedStateIsIgnored, model(SameBoot, [1, 1, 0, 0, 2]), Breach::TakenBack),
         (Bug::TakeIsNotReserved, slow(NewBoot, [1, 1, 1, 0, 3]), Breach::TakenBack),
-        (Bug::ReservationNamesTheConsole, slow(NewBoot, [1, 1, 0, 0, 4]), Breach::FailedTake),
+        (Bug::ReservationNamesTheConsole, slow(NewBoot, [1, 1, 0, 0, 5]), Breach::FailedTake),
         (Bug::TakeIsConfirmedUnsaved, slow(NewBoot, [1, 0, 0, 0, 2]), Breach::UnsavedTake),
         (Bug::TermsAreUnique, with_a_term_twice(), Breach::WrongVictim),
         (Bug::ReleaseIsConfirmedUnsaved, slow(NewBoot, [1, 1, 1, 0, 4]), Breach::TakenBack),
         (Bug::AnyDiskIsBelieved, model(Empty, [1, 1, 0, 0, 2]), Breach::TakenBack),
         (Bug::ReplayIsBelieved, model(Empty, [1, 1, 0, 0, 3]), Breach::TakenBack),
         (Bug::AllTermsAreOrdered, with_a_wrong_clock(), Breach::TakenBack),
+        (
+            Bug::ConfirmedBeforeTermIsSaved,
+            with_saved_terms(Empty, [1, 1, 1, 0, 4]),
+            Breach::TakenBack,
+        ),
+        (Bug::SavedTermIsIgnored, with_saved_terms(Empty, [1, 1, 1, 0, 4]), Breach::TakenBack),
+        (Bug::ForgetfulConsoleIsHeard, model(Old, [1, 1, 1, 0, 4]), Breach::TakenBack),
     ];
     for (bug, model, breach) in bugs {
         let found = check(Handover { bug: Some(bug), ..model });

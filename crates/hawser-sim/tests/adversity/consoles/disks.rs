@@ -1,6 +1,6 @@
 //! A crane whose disk is slow, fails, or is old or empty after a boot.
 
-use hawser_proto::{Alarm, Console, HandoverError, Obstacle};
+use hawser_proto::{Alarm, Console, HandoverError, Obstacle, Term};
 use hawser_testkit::known_bug;
 
 use super::port::Port;
@@ -14,7 +14,9 @@ fn waits_for(numbers: &[u8]) -> Alarm {
 #[test]
 fn a_command_is_confirmed_only_when_a_loss_of_power_cannot_undo_it() {
     for releases in [false, true] {
-        let mut port = Port::open(lossless(1), 2, Some(500 * MS));
+        let mut port = Port::open(lossless(1), 2, Some(500 * MS)).with_saved_terms();
+        // The consoles' disks keep the terms from before the command.
+        [A, B].into_iter().for_each(|end| port.ends[end].disk.fails = true);
         port.disk().delay = 400 * MS;
         let (since, end) = (port.now(), if releases { A } else { B });
         assert_eq!(if releases { port.release(end) } else { port.take(end) }, Ok(()));
@@ -24,6 +26,7 @@ fn a_command_is_confirmed_only_when_a_loss_of_power_cannot_undo_it() {
         [A, B].into_iter().for_each(|end| port.start(end));
         port.run(2 * SECOND);
         port.expect_controller((!releases).then_some(B));
+        assert!(port.has_decided());
     }
 }
 
@@ -176,23 +179,37 @@ fn a_later_term_of_another_crane_does_not_stop_this_one() {
     let mut port = Port::open(lossless(18), 2, None);
     port.run(SECOND);
     let mut record = port.connection(B).console_record().unwrap();
-    record.control.as_mut().unwrap().term.0 += 86_400;
+    record.foreign = record.control.take().map(|it| Term(it.term.0 + 86_400));
     let disk = &mut port.ends[B].disk;
     (disk.saves_terms, disk.fails, disk.synced) = (true, true, Some(record));
-    port.start(B);
-    port.run(2 * SECOND);
-    assert_eq!(port.take(A), Ok(()));
-    let before = port.controllers(CRANE);
-    assert!(!before.contains(&Some(B)));
-    for _ in 0..3 {
+    for _ in 0..4 {
         port.start(B);
         port.expect_controller(Some(A));
     }
-    assert_eq!(port.controllers(CRANE), before, "it is stopped only once");
-    known_bug("H2", "from Some(0) to None", move || drop(port));
+    assert_eq!(port.controllers(CRANE), [Some(A)]);
 }
 
-/// Nothing is left that shows the take.
+/// The crane's key has changed since the release, and its disk is from before that.
+#[test]
+fn a_term_from_under_another_key_still_corrects_an_old_disk() {
+    for count in [1, 2] {
+        let mut port = Port::open(lossless(19), count, None).with_saved_terms();
+        let old = port.disk().synced;
+        assert_eq!(port.release(A), Ok(()));
+        port.run(SECOND);
+        port.change_end(CRANE, Change::Kill);
+        for end in port.consoles.clone() {
+            let record = port.ends[end].disk.synced.as_mut().unwrap();
+            record.foreign = record.control.take().map(|it| it.term);
+            port.start(end);
+        }
+        port.boot_from(old);
+        port.expect_controller(None);
+        assert!(port.has_decided());
+    }
+}
+
+/// Nothing is left that shows the take, so the crane waits for another.
 #[test]
 fn an_old_disk_undoes_no_take_if_consoles_with_no_disks_restart() {
     let mut port = Port::open(lossless(15), 2, None);
@@ -200,8 +217,27 @@ fn an_old_disk_undoes_no_take_if_consoles_with_no_disks_restart() {
     assert_eq!(port.take(B), Ok(()));
     port.boot_from(old);
     [A, B].into_iter().for_each(|end| port.start(end));
+    port.run(3 * SECOND);
+    assert_eq!(port.controllers(CRANE), [Some(A), Some(B)]);
+    assert!([CRANE, A, B].iter().all(|&end| port.alarms(end) == [waits_for(&[0, 1])]));
+    assert_eq!(port.take(B), Ok(()));
+    port.expect_controller(Some(B));
+}
+
+/// Every party has just what it had before the take.
+#[test]
+fn no_take_is_undone_if_every_disk_is_old() {
+    let mut port = Port::open(lossless(15), 2, None).with_saved_terms();
+    port.run(SECOND);
+    let old = [CRANE, A, B].map(|end| port.ends[end].disk.synced);
+    assert_eq!(port.take(B), Ok(()));
+    for (end, record) in [(A, old[1]), (B, old[2])] {
+        port.ends[end].disk.synced = record;
+        port.start(end);
+    }
+    port.boot_from(old[0]);
     port.run(2 * SECOND);
-    known_bug("H2", "undone", || assert_ne!(port.controller_at(CRANE), Some(A), "undone"));
+    known_bug("H2", "from Some(2) to Some(0)", move || drop(port));
 }
 
 #[test]
@@ -289,7 +325,7 @@ fn a_crane_with_an_old_or_empty_disk_learns_of_each_take_and_release() {
 #[test]
 fn no_timer_ends_the_wait_for_a_console_and_everyone_is_told_which_is_missing() {
     for via in VIAS {
-        let mut port = Port::open(lossless(7).all_via(via), 3, Some(500 * MS));
+        let mut port = Port::open(lossless(7).all_via(via), 3, Some(500 * MS)).with_saved_terms();
         let old = port.disk().synced;
         port.partition(A, CUT);
         assert_eq!(port.take(B), Ok(()));

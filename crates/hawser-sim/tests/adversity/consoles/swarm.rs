@@ -7,7 +7,7 @@
 use std::panic::catch_unwind;
 
 use fastrand::Rng;
-use hawser_proto::ControlRecord;
+use hawser_proto::{Alarm, ControlRecord};
 use rayon::prelude::*;
 
 use super::port::{COMMAND_TIME, Port};
@@ -84,7 +84,8 @@ fn play(seed: u64, disks: Disks) -> usize {
     heal(&mut port);
     play_on(&mut port, COMMAND_TIME + 2 * SECOND);
     let controller = port.controller_at(CRANE);
-    assert!(port.has_decided(), "seed {seed}");
+    let may_wait = disks == Disks::Faulty && waits_for_a_console_with_no_term(&mut port);
+    assert!(port.has_decided() || may_wait, "seed {seed}");
     port.expect_controller(controller);
 
     let (last, since) = (port.consoles[rng.usize(..port.consoles.len())], port.now());
@@ -92,6 +93,18 @@ fn play(seed: u64, disks: Disks) -> usize {
     port.expect_controller(Some(last));
     assert!(port.moved_after(since, last) <= 300 * MS);
     port.told(CRANE).len()
+}
+
+/// Such a console may have forgotten a command, so only a take ends the wait. The crane must have named it.
+fn waits_for_a_console_with_no_term(port: &mut Port) -> bool {
+    let named = port.alarms(CRANE).into_iter().rev().find_map(|alarm| match alarm {
+        Alarm::ControllerUnknown { unheard } => Some(unheard),
+        _ => None,
+    });
+    named.unwrap_or_default().iter().any(|console| {
+        let end = port.consoles[usize::from(console.number())];
+        port.connection(end).console_record().is_some_and(|it| it.control.is_none())
+    })
 }
 
 /// Notes each command's outcome soon after it is known.

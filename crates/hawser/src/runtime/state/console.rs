@@ -52,11 +52,12 @@ impl ConsoleState {
         let on_disk = self
             .term
             .as_ref()
-            .and_then(|it| it.file.recall(it.key))
+            .and_then(|it| it.file.get(it.key))
             .map(|it| ControlState { term: it.term, controller: it.has_control.then_some(own) });
         // With no list there is no other console, and a new connection asks for control.
         let control = record.control.or(on_disk).filter(|_| connection.config().handover.is_some());
-        connection.restore_control_record(ControlRecord { control, ..record });
+        let foreign = self.term.as_ref().and_then(|it| it.file.foreign_term(it.key));
+        connection.restore_control_record(ControlRecord { control, foreign, ..record });
     }
 
     pub fn remember(&self, connection: &Connection) -> Option<Remembered> {

@@ -81,15 +81,12 @@ impl TermFile {
         self.state.lock().entries.get(&key).copied()
     }
 
-    /// What a console goes on from. A line with another key may be of this crane before a change of key, or of another
-    /// crane with this id. So its term may keep a console from the crane, but must give it to none.
-    pub fn recall(&self, key @ (id, console, _): Key) -> Option<Entry> {
-        self.get(key).or_else(|| {
-            let state = self.state.lock();
-            let others = state.entries.range((id, console, 0)..=(id, console, u64::MAX));
-            let term = others.map(|(_, it)| it.term).max_by_key(|it| it.0)?;
-            Some(Entry { term, has_control: false })
-        })
+    /// The term of a line with another key. That may be of this crane before a change of key, or of another crane with
+    /// this id. So it may keep a console from the crane, but must give it to none.
+    pub fn foreign_term(&self, key @ (id, console, _): Key) -> Option<Term> {
+        let state = self.state.lock();
+        let lines = state.entries.range((id, console, 0)..=(id, console, u64::MAX));
+        lines.filter(|it| *it.0 != key).map(|(_, it)| it.term).max_by_key(|it| it.0)
     }
 
     /// Starts to save an entry.
