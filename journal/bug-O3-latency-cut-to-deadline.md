@@ -15,4 +15,7 @@ cause for as long as it lasts. The sender goes on asking, so a reload of either 
 ## The attack
 
 By reading only. A receiver's own file cannot cause the refusal, since its latency is checked against its own deadline. A refusal uses up no stream number and ends no epoch, so the sender's next Open can succeed. An unknown reason reads as none.
-One small fault is left, and was not run: if the sender removes the refused stream, the receiver shows it as `unmatched` with this cause until the next Open or the session's end. No message is affected. **Not tried:** real processes of two versions.
+**Not tried:** real processes of two versions.
+
+It also read one small fault, which a third engineer proved and mended. If the sender removed the refused stream, the receiver still showed it as `unmatched`. It now forgets the refusal at the sender's closing Mark,
+and counts that number as used, so that a late Open does not bring it back. `a_receiver_forgets_its_refusal_when_the_sender_removes_the_stream` failed before. It does not play the late Open.

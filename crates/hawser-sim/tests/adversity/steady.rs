@@ -121,3 +121,17 @@ fn a_deadline_that_would_cut_the_latency_is_refused_and_both_ends_say_why() {
         assert_eq!(rig.events(CONSOLE).any(|it| it == ConnectionEvent::Refused), is_refused);
     }
 }
+
+#[test]
+fn a_receiver_forgets_its_refusal_when_the_sender_removes_the_stream() {
+    let mut rig = Setup::kestrel(1).streams(1, 100).build();
+    rig.ends[CRANE].set_delivery(Delivery::Steady(TimeDelta::from_millis(59)));
+    let mut rig = rig.open();
+    rig.fall_silent();
+    let is_refusing = |rig: &mut Rig| rig.connection(CRANE).stats().receivers[0].deadline_too_short;
+    assert!(is_refusing(&mut rig));
+    let stream = rig.ends[CONSOLE].main_stream();
+    rig.command(CONSOLE, |connection, now| connection.close_stream(now, stream));
+    rig.run(SECOND);
+    assert!(!is_refusing(&mut rig));
+}
