@@ -32,7 +32,7 @@ An idle end also gives its peer time to answer over the slowest path. With a sec
 **Tried.** Not waiting for a path that is too slow to answer before a takeover: that file's path is just quick enough, so nothing changed. A shorter wait would let a standby replace a live end.
 Early requests on every hop moved the start of every session, and two marginal scenario files failed. Without the wait of 65 ms, a short hop that had lost Initials sent them too, and two others failed. That form was up to 60 ms quicker.
 
-## A hand-over on the microwave alone: in part
+## A hand-over on the microwave alone: fixed
 
 **Cause.** The crane answered only when an Initiation came. A fade takes the Response and the console's repeats together, and the next repeat needs 30 ms to arrive. So a fade of 50 ms cost up to 80.
 
@@ -41,17 +41,24 @@ With one fade of 50 ms at each of 24 moments, one take is over 300 ms, at 307. B
 
 **Cost.** One small packet every 2 ms on each path, for one round trip of a take. A relay that replays takes can cause the same on its own path.
 
-**Left.** That fade begins after 200 ms, as the crane's first video leaves. By the figures, the next message then waits in order for the deadline of the lost ones. That was not traced.
+**The second cause.** The crane's streams needed three round trips: the handshake, the key confirmation, and then Open, Accept and the first message. That is 240 ms on the microwave, so a fade of 50 ms and the wait for the
+application's next message left no margin. The test of a fade passed or failed by that last wait, at 297 or 301 ms.
 
-## A peer that was dead for over 10 s: open
+**The second fix.** The console that takes sends an Invite for each stream that it receives, beside its key confirmation. The crane then starts those streams at once, and repeats their Opens until they are accepted.
+Only a take does this, so no other session starts differently. The same 24 takes need 205 to 268 ms. With the fibre alone cut, 60 takes need 132 to 141 ms.
 
-With no relay and a `keep_alive` of 1 s, an idle end finds it within 500 ms after 3 s, but not after 15 s. After 10 s it calls only at its `keep_alive` (`connection/search.rs`).
+**Cost.** A new control frame, which an older crane skips. If the console removes a stream within a round trip of its take, the crane's first messages have numbers that nobody reports. That epoch's end is not clean.
 
-**No fix is free.** A listener that has restarted knows no address, so it can only wait for a call. To be found in 500 ms it must be called over twice a second for as long as it is dead. A longer `keep_alive` asks for fewer packets than that, and dead peers must not become costlier (O6, D10).
-So nothing was built. The default with a direct path is 100 ms, and a relay wakes an idle end whatever its `keep_alive`.
+## A peer that was dead for over 10 s: fixed
 
-**Tests.** `a_fade_during_the_handshake_of_a_take_costs_only_its_own_length`.
-Expected to fail: `open/O10-*`, `an_idle_end_finds_a_peer_that_was_dead_for_long_within_500_ms`, `a_command_moves_both_streams_within_300_ms_on_the_microwave_alone`.
+**Cause.** After 10 s an idle end called only at its `keep_alive`. A listener that has restarted knows no address, so it can only wait for a call.
+
+**Fix.** `connection/search.rs`. An end with a `connect` path calls a missing peer at least every 100 ms.
+
+**Cost.** With a longer `keep_alive`, a dead peer now costs as much as with the default for such a path. A live one costs what it did.
+
+**Tests.** `a_fade_during_the_handshake_of_a_take_costs_only_its_own_length` is unchanged. `a_command_moves_both_streams_within_300_ms_on_the_microwave_alone` and `an_idle_end_finds_a_peer_that_was_dead_for_long_within_500_ms`
+were expected failures, and are plain tests with the same steps and limits. `consoles/invitations.rs` has a stream that is closed, removed or refused. Expected to fail: `open/O10-*`.
 
 Source files are under `crates/hawser-proto/src/`. `found/` and `open/` are in `crates/hawser-sim/tests/`.
 
@@ -67,9 +74,4 @@ By a second engineer, by reading only, on the repeated Response. No fault was fo
 
 The microwave test has the same 24 phases, seeds and limit as before. The renamed file has the same content and the same expected words.
 
-## A test with little margin
-
-`a_fade_during_the_handshake_of_a_take_costs_only_its_own_length` took 301 ms at 7f62161a, and at most 297 at 7722f254. No fix was aimed at it. In the failing run the streams were open after 254 ms, and a message would have arrived at 295.
-But the test's application sends at random times, and its first message came 6 ms later. So any change to the handshake's packets can tip it.
-
-A form that left that wait out, with a limit of 296 ms, was taken back: its second reader showed that it passes takes of up to 304 ms. The test is as it was. Real margin needs a round trip less before the crane's streams open.
+A form of the test of a fade that left the application's wait out, with a limit of 296 ms, was once taken back: its second reader showed that it passes takes of up to 304 ms.

@@ -425,6 +425,10 @@ fn the_responders_frames() {
         [StreamFrame::Pause { number: STREAM }, StreamFrame::Close { number: StreamNumber(259) }];
     assert_frames("closing-frames", &control, &frames);
 
+    let [deadline, shortest] = [60, 42].map(TimeDelta::from_millis);
+    let frames = [StreamFrame::Invite { name: NameHash::of("video"), deadline, shortest }];
+    assert_frames("inviting-frames", &control, &frames);
+
     let paths = [silent].into_iter().collect();
     let report = Some(Report { clock_offset: None, wants_echo: true, first_path: 0, paths });
     let frames = [StreamFrame::Refuse { number: StreamNumber(259), is_too_short: true }];

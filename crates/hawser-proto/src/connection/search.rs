@@ -7,11 +7,11 @@
 //! | --- | --- | --- |
 //! | until [`CALL_FOR`] | it is busy | it is busy |
 //! | until [`RETRY_FOR`] | it is idle, but ticks at [`RETRY_INTERVAL`] | only its requests slow down to that interval |
-//! | later | it is idle | the same |
+//! | later | it is idle, but with no relay to wake it, ticks at least at [`DIRECT_KEEP_ALIVE`] | the same |
 //!
 //! Messages and their marks are never held back, since only the way back may be cut.
 
-use crate::{TICK, Time, TimeDelta};
+use crate::{ConnectionConfig, DIRECT_KEEP_ALIVE, Route, TICK, Time, TimeDelta};
 
 /// Long enough for an idle peer to answer, and for a pool to fail over.
 const CALL_FOR: TimeDelta = TimeDelta::from_millis(500);
@@ -58,8 +58,14 @@ impl Search {
     }
 
     /// The longest time between an idle end's ticks, if the search limits it.
-    pub fn idle_interval(&self, now: Time) -> Option<TimeDelta> {
-        self.missing_since.filter(|_| now - self.first_call < RETRY_FOR).map(|_| RETRY_INTERVAL)
+    pub fn idle_interval(&self, now: Time, config: &ConnectionConfig) -> Option<TimeDelta> {
+        self.missing_since?;
+        // A listener that has restarted knows no address, so it can only wait for a call.
+        let must_call = || config.paths.iter().any(|it| matches!(it.route, Route::Connect(_)));
+        match now - self.first_call < RETRY_FOR {
+            true => Some(RETRY_INTERVAL),
+            false => must_call().then_some(DIRECT_KEEP_ALIVE),
+        }
     }
 
     /// Whether this tick sends requests: Initials, hop reports and initiations.

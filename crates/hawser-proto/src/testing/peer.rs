@@ -317,7 +317,7 @@ impl TestPeer {
             Control::parse(&text, &mut frames).expect("an honest end's frames");
         }
         frames.retain(|frame| matches!(frame, StreamFrame::Open { .. }));
-        frames.iter().map(|frame| frame.number().0).collect()
+        frames.iter().filter_map(|frame| Some(frame.number()?.0)).collect()
     }
 
     /// A response that passes the outer MAC, and fails only after the key exchange.

@@ -37,6 +37,7 @@ const RELEASE: u8 = 11;
 const PAUSE: u8 = 12;
 const CLOSE: u8 = 13;
 const UNSAVED: u8 = 14;
+const INVITE: u8 = 15;
 
 /// The reason in a Refuse. It has none if the name is unknown.
 const DEADLINE_TOO_SHORT: u8 = 1;
@@ -128,6 +129,9 @@ pub enum StreamFrame {
     Pause { number: StreamNumber },
     /// The writer is about to stop receiving it, and waits for a closing Mark.
     Close { number: StreamNumber },
+    /// The writer will accept the stream with this name, so the reader need not wait for that. It has this
+    /// `deadline`, and refuses any under the `shortest`.
+    Invite { name: NameHash, deadline: TimeDelta, shortest: TimeDelta },
 }
 
 /// Every message before `next` has been delivered or reported as lost, and `lost` of them were lost.
@@ -245,7 +249,7 @@ impl Control {
                 TERM => control.handover.term = Some(Term::wrapping(value.varint()?)),
                 RELEASE => control.handover.release = true,
                 UNSAVED => control.handover.unsaved = true,
-                OPEN..=TALLY | PAUSE | CLOSE if streams.len() < MAX_STREAM_FRAMES => {
+                OPEN..=TALLY | PAUSE | CLOSE | INVITE if streams.len() < MAX_STREAM_FRAMES => {
                     streams.push(StreamFrame::parse(kind, at, value)?);
                 }
                 _ => {}
@@ -256,16 +260,19 @@ impl Control {
 }
 
 impl StreamFrame {
-    pub fn number(&self) -> StreamNumber {
-        let (Self::Open { number, .. }
-        | Self::Accept { number, .. }
-        | Self::Refuse { number, .. }
-        | Self::Stop { number }
-        | Self::Pause { number }
-        | Self::Close { number }
-        | Self::Mark { number, .. }
-        | Self::Tally { number, .. }) = self;
-        *number
+    /// An Invite comes before its stream has one.
+    pub fn number(&self) -> Option<StreamNumber> {
+        match *self {
+            Self::Open { number, .. }
+            | Self::Accept { number, .. }
+            | Self::Refuse { number, .. }
+            | Self::Stop { number }
+            | Self::Pause { number }
+            | Self::Close { number }
+            | Self::Mark { number, .. }
+            | Self::Tally { number, .. } => Some(number),
+            Self::Invite { .. } => None,
+        }
     }
 
     /// Appends the frame to a [`Control`] that has the timestamp `at`.
@@ -279,10 +286,16 @@ impl StreamFrame {
             Self::Tally { .. } => TALLY,
             Self::Pause { .. } => PAUSE,
             Self::Close { .. } => CLOSE,
+            Self::Invite { .. } => INVITE,
         };
         write_field(kind, out, |out| {
-            write_varint(self.number().0, out);
+            self.number().into_iter().for_each(|number| write_varint(number.0, out));
             match self {
+                Self::Invite { name, deadline, shortest } => {
+                    out.extend(name.0);
+                    write_varint(deadline.as_micros(), out);
+                    write_varint(shortest.as_micros(), out);
+                }
                 Self::Open { name, deadline, priority, .. } => {
                     out.extend(name.0);
                     write_varint(deadline.as_micros(), out);
@@ -315,6 +328,12 @@ impl StreamFrame {
     }
 
     fn parse(kind: u8, at: Time, mut value: Reader<'_>) -> Result<Self, DropReason> {
+        if kind == INVITE {
+            let name = NameHash(value.array()?);
+            let [deadline, shortest] =
+                [value.varint()?, value.varint()?].map(TimeDelta::from_micros);
+            return Ok(Self::Invite { name, deadline, shortest });
+        }
         let number = StreamNumber(value.varint()?);
         Ok(match kind {
             OPEN => {

@@ -215,3 +215,21 @@ fn an_idle_connection_knows_which_paths_are_cut_whatever_the_keep_alives() {
         }
     }
 }
+
+#[test]
+fn an_idle_end_finds_a_peer_that_was_dead_for_long_within_500_ms() {
+    let is_found_after = |dead: Nanos| {
+        (0..5).all(|phase| {
+            let direct = Via::Direct { listener: End::Receiver };
+            let mut rig = Setup::one_clean_path(phase).all_via(direct).streams(1, 100).build();
+            rig.ends.iter_mut().for_each(|it| it.config.keep_alive = TimeDelta::from_secs(1));
+            let mut rig = rig.open();
+            rig.fall_silent();
+            rig.change_end(CRANE, Change::Kill);
+            rig.run(dead + phase * SECOND / 5);
+            rig.restart_crane(500 * MS).is_some()
+        })
+    };
+    assert!(is_found_after(3 * SECOND));
+    assert!(is_found_after(15 * SECOND));
+}

@@ -97,7 +97,7 @@ impl Peer {
     }
 
     /// Takes control of the peer, from whichever [console](crate::PeerBuilder::console) has it. All its streams
-    /// move together, and each gets a new epoch one round trip after this returns.
+    /// move together, and each has a new epoch at most one round trip after this returns.
     ///
     /// It waits until the peer has confirmed it, which takes two or three round trips. It fails within three
     /// seconds if the peer does not, or if another console has just taken control.

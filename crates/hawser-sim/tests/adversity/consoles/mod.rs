@@ -1,6 +1,7 @@
 //! Hand-over between consoles that have their own keys. Each [`Port`] is also judged by promise 7 when it is dropped.
 
 mod disks;
+mod invitations;
 mod port;
 mod share_of_the_hop;
 mod swarm;
@@ -97,9 +98,8 @@ fn a_fade_during_the_handshake_of_a_take_costs_only_its_own_length() {
 #[test]
 fn a_command_moves_both_streams_within_300_ms_on_the_microwave_alone() {
     let times = takes_on_the_microwave_alone(0..24);
-    hawser_testkit::known_bug("O10", "too slow", || {
-        assert!(times.iter().all(|&time| time <= 300), "too slow: {times:?} ms");
-    });
+    println!("on the microwave alone: {times:?} ms");
+    assert!(times.iter().all(|&time| time <= 300), "too slow: {times:?} ms");
 }
 
 /// By its file it is a standby, and its new process has not yet heard that it is in control.
