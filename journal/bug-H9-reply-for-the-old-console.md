@@ -22,3 +22,11 @@ program that sends the old id itself.
 By reading: every end of an epoch at a receiver gives `EpochEnded` before the next `NewEpoch`, so no flow outlives one. Nothing was found, and `cases.py H9` passes.
 
 **The second reading.** `nothing_reaches_a_client_…_restart` still sends the old reply and requires that the client gets nothing of it. The wait for `Lost` has moved, whole, to the new test. Together they are as strict as before.
+
+## Two tests that failed under `strace`
+
+`the_clients_end_drops_a_reply_…` and `each_of_many_clients_…` had failed on an overloaded machine. With five two-way tests together under `strace`, 4 of 120 runs failed with "a reply" after under 2 s, where the test waits for 30.
+The two that were traced show the cause: `recvfrom` returned `EINTR`. A tracer makes even an ignored signal interrupt a call that has a time limit, here the `SIGCHLD` of another test's child. The tests' `receive` took that for a time-out, and now calls again. No limit or step has changed.
+
+In one earlier failure of `each_of_many_clients_…` the target rate had fallen to 40 kbit/s, and replies were numbered losses. That did not show again: not in 24 runs under `strace` on one core beside six busy loops,
+nor in 82 runs whose processes were stopped at random for up to 30, 100 or 300 ms.

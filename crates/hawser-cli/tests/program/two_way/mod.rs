@@ -4,6 +4,7 @@ mod gaps;
 mod ports;
 
 use std::collections::HashSet;
+use std::io::ErrorKind;
 use std::net::{SocketAddr, UdpSocket};
 use std::process::Command;
 use std::time::Duration;
@@ -49,7 +50,10 @@ fn client(quickstart: &Quickstart, host: u8) -> UdpSocket {
 
 fn receive(socket: &UdpSocket) -> Option<(Vec<u8>, SocketAddr)> {
     let mut buffer = vec![0; 65_536];
-    socket.recv_from(&mut buffer).ok().map(|(len, from)| (buffer[..len].to_vec(), from))
+    // Under a tracer, the end of another test's child interrupts a call that has a time limit.
+    let outcome = std::iter::repeat_with(|| socket.recv_from(&mut buffer))
+        .find(|it| !it.as_ref().is_err_and(|error| error.kind() == ErrorKind::Interrupted))?;
+    outcome.ok().map(|(len, from)| (buffer[..len].to_vec(), from))
 }
 
 /// Sends `request` until the server has it, and returns the address that it saw it come from.
