@@ -36,3 +36,15 @@ Its test `each_request_to_a_server_that_is_not_running_is_a_numbered_loss` faile
 so the server was not gone yet. The test now waits until that port is closed, with the same assertions, and passed 18 such runs.
 
 **Second reader** of that wait: it is as strict. The requests and assertions are the same, and the probe goes from its own socket straight to the server's port, so the gateway sees none of it.
+
+## A two-way server on another host
+
+A fourth engineer read the proof again. It holds for the messages that draw no error. But a two-way server on another host gave no `lost` line and no alarm at all, although its errors can be had without connecting.
+
+**Fix.** Such a flow's socket queues its ICMP errors. A "port unreachable" counts against the flow's last request, which gets a `lost` line within 50 ms, and raises `no_listener`. The alarm ends two seconds after a request that draws none.
+
+**Test.** `a_request_that_another_host_refuses_is_a_numbered_loss_and_raises_the_alarm`, over IPv4 and IPv6. It fails with the old program.
+
+**Cost.** One more system call for each such request, and for each read of a flow's replies. A server that starts within the round trip of an error can have one request reported wrongly, as at a gateway.
+
+**No fix is left** for the messages that draw no error.

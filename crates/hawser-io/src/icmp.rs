@@ -165,7 +165,7 @@ fn second() -> u64 {
 }
 
 /// The next error's number and its datagram's destination. What it quotes of the payload replaces `quote`.
-fn next_error(socket: &socket2::Socket, quote: &mut [u8]) -> Option<(i32, SocketAddr)> {
+pub(crate) fn next_error(socket: &socket2::Socket, quote: &mut [u8]) -> Option<(i32, SocketAddr)> {
     quote.fill(0);
     let (mut address, mut control) = (RawAddress::ZERO, [0u64; 32]);
     let mut buffer = libc::iovec { iov_base: quote.as_mut_ptr().cast(), iov_len: quote.len() };
@@ -185,7 +185,9 @@ fn next_error(socket: &socket2::Socket, quote: &mut [u8]) -> Option<(i32, Socket
     unsafe {
         let mut next = libc::CMSG_FIRSTHDR(&header);
         while !next.is_null() {
-            if ((*next).cmsg_level, (*next).cmsg_type) == (libc::IPPROTO_IPV6, libc::IPV6_RECVERR) {
+            if let (libc::IPPROTO_IP, libc::IP_RECVERR) | (libc::IPPROTO_IPV6, libc::IPV6_RECVERR) =
+                ((*next).cmsg_level, (*next).cmsg_type)
+            {
                 error = libc::CMSG_DATA(next)
                     .cast::<libc::sock_extended_err>()
                     .read_unaligned()

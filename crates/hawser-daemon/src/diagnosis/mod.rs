@@ -233,8 +233,8 @@ const NOT_ALLOWED: Cause = (
 
 const NO_LISTENER: Cause = (
     Fault::NoListener,
-    "nothing listens at its `gateway`, so messages are discarded. Start the application, or \
-     correct the address",
+    "nothing listens at its `gateway` or `forward_to`, so messages are discarded. Start the \
+     application, or correct the address",
 );
 
 const NOTHING_COMES_BACK: Cause = (
