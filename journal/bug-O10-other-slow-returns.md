@@ -49,6 +49,9 @@ Only a take does this, so no other session starts differently. The same 24 takes
 
 **Cost.** A new control frame, which an older crane skips. If the console removes a stream within a round trip of its take, the crane's first messages have numbers that nobody reports. That epoch's end is not clean.
 
+**Fresh seeds.** Of 500 for each of the three swarms of consoles, seed 73211 failed as `MixedEpochs` in two. By its trace that was the checker's fault. A console was paused after its Invite, and the crane began that epoch and later left it.
+The console woke four seconds later, began the epoch, and rightly reported its 24 messages as lost. The checker took only an epoch that had begun *before* the crane left it for a displaced one. It now takes this one too, with a list of consoles. The seed is a test.
+
 ## A peer that was dead for over 10 s: fixed
 
 **Cause.** After 10 s an idle end called only at its `keep_alive`. A listener that has restarted knows no address, so it can only wait for a call.

@@ -234,6 +234,7 @@ impl Checker {
 
     fn sender_left(&mut self, sender: Peer) {
         let epoch = self.rivals.epoch(sender);
+        epoch.into_iter().for_each(|id| self.sent_epochs.entry(id).is_left = true);
         self.displace(|id| Some(id) == epoch);
     }
 

@@ -51,6 +51,10 @@ impl Checker {
         self.link_up(at);
         self.ledger.verdict.epochs += 1;
         self.epochs[host] = Some(Numbering { id, ..Numbering::default() });
+        // A console that was paused may begin an epoch that it had invited, long after the crane has left it.
+        if self.rivals.has_consoles && self.sent_epochs.get(id).is_some_and(|sent| sent.is_left) {
+            self.displace(|other| other == id);
+        }
     }
 
     pub(super) fn close(&mut self, at: Nanos, epoch: &Numbering) {

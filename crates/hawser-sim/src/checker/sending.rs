@@ -18,6 +18,8 @@ pub(super) struct SentEpoch {
     pub(super) next: u64,
     /// The sender's host.
     pub(super) host: usize,
+    /// The sender has ended it, or was killed.
+    pub(super) is_left: bool,
 }
 
 impl SentEpochs {
@@ -28,7 +30,7 @@ impl SentEpochs {
     /// The epoch with this id, which is added if it is new.
     pub(super) fn entry(&mut self, id: u64) -> &mut SentEpoch {
         let place = self.0.iter().rposition(|epoch| epoch.id == id).unwrap_or_else(|| {
-            remember(&mut self.0, SentEpoch { id, base: None, next: 0, host: 0 });
+            remember(&mut self.0, SentEpoch { id, base: None, next: 0, host: 0, is_left: false });
             self.0.len() - 1
         });
         &mut self.0[place]

@@ -44,6 +44,12 @@ fn a_console_that_wakes_may_lose_its_copies_of_messages_that_another_has_deliver
     play(5487, Disks::Faulty);
 }
 
+/// The checker once took that epoch for the crane's present one.
+#[test]
+fn a_console_that_wakes_may_lose_the_messages_of_an_epoch_that_the_crane_has_left() {
+    play(73211, Disks::FaultyWithSavedTerms);
+}
+
 fn play_all(disks: Disks) {
     let seeds = std::env::var("CONSOLE_SEEDS").unwrap_or("0..60".into());
     let [first, end] =
