@@ -1,6 +1,6 @@
 # K4. A light stream of low priority misses up to 2.3% after a cut
 
-Status: fixed in part
+Status: fixed
 
 **How it shows.** A stream of low priority and 0.6 Mbit/s misses 0.18%, and one of 1 Mbit/s 2.3%. Beside 20 Mbit/s of high priority in fades, light streams miss 0.23 and 0.31%.
 
@@ -34,11 +34,24 @@ It gets less while the paths are that full, and may get nothing. Test: `reported
 
 The moved files are unchanged. Real processes were not tried.
 
-## Still open
+## On overfull paths
 
-On overfull paths, a light stream of low priority can lose far more than before the fix. The attack saw 57% against 2.7% in one random mix. In another, a stream of 0.15 Mbit/s with a deadline of 1 s loses 91 to 93% on three seeds, and lost 3 to 4% at 2b92335.
-The video beside it now misses under 0.1%, where it missed 0.7%. The likely cause is that no room is kept for a light stream when the streams before it lack room for their copies. That was not proved, and no fix was tried.
-Expected to fail: `open/k4-light-stream-on-overfull-paths.toml`, which is the second mix. It asks only for 90%.
+The fix made a stream of 0.15 Mbit/s lose 93%, where it had lost 4% (`found/k4-light-stream-on-overfull-paths.toml`). It had lived in the gaps that the higher streams left while their repairs waited, which cost the video 0.7%.
+Now they leave none, and no room was kept for it, since they had no room for their copies.
+
+- Light streams keep a fortieth of a path from an *overfull* stream: one whose allocation has no room for what it offers, and for two repairs for each loss. They go just before that stream, so one that fits pays nothing. A high priority never pays.
+- A stream's rate left out what was shed, so a starving upload counted as light, and took the light streams' room from the higher priorities. The sharing now uses the rate that is offered.
+
+The file misses 2 to 4% on five seeds. Its video misses 0.03%, as before, and its overfull stream 5.5 to 7.3%, against 5.9%. Tests: that file, `reported/starving-upload-is-not-light.toml`,
+`reported/light-streams-beside-an-overfull-high-priority.toml`, which guards a limit and passed before too, and the one in `schedule/estimate.rs`. [K5](bug-K5-transfer-costs-video.md#the-second-copy) has the random mixes.
+
+**Cost.** An upload that the higher priorities leave nothing now gets nothing, where it got up to a tenth of a path by that mistake. Light streams beyond the fortieth get only what strict priority leaves them.
+So do those beside a stream that loses only in its bursts, or only just does not fit: in two of 400 mixes they lose about half.
+
+**Tried.** A fortieth out of the higher streams' repairs alone left 60% missed, since an overfull stream always has a source waiting. With one repair for each loss, a stream that lost 6% seemed to fit half of the time, which left 39%.
+
+**Priority cannot be wholly strict again.** The old sentence gave a lower priority only what the higher ones leave "after their redundancy". In `found/k4-repairs-leave-no-room.toml` that is nothing, and the 99.9% asks for a stream of 1 Mbit/s.
+The two promises contradict each other there, and the brief's wins. What still holds is that an upload takes nothing from a higher priority.
 
 ## A last reading
 

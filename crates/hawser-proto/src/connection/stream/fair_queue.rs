@@ -23,8 +23,8 @@ pub struct FairQueue {
 /// A stream's place in the queue. The lowest goes first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rank {
-    /// The priority that it is served at, which is higher than its own while it overtakes.
-    pub priority: Priority,
+    /// Where it is served, which is before its own precedence while it overtakes.
+    pub served_at: Precedence,
     keeps_its_place: bool,
     precedence: Precedence,
     waits_for_sources: bool,
@@ -47,7 +47,7 @@ impl FairQueue {
     pub fn rank(&self, now: Time, stream: &SendStream, path: usize, longest: TimeDelta) -> Rank {
         let overtaken = self.overtaken(now, stream, path);
         Rank {
-            priority: overtaken.unwrap_or(stream.priority),
+            served_at: overtaken.unwrap_or(stream.precedence()),
             keeps_its_place: overtaken.is_none(),
             precedence: stream.precedence(),
             waits_for_sources: stream.queue(path).source_bytes() == 0
@@ -56,13 +56,14 @@ impl FairQueue {
         }
     }
 
-    /// The priority of the heavy stream that this one may overtake now, if it is light. It overtakes no source
-    /// of a higher priority, unless that has a long deadline, and twice its own.
-    pub fn overtaken(&self, now: Time, stream: &SendStream, path: usize) -> Option<Priority> {
+    /// The heavy streams that this one may overtake now, if it is light. It overtakes no source of a higher
+    /// priority, unless that has a long deadline and twice its own, or its stream is overfull.
+    pub fn overtaken(&self, now: Time, stream: &SendStream, path: usize) -> Option<Precedence> {
         let reserved = stream.place.reserved[path]?;
         let mut higher = self.shortest[..stream.priority as usize].iter().flatten();
-        let may_overtake =
-            higher.all(|&deadline| deadline >= TIME_PER_COPY.max(stream.parameters.deadline * 2));
+        let may_overtake = !reserved.is_of_repairs
+            || higher
+                .all(|&deadline| deadline >= TIME_PER_COPY.max(stream.parameters.deadline * 2));
         (may_overtake && self.light_until - now <= LIGHT_DEPTH).then_some(reserved.overtakes)
     }
 
