@@ -60,3 +60,24 @@ Two more ways showed in the runs, by rules that are older than the fix. A burst 
 
 **A third engineer** gave the two older ways their expected failures. In `a_burst_that_takes_the_true_answers_does_not_give_the_path_to_a_racer`, a cut of 100 ms at a renewal gives the racer the path.
 In `statuses_that_an_outsider_passes_on_do_not_keep_an_end_from_its_new_port`, the path is still cut after 3 s. No fix was tried for either. Reading the attack's changes found no fault, and `Racer`'s new filter weakens no assertion.
+
+## Checking the address
+
+Those two ways had one cause: an end that hears its relay never asked again what its address is. Now it *checks*, with Initials that ask to keep the trunk. Only one that arrives from another address gets a cookie.
+
+- **After a burst.** For 5 s after it has left an address, it checks, and goes back if that answers. `a_racer_that_has_got_the_path_in_a_burst_loses_it_after_the_burst` plays bursts of 0.1 to 3 s. The racer has nothing from 200 ms after each, and no message misses.
+  The 5 s and the single return keep this from being a new way in: whoever can pose as the old address could already do so at the change (`an_address_that_was_left_is_preferred_once_and_not_for_long`).
+- **Datagrams that are passed on.** An address with no rival is judged too. If over half of the datagrams keep missing, the end checks, and takes another address although it hears the relay.
+  `statuses_that_an_outsider_passes_on_do_not_keep_an_end_from_its_new_port` passes now. An outsider could also pass on the control packets, so that no Initial was ever sent: `control_packets_that_an_outsider_passes_on_do_not_keep_an_end_from_its_new_port`.
+
+**The cost.** Fifty more Initials after a change of address, and a few each second while a hop loses over half. On such a hop any racer now gets a turn, and keeps the path only while it delivers.
+
+**No fix is possible for the rest.** In each case there are two worlds in which the end and the relay see the same datagrams at the same times, and which need opposite choices.
+
+| what is left | the other world |
+| --- | --- |
+| A racer has the path *during* a burst. | The NAT has changed its port, and the "racer" is the true address. The end must take it in time to resume. Any longer wait only needs a longer burst. |
+| A storm gives the path to the loser of the race. | The winner was the racer, and drops what the storm would. The order of the answers shows nothing, since a racer chooses its own delay. |
+| After a change of port, an outsider passes on over half of the datagrams. | The port has not changed, the hop loses the others, and the new address is a racer's. |
+
+An end with no NAT could compare the observed address with its own. That was not built: behind a NAT a racer could forge the private address, and would then be trusted for good.

@@ -216,7 +216,9 @@ impl HopClient {
         }
         let (trunk, outbox) = trunks.with_outbox(self.trunk);
         bytes += trunk.send_pending_initial(context, report, outbox);
-        let must_open = trunk.is_due_for_renewal(now) || (is_silent && !trunk_is_heard);
+        let must_open = trunk.is_due_for_renewal(now)
+            || (is_silent && !trunk_is_heard)
+            || trunk.own_address.poll_check(now);
         if !must_open || trunk.awaits_confirmation(now) {
             return bytes;
         }

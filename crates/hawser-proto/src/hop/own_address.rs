@@ -4,6 +4,10 @@
 //! client's NAT (RFC 9000, section 9.3.3). A client that has an address keeps to it. One that has none, or has
 //! lost it, cannot tell the true cookie from the attacker's. It takes the first and remembers the *rivals*, and
 //! goes on to the next if datagrams to its address are dropped or delayed.
+//!
+//! A client also *checks* its address, with Initials that ask to keep the trunk. Only one that reaches the server from
+//! another address gets a cookie. It does so after it has left an address that may only have been in a fade, and while
+//! most datagrams are missing, since an attacker can pass the others on to an address that has changed.
 
 use arrayvec::ArrayVec;
 
@@ -25,6 +29,8 @@ const PERIOD: TimeDelta = TimeDelta::from_millis(100);
 /// that loses a tenth give no rival its turn. Nor does a cut of any length, which is a single period.
 const TOLERATED_LOSS: f64 = 0.2;
 const MAX_DOUBT: f64 = 3.0;
+/// The same for an address with no rival. Any attacker may get its turn then, so the path must be as good as cut.
+const TOLERATED_LOSS_ALONE: f64 = 0.5;
 
 #[derive(Default)]
 pub struct OwnAddress {
@@ -36,6 +42,11 @@ pub struct OwnAddress {
     contested_until: Time,
     /// When [`RIVALS_FIRST_FOR`] ends.
     rivals_first_until: Time,
+    /// The address that was left because it did not answer, and until when it is preferred if it does.
+    former: Option<(ObservedAddress, Time)>,
+    /// Until then no other is preferred so, or an attacker could come back again and again.
+    returned_until: Time,
+    next_check: Time,
     trial: Trial,
 }
 
@@ -48,13 +59,36 @@ struct Trial {
     settle_at: Time,
     is_late: bool,
     doubt: f64,
+    /// Until then it counts as failed, though it has no rival.
+    failed_until: Time,
 }
 
 impl OwnAddress {
     /// Zero for an address whose cookie may be used at once. Of the others, the lowest is the best.
     pub fn rank(&self, now: Time, address: ObservedAddress) -> usize {
+        if self.former(now) == Some(address) {
+            return 0;
+        }
         let place = self.place(address);
         if now < self.rivals_first_until { place } else { place.min(1) }
+    }
+
+    fn former(&self, now: Time) -> Option<ObservedAddress> {
+        self.former.filter(|&(_, until)| now < until).map(|(address, _)| address)
+    }
+
+    /// Whether any other address is better, although the server is heard at this one.
+    pub fn has_failed(&self, now: Time) -> bool {
+        now < self.trial.failed_until
+    }
+
+    /// Whether an Initial is due that checks the address.
+    pub fn poll_check(&mut self, now: Time) -> bool {
+        let is_due = (self.former(now).is_some() || self.has_failed(now)) && now >= self.next_check;
+        if is_due {
+            self.next_check = now + PERIOD;
+        }
+        is_due
     }
 
     fn place(&self, address: ObservedAddress) -> usize {
@@ -72,10 +106,16 @@ impl OwnAddress {
 
     /// A trunk has opened at this address. `old_works` if the trunk before was heard to the end.
     pub fn note_opening(&mut self, now: Time, address: ObservedAddress, old_works: bool) {
+        let has_failed = self.has_failed(now);
         self.trial = Trial::default();
         if self.known.first() == Some(&address) {
             return;
         }
+        if self.former(now) == Some(address) {
+            self.returned_until = now + RIVALS_FIRST_FOR;
+        }
+        let former = self.known.first().filter(|_| !has_failed && now >= self.returned_until);
+        self.former = former.map(|&former| (former, now + RIVALS_FIRST_FOR));
         let old = self.known.first().copied().filter(|_| old_works);
         let mut passed_over: ArrayVec<_, MAX_ADDRESSES> =
             self.known.drain(..self.place(address)).collect();
@@ -106,27 +146,36 @@ impl OwnAddress {
     /// Judges the address that `link` was opened at. Returns whether a rival is preferred from now on.
     pub fn tick(&mut self, now: Time, link: &mut Link) -> bool {
         let trial = &mut self.trial;
-        if self.known.len() < 2 || now < trial.settle_at {
+        if now < trial.settle_at {
             return false;
         }
         trial.settle_at = now + TICK / 2;
-        link.settle();
+        let has_rival = self.known.len() > 1;
+        if has_rival {
+            link.settle();
+        }
         let counters = link.counters();
         let sent = counters.next - trial.counters.next;
         if now < trial.until || sent == 0 {
             return false;
         }
         let missing = sent.saturating_sub(counters.arrived - trial.counters.arrived);
-        let loss =
-            if std::mem::take(&mut trial.is_late) { 1.0 } else { missing as f64 / sent as f64 };
+        let is_late = std::mem::take(&mut trial.is_late) && has_rival;
+        let loss = if is_late { 1.0 } else { missing as f64 / sent as f64 };
         (trial.counters, trial.until) = (counters, now + PERIOD);
-        trial.doubt = (trial.doubt + loss - TOLERATED_LOSS).max(0.0);
-        let has_failed = trial.doubt >= MAX_DOUBT;
-        if has_failed {
-            (trial.doubt, self.rivals_first_until) = (0.0, now + RIVALS_FIRST_FOR);
-            self.known.rotate_left(1);
+        let tolerated = if has_rival { TOLERATED_LOSS } else { TOLERATED_LOSS_ALONE };
+        trial.doubt = (trial.doubt + loss - tolerated).max(0.0);
+        if trial.doubt < MAX_DOUBT {
+            return false;
         }
-        has_failed
+        trial.doubt = 0.0;
+        if has_rival {
+            (self.rivals_first_until, self.former) = (now + RIVALS_FIRST_FOR, None);
+            self.known.rotate_left(1);
+        } else {
+            trial.failed_until = now + RIVAL_WITHIN;
+        }
+        has_rival
     }
 }
 
@@ -147,6 +196,18 @@ mod tests {
             own.known.to_vec()
         });
         assert_eq!(ranks, [vec![new, old, other], vec![new, other]]);
+    }
+
+    #[test]
+    fn an_address_that_was_left_is_preferred_once_and_not_for_long() {
+        let (old, new, at) = ([1; 18], [2; 18], Time::default() + RIVALS_FIRST_FOR);
+        let mut own = OwnAddress::default();
+        own.note_opening(at, old, false);
+        own.note_opening(at, new, false);
+        assert_eq!([at, at + RIVALS_FIRST_FOR].map(|at| own.rank(at, old)), [0, 1]);
+        own.note_opening(at, old, true);
+        own.note_opening(at, new, false);
+        assert!(own.rank(at, old) > 0 && !own.poll_check(at));
     }
 
     #[test]

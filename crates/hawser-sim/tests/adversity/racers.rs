@@ -280,40 +280,66 @@ fn a_storm_does_not_give_the_path_to_whoever_has_lost_the_race() {
 }
 
 /// The racer's answer is then the only one, as if a NAT had changed the crane's address.
-#[test]
-fn a_burst_that_takes_the_true_answers_does_not_give_the_path_to_a_racer() {
-    let mut rig = Setup::one_clean_path(14).open();
+fn race_a_renewal_in_a_burst(seed: u64, burst: Nanos) -> (Rig, Racer) {
+    let mut rig = Setup::one_clean_path(seed).open();
     let mut racer = Racer::against(CRANE, &mut rig);
     renew_token(&mut rig, CRANE);
     rig.set_cut(CRANE, FIBRE, [false, true]);
-    racer.run(&mut rig, 100 * MS, |_, _| Some(0));
+    racer.run(&mut rig, burst, |_, _| Some(0));
     rig.set_cut(CRANE, FIBRE, [false; 2]);
+    (rig, racer)
+}
+
+#[test]
+fn a_burst_that_takes_the_true_answers_does_not_give_the_path_to_a_racer() {
+    let (mut rig, mut racer) = race_a_renewal_in_a_burst(14, 100 * MS);
     racer.run(&mut rig, 2 * SECOND, |_, _| Some(0));
     hawser_testkit::known_bug("O8", "went through the racer", || {
         assert_eq!(racer.stolen, 0, "datagrams went through the racer");
     });
 }
 
+#[test]
+fn a_racer_that_has_got_the_path_in_a_burst_loses_it_after_the_burst() {
+    for (seed, burst) in (0..).zip([100, 130, 500, 3_000]) {
+        let (mut rig, mut racer) = race_a_renewal_in_a_burst(seed, burst * MS);
+        let since = rig.now();
+        racer.run(&mut rig, 200 * MS, |_, _| Some(0));
+        assert!(std::mem::take(&mut racer.stolen) > 0, "it has had the path");
+        racer.run(&mut rig, 6 * SECOND, |_, _| Some(0));
+        assert_eq!((racer.stolen, rig.missed(since..rig.now() - 100 * MS).0), (0, 0), "{burst} ms");
+    }
+}
+
+/// The crane's port changes, and an outsider hands it those datagrams for the old one that it `passes_on`.
+/// Returns the messages that miss from one second later.
+fn missed_after_a_change_of_port(mut passes_on: impl FnMut(&Datagram) -> bool) -> usize {
+    let mut rig = Setup::one_clean_path(15).open();
+    let (old, relay) = (rig.address(CRANE, FIBRE), rig.relays[0].address);
+    rig.overhear(0);
+    rig.change_address(CRANE, FIBRE);
+    let (new, since) = (rig.address(CRANE, FIBRE), rig.now() + SECOND);
+    while rig.now() < since + 2 * SECOND {
+        for datagram in rig.overhear(STEP) {
+            if datagram.to == old && passes_on(&datagram) {
+                _ = rig.inject(&Datagram { from: relay, to: new, ..datagram });
+            }
+        }
+    }
+    rig.missed(since..rig.now() - 100 * MS).0
+}
+
 /// The relay is heard after the new cookie has come, so the old address seems to work.
 #[test]
 fn statuses_that_an_outsider_passes_on_do_not_keep_an_end_from_its_new_port() {
     let missed = [false, true].map(|passes_on| {
-        let mut rig = Setup::one_clean_path(15).open();
-        let (old, relay) = (rig.address(CRANE, FIBRE), rig.relays[0].address);
-        rig.overhear(0);
-        rig.change_address(CRANE, FIBRE);
-        let (new, since) = (rig.address(CRANE, FIBRE), rig.now() + SECOND);
-        while rig.now() < since + 2 * SECOND {
-            for status in rig.overhear(STEP) {
-                if passes_on && status.to == old && status.kind() == kind::STATUS {
-                    _ = rig.inject(&Datagram { from: relay, to: new, ..status });
-                }
-            }
-        }
-        rig.missed(since..rig.now() - 100 * MS).0
+        missed_after_a_change_of_port(|it| passes_on && it.kind() == kind::STATUS)
     });
-    assert_eq!(missed[0], 0);
-    hawser_testkit::known_bug("O8", "messages missed", || {
-        assert_eq!(missed[1], 0, "messages missed");
-    });
+    assert_eq!(missed, [0; 2]);
+}
+
+/// The relay is then never silent, so no Initial would be sent.
+#[test]
+fn control_packets_that_an_outsider_passes_on_do_not_keep_an_end_from_its_new_port() {
+    assert_eq!(missed_after_a_change_of_port(|it| !it.has(kind::DATA)), 0);
 }
