@@ -1,6 +1,6 @@
 # X7. Replayed Initials make a relay refuse its honest connections
 
-Status: fixed in part
+Status: fixed
 
 **How it showed.** One recorded Initial of each of 16 connections is sent again, 600,000 times a second in all. The relay declared itself overloaded, and 5,356 of 6,400 messages were lost.
 The same datagrams with a wrong MAC lost nothing.
@@ -37,9 +37,14 @@ The same flood now costs an end that listens 0 of 6,400 messages, and the first 
 **Tests.** `an_end_that_listens_checks_few_of_a_flood_of_replayed_initials`, `a_restart_during_a_flood_of_replayed_initials_resumes_within_500_ms` and `a_connection_whose_initial_is_replayed_returns_to_a_relay_that_has_restarted`. Each failed first.
 The fix first failed `a_flood_from_a_hundred_thousand_addresses_makes_nothing_grow`, because the relay kept its empty queue's 416 bytes. It now frees them.
 
-**Still open.** A third engineer replayed many different recordings of one connection to an end that listens, each 80 times a second. With 400, a restarted crane was back within 500 ms in four runs of four.
-With 2,000 it was in none, and it returned once the flood ended. The expected failure is `a_restart_during_slow_replays_of_many_initials_resumes_within_500_ms`. It was not played at a relay.
-No fix was built. An Initial has no date, so a server cannot tell these from a true one, and a date would change the protocol.
+**Many recordings.** A third engineer replayed many different recordings of one connection to an end that listens, each 80 times a second. With 400, a restarted crane was back within 500 ms in four runs of four.
+With 2,000 it was in none, and it returned once the flood ended.
+
+An Initial for an end that listens now has a date: the client's wall clock when it made its key. The end remembers the latest date of each console. An older Initial is checked and answered only from what the newest leave, and still before the replays.
+One true Initial is enough to outdate every recording, also after the end that listens has restarted. No Initial is refused for its date while there are answers to spare, so the clocks need not agree.
+`a_restart_during_slow_replays_of_many_initials_resumes_within_500_ms` passes now. `a_crane_whose_clock_has_gone_back_resumes_during_a_flood_of_one_replayed_initial` shows that a wrong clock is no worse than before.
+It costs 8 bytes. A client whose clock has gone back behind its recordings, or an older one, has only the earlier defence.
+A relay does not limit its answers, so its Initials have no date. Recordings there can only fill the thread, as any flood can. That was not played with many recordings.
 
 That engineer also read `hop/replays.rs` and its callers, and found no other fault. Only a valid Initial takes a slot, and the table cannot grow.
 

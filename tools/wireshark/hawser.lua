@@ -19,6 +19,7 @@ local VERSION, GROUP_SIZE, RECODING_REQUEST, CONTROLLER, URGENT_STREAMS = 3, 32,
 local HEADER, PACKET_NUMBER, RECORD_HEAD, TAG, MAC = 5, 3, 4, 8, 16
 local FIRST_RECORD_AT = HEADER + PACKET_NUMBER
 local FIXED_LENGTHS = { [INITIAL] = 83, [COOKIE_REPLY] = 63, [WRONG_VERSION] = 22 }
+local DATED_INITIAL = 91
 local SHORTEST_INITIAL_WITH_COOKIE, SHORTEST_HOP_REPORT, SHORTEST_CONTROL, SHORTEST_SOURCE = 130, 23, 37, 45
 
 local fields, widths = {}, {}
@@ -84,6 +85,7 @@ number("recode.stream", 1, "Recode: stream byte")
 number("recode.ratio", 1, "Recode: ratio")
 number("recode.horizon", 4, "Recode: horizon, µs")
 number("recode.sparse", 1, "Recode: sparse repairs for 100 sources")
+number("date", 8, "Date, in ns since 1970")
 number("urgent.stream", 1, "Urgent: stream byte")
 flag("status.peer_present", 1, "Peer present")
 flag("status.refusing", 2, "Refusing")
@@ -364,7 +366,9 @@ end
 local OPENINGS = {
     [INITIAL] = function(r)
         initial(r)
-        r:fields("trunk.keep", "mac")
+        r:field("trunk.keep")
+        if r:left() > MAC then r:field("date") end
+        r:field("mac")
     end,
     [COOKIE_REPLY] = function(r) r:fields("issued", "cookie", "observed.ip", "observed.port", "mac") end,
     [INITIAL_WITH_COOKIE] = function(r)
@@ -396,7 +400,7 @@ end
 
 local function is_initial(tvb, at)
     local type, length = bits(tvb(at, 1):uint(), 4, 4), tvb:len() - at
-    local fits = (type == INITIAL and length % FIXED_LENGTHS[INITIAL] == 0) or (type == INITIAL_WITH_COOKIE and length >= SHORTEST_INITIAL_WITH_COOKIE)
+    local fits = (type == INITIAL and (length % FIXED_LENGTHS[INITIAL] == 0 or length % DATED_INITIAL == 0)) or (type == INITIAL_WITH_COOKIE and length >= SHORTEST_INITIAL_WITH_COOKIE)
     return fits and tvb(at + HEADER, 1):uint() == VERSION and tvb:raw(at + HEADER + 1, 4) == tvb:raw(at + 1, 4)
 end
 
@@ -420,6 +424,7 @@ end
 -- ends where the next one with the same opener begins.
 local function end_of(tvb, raw, start)
     local type = bits(tvb(start, 1):uint(), 4, 4)
+    if type == INITIAL and (tvb:len() - start) % DATED_INITIAL == 0 then return start + DATED_INITIAL end
     if FIXED_LENGTHS[type] then return math.min(tvb:len(), start + FIXED_LENGTHS[type]) end
     local opener, at = raw:sub(start + 2, start + HEADER), start + FIRST_RECORD_AT + TAG
     while true do

@@ -143,6 +143,10 @@ pub struct WallOffset(pub i64);
 impl WallOffset {
     /// Whole seconds since 1970 at `now`.
     pub fn unix_seconds(self, now: Time) -> u64 {
-        now.0.saturating_add_signed(self.0) / 1_000_000_000
+        self.unix_nanos(now) / 1_000_000_000
+    }
+
+    pub(crate) fn unix_nanos(self, now: Time) -> u64 {
+        now.0.saturating_add_signed(self.0)
     }
 }

@@ -168,6 +168,8 @@ fn opening_a_trunk() {
     assert_eq!(token(CONNECTION, 2).reveal(), BASE64.encode(vector("token")));
     let mut initial = vector("initial");
     assert_eq!(send_initial(&mut server("pool-secret"), &initial).1, [vector("cookie-reply")]);
+    let dated = vector("dated-initial");
+    assert_eq!(send_initial(&mut server("pool-secret"), &dated).1, [vector("cookie-reply")]);
     initial[Header::LEN] = 2;
     assert_eq!(send_initial(&mut server("pool-secret"), &initial).1, [vector("wrong-version")]);
 

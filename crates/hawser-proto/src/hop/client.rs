@@ -7,7 +7,7 @@ use crate::crypto::Entropy;
 use crate::wire::hop::{Attach, HopReport, RelayStatus};
 use crate::wire::trunk::{Record, RecordHead};
 use crate::wire::{DatagramType, Kind, Reader};
-use crate::{ConnectionId, Console, DropReason, Role, Time, TimeDelta, Token};
+use crate::{ConnectionId, Console, DropReason, Role, Time, TimeDelta, Token, WallOffset};
 
 /// Interval between hop reports. It is a little under five ticks, so every fifth tick sends one.
 pub const REPORT_EVERY: TimeDelta = TimeDelta::from_millis(90);
@@ -37,6 +37,8 @@ pub struct ClientContext {
     /// Random id of this end. See [`Attach::instance`].
     pub instance: u64,
     pub entropy: Entropy,
+    /// For the date of an Initial.
+    pub wall: Option<WallOffset>,
 }
 
 /// One connection's attachment to one server.

@@ -1,11 +1,14 @@
 //! Tells a flood of one recorded Initial from the Initials of a true client.
 //!
-//! An Initial has no date, so a server must answer an old one. But a client repeats its Initial only once in a tick,
+//! A server must answer an old Initial, since the client's clock may be wrong. But a client repeats its Initial only once in a tick,
 //! and has another for each trunk. One that comes much more often is a replay, and gets only what the others leave.
 //! That also holds for the last quick repeats of a stuck handshake, once about 40 of them have been answered.
+//!
+//! Many recordings can each be sent slowly. So an Initial for an end that listens, whose answers are limited, has a date.
+//! One that is older than another of its holder's is *outdated*, and comes between the replays and the newest.
 
 use crate::crypto::TAG_LEN;
-use crate::{TICK, Time, TimeDelta};
+use crate::{Console, TICK, Time, TimeDelta};
 
 /// Each copy adds this to its Initial's debt. A client sends faster only in its first 500 ms.
 const COPY_TIME: TimeDelta = TimeDelta::from_nanos(TICK.as_nanos() / 2);
@@ -14,7 +17,11 @@ const REPLAY_DEBT: TimeDelta = TimeDelta::from_millis(200);
 const MAX_DEBT: TimeDelta = TimeDelta::from_secs(1);
 
 /// The valid Initials that have come lately, by their MACs. One that finds its slot in use is not counted.
-pub struct Replays(Box<[Slot]>);
+pub struct Replays {
+    slots: Box<[Slot]>,
+    /// The latest date in a valid Initial of each console.
+    dates: [u64; Console::COUNT as usize],
+}
 
 #[derive(Clone, Copy, Default)]
 struct Slot {
@@ -24,7 +31,7 @@ struct Slot {
 
 impl Replays {
     pub fn new(slots: usize) -> Self {
-        Self(vec![Slot::default(); slots].into())
+        Self { slots: vec![Slot::default(); slots].into(), dates: Default::default() }
     }
 
     /// Counts a valid Initial.
@@ -48,9 +55,18 @@ impl Replays {
         is_replay
     }
 
+    pub fn note_date(&mut self, console: Console, date: u64) {
+        let latest = &mut self.dates[usize::from(console.number())];
+        *latest = date.max(*latest);
+    }
+
+    pub fn is_outdated(&self, console: Console, date: u64) -> bool {
+        date < self.dates[usize::from(console.number())]
+    }
+
     fn slot(&mut self, mac: &[u8; TAG_LEN]) -> (&mut Slot, u64) {
-        let (mac, slots) = (u128::from_be_bytes(*mac) as u64, self.0.len());
-        (&mut self.0[mac as usize % slots], mac)
+        let (mac, slots) = (u128::from_be_bytes(*mac) as u64, self.slots.len());
+        (&mut self.slots[mac as usize % slots], mac)
     }
 }
 

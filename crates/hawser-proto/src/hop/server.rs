@@ -36,8 +36,10 @@ const TRUNKS_PER_TOKEN: usize = 4;
 /// The rate of WrongVersion answers, which need no token.
 const VERSION_REPLY_RATE: Rate = Rate(50_000);
 const REPLY_BURST: TimeDelta = TimeDelta::from_millis(10);
-/// So many cookie replies beyond that burst are kept for Initials that are not replays.
+/// So many cookie replies beyond that burst are kept for Initials that are not replays, and as many again for those
+/// that are not outdated either.
 const FRESH_REPLIES: usize = 6;
+const COOKIE_REPLY_LEN: usize = 63;
 /// The Initials that are counted at one time, by a relay and by an end that listens.
 const RELAY_REPLAY_SLOTS: usize = 4_096;
 const LISTENER_REPLAY_SLOTS: usize = 128;
@@ -151,6 +153,15 @@ impl TrunkServer {
         let initial = Initial::read(&mut reader)?;
         let has_cookie = header.kind == DatagramType::InitialWithCookie;
         let with_cookie = has_cookie.then(|| InitialWithCookie::read(&mut reader)).transpose()?;
+        // An older client sends no date.
+        let date = (!has_cookie && self.cookie_replies.is_some()).then(|| reader.u64().unwrap_or(0));
+        let console = initial.claims.console;
+        if let (Some(limit), Some(date)) = (&self.cookie_replies, date)
+            && self.replays.is_outdated(console, date)
+            && limit.backlog(now) > reply_backlog(limit, envelope, 1)
+        {
+            return Err(DropReason::OverRate);
+        }
         let holder = (header.connection, header.towards.peer());
         let checked = self.check_token(unix_seconds, initial.claims, holder, |key| {
             key.verifies("initial", &[signed], mac)
@@ -161,6 +172,7 @@ impl TrunkServer {
         let secret = checked?;
         self.bad_tokens.note_success(initial.claims);
         self.replays.note(now, mac);
+        date.into_iter().for_each(|date| self.replays.note_date(console, date));
         Ok(Caller { header, envelope, initial, with_cookie, secret })
     }
 
@@ -250,7 +262,7 @@ impl TrunkServer {
         out.extend(key.mac("cookie reply", &[&caller.initial.client_key, &out]));
         let size = wire_len(caller.envelope.from, out.len());
         if let Some(limit) = &mut self.cookie_replies
-            && !limit.admit(now, size, REPLY_BURST + limit.time_for(FRESH_REPLIES * size))
+            && !limit.admit(now, size, reply_backlog(limit, caller.envelope, 2))
         {
             return Err(DropReason::OverRate);
         }
@@ -416,4 +428,9 @@ impl TrunkServer {
     pub fn trunk_count(&self) -> usize {
         self.trunks.len()
     }
+}
+
+/// The backlog of cookie replies up to which an Initial is answered, if it may use so many reserves of [`FRESH_REPLIES`].
+fn reply_backlog(limit: &Pacer, envelope: Envelope, reserves: usize) -> TimeDelta {
+    REPLY_BURST + limit.time_for(reserves * FRESH_REPLIES * wire_len(envelope.from, COOKIE_REPLY_LEN))
 }

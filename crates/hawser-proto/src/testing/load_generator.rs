@@ -87,6 +87,7 @@ impl LoadGenerator {
                 token,
                 instance: entropy.u64(),
                 entropy: entropy.fork(),
+                wall: None,
             };
             let report = HopReport {
                 urgent: Default::default(),
