@@ -31,16 +31,19 @@ Now the first four Control packets after each Response may go to three. They sti
 **By reading only.** An old report that arrives late limits the controller until the crane's next Control packet. If the crane's hop is cut towards the relay during a take, the new controller has a sixteenth of that path until it heals.
 The Statuses that a standby provokes have a sixteenth of their own. A path with no relay has no limit, and the table of `docs/security.md` now says so. A take that waits for a slow disk was not played on a thin path.
 
+## A one-way cut during a take
+
+The crane's fibre is cut towards the relay, a console takes the crane over the radios, and then the radios fail towards the crane. Of 1,000 commands of 1,200 bytes in a second, 759 missed,
+and 772 when the first console took the crane after a release. A relay that does not hear the crane cannot tell the controller from a standby. If it lifted the limit then, any standby could fill that hop.
+
+**The fix** is a *proof of control*. The crane and its relay share the key of the crane's token. The crane makes a MAC with it, of its `instance`, the console, and how often its controller has changed.
+It sends that to the controller over the other paths, and the controller puts it into its hop reports. The crane's own reports have that count too, so a relay refuses an old proof.
+
+**Tests.** `a_console_that_takes_the_crane_during_a_one_way_cut_has_the_whole_of_that_path` misses none now. `a_proof_of_control_holds_only_for_its_console_and_process_and_until_the_next_change` has the false proofs.
+
+**Cost.** Three bytes in the hop reports of a crane that has had a change of controller. While a path has worked only towards the crane since the session began, 20 bytes in its control packets and 19 in the controller's hop reports there.
+The limit lasts for 100 ms and a round trip. During such a cut, a relay does not learn of a release, as before. Nor does a proof hold if the crane's token has changed since the cut.
+
 ## Still open
 
-A third engineer proved two of these in virtual time. Each has an expected failure.
-
-- **A one-way cut during a take.** The crane's fibre is cut towards the relay, a console takes the crane over the radios, and then the radios fail towards the crane. Of 1,000 commands of 1,200 bytes in a second, 759 missed,
-  and 772 when the first console took the crane after a release. None missed if the cut came after the take. By reading, only the second case is new with this fix.
-  The test is `a_console_that_takes_the_crane_during_a_one_way_cut_has_the_whole_of_that_path`.
-  No fix was built. A relay that does not hear the crane cannot tell the controller from a standby. If it lifted the limit then, any standby could fill that hop.
-  A real fix needs a proof of control that the crane gives to the console and that a relay can check, which is a new part of the protocol.
-- **At 128 kbit/s,** with six seeds, restarts took 479 to 1,381 ms and takes 575 to 1,282 ms. The test is `a_take_and_a_restart_need_at_most_500_ms_at_128_kbit`. No fix was tried.
-  By reading, a console's handshake has 8 kbit/s at the relay there, and an end's own limit for it is only twice that.
-
-The third engineer also read the rule of four Control packets, and found no fault. Only the crane's Responses renew them, and they count against the sixteenth.
+**At 128 kbit/s,** with six seeds, restarts took 479 to 1,381 ms and takes 575 to 1,282 ms. The test is `a_take_and_a_restart_need_at_most_500_ms_at_128_kbit`.

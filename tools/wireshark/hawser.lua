@@ -14,7 +14,7 @@ local KINDS = {
 local ROLES = { [0] = "initiator", "responder" }
 -- What a Wait has after `controller`. A Noise message is longer.
 local WAIT_REST = 9
-local VERSION, GROUP_SIZE, RECODING_REQUEST, CONTROLLER, URGENT_STREAMS = 3, 32, 1, 2, 3
+local VERSION, GROUP_SIZE, RECODING_REQUEST, CONTROLLER, URGENT_STREAMS, CHANGES, CONTROL_PROOF = 3, 32, 1, 2, 3, 4, 5
 
 local HEADER, PACKET_NUMBER, RECORD_HEAD, TAG, MAC = 5, 3, 4, 8, 16
 local FIRST_RECORD_AT = HEADER + PACKET_NUMBER
@@ -86,6 +86,8 @@ number("recode.ratio", 1, "Recode: ratio")
 number("recode.horizon", 4, "Recode: horizon, µs")
 number("recode.sparse", 1, "Recode: sparse repairs for 100 sources")
 number("date", 8, "Date, in ns since 1970")
+bytes("changes", 1, "Changes of the controller, as a varint")
+bytes("control_proof", 16, "Proof of control")
 number("urgent.stream", 1, "Urgent: stream byte")
 flag("status.peer_present", 1, "Peer present")
 flag("status.refusing", 2, "Refusing")
@@ -211,6 +213,11 @@ local HOP_REPORT_FIELDS = {
     [CONTROLLER] = function(r) r:field("controller") end,
     [URGENT_STREAMS] = function(r)
         while r:left() > 0 do r:field("urgent.stream") end
+    end,
+    [CHANGES] = function(r) r:field("changes", r:left()) end,
+    [CONTROL_PROOF] = function(r)
+        r:field("changes", r:left() - MAC)
+        r:field("control_proof")
     end,
 }
 

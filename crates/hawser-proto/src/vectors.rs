@@ -17,7 +17,7 @@ use crate::wire::control::{
     Control, Echo, HandoverFrames, HighWaterMark, NameHash, StreamFrame, Tally,
 };
 use crate::wire::handshake::{self, ControlState, Initiation, Intent, Term};
-use crate::wire::hop::{Attach, Cookie, HopReport, RecodingRequest, RelayStatus};
+use crate::wire::hop::{Attach, ControlProof, Cookie, HopReport, RecodingRequest, RelayStatus};
 use crate::wire::packet::StreamNumber;
 use crate::wire::report::{Arrival, PathReport, Report};
 use crate::wire::symbol::{self, Label, Piece};
@@ -49,7 +49,7 @@ fn key(name: &str) -> [u8; 32] {
     vector(name).try_into().unwrap()
 }
 
-fn secs(secs: u64) -> Time {
+pub fn secs(secs: u64) -> Time {
     Time::default() + TimeDelta::from_secs(secs)
 }
 
@@ -117,7 +117,7 @@ fn send_initial(
 }
 
 /// Both sides of the trunk, and its opener's request.
-fn open_trunk() -> (Link, TrunkServer, Request) {
+pub fn open_trunk() -> (Link, TrunkServer, Request) {
     let mut server = server("pool-secret");
     let (Ok(Answer::Opened(request)), _) = send_initial(&mut server, &vector("initial-cookie"))
     else {
@@ -434,10 +434,16 @@ fn the_responders_frames() {
     let paths = [silent].into_iter().collect();
     let report = Some(Report { clock_offset: None, wants_echo: true, first_path: 0, paths });
     let frames = [StreamFrame::Refuse { number: StreamNumber(259), is_too_short: true }];
-    assert_frames("doubting-frames", &Control { report, ..control }, &frames);
+    assert_frames("doubting-frames", &Control { report, ..control.clone() }, &frames);
 
     let handover = HandoverFrames { unsaved: true, ..Default::default() };
-    assert_frames("unsaved-frames", &Control { handover, ..control }, &[]);
+    assert_frames("unsaved-frames", &Control { handover, ..control.clone() }, &[]);
+
+    let proof = ControlProof::new(&token(CONNECTION, 2).key, 0x2222_2222_2222_2222, 300, CONSOLE);
+    let handover = HandoverFrames { proof: Some((PATH, proof)), ..Default::default() };
+    assert_frames("proving-frames", &Control { handover, ..control }, &[]);
+    let report = HopReport { changes: 7, control_proof: Some(proof), ..hop_report() };
+    assert_eq!(written(|out| report.write(out)), vector("proving-report"));
 }
 
 #[test]

@@ -2,13 +2,16 @@
 
 use std::net::SocketAddr;
 
+use subtle::ConstantTimeEq;
+
 use super::server::{TrunkId, TrunkServer};
 use crate::pacer::Pacer;
-use crate::wire::hop::{HopReport, RelayStatus};
+use crate::wire::hop::{ControlProof, HopReport, RelayStatus};
 use crate::wire::trunk::RecordHead;
 use crate::wire::{Kind, Reader};
 use crate::{
-    DropReason, KEEP_ALIVE_RANGE, Outbox, TAKEOVER_AFTER, TICK, Time, TimeDelta, TokenClaims,
+    Console, DropReason, KEEP_ALIVE_RANGE, Outbox, PoolSecret, TAKEOVER_AFTER, TICK, Time,
+    TimeDelta, TokenClaims,
 };
 
 /// Silence after which an attachment is dropped.
@@ -134,6 +137,25 @@ impl Attachment {
         Ok(())
     }
 
+    /// At a responder's: takes a console's word that it is in control, if its `proof` is valid and newer than what is known.
+    pub fn handle_control_proof(
+        &mut self,
+        console: Console,
+        proof: ControlProof,
+        server: &TrunkServer,
+    ) {
+        let is_made_with = |secret: &PoolSecret| {
+            let key = secret.token_key(self.claims);
+            ControlProof::new(&key, self.instance, proof.changes, console)
+                .mac
+                .ct_eq(&proof.mac)
+                .into()
+        };
+        if proof.changes > self.report.changes && server.secrets.iter().any(is_made_with) {
+            (self.report.controller, self.report.changes) = (Some(console), proof.changes);
+        }
+    }
+
     /// The head of a record for the client.
     pub fn head(&self, kind: Kind) -> RecordHead {
         RecordHead::new(kind, self.claims.console, self.claims.connection.member())
@@ -210,5 +232,36 @@ impl Attachment {
         let is_lower = rival.generation < self.report.generation;
         now - silent_from < if is_lower { LOWER_TAKEOVER_AFTER } else { TAKEOVER_AFTER }
             && rival.rank() <= self.report.rank()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::vectors::{self, open_trunk};
+
+    /// The responder's last report named console 2, after its fourth change.
+    #[test]
+    fn a_proof_of_control_holds_only_for_its_console_and_process_and_until_the_next_change() {
+        let (_, mut server, mut request) = open_trunk();
+        let (key, instance) = (server.secrets[0].token_key(request.claims), request.instance);
+        let (mut slot, now) = (None, vectors::secs(5));
+        request.report.changes = 4;
+        server.attach(now, request, &mut slot, &mut Outbox::default()).unwrap();
+        let (mut responder, console) = (slot.unwrap(), |number| Console::new(number).unwrap());
+        let proof = |instance, changes, to| ControlProof::new(&key, instance, changes, console(to));
+        let controllers = [
+            (1, proof(instance, 4, 1)),
+            (1, proof(instance, 5, 3)),
+            (1, proof(instance + 1, 5, 1)),
+            (1, ControlProof { changes: 5, ..proof(instance, 3, 1) }),
+            (3, proof(instance, 6, 3)),
+            (1, proof(instance, 5, 1)),
+        ]
+        .map(|(from, proof)| {
+            responder.handle_control_proof(console(from), proof, &server);
+            responder.report.controller.unwrap().number()
+        });
+        assert_eq!(controllers, [2, 2, 2, 2, 3, 3]);
     }
 }

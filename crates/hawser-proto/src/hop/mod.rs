@@ -93,6 +93,8 @@ impl HopReport {
             loss: 0.0,
             tick: TICK,
             controller: Some(Console::FIRST),
+            changes: 0,
+            control_proof: None,
             recoding: Default::default(),
             urgent: Default::default(),
         }

@@ -154,7 +154,8 @@ impl TrunkServer {
         let has_cookie = header.kind == DatagramType::InitialWithCookie;
         let with_cookie = has_cookie.then(|| InitialWithCookie::read(&mut reader)).transpose()?;
         // An older client sends no date.
-        let date = (!has_cookie && self.cookie_replies.is_some()).then(|| reader.u64().unwrap_or(0));
+        let date =
+            (!has_cookie && self.cookie_replies.is_some()).then(|| reader.u64().unwrap_or(0));
         let console = initial.claims.console;
         if let (Some(limit), Some(date)) = (&self.cookie_replies, date)
             && self.replays.is_outdated(console, date)
@@ -432,5 +433,6 @@ impl TrunkServer {
 
 /// The backlog of cookie replies up to which an Initial is answered, if it may use so many reserves of [`FRESH_REPLIES`].
 fn reply_backlog(limit: &Pacer, envelope: Envelope, reserves: usize) -> TimeDelta {
-    REPLY_BURST + limit.time_for(reserves * FRESH_REPLIES * wire_len(envelope.from, COOKIE_REPLY_LEN))
+    REPLY_BURST
+        + limit.time_for(reserves * FRESH_REPLIES * wire_len(envelope.from, COOKIE_REPLY_LEN))
 }

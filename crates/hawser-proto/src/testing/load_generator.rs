@@ -91,6 +91,8 @@ impl LoadGenerator {
             };
             let report = HopReport {
                 urgent: Default::default(),
+                changes: 0,
+                control_proof: None,
                 controller: Some(Default::default()),
                 generation: 0,
                 hears_peer: true,

@@ -9,6 +9,7 @@
 use arrayvec::ArrayVec;
 
 use super::handshake::Term;
+use super::hop::ControlProof;
 use super::packet::StreamNumber;
 use super::report::Report;
 use super::{FIRST_NUMBER, Reader, flags, write_field, write_varint};
@@ -38,6 +39,7 @@ const PAUSE: u8 = 12;
 const CLOSE: u8 = 13;
 const UNSAVED: u8 = 14;
 const INVITE: u8 = 15;
+const CONTROL_PROOF: u8 = 16;
 
 /// The reason in a Refuse. It has none if the name is unknown.
 const DEADLINE_TOO_SHORT: u8 = 1;
@@ -83,6 +85,8 @@ pub struct HandoverFrames {
     pub release: bool,
     /// From the responder: its disk does not name this console yet.
     pub unsaved: bool,
+    /// From the responder: for the relay of the path with this index.
+    pub proof: Option<(usize, ControlProof)>,
 }
 
 /// The departure and arrival times of one of the reader's control packets, as a clock sample.
@@ -193,6 +197,12 @@ impl Control {
         if self.handover.unsaved {
             write_field(UNSAVED, out, |_| {});
         }
+        if let Some((path, proof)) = self.handover.proof {
+            write_field(CONTROL_PROOF, out, |out| {
+                out.push(path as u8);
+                proof.write(out);
+            });
+        }
     }
 
     /// Writes it in at most `room` bytes, by leaving the last paths out of its report. Returns the index of the
@@ -249,6 +259,10 @@ impl Control {
                 TERM => control.handover.term = Some(Term::wrapping(value.varint()?)),
                 RELEASE => control.handover.release = true,
                 UNSAVED => control.handover.unsaved = true,
+                CONTROL_PROOF => {
+                    control.handover.proof =
+                        Some((value.u8()?.into(), ControlProof::read(&mut value)?));
+                }
                 OPEN..=TALLY | PAUSE | CLOSE | INVITE if streams.len() < MAX_STREAM_FRAMES => {
                     streams.push(StreamFrame::parse(kind, at, value)?);
                 }

@@ -2,8 +2,10 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use super::{DatagramType, Header, Reader, duration_bytes, flags, split_tag, write_field};
-use crate::crypto::TAG_LEN;
+use super::{
+    DatagramType, Header, Reader, duration_bytes, flags, split_tag, write_field, write_varint,
+};
+use crate::crypto::{Secret, TAG_LEN};
 use crate::{Console, DropReason, MAX_STREAMS, Rate, Time, TimeDelta, TokenClaims};
 
 /// The protocol version. Every Initial carries it.
@@ -13,6 +15,8 @@ pub const VERSION: u8 = 3;
 const RECODING_REQUEST: u8 = 1;
 const CONTROLLER: u8 = 2;
 const URGENT_STREAMS: u8 = 3;
+const CHANGES: u8 = 4;
+const CONTROL_PROOF: u8 = 5;
 
 /// The X25519 public key that a client has made for one trunk.
 pub type ClientKey = [u8; 32];
@@ -176,10 +180,41 @@ pub struct HopReport {
     pub tick: TimeDelta,
     /// From a responder: the console that is in control, if any is. The others may send it only a little.
     pub controller: Option<Console>,
+    /// From a responder: how often its controller has changed, since its process started.
+    pub changes: u64,
+    /// From a console that is in control, and does not hear the responder on this path.
+    pub control_proof: Option<ControlProof>,
     /// The streams of this end that the relay should recode. Unused entries come last.
     pub recoding: [Option<RecodingRequest>; MAX_RECODED_STREAMS],
     /// The streams of this end that have high priority. An overloaded relay refuses them last.
     pub urgent: StreamBytes,
+}
+
+/// Tells a relay that does not hear the responder which console is in control. The responder makes it with its own
+/// token's key, and that console passes it on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ControlProof {
+    /// See [`HopReport::changes`].
+    pub changes: u64,
+    pub mac: [u8; TAG_LEN],
+}
+
+impl ControlProof {
+    /// `instance` is the responder's.
+    pub fn new(token_key: &Secret, instance: u64, changes: u64, controller: Console) -> Self {
+        let parts: [&[u8]; 3] =
+            [&instance.to_be_bytes(), &changes.to_be_bytes(), &[controller.number()]];
+        Self { changes, mac: token_key.mac("control", &parts) }
+    }
+
+    pub fn write(&self, out: &mut Vec<u8>) {
+        write_varint(self.changes, out);
+        out.extend(self.mac);
+    }
+
+    pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
+        Ok(Self { changes: reader.varint()?, mac: reader.array()? })
+    }
 }
 
 /// A set of streams, by their bytes in data packets.
@@ -261,6 +296,12 @@ impl HopReport {
             let streams = (0..=u8::MAX).filter(|&stream| self.urgent.contains(stream));
             write_field(URGENT_STREAMS, out, |out| out.extend(streams));
         }
+        if self.changes > 0 {
+            write_field(CHANGES, out, |out| write_varint(self.changes, out));
+        }
+        if let Some(proof) = self.control_proof {
+            write_field(CONTROL_PROOF, out, |out| proof.write(out));
+        }
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
@@ -275,6 +316,8 @@ impl HopReport {
             loss: f64::from(reader.u16()?) / f64::from(u16::MAX),
             tick: TimeDelta::from_millis(reader.u16()?.into()),
             controller: (!no_controller).then_some(Console::FIRST),
+            changes: 0,
+            control_proof: None,
             recoding: Default::default(),
             urgent: StreamBytes::default(),
         };
@@ -291,6 +334,10 @@ impl HopReport {
                 report.controller = (!no_controller).then_some(console);
             } else if kind == URGENT_STREAMS {
                 report.urgent = value.rest().iter().take(MAX_STREAMS).copied().collect();
+            } else if kind == CHANGES {
+                report.changes = value.varint()?;
+            } else if kind == CONTROL_PROOF {
+                report.control_proof = Some(ControlProof::read(&mut value)?);
             }
         }
         Ok(report)

@@ -184,9 +184,7 @@ fn a_console_that_takes_the_crane_during_a_one_way_cut_has_the_whole_of_that_pat
     let [cut_later, cut_first] =
         [false, true].map(|first| takes.map(|(it, released)| missed(it, released, first)));
     assert_eq!(cut_later, [0, 0]);
-    hawser_testkit::known_bug("X4", "commands missed", || {
-        assert_eq!(cut_first, [0, 0], "commands missed");
-    });
+    assert_eq!(cut_first, [0, 0], "commands missed");
 }
 
 #[test]
