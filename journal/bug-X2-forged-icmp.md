@@ -23,7 +23,7 @@ The test of the IPv6 router fails if no message is believed, and that of another
 I did not measure these. A narrow IPv4 router now does the fragmenting that the host did. One that refuses is a black hole, which the search for the MTU finds.
 
 **What is left.** Somebody *on* an IPv6 path can quote a true datagram, and is then an honest narrow router in every way. Ignoring it loses messages behind the honest one, as A6 shows.
-The cure is to give the quoted MTU to the connections, so that X1's rule weighs it. I did not build that.
+So no fix can give both no fragment and no loss, and the expected failure stays. Its cost is [bounded](#a-bound-on-fragments) now.
 
 ## The attack
 
@@ -41,3 +41,12 @@ A second engineer attacked the fix.
 I did not try a lasting flood against whole endpoints, fragments on a lossy link, or a cure for what is left.
 
 **A third engineer** read the limit on ICMP messages, and found no fault. The two IPv6 tests are as strict as before: they start afresh only after a measured stall, and before they judge the route.
+
+## A bound on fragments
+
+A socket now fragments at most 10,000 datagrams in a second. A destination that needs more gets no fragments for as long as its router goes on answering. That path is then a black hole for long datagrams,
+so the search finds its MTU, and X1's rule weighs the shorter symbols. Without the bound, `a_thread_fragments_at_most_ten_thousand_datagrams_a_second` made 200,000 in under 2 s, so 10,000 take under a tenth of a thread.
+`a_destination_is_refused_for_as_long_as_its_router_answers` has the other rule.
+
+**The cost.** A thread that sends more than that through honest narrow IPv6 routers loses that path's long datagrams until the search has ended, once in each session. One crane's path stays below it.
+Every narrow destination that is sent to in the rest of that second is refused too.

@@ -3,6 +3,9 @@
 //! The kernel believes any, and then fragments all that goes to that address for ten minutes. So a socket that
 //! [verifies](crate::Options::verifies_icmp) them ignores the kernel's path MTU, except towards the destinations that
 //! are listed here. IPv4 needs none of this: without the DF bit, its routers fragment by themselves.
+//!
+//! Somebody on the path can quote too, and fragments cost a thread the time that its other paths need. So a socket makes
+//! only so many. Beyond that a narrow router is a black hole, which the search for the MTU finds.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
@@ -31,6 +34,8 @@ const FRESH_FOR: u64 = 2;
 const NARROW_FOR: u64 = 600;
 /// The most messages that a socket reads in one second.
 const MESSAGES_PER_SECOND: u32 = 1_000;
+/// The most datagrams that a socket fragments in one second. That is two full paths of 45 Mbit/s.
+const FRAGMENTED_PER_SECOND: usize = 10_000;
 /// How often a call is made while it fails with an error that is about an earlier datagram.
 pub(crate) const TRIES: usize = 4;
 
@@ -39,9 +44,16 @@ pub(crate) const TRIES: usize = 4;
 pub(crate) struct NarrowRoutes {
     key: RandomState,
     sent: OnceLock<Box<[AtomicU64]>>,
-    /// The second until which each destination is listed.
-    narrow: Mutex<HashMap<Ipv6Addr, u64>>,
+    narrow: Mutex<HashMap<Ipv6Addr, Listing>>,
     has_any: AtomicBool,
+}
+
+#[derive(Debug, Default)]
+struct Listing {
+    /// The second in which it ends.
+    until: u64,
+    /// It has needed too many fragments, and gets none while it is listed. Otherwise each probe would seem to pass.
+    is_refused: bool,
 }
 
 /// Limits the messages that one socket takes in.
@@ -53,6 +65,8 @@ pub(crate) struct Allowance {
     /// A second, and the messages that were read in it.
     used: Mutex<(u64, u32)>,
     is_deaf: AtomicBool,
+    /// A second, and the datagrams that were fragmented in it.
+    fragmented: Mutex<(u64, usize)>,
 }
 
 impl Socket {
@@ -76,10 +90,19 @@ impl Socket {
         }
     }
 
+    /// Whether it may fragment so many more datagrams for a narrow destination. If not, that is narrow no longer.
+    pub(crate) fn admits_fragments(&self, to: SocketAddr, datagrams: usize) -> bool {
+        let (second, mut used) = (second(), lock(&self.icmp_allowance.fragmented));
+        *used = (second, datagrams + if used.0 == second { used.1 } else { 0 });
+        let is_admitted = used.1 <= FRAGMENTED_PER_SECOND;
+        self.narrow_routes.iter().filter(|_| !is_admitted).for_each(|routes| routes.refuse(to));
+        is_admitted
+    }
+
     /// Makes a deaf socket hear messages again, once its second is over.
     #[inline]
     pub(crate) fn renew_icmp_allowance(&self) {
-        let Allowance { used, is_deaf } = &self.icmp_allowance;
+        let Allowance { used, is_deaf, .. } = &self.icmp_allowance;
         if is_deaf.load(Relaxed) && lock(used).0 != second() {
             is_deaf.store(false, Relaxed);
             set_queueing(&self.inner, true).ok();
@@ -112,8 +135,16 @@ impl NarrowRoutes {
     /// Whether a datagram of this length may need fragments.
     #[inline]
     pub fn is_narrow(&self, to: SocketAddr, len: usize) -> bool {
-        let is_listed = |to| lock(&self.narrow).get(&to).is_some_and(|&until| second() < until);
+        let is_listed = |to| {
+            lock(&self.narrow).get(&to).is_some_and(|it| !it.is_refused && second() < it.until)
+        };
         self.has_any.load(Relaxed) && at_risk(to, len).is_some_and(is_listed)
+    }
+
+    fn refuse(&self, to: SocketAddr) {
+        if let Some(to) = at_risk(to, usize::MAX) {
+            lock(&self.narrow).entry(to).and_modify(|listing| listing.is_refused = true);
+        }
     }
 
     fn handle_too_big(&self, to: Ipv6Addr, quote: &[u8], second: u64) {
@@ -124,9 +155,11 @@ impl NarrowRoutes {
         {
             let mut narrow = lock(&self.narrow);
             if narrow.len() == narrow.capacity() {
-                narrow.retain(|_, until| second < *until);
+                narrow.retain(|_, listing| second < listing.until);
             }
-            narrow.insert(to, second + NARROW_FOR);
+            let listing = narrow.entry(to).or_default();
+            listing.is_refused &= second < listing.until;
+            listing.until = second + NARROW_FOR;
             self.has_any.store(true, Relaxed);
         }
     }
@@ -221,5 +254,19 @@ mod tests {
         assert!(
             routes.is_narrow((to, 9).into(), 1_300) && !routes.is_narrow((to, 9).into(), 1_200)
         );
+    }
+
+    #[test]
+    fn a_destination_is_refused_for_as_long_as_its_router_answers() {
+        let (routes, to, bytes) = (NarrowRoutes::default(), Ipv6Addr::LOCALHOST, [7; QUOTED]);
+        let is_refused_after_a_message = |second| {
+            let (entry, fingerprint) = routes.entry(to, &bytes);
+            entry.store(fingerprint | second, Relaxed);
+            routes.handle_too_big(to, &bytes, second);
+            lock(&routes.narrow)[&to].is_refused
+        };
+        assert!(!is_refused_after_a_message(0));
+        routes.refuse((to, 9).into());
+        assert_eq!([500, 1_000, 1_600].map(is_refused_after_a_message), [true, true, false]);
     }
 }

@@ -210,8 +210,11 @@ impl<'s, 'a> Batch<'s, 'a> {
         while next < headers.len() && self.goes_on(counts) {
             let whole = self.runs[next..].iter().take_while(|run| !self.is_narrow(run)).count();
             if whole == 0 {
-                self.send_singly(&self.runs[next], &mut counts);
-                next += 1;
+                let run = &self.runs[next];
+                if self.socket.admits_fragments(run.to, run.datagrams.len()) {
+                    self.send_singly(run, &mut counts);
+                    next += 1;
+                }
                 continue;
             }
             // A call that fails part way does not return its error. The next call starts there and

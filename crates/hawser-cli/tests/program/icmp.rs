@@ -165,12 +165,10 @@ fn a_forged_message_makes_nothing_fragment() {
     assert_eq!(counters("FragCreates", "Ip6FragCreates"), [0, 0]);
 }
 
-/// Fragments are sent without GSO, by a thread that serves the other paths too.
-#[test]
-fn somebody_on_an_ipv6_path_cannot_make_it_fragment() {
-    let Some(()) = rerun_in_namespaces() else { return };
+/// Somebody on an IPv6 path has quoted a true datagram.
+fn route_that_seems_narrow() -> Route {
     network(1_500, 1_500);
-    let mut route = Route::with_a_fresh_quote(|route| {
+    Route::with_a_fresh_quote(|route| {
         let (ends, bytes) = (route.ends(), u32::MAX.to_be_bytes().repeat(LONG / 4));
         forge_too_big(ends, u32::MAX, 1);
         assert!(route.is_ready(TIMEOUT));
@@ -178,11 +176,29 @@ fn somebody_on_an_ipv6_path_cannot_make_it_fragment() {
         let began = now();
         route.sockets[0].send([(ends.1, &bytes[..])]);
         began
-    });
+    })
+}
+
+/// Fragments are sent without GSO, by a thread that serves the other paths too.
+#[test]
+fn somebody_on_an_ipv6_path_cannot_make_it_fragment() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let mut route = route_that_seems_narrow();
     route.passes(16, LONG, Duration::from_millis(1));
     known_bug("X2", "fragments", || {
         assert_eq!(counters("FragCreates", "Ip6FragCreates"), [0, 0], "fragments")
     });
+}
+
+#[test]
+fn a_thread_fragments_at_most_ten_thousand_datagrams_a_second() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let route = route_that_seems_narrow();
+    let (began, run) = (now(), [(route.ends().1, &[7; LONG][..]); 40]);
+    (0..5_000).for_each(|_| _ = route.sockets[0].send(run));
+    let (seconds, fragmented) =
+        ((now() - began) / 1_000_000_000 + 2, counters("FragOKs", "Ip6FragOKs")[1]);
+    assert!((1..=seconds * 10_000).contains(&fragmented), "{fragmented} in at most {seconds} s");
 }
 
 #[test]
