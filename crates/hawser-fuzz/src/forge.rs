@@ -24,7 +24,11 @@ pub mod frame {
     pub const REFUSE: u8 = 6;
     pub const STOP: u8 = 7;
     pub const MARK: u8 = 8;
+    pub const TALLY: u8 = 9;
+    pub const PAUSE: u8 = 12;
     pub const CLOSE: u8 = 13;
+    pub const INVITE: u8 = 15;
+    pub const CONTROL_PROOF: u8 = 16;
 }
 
 /// More than any MTU allows.
@@ -111,6 +115,13 @@ pub fn hop_report(tape: &mut Tape<'_>) -> Vec<u8> {
     let report = [(4, 0), (1, 1), (8, 40_000_000), (2, 1_400), (4, 35_000), (2, 6_000), (2, 20)];
     let requests = (0..4).flat_map(|stream| [(1, 1), (1, 6), (1, stream), (1, 4), (4, 35_000)]);
     fields(tape, &Vec::from_iter(report.into_iter().chain(requests)))
+}
+
+/// More fields of a hop report: the controller, its changes, and a proof of control that is false.
+pub fn control_fields(tape: &mut Tape<'_>) -> Vec<u8> {
+    let (controller, changes) = ([(1, 2), (1, 1), (1, 0)], [(1, 4), (1, 1), (VARINT, 1)]);
+    let proof = [(1, 5), (1, 17), (VARINT, 2), (8, 0), (8, 0)];
+    fields(tape, &[&controller[..], &changes, &proof].concat())
 }
 
 /// An equation that is seldom true, over runs or a bitmap near `near`, with or without a listed set.

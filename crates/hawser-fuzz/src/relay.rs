@@ -94,7 +94,11 @@ impl World {
         let client = tape.pick(&[0, 0, 0, 0, 0, 1, 1, 2, 3, 4, 5]);
         match tape.below(24) {
             0..10 => self.data(tape, client),
-            10 | 11 => self.say(client, STATUS, forge::hop_report(tape), TimeDelta::ZERO),
+            10 => self.say(client, STATUS, forge::hop_report(tape), TimeDelta::ZERO),
+            11 => {
+                let report = [forge::hop_report(tape), forge::control_fields(tape)].concat();
+                self.say(client, STATUS, report, TimeDelta::ZERO);
+            }
             12 => self.say(client, tape.pick(&KINDS), tape.bytes().to_vec(), tape.pause()),
             13 => self.records(tape, client),
             14..17 => {
@@ -157,6 +161,8 @@ impl World {
         let (session, stride) = (u8::from(tape.rarely()), tape.number(1));
         let mut next = tape.number(self.clients[client].next);
         let mut content = if is_repair { forge::equation(tape, next) } else { vec![7; 4 + size] };
+        // A repair with no equation is filler.
+        content.truncate(if is_repair && size == 1 { 0 } else { usize::MAX });
         let corrupted = tape.rarely();
         for _ in 0..=tape.len(300) {
             let number = content.iter_mut().skip(if is_repair { 2 } else { 0 });

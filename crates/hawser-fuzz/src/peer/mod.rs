@@ -100,6 +100,11 @@ impl HostilePeer {
             29 => match tape.below(4) {
                 0 => self.connect(tape),
                 1 => self.send_any_handshake(tape, path),
+                2 => {
+                    let proof = [(1, path as u64), (VARINT, 1), (8, 0), (8, 0)];
+                    let proof = forge::frame(tape, frame::CONTROL_PROOF, &proof);
+                    self.send_control(tape, path, &proof);
+                }
                 _ => self.fixture.end.set_wall_offset(WallOffset(tape.number(0) as i64)),
             },
             _ => self.fixture.attack_hop(tape),
@@ -169,7 +174,8 @@ impl HostilePeer {
     fn send_control(&mut self, tape: &mut Tape<'_>, path: usize, stream_frames: &[u8]) {
         let now = self.fixture.now.as_nanos();
         let [forth, back] = [(); 2].map(|()| 200_000 * u64::from(tape.byte()));
-        let (busy, interval) = tape.pick(&[(1, 20), (7, 20), (0, 20), (0, 250)]);
+        let (busy, interval) =
+            tape.pick(&[(1, 20), (7, 20), (0, 20), (0, 250), (1, 20), (5, 20), (3, 20), (0, 250)]);
         let head = forge::fields(tape, &[(8, now - forth), (1, busy), (VARINT, interval), (1, 20)]);
         let echo = [(1, self.fixture.path(tape) as u64), (8, now - forth - back), (VARINT, 0)];
         let echo = forge::frame(tape, frame::ECHO, &echo);

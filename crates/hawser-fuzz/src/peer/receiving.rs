@@ -1,6 +1,6 @@
 //! The malicious peer as a receiver: any reports, and any answers about the end's streams.
 
-use hawser_proto::testing::HopPayload;
+use hawser_proto::testing::{HopPayload, name_hash};
 use hawser_proto::{MAX_MESSAGE, TimeDelta};
 
 use super::HostilePeer;
@@ -31,7 +31,8 @@ impl HostilePeer {
         match tape.below(24) {
             0..5 => (0..=tape.len(100))
                 .for_each(|_| self.send(index, tape.len(MAX_MESSAGE + 1), TimeDelta::ZERO)),
-            5..8 => self.send_control(tape, path, &[]),
+            5 | 6 => self.send_control(tape, path, &[]),
+            7 => self.tallies(tape, path, index),
             8..14 => {
                 // A period of normal traffic, to reach the rules that act slowly.
                 let (step, size, burst) = (tape.pause(), tape.len(1_200), tape.below(16));
@@ -47,6 +48,12 @@ impl HostilePeer {
             14..17 => (self.seen[path].delay, self.seen[path].losing) = (tape.pause(), tape.byte()),
             17 => self.send(index, tape.len(1_200), tape.pause()),
             18 => self.application.skip(&mut self.fixture, index, tape.u16().into()),
+            20 if tape.flag() => {
+                let name = u64::from_be_bytes(name_hash(NAMES[index]));
+                let invite = [(8, name), (VARINT, 60_000), (VARINT, 0)];
+                let invite = forge::frame(tape, frame::INVITE, &invite);
+                self.send_control(tape, path, &invite);
+            }
             19 | 20 => self.accept_all(tape, path),
             _ => {
                 let pause = tape.pause();
@@ -93,6 +100,30 @@ impl HostilePeer {
             }
         }
         self.send_control(tape, path, &frames);
+    }
+
+    /// A period of traffic, with a Tally of each stream at each step. Its counts rise by any amount on each path.
+    fn tallies(&mut self, tape: &mut Tape<'_>, path: usize, index: usize) {
+        let (pause, size, burst) = (tape.pause(), tape.len(1_200), tape.below(16) as u64);
+        let (progress, lost, is_paused) = (tape.number(burst), tape.number(0), tape.rarely());
+        let paths = tape.number(self.seen.len() as u64) % 12;
+        let rises = Vec::from_iter((0..paths).map(|_| tape.number(burst)));
+        for step in 0..=tape.len(100) as u64 {
+            (0..burst).for_each(|_| self.send(index, size, TimeDelta::ZERO));
+            self.send((index + 1) % NAMES.len(), size, TimeDelta::ZERO);
+            self.wait(pause);
+            let mut frames = Vec::new();
+            for &number in &self.opens {
+                let counts = rises.iter().map(|rise| (2, rise.wrapping_mul(step)));
+                let tally = [number, progress.wrapping_mul(step), lost].map(|it| (VARINT, it));
+                let tally = Vec::from_iter(tally.into_iter().chain(counts));
+                frames.extend(forge::frame(&mut Tape(&[]), frame::TALLY, &tally));
+                if is_paused {
+                    frames.extend(forge::frame(tape, frame::PAUSE, &[(VARINT, number)]));
+                }
+            }
+            self.send_control(&mut Tape(&[]), path, &frames);
+        }
     }
 
     /// A report frame.

@@ -33,6 +33,7 @@ impl HostilePeer {
             0..8 => self.messages(tape, path, index),
             8..14 => self.repairs(tape, path, index),
             14..19 => self.marks(tape, path, index),
+            20 if tape.flag() => (0..=tape.len(300)).for_each(|_| self.filler(path)),
             19 | 20 => {
                 let equation = forge::equation(tape, stream.window.window().end);
                 self.equation(tape.pick(&[RECODED, REPAIR]), path, &equation);
@@ -128,6 +129,10 @@ impl HostilePeer {
             );
             self.equation(kind, path, &if corrupted { tape.corrupt(equation) } else { equation });
         }
+    }
+
+    fn filler(&mut self, path: usize) {
+        self.say(REPAIR, path, &[]);
     }
 
     fn equation(&mut self, kind: u8, path: usize, equation: &[u8]) {
