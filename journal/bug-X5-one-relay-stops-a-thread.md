@@ -52,3 +52,20 @@ A second engineer attacked the fix.
 I did not try a flood of tiny records, real processes, or a cure for what is left.
 
 **A third engineer** read how a part of a report answers the question, and found no fault.
+
+## A relay that keeps asking for too much
+
+On a busy thread a liar still had a fortieth of it, and the assured shares. Now a relay that keeps asking for more than its whole tenth gets a twelfth of that there. Messages lost in the first three seconds:
+
+| the thread with the fibre cut | the lie | before | now |
+| --- | --- | --- | --- |
+| about 85% busy | equations before sources | 25,437 | 0 |
+| about 90% | equations that a source solves | 15,579 | 5,380, all in the first second |
+| about 90% | equations before sources | 38,379 | still fails |
+
+The tests are `a_relay_that_keeps_asking_for_too_much_gets_next_to_nothing_of_a_busy_thread` and one in `relay_budgets.rs`. Sparing the assured shares mended none of these.
+Four runs of 32 honest connections with the fibre cut, and 5 to 20% of loss, missed exactly the same messages with and without the rule.
+**The cost:** if costly cranes make an honest relay ask for that much, their neighbours on a thread that is over 75% busy get hardly any of its recoded packets.
+
+**What failed.** With a hundredth of the budget for every relay from the start, the last row still lost 23,393. So no budget can mend it. What is left is the liar's 64,000 datagrams a second, which must be read before they can be dropped.
+Leaving that path would not stop them either. A true equation proves no lie, so such a relay cannot be quarantined.

@@ -105,7 +105,7 @@ impl Budgets {
         now: Time,
         (path, relay): (usize, SocketAddr),
         depth: Depth,
-        thread: &RelayBudgets,
+        thread: &mut RelayBudgets,
     ) -> bool {
         let RecodedBudget { budget, assured, .. } = &self.relays[path];
         budget.room_at(depth.other) <= now && thread.admits(now, relay, assured)

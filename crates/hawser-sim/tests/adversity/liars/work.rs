@@ -92,6 +92,15 @@ fn a_relay_pays_for_its_equations_although_a_source_solves_them() {
     expect_the_promise_for_all(&mut rig);
 }
 
+/// With the fibre cut, this thread is about 85% busy.
+#[test]
+fn a_relay_that_keeps_asking_for_too_much_gets_next_to_nothing_of_a_busy_thread() {
+    let mut rig = centre(port(), FIBRE, 5);
+    rig.thread_keys(End::Receiver).work_ns = 2.6;
+    turn(&mut rig, FIBRE, equations_before_sources());
+    expect_the_promise_for_all(&mut rig);
+}
+
 /// With the fibre cut, this thread is about 90% busy and loses next to nothing.
 #[test]
 fn true_equations_are_no_worse_than_a_cut_on_a_nearly_full_thread() {
