@@ -120,9 +120,48 @@ By another engineer, who ran nothing.
 
 The second look at a starved stream, the late flush, and the pause that is left out after a stall show no fault. A stream is kept for one more look only once, so no turn can spin, and what is shed still gets its numbers.
 
-## A bug that the fix brought in
+## What looked like a regression, and the third fix
 
-In `stalls-sending` on a host that stalled often, a centre that was about 90% busy paused video for up to 8 s, and 26% missed. 99ec7fc5 missed 0.55% in the run beside it, with no alarm: see [the record](promise-checks.md).
-It was found too late to be diagnosed, and no test shows it yet. The likely cause is that a stream which starves between two stalls is paused at once.
+At e49cb26a, `overload-deep` lost 16% of its commands, against 1.4% for 99ec7fc5 on ten other cores. In `stalls-sending` on a host that stalled often, 26% of the video missed, against 0.55%.
 
-**It also loses more commands in an overload.** At e49cb26a, `overload-deep` lost 16% of them and `overload-crowded` 8.2%, against 1.4 and 2.1% for 99ec7fc5 beside it. The runs above lost none, so a later change may be the cause. That is not diagnosed either.
+**The first was mostly the host.** The same traffic took 0.8 of the newer build's core, and 0.55 of the other. This machine's cores change their speed by that much within minutes. Played on the same cores,
+one after the other, 05bc39f0 lost 0% and 12%, and 99ec7fc5 lost 14%. But a trace of each turn showed why a slow core was so costly, and that the second was real.
+
+**Causes.**
+
+1. A starved stream was paused only if the turn had time to read its socket. That was two or three in a turn of 70 ms. So it took 1.2 s to pause 37 videos, and their sockets filled meanwhile.
+2. The kernel's drops were numbered only after all that waited. To read a datagram takes 1.7 µs, so the reading alone needed all of the thread's share.
+3. A stall was guessed from the times between two turns. On a shared core those grow, so the first 100 ms passed for one stall.
+4. Each count of a paused stream also read its empty socket, and wrote a line. With the log's thread on the same core, that was about a third of what the process had.
+5. After a stall, the last streams of a nearly full thread starved, and were paused. A thread with a paused stream had no excuse for the next stall, and took the stall's time for load. So each stall paused more.
+
+**Fix.** All that starve are paused in one step. A turn with no time to read gives them `Portion::Count`: the socket stops filling, and its drops are numbered at once.
+The socket then reports what waits in it as dropped, so that no message gets a later one's number (`hawser-io`, `take_drops`). A stall is now the longest time between two readings of the clock.
+A sender that is past a stall, and has its core, sheds what starves and pauses nothing for that. A full thread numbers a stream that is 60 ms past its deadline, whatever held it up. A run of shed messages gets one line.
+
+**Tests.** `a_sender_that_has_no_time_to_read_its_sockets_still_numbers_nearly_all_in_time` (about 14,000 late reports before, and 300 to 1,300 now), `stalls_do_not_pause_more_and_more_at_a_sender_that_is_just_full`
+(22% missed before, and 15% now, of which the stalls cost 11), `an_overloaded_sender_reports_the_losses_of_a_stall_in_time` (for the rule of the 60 ms: 400 to 1,300 late reports without it), and
+`datagrams_that_wait_while_later_drops_are_taken_count_as_dropped`. The figures without the fix are from the same scenarios, played with those builds. Cause 4 has no test.
+The simulated thread follows the gateway's new steps.
+
+**Real processes,** with release builds that also wrote a trace. Other work ran on the machine, and the timing was spoiled in every run. Safety held in all. The first runs shared their cores with builds.
+
+| build, in the order played | case | core's share after the peak | % of commands missed | whole videos | late reports; latest, ms |
+| --- | --- | --- | --- | --- | --- |
+| 05bc39f0, three runs; the first had to share its core throughout | `overload-deep` | 0.3; 0.7; 0.9 | 16; 0; 12 | 0 to 2 | 38,260; 40,186; 439,581; up to 3,268 |
+| 99ec7fc5 | `-deep` | 0.7 | 14 | 0 | 266,048; 1,075 |
+| causes 1, 2 and 4 | `-deep`; `-crowded`; `-collapse` | 0.8; 0.65; 0.9 | 0; 0; 19 | 1 to 2; 1 to 3; 0 | 15,505; 25,061; 35,347; up to 300 |
+| all five | `-deep`; `-crowded`; `-collapse`; `-sending` | 0.5 | 0 | 3 to 5; 7 to 14; 10 to 16; 30 to 33 | none |
+| 05bc39f0 | `-deep`; `-crowded` | | 0 | 4 to 7; 16 to 20 | 920; 88; up to 122 |
+| 2b92335 | `-deep`; `-crowded` | | 91; 2.6 | 0; 0 to 27 | 1,008,615; 1,197; up to 3,008 |
+| all five | `-deep`; `-crowded` | | 0 | 1 to 5; 17 to 25 | none |
+
+In `stalls-sending`, the draft without cause 5 paused streams after two stalls, and missed 0.76%. With it there was no alarm, and 0.012% missed. One crane missed 0.106%, which still breaks P34.
+In two of the first runs, all three relays were overloaded just after the peak, and commands missed for 0.45 s. They shared their cores with builds, and it did not happen on the idle ones.
+
+**Cost.** A `shed` line can come 250 ms later, and a process that is killed loses those. A sender that is just full reports more losses of a long stall late (about 250 against 140), since it no longer pauses streams for it.
+An overload that begins with a stall can be paused up to 400 ms later; it is shed meanwhile.
+
+**Tried, and left out.** The rule of the 60 ms on a thread that is not full too: stalls of 140 ms then cost 17% where they cost 13%, and most late reports stayed.
+
+**Still open.** The four expected failures. On the slowest cores here, a quarter of one is not enough for the control packets and commands of 48 cranes, and commands then miss throughout.

@@ -9,6 +9,8 @@ pub(crate) struct Drops {
     pub sampled: Option<u32>,
     /// The last read left datagrams waiting, so the socket may have been full.
     pub backlog: bool,
+    /// Some have been reported although they came after datagrams that still wait.
+    pub are_ahead: bool,
 }
 
 impl Drops {

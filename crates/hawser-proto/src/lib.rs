@@ -61,7 +61,7 @@ pub use clock::{Correction, HandedOver, MAX_DRIFT_PPM};
 pub use config::*;
 pub use connection::{Connection, DELIVERY_MARGIN};
 pub use delays::Delays;
-pub use endpoint::{ConnectionHandle, Driver, Endpoint};
+pub use endpoint::{ConnectionHandle, Driver, Endpoint, Portion};
 pub use event::*;
 pub use handover::{ControlRecord, HandoverError, TAKE_ENDS_WITHIN};
 pub use hawser_codec::Work;

@@ -214,6 +214,31 @@ fn a_sender_with_a_quarter_of_its_core_keeps_the_commands_from_the_start() {
     known_bug("D3", "are missed", || assert!(worst >= 0.999, "commands are missed"));
 }
 
+/// All streams starve together, and a turn has time to read only a few of their sockets.
+#[test]
+fn a_sender_that_has_no_time_to_read_its_sockets_still_numbers_nearly_all_in_time() {
+    (1..=3).into_par_iter().for_each(|seed| {
+        let report = play_seed(seed, Sender, &with_commands(56), (0.0, 1.5), &stalls(9, 12)).report;
+        let late: u64 = report.offences.values().sum();
+        assert!(late <= report.sent / 100, "{late} of {} are reported late", report.sent);
+    });
+}
+
+/// The stalls themselves cost a tenth. A stream that each of them paused would hardly resume before the next.
+#[test]
+fn stalls_do_not_pause_more_and_more_at_a_sender_that_is_just_full() {
+    let play = |seed| play_seed(seed, Sender, &with_commands(21), (0.8, 4.0), &stalls(95, 700));
+    let on_time: f64 = (1..=4).into_par_iter().map(|seed| play(seed).report.on_time).sum();
+    assert!(on_time / 4.0 >= 0.81, "messages are missed");
+}
+
+#[test]
+fn an_overloaded_sender_reports_the_losses_of_a_stall_in_time() {
+    let streams = with_commands(32).replace("1200", "300");
+    let report = play(Sender, &streams, (0.8, 3.0), &stalls(95, 700)).report;
+    assert!(report.offences.values().sum::<u64>() <= report.sent / 2_000, "{:?}", report.offences);
+}
+
 /// A path sends only one burst for each time that the thread has its core, and that is too little for this video.
 #[test]
 fn a_sender_with_a_quarter_of_its_core_keeps_some_streams_whole() {

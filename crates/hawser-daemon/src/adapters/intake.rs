@@ -3,11 +3,13 @@
 //! A message's deadline runs from when the kernel got it, so time spent in the socket counts.
 //! Datagrams that overflow the socket are numbered in their order too, and so are reported lost.
 
+use std::ops::Range;
+
 use hawser::runtime::backlog::StreamEvent;
 use hawser::runtime::{SendStream, Sink};
 use hawser::stats::Failures;
 use hawser_io::{Datagram, Options, Socket};
-use hawser_proto::{ConnectionEvent, SendError, Time};
+use hawser_proto::{ConnectionEvent, SendError, Seq, Time, TimeDelta};
 
 use crate::log::StreamLog;
 
@@ -15,6 +17,9 @@ use crate::log::StreamLog;
 const BATCHES: usize = 8;
 /// So many reads empty any socket. The limit matters only if the kernel refuses to discard a flood.
 pub(super) const READS_TO_THE_END: usize = 256;
+/// A run of shed messages gets its line after this long, if it has not ended before. The log's thread may share its
+/// core with the overloaded one.
+const LOG_SHED_AFTER: TimeDelta = TimeDelta::from_millis(250);
 
 /// Sends one stream's messages, and counts and logs those that fail.
 pub(super) struct Intake {
@@ -24,6 +29,8 @@ pub(super) struct Intake {
     pub drops_are_failures: bool,
     /// Refused messages that are not in the log yet. A line for each would flood it.
     unlogged: Option<(u64, SendError)>,
+    /// The same for the last run of shed messages, and when that began.
+    unlogged_shed: Option<(Time, Range<Seq>)>,
 }
 
 /// Sends the message that stands for one datagram.
@@ -36,7 +43,13 @@ pub(super) struct Submit<'a, 'b> {
 
 impl Intake {
     pub fn new(log: StreamLog) -> Self {
-        Self { log, failures: Failures::default(), drops_are_failures: true, unlogged: None }
+        Self {
+            log,
+            failures: Failures::default(),
+            drops_are_failures: true,
+            unlogged: None,
+            unlogged_shed: None,
+        }
     }
 
     /// With GRO the kernel counts a dropped run as one, and the rest would be silently missing.
@@ -86,24 +99,49 @@ impl Intake {
     }
 
     pub fn notify(&mut self, event: ConnectionEvent) {
+        self.log_shed();
         self.log_refused();
         self.log.write(StreamEvent::Connection(event));
     }
 
     pub fn maintain(&mut self) {
+        if self
+            .unlogged_shed
+            .as_ref()
+            .is_some_and(|(since, _)| hawser::now() - *since >= LOG_SHED_AFTER)
+        {
+            self.log_shed();
+        }
         self.log_refused();
         self.log.poll();
     }
 
-    fn skip(&mut self, sink: &mut Sink<'_>, now: Time, dropped: u32) {
+    /// Numbers datagrams that are lost.
+    pub fn skip(&mut self, sink: &mut Sink<'_>, now: Time, dropped: u32) {
         if dropped > 0 {
             match sink.skip(now, dropped.into()) {
                 Ok(first) => {
                     self.failures.lost += if self.drops_are_failures { dropped.into() } else { 0 };
-                    self.log.write(StreamEvent::shed(first, dropped.into()));
+                    self.note_shed(now, first, dropped.into());
                 }
                 Err(why) => self.refuse(dropped.into(), why),
             }
+        }
+    }
+
+    fn note_shed(&mut self, now: Time, first: Seq, count: u64) {
+        match &mut self.unlogged_shed {
+            Some((_, run)) if run.end == first => run.end.0 += count,
+            _ => {
+                self.log_shed();
+                self.unlogged_shed = Some((now, first..Seq(first.0 + count)));
+            }
+        }
+    }
+
+    fn log_shed(&mut self) {
+        if let Some((_, run)) = self.unlogged_shed.take() {
+            self.log.write(StreamEvent::shed(run.start, run.end.0 - run.start.0));
         }
     }
 
@@ -123,7 +161,7 @@ impl Intake {
 impl Submit<'_, '_> {
     pub fn send(self, message: &[u8]) {
         match self.sink.send(self.now, self.arrived, message) {
-            Ok(sent) if sent.shed => _ = self.intake.log.write(StreamEvent::shed(sent.seq, 1)),
+            Ok(sent) if sent.shed => self.intake.note_shed(self.now, sent.seq, 1),
             Ok(_) => {}
             Err(why) => self.intake.refuse(1, why),
         }
@@ -132,6 +170,7 @@ impl Submit<'_, '_> {
 
 impl Drop for Intake {
     fn drop(&mut self) {
+        self.log_shed();
         self.log_refused();
     }
 }

@@ -3,7 +3,8 @@
 //! Commands, marks and reports each wait for the next turn, so a turn must end in time however much the
 //! application sends. It therefore takes only so much *bulk*: the messages of fast streams that are not paused.
 //! The rest waits where it is, for a later turn. A stream that has waited until its messages are too old is *starved*.
-//! They then only get their numbers, and [`overload`](super::overload) pauses it.
+//! They then only get their numbers, and [`overload`](super::overload) pauses it. Even to read them may take too long.
+//! Its socket then only stops filling, and what that drops is counted.
 
 use super::{ConnectionHandle, Driver, Endpoint, Slot};
 use crate::connection::Demand;
@@ -15,8 +16,21 @@ pub(super) const SENDERS_TURN: TimeDelta = TimeDelta::from_millis(6);
 /// A stream starves a tick before its deadline, but no sooner than this. A thread that keeps up can need that long for
 /// what a stall has left.
 const STARVES_AFTER: TimeDelta = TimeDelta::from_millis(50);
+/// A loss must be reported within 100 ms of its deadline. A full thread prefers some streams, so the others' messages
+/// get their numbers this long after it, even if a stall has held them up. The rest is for the next turn and the path.
+const NUMBER_WITHIN: TimeDelta = TimeDelta::from_millis(60);
 /// To send a backlog takes longer than to take it in. So a late turn sends this many bytes at once, and counts that time too.
 const LATE_FLUSH_BYTES: usize = 64 << 10;
+
+/// How much of a stream's messages a turn has time for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Portion {
+    /// All that wait, or a bounded number of them.
+    All,
+    /// Only what needs no reading. The stream is paused, so its socket can stop filling, and the datagrams
+    /// that it drops can be numbered.
+    Count,
+}
 
 /// The send streams that have messages waiting.
 #[derive(Default)]
@@ -28,8 +42,12 @@ pub(super) struct Feeds {
     left: Vec<Waiting>,
     /// It may be long, so the messages of high priority are sent before it goes on.
     is_long: bool,
-    /// How long the last turn took, and the one before it.
-    last_turns: [TimeDelta; 2],
+    /// How long the last turn took.
+    last_turn: TimeDelta,
+    /// When the clock was last read.
+    read_at: Time,
+    /// The longest time between two readings, in this turn and in the last.
+    gaps: [TimeDelta; 2],
     /// The time that it has spent on each kind of [`Feed`].
     spent: [TimeDelta; 5],
 }
@@ -37,10 +55,10 @@ pub(super) struct Feeds {
 /// What a turn does with a stream's messages. Each kind has its own time, so that none can starve another.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Feed {
-    /// It only numbers those of a paused stream.
+    /// It has no time to read those of a paused or starved stream, and gives it [`Portion::Count`].
+    Count,
+    /// It reads those, and only numbers them.
     Paused,
-    /// The same for a starved one.
-    Starved,
     /// It takes those of a slow stream of high priority.
     Urgent,
     /// A stream that starts counts as slow too, so these can be as costly as bulk.
@@ -55,11 +73,8 @@ struct Waiting {
     priority: Priority,
     /// Its messages came during the turn that began then.
     since: Time,
-    /// When a turn last looked at it.
-    seen_at: Time,
-    /// The two longest times between two looks, the longest first. They begin with the last two turns.
-    gaps: [TimeDelta; 2],
-    was_shed: bool,
+    /// The longest time since then in which the thread did nothing.
+    stall: TimeDelta,
 }
 
 impl Endpoint {
@@ -67,10 +82,8 @@ impl Endpoint {
     /// asks for them in this turn or a later one.
     pub fn note_messages(&mut self, handle: ConnectionHandle, stream: StreamId) {
         let Some(demand) = self.connection(handle).demand(self.clock, stream) else { return };
-        let (priority, seen_at, [last, before]) =
-            (demand.priority, self.turn_began, self.feeds.last_turns);
-        let (since, gaps) = (seen_at - last, [last.max(before), last.min(before)]);
-        let waiting = Waiting { handle, stream, priority, since, seen_at, gaps, was_shed: false };
+        let (priority, since) = (demand.priority, self.turn_began - self.feeds.last_turn);
+        let waiting = Waiting { handle, stream, priority, since, stall: TimeDelta::ZERO };
         self.feeds.waiting.push(waiting);
         self.feeds.is_in_order = false;
     }
@@ -83,7 +96,7 @@ impl Endpoint {
     pub fn feed_next<D: Driver>(
         &mut self,
         driver: &mut D,
-        mut feed: impl FnMut(&mut D, ConnectionHandle, &mut Connection, StreamId),
+        mut feed: impl FnMut(&mut D, ConnectionHandle, &mut Connection, StreamId, Portion),
     ) -> bool {
         self.put_feeds_in_order();
         let Some(&Waiting { handle, priority, .. }) = self.feeds.waiting.last() else {
@@ -96,42 +109,48 @@ impl Endpoint {
         // What a stall has left takes about as long to send. A thread that is still kept from its core has no excuse.
         let is_excused = !self.overload.is_full() && self.load.stall.1 > 0;
         let excuse = if is_excused { self.load.unrecovered_stall() } else { TimeDelta::ZERO };
-        let (began, mut costliest) = (driver.now(), None);
+        let (began, mut costliest) = (self.feeds.note_clock(driver.now()), None);
         while let Some(mut next) = self.feeds.waiting.pop_if(|it| it.handle == handle) {
             let connection = &mut self.slots[handle.0].connection;
             let Some(demand) = connection.demand(began, next.stream) else { continue };
-            let is_starved =
-                next.wait_until(began) - excuse > (demand.deadline - TICK).max(STARVES_AFTER);
+            let waited = next.wait_until(began, self.feeds.gaps) - excuse;
+            let is_starved = waited > (demand.deadline - TICK).max(STARVES_AFTER);
+            let is_overdue =
+                self.overload.is_full() && began - next.since > demand.deadline + NUMBER_WITHIN;
             let kind = Feed::of(demand);
-            let has_time_for =
-                |kind| self.feeds.has_time_for(kind, next.priority, began - self.turn_began);
-            if has_time_for(kind) {
-                feed(driver, handle, connection, next.stream);
-                costliest = costliest.max(Some(kind));
-            } else if is_starved && kind != Feed::Paused && has_time_for(Feed::Starved) {
-                connection.while_shedding(next.stream, |it| feed(driver, handle, it, next.stream));
-                if connection.has_peer(self.turn_began) {
-                    self.overload.note_starved(handle, next.priority);
-                }
-                costliest = costliest.max(Some(Feed::Starved));
-                // A gateway has only stopped its socket from filling. What is in it must not have to starve again.
-                if !std::mem::replace(&mut next.was_shed, true) {
-                    self.feeds.left.push(next);
-                }
-            } else {
+            let choices = [kind, Feed::Paused, Feed::Count];
+            let may_shed = is_starved || is_overdue || demand.is_paused;
+            let chosen = choices
+                .into_iter()
+                .take(if may_shed { choices.len() } else { 1 })
+                .find(|&it| self.feeds.has_time_for(it, next.priority, began - self.turn_began));
+            let is_shed = chosen != Some(kind) && !demand.is_paused;
+            if is_shed && is_starved && connection.has_peer(self.turn_began) {
+                self.overload.note_starved(handle, next.priority);
+            }
+            let portion = if chosen == Some(Feed::Count) { Portion::Count } else { Portion::All };
+            let mut feed = |it: &mut _| feed(driver, handle, it, next.stream, portion);
+            match chosen {
+                Some(_) if is_shed => connection.while_shedding(next.stream, feed),
+                Some(_) => feed(connection),
+                None => {}
+            }
+            costliest = costliest.max(chosen);
+            if matches!(chosen, None | Some(Feed::Count)) {
                 self.feeds.left.push(next);
             }
         }
         if let Some(kind) = costliest {
-            self.after_messages(driver, handle, kind > Feed::Starved);
+            self.after_messages(driver, handle, kind > Feed::Paused);
             if kind == Feed::Slow
                 && self.feeds.is_late(began - self.turn_began)
                 && self.trunks.outbox.bytes().len() >= LATE_FLUSH_BYTES
             {
                 self.flush(driver);
             }
+            let ended = self.feeds.note_clock(driver.now());
             let spent = &mut self.feeds.spent[kind as usize];
-            *spent = *spent + (driver.now() - began);
+            *spent = *spent + (ended - began);
         }
         true
     }
@@ -172,8 +191,9 @@ impl Feed {
 }
 
 impl Feeds {
-    pub fn begin_turn(&mut self, last_turn: TimeDelta, is_full: bool) {
-        self.last_turns = [last_turn, self.last_turns[0]];
+    pub fn begin_turn(&mut self, now: Time, last_turn: TimeDelta, is_full: bool) {
+        (self.last_turn, self.read_at, self.gaps) =
+            (last_turn, now, [TimeDelta::ZERO, self.gaps[0]]);
         self.is_long = is_full || !self.left.is_empty();
         self.waiting.append(&mut self.left);
         (self.is_in_order, self.spent) = Default::default();
@@ -183,10 +203,8 @@ impl Feeds {
     fn has_time_for(&self, kind: Feed, priority: Priority, lasted: TimeDelta) -> bool {
         let spent = self.spent[kind as usize];
         match (kind, priority) {
-            (Feed::Urgent, _) => spent < TICK,
-            (Feed::Paused | Feed::Starved, _) | (_, Priority::High) => {
-                spent < SENDERS_TURN || lasted < TICK
-            }
+            (Feed::Urgent | Feed::Count, _) => spent < TICK,
+            (Feed::Paused, _) | (_, Priority::High) => spent < SENDERS_TURN || lasted < TICK,
             // On a shared core the other work can take most of the time. One connection then gets what is left.
             (Feed::Bulk, _) if self.is_late(lasted) => spent == TimeDelta::ZERO,
             (Feed::Slow | Feed::Bulk, _) => spent < SENDERS_TURN,
@@ -195,7 +213,13 @@ impl Feeds {
 
     /// Whether a turn that has `lasted` so long, or the one before it, has taken a whole tick.
     fn is_late(&self, lasted: TimeDelta) -> bool {
-        lasted.max(self.last_turns[0]) >= TICK
+        lasted.max(self.last_turn) >= TICK
+    }
+
+    /// Takes in a reading of the clock, and returns it.
+    pub fn note_clock(&mut self, now: Time) -> Time {
+        self.gaps[0] = self.gaps[0].max(now - std::mem::replace(&mut self.read_at, now));
+        now
     }
 
     pub fn is_empty(&self) -> bool {
@@ -209,11 +233,10 @@ impl Feeds {
 }
 
 impl Waiting {
-    /// Returns for how long it has waited. One gap that is longer than all others is a stall of the host, which must
-    /// pause nothing. So it counts only as much as the next longest.
-    fn wait_until(&mut self, now: Time) -> TimeDelta {
-        let (gap, [longest, next]) = (now - std::mem::replace(&mut self.seen_at, now), self.gaps);
-        self.gaps = [longest.max(gap), next.max(longest.min(gap))];
-        now - self.since - (self.gaps[0] - self.gaps[1])
+    /// Returns for how long it has waited. The longest of the `gaps` does not count, since one stall of the host is no
+    /// overload. On a shared core there are many short ones.
+    fn wait_until(&mut self, now: Time, gaps: [TimeDelta; 2]) -> TimeDelta {
+        self.stall = self.stall.max(gaps[0]).max(gaps[1]);
+        now - self.since - self.stall
     }
 }

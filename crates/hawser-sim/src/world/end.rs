@@ -70,10 +70,11 @@ pub(super) struct StreamEnd {
     pub(super) epoch: Option<Epoch>,
     /// What the application sent while the process was paused.
     pub(super) ingress: Socket<Unsent>,
-    /// The stream was paused when a thread last read that.
-    pub(super) is_discarding: bool,
-    /// How many of the waiting messages came before that.
-    pub(super) undiscarded: usize,
+    /// If a thread has found the stream paused: how many of the waiting messages are really in the socket. The kernel
+    /// has dropped as many as the rest.
+    pub(super) undiscarded: Option<usize>,
+    /// Drops have been numbered before those in the socket, which are therefore lost too.
+    pub(super) is_ahead: bool,
 }
 
 enum StreamConfig {
@@ -120,8 +121,8 @@ impl StreamEnd {
             id: None,
             epoch: None,
             ingress: Socket::default(),
-            is_discarding: false,
-            undiscarded: 0,
+            undiscarded: None,
+            is_ahead: false,
         }
     }
 

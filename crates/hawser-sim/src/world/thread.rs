@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use hawser_proto::{Connection, ConnectionHandle, Driver, Endpoint, Event, Outbox};
-use hawser_proto::{Scope, StreamId, Time, TimeDelta, Work};
+use hawser_proto::{Portion, Scope, StreamId, Time, TimeDelta, Work};
 
 use super::applications::Applications;
 use super::clock::Clock;
@@ -263,11 +263,11 @@ impl Thread {
             Some(Task::Feed) => {
                 let mut is_first = true;
                 let has_more =
-                    self.endpoint.feed_next(&mut driver, |it, handle, connection, id| {
+                    self.endpoint.feed_next(&mut driver, |it, handle, connection, id, portion| {
                         if std::mem::take(&mut is_first) {
                             it.spend(it.core.keys.batch_us);
                         }
-                        it.feed(handle, connection, id);
+                        it.feed(handle, connection, id, portion);
                     });
                 if has_more {
                     self.tasks.push_front(Task::Feed);
@@ -316,7 +316,13 @@ impl ThreadDriver<'_, '_> {
         });
     }
 
-    fn feed(&mut self, handle: ConnectionHandle, connection: &mut Connection, id: StreamId) {
+    fn feed(
+        &mut self,
+        handle: ConnectionHandle,
+        connection: &mut Connection,
+        id: StreamId,
+        portion: Portion,
+    ) {
         let host = self.core.members[handle.0].host;
         // The application must know of a new epoch before a message gets a number in it.
         while let Some((scope, event)) = connection.poll_queued_event() {
@@ -329,16 +335,23 @@ impl ThreadDriver<'_, '_> {
                 continue;
             }
             // A gateway lets the kernel drop a paused stream's next messages, and reads only their count.
-            // Those that wait already are read at the next feed.
             let is_paused = connection.is_paused(self.core.clock.read(now.at), id);
-            let was_paused = std::mem::replace(&mut end.is_discarding, is_paused);
-            if is_paused && !was_paused {
-                end.undiscarded = end.ingress.waiting.len();
+            let waiting = end.ingress.waiting.len();
+            let in_socket = end.undiscarded.unwrap_or(waiting);
+            let dropped = waiting - in_socket;
+            if portion == Portion::Count {
+                end.undiscarded = Some(in_socket);
+                end.is_ahead |= dropped > 0 && in_socket > 0;
+                stream.send_oldest(dropped, now, &self.core.clock, end, connection);
                 return self.spend(self.core.keys.read_us);
             }
-            let undiscarded = std::mem::take(&mut end.undiscarded);
-            let kept = if is_paused { 1 + undiscarded } else { usize::MAX };
-            let read = kept.min(end.ingress.waiting.len()) as f64;
+            let was_ahead = std::mem::take(&mut end.is_ahead);
+            if was_ahead && !is_paused {
+                end.ingress.overflow += std::mem::take(&mut end.ingress.waiting).len() as u64;
+            }
+            end.undiscarded = is_paused.then_some(0);
+            let read =
+                if is_paused || was_ahead { waiting.min(1 + in_socket) } else { waiting } as f64;
             let sealed = stream.send_waiting(now, &self.core.clock, end, connection) as f64;
             self.spend(read * self.core.keys.read_us + sealed * self.core.keys.message_us);
         }

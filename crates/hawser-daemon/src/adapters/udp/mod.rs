@@ -106,6 +106,10 @@ impl Adapter for UdpAdapter {
         }
     }
 
+    fn count(&mut self, stream: &mut SendStream<'_>) {
+        self.sender(stream.key).count(stream);
+    }
+
     fn handle_event(&mut self, key: StreamKey, event: Event<'_>) {
         if self.unflushed != Some(key) {
             self.flush();
