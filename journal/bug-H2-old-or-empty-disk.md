@@ -121,6 +121,9 @@ In the swarm whose consoles have no disks, 31 of 60 runs now end so. In the swar
 
 **The model** now has consoles that save their terms, on a disk that finishes at any time or never. A command counts as confirmed when that disk has it. It finds three more planted bugs: a command that is confirmed sooner, a saved term that is ignored,
 and a console with no term that counts as heard. A verdict now needs a term at each console, so one planted bug and one new run have a fifth Initiation.
+The large run found no breach: its three old bounds have 8, 37 and 13 million states, and four with saved terms and an old or empty disk have 10 to 11 million each. The model still plays neither a foreign term nor a crane that is behind.
+
+The hand-over check holds on this code, with its five seeds. Of 500 fresh seeds for each of the three swarms, one showed [a fault of the checker](bug-O10-other-slow-returns.md), and no other failed.
 
 **No fix is left** for these.
 

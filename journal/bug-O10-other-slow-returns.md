@@ -61,7 +61,7 @@ The console woke four seconds later, began the epoch, and rightly reported its 2
 **Cost.** With a longer `keep_alive`, a dead peer now costs as much as with the default for such a path. A live one costs what it did.
 
 **Tests.** `a_fade_during_the_handshake_of_a_take_costs_only_its_own_length` is unchanged. `a_command_moves_both_streams_within_300_ms_on_the_microwave_alone` and `an_idle_end_finds_a_peer_that_was_dead_for_long_within_500_ms`
-were expected failures, and are plain tests with the same steps and limits. `consoles/invitations.rs` has a stream that is closed, removed or refused. Expected to fail: `open/O10-*`.
+were expected failures, and are plain tests with the same steps and limits. `consoles/invitations.rs` has a stream that is closed, removed or refused, and whose Opens or Accepts are lost. Five rules were removed in turn, and a test failed each time. None plays an Invite that is overtaken, or an Accept with another deadline. Expected to fail: `open/O10-*`.
 
 Source files are under `crates/hawser-proto/src/`. `found/` and `open/` are in `crates/hawser-sim/tests/`.
 

@@ -45,6 +45,6 @@ By reading, the same held for streams and for `set_peers`. And a handle checked 
 
 **Fix.** `endpoint/changing.rs`. A change waits for the earlier ones that concern the same peer or stream, and a reload for all. Other names do not wait.
 
-**Test.** `what_takes_the_name_of_one_that_another_thread_is_closing_starts_when_that_has_ended`, for a peer and for a stream. Its first half failed before. No test plays the race of two `close` calls.
+**Test.** `what_takes_the_name_of_one_that_another_thread_is_closing_starts_when_that_has_ended`, for a peer and for a stream. Each half fails without its lock. No test plays the race of two `close` calls.
 
 **Cost.** Such a call waits as long as the `close` does.

@@ -505,3 +505,16 @@ A file is shrunk for as long as this build fails it, which favours the others. N
 | 13686 | The same with the default policy, 64 KiB and 3 ms: a stall of 1.9 s | 5 | 5 | 16 | 20 | S7 |
 | 23025 | On one path with a queue of 3 ms, 25 messages miss after a change of address has healed | 10 | 10 | 10 | 10 | like S11 |
 | 13297 | With no `rate`, one command misses beside another stream. All three builds fail with the file's own seed | 0 | 0 | 0 | 20 | S10 |
+
+## 2027-01-05, at 05bc39f0: the first cases of the reloads and of operations
+
+A release build, on busy cores, at a load of 60 to 230. Each case ran once, and **none showed its bug.** The two that load a library had a debug build of it: the GStreamer plugin of this commit, and the Python module of a480354d or just before.
+
+| cases | result |
+| --- | --- |
+| `runtime/run-all` | 15 of 16 held. `fork_exit.py` could not start, since the Python module had not been built. It held when it had that |
+| `operations/run-all` | all 20 held, also the two hidden pauses that the trial patches had left |
+| `operations/run-all sound` | all 21 held |
+| `patches-attacked/run-all answers` | all 11 held: A1 to A4, A9, A10 and A13 |
+
+Two cases that held had slow returns. With IPv6, one of five changes of a modem cost 1,077 ms, where the others cost about 100. A relay whose wall clock had stepped past its tokens' expiry carried almost nothing meanwhile.
