@@ -44,9 +44,17 @@ I did not try a lasting flood against whole endpoints, fragments on a lossy link
 
 ## A bound on fragments
 
-A socket now fragments at most 10,000 datagrams in a second. A destination that needs more gets no fragments for as long as its router goes on answering. That path is then a black hole for long datagrams,
-so the search finds its MTU, and X1's rule weighs the shorter symbols. Without the bound, `a_thread_fragments_at_most_ten_thousand_datagrams_a_second` made 200,000 in under 2 s, so 10,000 take under a tenth of a thread.
-`a_destination_is_refused_for_as_long_as_its_router_answers` has the other rule.
+A socket now fragments at most 10,000 datagrams in a second, if its thread has run for 80% of that time. A destination that needs more gets no fragments for as long as its router goes on answering.
+That path is then a black hole for long datagrams, so the search finds its MTU, and X1's rule weighs the shorter symbols. With no bound, a test made 200,000 in under 2 s, so 10,000 take under a tenth of a thread.
+The tests are `a_busy_thread_stops_fragmenting`, and two in `hawser-io/src/icmp.rs`.
 
-**The cost.** A thread that sends more than that through honest narrow IPv6 routers loses that path's long datagrams until the search has ended, once in each session. One crane's path stays below it.
-Every narrow destination that is sent to in the rest of that second is refused too.
+A first version did not ask whether the thread was busy, and so lost messages for nothing. `narrow_router.py` was changed to 16 cranes of 1,000 messages a second on one IPv6 path, and played on idle cores:
+
+| build | lost of 160,000 | fragmented |
+| --- | --- | --- |
+| 05bc39f0 | 0 | 178,587 |
+| the first version | 5,615, all in the first second | 9,996 |
+| now | 0 | 233,938 |
+
+**The cost.** A busy thread that sends so much through honest narrow IPv6 routers loses that path's long datagrams until the search has ended, once in each session. The second row shows how many.
+Every narrow destination that is sent to in the rest of that second is refused too. **What is left:** a thread that shares its core never counts as busy, and fragments as before.

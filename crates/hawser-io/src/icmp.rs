@@ -4,8 +4,8 @@
 //! [verifies](crate::Options::verifies_icmp) them ignores the kernel's path MTU, except towards the destinations that
 //! are listed here. IPv4 needs none of this: without the DF bit, its routers fragment by themselves.
 //!
-//! Somebody on the path can quote too, and fragments cost a thread the time that its other paths need. So a socket makes
-//! only so many. Beyond that a narrow router is a black hole, which the search for the MTU finds.
+//! Somebody on the path can quote too, and fragments cost a thread the time that its other paths need. So a busy thread
+//! makes only so many. Beyond that a narrow router is a black hole, which the search for the MTU finds.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, OnceLock};
 use std::{io, mem, ptr};
 
-use crate::clock::now;
+use crate::clock::{now, processor_time};
 use crate::socket::{Socket, lock};
 use crate::sys::{RawAddress, set_option};
 
@@ -34,8 +34,11 @@ const FRESH_FOR: u64 = 2;
 const NARROW_FOR: u64 = 600;
 /// The most messages that a socket reads in one second.
 const MESSAGES_PER_SECOND: u32 = 1_000;
-/// The most datagrams that a socket fragments in one second. That is two full paths of 45 Mbit/s.
+/// The most datagrams that a socket of a busy thread fragments in one second. That is two full paths of 45 Mbit/s.
 const FRAGMENTED_PER_SECOND: usize = 10_000;
+/// A thread is busy if it runs for this share of the time.
+const BUSY: f64 = 0.8;
+const SECOND: u64 = 1_000_000_000;
 /// How often a call is made while it fails with an error that is about an earlier datagram.
 pub(crate) const TRIES: usize = 4;
 
@@ -65,8 +68,34 @@ pub(crate) struct Allowance {
     /// A second, and the messages that were read in it.
     used: Mutex<(u64, u32)>,
     is_deaf: AtomicBool,
-    /// A second, and the datagrams that were fragmented in it.
-    fragmented: Mutex<(u64, usize)>,
+    fragments: Mutex<Fragments>,
+}
+
+/// Counts the datagrams that one socket fragments.
+#[derive(Debug, Default)]
+struct Fragments {
+    count: usize,
+    /// The clock, and the thread's processor time, at the first of them.
+    began: (u64, u64),
+    refused_until: u64,
+}
+
+impl Fragments {
+    fn admit(&mut self, now: u64, datagrams: usize, processor_time: impl Fn() -> u64) -> bool {
+        if self.count == 0 {
+            self.began = (now, processor_time());
+        }
+        self.count += datagrams;
+        if self.count > FRAGMENTED_PER_SECOND {
+            let (took, ran) =
+                (now.saturating_sub(self.began.0), processor_time().saturating_sub(self.began.1));
+            if took < SECOND && ran as f64 >= took as f64 * BUSY {
+                self.refused_until = self.began.0 + SECOND;
+            }
+            self.count = 0;
+        }
+        now >= self.refused_until
+    }
 }
 
 impl Socket {
@@ -92,9 +121,8 @@ impl Socket {
 
     /// Whether it may fragment so many more datagrams for a narrow destination. If not, that is narrow no longer.
     pub(crate) fn admits_fragments(&self, to: SocketAddr, datagrams: usize) -> bool {
-        let (second, mut used) = (second(), lock(&self.icmp_allowance.fragmented));
-        *used = (second, datagrams + if used.0 == second { used.1 } else { 0 });
-        let is_admitted = used.1 <= FRAGMENTED_PER_SECOND;
+        let is_admitted =
+            lock(&self.icmp_allowance.fragments).admit(now(), datagrams, processor_time);
         self.narrow_routes.iter().filter(|_| !is_admitted).for_each(|routes| routes.refuse(to));
         is_admitted
     }
@@ -194,7 +222,7 @@ fn set_queueing(socket: &socket2::Socket, queueing: bool) -> io::Result<()> {
 }
 
 fn second() -> u64 {
-    now() / 1_000_000_000
+    now() / SECOND
 }
 
 /// The next error's number and its datagram's destination. What it quotes of the payload replaces `quote`.
@@ -254,6 +282,16 @@ mod tests {
         assert!(
             routes.is_narrow((to, 9).into(), 1_300) && !routes.is_narrow((to, 9).into(), 1_200)
         );
+    }
+
+    #[test]
+    fn only_a_busy_thread_that_fragments_much_refuses() {
+        let refuses = |per_second: u64, busy_percent: u64| {
+            let mut fragments = Fragments::default();
+            let mut times = (0..3 * per_second).map(|step| SECOND + step * SECOND / per_second);
+            times.any(|now| !fragments.admit(now, 1, || now * busy_percent / 100))
+        };
+        assert!(refuses(12_000, 85) && !refuses(9_000, 100) && !refuses(100_000, 75));
     }
 
     #[test]

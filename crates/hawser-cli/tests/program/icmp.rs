@@ -4,7 +4,7 @@ use std::fs;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use hawser_io::{Inbox, Options, Poller, Socket, SteeringKey, now};
+use hawser_io::{Inbox, Options, Poller, Socket, SteeringKey, now, processor_time};
 use hawser_testkit::{TIMEOUT, eventually, known_bug};
 
 use crate::namespace::{rerun_in_namespaces, run, wire, within};
@@ -190,15 +190,19 @@ fn somebody_on_an_ipv6_path_cannot_make_it_fragment() {
     });
 }
 
+/// A thread that shares its core does not count as busy, and a slow one fragments too few.
 #[test]
-fn a_thread_fragments_at_most_ten_thousand_datagrams_a_second() {
+fn a_busy_thread_stops_fragmenting() {
     let Some(()) = rerun_in_namespaces() else { return };
     let route = route_that_seems_narrow();
-    let (began, run) = (now(), [(route.ends().1, &[7; LONG][..]); 40]);
+    let (began, run) = ((now(), processor_time()), [(route.ends().1, &[7; LONG][..]); 40]);
     (0..5_000).for_each(|_| _ = route.sockets[0].send(run));
-    let (seconds, fragmented) =
-        ((now() - began) / 1_000_000_000 + 2, counters("FragOKs", "Ip6FragOKs")[1]);
-    assert!((1..=seconds * 10_000).contains(&fragmented), "{fragmented} in at most {seconds} s");
+    let (took, ran) = (now() - began.0, processor_time() - began.1);
+    let [_, fragmented] = counters("FragOKs", "Ip6FragOKs");
+    assert!(fragmented > 0);
+    if ran >= took / 100 * 95 && took < 5_000_000_000 {
+        assert!(fragmented <= 150_000, "{fragmented} of 200,000");
+    }
 }
 
 #[test]
