@@ -45,3 +45,10 @@ The limit now applies only while the streams above it are over a quarter of all 
 
 A peer that goes on sending in a pause now has a test: `a_paused_stream_is_not_decoded_although_its_sender_goes_on`, which fails without the rule.
 Not tried: hostile cranes on real processes, and cranes that change their rate to stay near the limit.
+
+## Another look
+
+- **The delay.** A thread that has paused streams rests for 4 ms between its turns. With no rest while only false claims are paused, the neighbours' p99 was 15.0 ms in place of 15.9, against 11.5 alone. That was not kept.
+  The thread resumes streams until it is 93% busy, and such a thread has a queue. To keep 1 ms it would have to leave honest streams paused that it can carry, since it cannot tell which are honest.
+- **The stream of low priority.** No rule can mend this. Twenty honest cranes with video of high priority send exactly what the hostile ones of that test do, and for them the promise of priority demands that the upload is paused.
+  Only the receiver's own configuration could tell the two apart.

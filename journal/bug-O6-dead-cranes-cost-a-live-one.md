@@ -27,3 +27,16 @@ Source files are under `crates/hawser-proto/src/`. Figures are from the simulato
 
 Eight cases were played in the simulator on nearly full or overloaded threads, beside 2b92335: one crane restarts, also among eight dead ones; 16 to 70 ends of a centre restart together; and every way back is cut for a second.
 Each restart took the same time as before, 60 to 80 ms. With the way back cut nothing was missed, against 0.2%. Not tried: thousands of connections, and `bench neighbours` on idle cores.
+
+## Another look
+
+The test's thread is too slow for its cranes even while they live. These are the live crane's losses in the first half second, and in the two seconds after it:
+
+| times slower | the others die | the others live |
+| --- | --- | --- |
+| 30 | 0 and 0 | 0 and 231 |
+| 35 | 2 and 0 | 0 and 353 |
+| 40 | 18 and 0 | 0 and 354 |
+| 50, as in the expected failure | 30 and 0 | 44 and 452 |
+
+So in the simulator, dead cranes cost a message only on a thread that was overloaded anyway, and less in all than live ones do. No change was made. A thread cannot spare itself their work before it has missed their reports.

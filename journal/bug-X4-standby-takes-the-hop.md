@@ -47,3 +47,18 @@ The limit lasts for 100 ms and a round trip. During such a cut, a relay does not
 ## Still open
 
 **At 128 kbit/s,** with six seeds, restarts took 479 to 1,381 ms and takes 575 to 1,282 ms. The test is `a_take_and_a_restart_need_at_most_500_ms_at_128_kbit`.
+
+The sixteenth is not the main cause. A capture shows both ends filling the whole path with control packets, one in 9 ms: the extra marks after each message (S9). The relay then drops Initiations, and the first commands find no room.
+An end also spends 40% of its own budget for requests on Initials, since it takes a relay that it seldom asks for silent. Four changes were tried, on 16 seeds. None passed, and none was kept.
+
+| change | restarts over 500 ms, and the worst | takes |
+| --- | --- | --- |
+| none | 15; 1,221 ms | 16; 1,225 ms |
+| (a) no extra marks under 200 kbit/s | 4; 649 ms | 6; 788 ms |
+| (b) a relay queues a handshake's packets as long as control packets | 15; 1,110 ms | 15; 1,552 ms |
+| (c) four times the limit on silence, if the last report was answered | 16; 1,212 ms | 16; 1,337 ms |
+| a and c | 2; 681 ms | 3; 620 ms |
+| a, b and c | 4; 600 ms | 5; 533 ms |
+| those, and three times the budget for requests in the first 500 ms | 1; 571 ms | 4; 550 ms |
+
+With (a), the control packets of each tick still take 45% of the path. What is left to try is a longer tick on such a path.
