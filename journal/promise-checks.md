@@ -514,7 +514,7 @@ A release build, on busy cores, at a load of 60 to 230. Each case ran once, and 
 | --- | --- |
 | `runtime/run-all` | 15 of 16 held. `fork_exit.py` could not start, since the Python module had not been built. It held when it had that |
 | `operations/run-all` | all 20 held, also the two hidden pauses that the trial patches had left |
-| `operations/run-all sound` | all 21 held |
+| `operations/run-all sound` | all 22 held |
 | `patches-attacked/run-all answers` | all 11 held: A1 to A4, A9, A10 and A13 |
 
 Two cases that held had slow returns. With IPv6, one of five changes of a modem cost 1,077 ms, where the others cost about 100. A relay whose wall clock had stepped past its tokens' expiry carried almost nothing meanwhile.
