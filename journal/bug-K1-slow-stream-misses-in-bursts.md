@@ -68,7 +68,7 @@ Each is one seed. With a rise over 1 s, the first row missed 0.66%. Tests: `foun
 
 **Cost.** The first second after a cut has less cover. On 24 fresh mixes, slow streams missed 0.0046%, against 0.0028%, and none was over 0.1%.
 
-**Still open.** With no room for filler, the bug is as before: 0.17% on radios of 1 Mbit/s (`open/k1-no-room-for-filler.toml`), and 0.12 to 0.18% in a full cell. In fades filler gains nothing, and finding a full cell's limit
+**Still open.** With no room for filler, the bug is as before: about 0.2% on radios of 0.4 Mbit/s (`open/k1-radios-too-thin-for-filler.toml`), and 0.12 to 0.18% in a full cell. In fades filler gains nothing, and finding a full cell's limit
 costs a little, as in the second row.
 
 **Only read.** The receiver returns before its decoder sees filler, a relay does not buffer it, and the dissector reads no equation. Filler ends one window after a stream's last symbol, and a stream with a budget has none.
@@ -78,6 +78,28 @@ A liar can start it, but only up to its limits. Both ends count it as its stream
 A case like `filler_after_a_cut_takes_only_the_time_that_a_thread_has` passes there, so that test only guards against too much filler.
 
 **Not tried.** Real processes, the fuzzers, and a relay's overload, since simulated relays take no time. A relay tells of its load only when it already drops, so filler can still push a nearly full one over for a moment.
+
+## Thin radios
+
+Filler was held to a twentieth of a path, so it fell short on any radio of under 24 Mbit/s, however idle that was. It may now take up to half. It still leaves only when nothing else is due, and stops for congestion.
+`found/k1-no-room-for-filler.toml`, with radios of 1 Mbit/s, misses 0.009%, against 0.18%. These are in random bursts of 20, on one fresh seed, as percent missed (wire ratio).
+
+| radios | messages a second × bytes | before | after |
+| --- | --- | --- | --- |
+| 8 Mbit/s | 100 × 64 | 0.12 (22) | 0.007 (40) |
+| 4 Mbit/s | 200 × 600 | 0.16 (4.8) | 0.017 (6.1) |
+| 2 Mbit/s | 100 × 64 | 0.087 (15) | 0.014 (37) |
+| 2 Mbit/s | 50 × 1,200 | 0.13 (4.9) | 0.14 (5.6) |
+| 1 Mbit/s | 100 × 64 | 0.29 (15) | 0.066 (24) |
+| 0.5 Mbit/s | 100 × 64 | 0.15 (14) | **0.19** (17) |
+
+In the last row, and where the far hop has 60% of such a rate, filler cannot end a burst in time and only adds a little queue: up to a quarter more is missed. 2,000 fresh runs of the swarm pass.
+No sender can do much better there. Twenty of the smallest packets take 20 ms of such a path, and the stream's own copy and repeat take over half of it.
+
+## On a busy host
+
+`slow-alone` broke P7 at 05bc39f0, with 0.10 to 0.16% missed in three streams. Its paths carried about 400 packets a second, where full filler gives 1,300. All 40 cranes had the same shortfall, so the likely cause is the centre's load,
+on cores that compilers shared: filler stops for a high load and comes back slowly, as it must. That was not proved. [K10](bug-K10-video-misses-in-fades-of-15-ms.md#on-real-processes) has the other runs.
 
 ## A last reading
 
