@@ -14,8 +14,13 @@ A lossy path stays ahead of a clean one only by the margin that it needs to over
 
 **The first case** (`run S11-`) passes in both files, and so does seed 770122990.
 
-**What is left.** 91364346, 200010750, 770030929, 770052943, 770115621 and 50078378 still miss 10 to 18 messages more. They are not traced, and no fix was tried. Three have a `budget`.
-In 50078378 the only clean path has a round trip of 2 s, and may just be slow to return after a restart. Expected to fail: `open/S11-long-path-after-a-restart-*`.
+**The other seeds.** 770030929, 770052943 and 770115621 pass at 05bc39f0, which was not traced.
+In 200010750 and 91364346 a `budget` leaves only one copy. It took the quickest path, which lost 2 to 5%, although one that was 2 ms slower lost far less. Only the order of the paths had kept the run without faults from doing the same.
+Such a stream now takes the path that loses least, if that has room and half of the time (`schedule/allocate.rs`). Both seeds pass. Tests: `found/S11-only-copy-*`, and one in that source file.
+Of 455 fresh scenarios of the swarm with a budget, 6 missed clearly less and 2 clearly more, with the same bytes. Such a stream's delay can be that of a slower path.
+
+**What is left.** In 50078378 the only clean path is direct, and has a round trip of 2 s. After the receiver's restart its trunk needs one round trip for the cookie and one to open. It is active again after 4.8 s,
+and the run judges from 2.8 s on. Only a handshake without the cookie could be that quick, and the cookie is what keeps a forged address from costing the listener state. Expected to fail: `open/S11-long-path-after-a-restart-*`.
 
 **Cost.** None was measured. A lossy path that is 3 ms quicker than a clean one has no hysteresis, so the two may change places often.
 
