@@ -99,7 +99,7 @@ No sender can do much better there. Twenty of the smallest packets take 20 ms of
 ## On a busy host
 
 `slow-alone` broke P7 at 05bc39f0, with 0.10 to 0.16% missed in three streams. Its paths carried about 400 packets a second, where full filler gives 1,300. All 40 cranes had the same shortfall, so the likely cause is the centre's load,
-on cores that compilers shared: filler stops for a high load and comes back slowly, as it must. That was not proved. [K10](bug-K10-video-misses-in-fades-of-15-ms.md#on-real-processes) has the other runs.
+on cores that compilers shared: filler stops for a high load and comes back slowly, as it must. That was not proved. A later run with full filler held, at 0.010% or less. [K10](bug-K10-video-misses-in-fades-of-15-ms.md#on-real-processes) has the other runs.
 
 ## A last reading
 

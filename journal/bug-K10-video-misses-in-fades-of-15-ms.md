@@ -36,6 +36,28 @@ In fades of 10 ms the mean stays near 0.055%, so a single stream can still miss 
 
 **Tried.** Without the exception for congestion, `congestion/shared-radios` missed 0.214%, over its limit. The estimator's fix alone missed 0.091 and 0.095% in fades of 15 and 20 ms, and `k10-fades-of-15-ms` still failed. Filling both radios missed 0.053 and 0.062%, but the estimate cannot tell 15 ms from 10 ms well enough to do that within the limits above.
 
+More margin was tried too, on `k10-fades-of-15-ms`, which misses 0.093%. The mean length of a fade as a second estimate gave 0.085%, the twelfth power 0.088%, and a margin from fades of 11 ms on 0.083%.
+Each costs 3% more bytes and cures nothing, so none was kept.
+
+At 05bc39f0, the first cases of K1 to K7, K10 and K11 all pass (`known/run`, 17 files). The four of K8 and K9 fail. The least margin is 0.097% in `k4-large-urgent-stream`.
+
+## On real processes
+
+P8 was broken in the check at e49cb26a, with 0.24 to 0.30% of the video missed. That was the busy machine, and no regression. These are all the later runs of those cases, as percent missed of the video in each direction.
+The last two ran at the same time.
+
+| run | `fades-10ms` | stalls of the checker | `random-bursts` | stalls |
+| --- | --- | --- | --- | --- |
+| 05bc39f0, in the whole check | 0.072 and 0.043 | none | 0.066 and 0.059 | 29 |
+| 05bc39f0, again | 0.64 and 0.49 | 38 | 2.7 and 2.4 | 50 |
+| 05bc39f0, beside the next | 0.11 and 0.083 | 19 | 16 and 6.8 | 225 |
+| 99ec7fc5 | 0.14 and 0.094 | 15 | 19 and 11 | 221 |
+
+With the last changes of K4 and K5, P10 held in `transfer-heavy` and `transfer-at-cut`, and P11 in `upload-at-cut`, at 0.011% or less (one run each).
+With no stall the mean is the simulator's. P8 was broken even then, by one video of eight at 0.13% and one status at 0.115%. That is the system: it is the spread around 0.055% that *What is left* describes.
+`slow-alone` missed 0.08 to 0.12% in the second run (51 stalls), and 2.7 to 3.0% against 2.4 to 2.7% in the pair (15 and 14 stalls). With the last change of K1 and 7 stalls it held, at 0.010% or less.
+P9 is broken only for the streams with no claim about delays, which is [U3](bug-U3-long-cut-with-no-claim.md).
+
 ## The attack
 
 Only read, with nothing found: the added repairs stop for an overload and for 30 s after congestion. [K1](bug-K1-slow-stream-misses-in-bursts.md#the-attack) has the rest.
