@@ -91,10 +91,12 @@ Filler was held to a twentieth of a path, so it fell short on any radio of under
 | 2 Mbit/s | 100 × 64 | 0.087 (15) | 0.014 (37) |
 | 2 Mbit/s | 50 × 1,200 | 0.13 (4.9) | 0.14 (5.6) |
 | 1 Mbit/s | 100 × 64 | 0.29 (15) | 0.066 (24) |
-| 0.5 Mbit/s | 100 × 64 | 0.15 (14) | **0.19** (17) |
 
-In the last row, and where the far hop has 60% of such a rate, filler cannot end a burst in time and only adds a little queue: up to a quarter more is missed. 2,000 fresh runs of the swarm pass.
-No sender can do much better there. Twenty of the smallest packets take 20 ms of such a path, and the stream's own copy and repeat take over half of it.
+On radios of 0.5 Mbit/s that much filler missed 0.19%, against 0.15%: twenty of the smallest packets take 20 ms there, and the stream's own copy and repeat take over half of the path.
+So a path of under 0.8 Mbit/s now gets none (`reported/no-filler-on-very-thin-radios.toml`). Before that last rule, 2,000 fresh runs of the swarm passed.
+A large stream on a radio that has 60% of its `rate` of 2 Mbit/s missed 0.21%, against 0.17%.
+
+`open/S9-thin-path-seed-91114544.toml` began to pass, by chance: on 60 other seeds it fails 41 times, against 43 before. It now has twelve connections in place of one, so that it fails every time. Its limits are the same.
 
 ## On a busy host
 
