@@ -69,7 +69,7 @@ Now the wait ends when a wider path fails during it, and while it lasts the othe
 
 The tests are `the_wait_for_a_narrow_path_ends_when_a_wider_one_is_cut` and seed 4, which passes now. The cost is a few more repairs during the wait. Seed 9 misses 84, and I did not find out why.
 
-**Still open:** a cut while the narrow path is left out after an overload, or is the only other one. Its live symbols are too long for that path, and cannot be cut again. A cure needs a packet that carries half a symbol, on that path alone. It was not tried.
+**Still open:** a cut while the narrow path is left out after an overload, or is the only other one. Its live symbols are too long for that path, and cannot be cut again. A cure needs a packet that carries half a symbol, on that path alone, and sent before the cut, since a repair after it is too late. It was not tried.
 
 ## A cut during the search
 
@@ -96,7 +96,7 @@ At 05bc39f0 it failed with 15 of seeds 1 to 300. There were five causes, and eac
 | A fade of the narrow path at the cut was taken for a stall of the peer | a report that was written since shows that the peer runs | `the_wait_also_ends_if_the_narrow_path_fades_at_the_cut` |
 | The MTU was found only after the cut, so the wait began then | a failure in the second before the wait ends it too | `there_is_no_wait_if_the_narrow_mtu_is_found_just_after_the_cut` |
 
-Now 3 of seeds 1 to 1,600 fail. In those, both radios fade on the way back at the cut, and no report comes for over 100 ms. That looks the same as a stall of the peer.
+Now 3 of seeds 1 to 1,600 fail. In those, both radios fade on the way back at the cut, and no report comes for over 100 ms. That looks the same as a stall of the peer. At af8887ea, 1 of 300 other seeds fails, and the two new tests of the wait pass with 60 of 60.
 The cost is a probe now and then on a path that loses a repair and then two sources.
 
 ## A last reading

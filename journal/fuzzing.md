@@ -70,6 +70,20 @@ A connection sends and receives, so `receiver` and `sender` became one target, `
   Status with *wake*, of the same connection, after an InitialWithCookie.
 - The two older inputs in `fuzz/found` are still replayed, but with the new formats they no longer do what they did.
 
+## After the filler and the Tally's counts
+
+No move of `peer` wrote a Tally, a Pause, an Invite or filler, so only raw bytes could reach them. It has moves for them now, and for a proof of control and each load. `relay` has filler and false proofs.
+Marks in the code showed that the kept inputs reach the Tally's counts, pauses, filler at an end and at a relay, and proofs at a console and at a relay. Those of `consoles` reach honest Invites. No input was checked to bring a relay a valid proof.
+
+This was **a short run and not a campaign**, at eecd34ba. `decoder` was left out for want of time; three lines of the codec have changed since it last ran. The inputs of `peer` and `relay` were kept.
+
+| target | `peer` | `liar` | `consoles` | `relay` | `config` | `parsers` |
+| --- | --- | --- | --- | --- | --- | --- |
+| core-minutes | 4.0 | 4.0 | 4.0 | 4.0 | 4.0 | 4.0 |
+| runs | 70,526 | 42,286 | 13,471 | 130,106 | 2,897,486 | 15,853,332 |
+| edges | 11,581 | 10,442 | 7,590 | 4,043 | 2,569 | 1,155 |
+| failures | 0 | 0 | 0 | 0 | 0 | 0 |
+
 ## Findings in version 1
 
 **By fuzzing**, one, in a trial run. The first sender timed out while writing repairs. By our reading, its plan scaled a silent path's load by its rate over

@@ -518,3 +518,19 @@ A release build, on busy cores, at a load of 60 to 230. Each case ran once, and 
 | `patches-attacked/run-all answers` | all 11 held: A1 to A4, A9, A10 and A13 |
 
 Two cases that held had slow returns. With IPv6, one of five changes of a modem cost 1,077 ms, where the others cost about 100. A relay whose wall clock had stepped past its tokens' expiry carried almost nothing meanwhile.
+
+## 2027-01-05, at 05bc39f0: the first cases of security
+
+A release build, on busy cores, at a load of about 180. Each case ran once, and **none showed its bug.** The Rust cases of `security/tests.patch`, A11 and A12 were not applied again: they are tests of the project now, and passed.
+
+| cases | result |
+| --- | --- |
+| `x1-one-small-mtu.toml`, its control, and `narrow-fibre.toml` | pass |
+| `x2_forged_icmp.py` | no fragment. The starved centre lost 29% before the forgery and 30% after it |
+| `x3_local_user_blocks_take.py` and `forged_lines.py` | `take` and `release` in at most 0.25 s, and `drain` in 5.4 s |
+| `x6_lease_hangs_worker.py` | 100 of 100 commands arrived |
+| `x7_replayed_initials.py` | 0 of 6,400 lost, and nothing refused |
+| `narrow_router.py`: commands, video, rare messages, and video over IPv6 | nothing lost |
+
+With the later fixes of X1, X2, X4, X5, X7 and O8, and the other changes up to eecd34ba, 1,000 runs of the swarm from seed 1,730,000,000 pass.
+400 port days from 1,731,000,000 miss 0.0008% at a wire ratio of 3.09, as at 05bc39f0.
