@@ -41,4 +41,27 @@ An attack showed that **the limit outlasts the fault, for good.** A paced path h
 
 A second try ended the limit at a quarter of the configured rate, or once the path filled it with no loss. All 60 healed, but 22 of the variations failed again, and so did the open file.
 
-**Lead.** A train whose middle was dropped overstates the rate: up to 42 Mbit/s on a link of 15. That raises or ends a true limit. Count only the packets that have arrived.
+## The third fix
+
+`connection/path/short_queue.rs`. If three of twelve intervals lose over a tenth, and most waits agree on one rate of under 45% of the configured one, the path is paced at that rate with no bursts. A queue that is always full gives the delivery rate instead.
+The limit grows while it is in use, and falls back on loss. It ends if the loss goes on, if a deep queue shows, or after 10 s with no use.
+
+| runs that fail, and the mean share missed | 05bc39f0 | with the fix |
+| --- | --- | --- |
+| 60 variations of the open file | 26, 7.9% | 20, 3.8% |
+| 60 links that heal | none | none |
+| 60 links that heal in part | 13, 2.4% | 13, 2.0% |
+| 12 seeds of the swarm's scenario 294 | 6, 21% | 4, 3.2% |
+
+**Tests.** `found/S7-*`, and the file's unit tests. Two of those files are stalls of 0.9 and 3.3 s that the swarm found.
+
+**Cost.** Not every run gains. The open video misses 6.6% in place of 4.8%, and two links that heal in part passed before and now fail. 100 cuts with lossy, jittery radios missed 0.016% in place of 0.013%, so a few false limits are left.
+A limit that is not filled can stay for as long as a quarter of it is used, also after the link has healed. Seed 1430001917 has one, and misses 13 more messages after healing.
+
+**Tried.** Each looser rule gained more, and took jitter for a queue. With the fastest train of each interval, 200 port days missed four times as much.
+With no more proof for light traffic, `a_narrow_path_that_was_left_out…` failed. With only slow growth, seed 1420001861 stalled after its link had healed.
+
+**Left,** and expected to fail: `open/S7-*`. The first long messages are lost before any rate is known.
+
+**Lead.** The receiver samples the largest packets, so on a busy link the base delay creeps up by the time of one such packet. Trains then seem up to three times too fast, which hides the true ones and ends limits.
+A base delay from short packets would mend that. A train whose middle was dropped overstates the rate too.

@@ -10,36 +10,49 @@ Status: fixed in part
 
 **Cost.** `copies` no longer keeps to the configured rate on a congested link. So it is a stronger baseline: the figures for it in `docs/performance.md`, K8 and K9 are from before, and `hawser sim --against-copies` may list more networks. That was not measured.
 
-**Left.** Reports are still late until a new queue has drained, at a session's start and after a fall of the rate. The first window on every path was tried earlier. It mends three of six files but one of five seeds, and costs `busy-host` and `jitter-spells` 7 to 11% more misses.
-
-**Tests,** expected to fail: `open/S8-*`.
-
-Seed 1200003390 of the swarm is such a first queue, and still has 19 late reports. Its only path starts with a seventh of its rate, and the ends are told no rates. It has no bulk stream, so it is not S15, and it passes if the rates are told.
-With only that fault it fails on five seeds of five, and on four of them at 2b92335. `open/S8-first-queue-with-no-rate.toml` is the one with the most late reports, 64.
-
 The first figures are of 2b92335. Source files are under `crates/hawser-proto/src/`. `found/` and `open/` are in `crates/hawser-sim/tests/`.
 
-## A second fix, which was not kept
+## The second fix
 
-It is the best lead. Each path's queue was predicted, from the newest reported packet and all that was sent after it. The model assumed a ninth of the configured rate, raised that with what arrived, and lowered it at once when a queue grew.
-No data of any priority was sent while the queue would make a mark late. Until a link had been full, a path that messages need was trusted, if another could carry the marks.
+`connection/path/bottleneck.rs` predicts each path's queue, from the newest reported packet and all that was sent after it. The model assumes a ninth of the configured rate, raises that with what arrives, and lowers it at once when a queue grows.
+`queue_limit.rs` sends no data of any priority while that queue would make a mark late. Until a link has been full, a path that messages need is trusted, if another can carry the marks.
 
-| runs with a late report | without | with |
+| runs with a late report | 05bc39f0 | with the fix |
 | --- | --- | --- |
-| 60 slow radios behind a cut | 16, with 9,302 reports | 3, with 231 |
-| 150 paths of 0.04 to 0.25 Mbit/s (S9) | 18 | 8 |
-| 31 seeds of the swarm | 26 | 13, one of them new |
+| 150 slow radios behind a cut | 46, with 35,538 reports | 12, with 3,821 |
+| 150 only paths that start with as little as a ninth of their rate | 8, with 2,311 | none |
+| 150 radios that swing | 5, with 1,152 | 2, with 728 |
+| 150 paths of 0.04 to 0.25 Mbit/s (S9) | 18, with 173 | 8, with 67 |
+| 29 known seeds of the swarm | 23 | 12 |
 
-Four of the six open files of S8 and S9 passed. 300 port days missed 0.0006% against 0.0005%, and 600 runs of the swarm passed. `open/k8-*` missed 0.67% in place of 0.54%. The program that it was compared with had a trial fix of S7.
+**It was left out once,** because seed 294 of the swarm stalled with it. That stall is [S7](bug-S7-short-queue-is-never-seen.md): 05bc39f0 stalls on 6 of 12 seeds of the same scenario. With 294 itself, a long path with a deep queue happened to save the messages.
+The model held that path back. Its limit was at most 80 ms, under a deadline of 617, and a jitter of 26 ms could pass for a queue. Now the limit follows the deadline, and a wait of under a quarter of the slack lowers no rate.
 
-**Why it was not kept.** On each of two bases, tests failed with it, and there was no time to find their causes. Both tests of the newest base have passed without it, on bases close to that one.
+**Tests.** `found/S8-first-queue-*`, `found/S9-*`, and the model's unit tests.
 
-- On the newest: `a_swarm_passes`, with the stricter checker of S12, and one seed of `a_fade_during_the_handshake_of_a_take…`, with 301 ms against 300.
-- On an older one: two seeds of `after_two_seconds_of_rain…` never got their rate back, and `reported/narrow-path-at-a-nearly-full-thread.toml` missed 0.108%. Both passed after a rebase, and none of 60 more seeds of the rain stalled.
+**Cost.** A spare path needs a few round trips to reach its rate. `open/k9-network-901043.toml` misses 0.46% in place of 0.31%, and the other files of K8 and K9 are within 0.02 points.
+With four streams on each of the 11 recorded radios, five missed less and five more, by at most 14%. That was before the last changes to S7's limit.
 
-It does not mend a sudden fall: in `open/S8-last-radio-slows-down.toml`, what was already sent takes 200 ms to drain. To trust every path until it has been full is simpler, but mends only one of the four files. To trust none cost the networks of K9 up to five times their misses.
+**Other runs,** with the fixes of S7 and S15. 1,000 port days from 1,410,000,000 miss 0.0005% with and without them. 3,000 runs of the swarm from 1,430,000,000 have no stall and no late report.
+Three of them fail in other ways. 1430000073 fails at 05bc39f0 too. 1430000018 and 1430001917 do not, and their shrunk forms pass on six other seeds.
+
+| video missed on real processes | 05bc39f0, release build | with the fix, debug build |
+| --- | --- | --- |
+| `cut-fibre` | 0.0008%, 0.0042% | 0.0017%, 0.0017% |
+| `stalls-sending` | 0.20%, 0.0015% | 0.34%, 0.021%, 0.20% |
+
+The first run of each with the fix was of a draft. Only the first pair of `cut-fibre` had good timing. In `stalls-sending` the checker itself stalled more often beside the fix, so **those runs do not show whether it costs anything.**
+
+**Left,** and expected to fail: `open/S8-*`.
+
+- A sudden fall. In `S8-last-radio-slows-down.toml` the radio falls from 33 to 11 Mbit/s at once, and what was already sent takes 200 ms to drain. Only a sender that always leaves the radio half idle could prevent that.
+- A trusted path that is far too slow overflows for one round trip. That shows if the other path fails just then, or is itself too full for the marks.
+- With no `rate`, a ninth of the ceiling is still far too much. A first window of a fixed size would mend that, and would hold back every fast stream at its start. It was not tried.
+
+**Tried.** The first window on every path mended three of six files, and cost `busy-host` and `jitter-spells` 7 to 11% more misses. To trust no path cost the networks of K9 up to five times their misses. To trust all mended one file of four.
+To ignore waits of up to half the slack left 17 of the slow radios late.
 
 ## The attack
 
-A second engineer only read the change. The checker lost its excuse for `copies`, so it is stricter than before.
+A second engineer only read the first fix. The checker lost its excuse for `copies`, so it is stricter than before.
 The figures for `copies` in `docs/performance.md` were not measured again. They are of 0789c85, or of d8b6d78 for the recorded radios, and the page now says that they are older than this fix. Those of K8 and K9 are of 2b92335.

@@ -1,18 +1,23 @@
 # S9. Losses are reported late on a last path of under 0.25 Mbit/s
 
-Status: open
+Status: fixed in part
 
 **How it shows.** Fifteen seeds of the swarm report losses late. Their paths have 27 to 205 kbit/s.
 
 **Cause.** Control and hop packets alone take 90 kbit/s on a failing path, and the least capacity is 600 (`connection/path/congestion.rs`).
 
-**Lead.** Send fewer control packets there. One attempt failed: with no least window behind a long queue, and no extra marks there, none of 16 seeds was mended.
-A second attempt was part of [S8's model of the queue](bug-S8-late-reports-on-a-slow-last-path.md), which was not kept. Behind a queue on a thin link it sent no extra marks and no initiations, spaced the usual marks, and shortened the reports.
-Both open files passed with it. Paths of under about 0.12 Mbit/s still failed: at 50 kbit/s one mark takes 20 ms on each hop.
+**Fix.** [S8's model of the queue](bug-S8-late-reports-on-a-slow-last-path.md) has no such floor, and holds the data back. Behind a queue on a thin link there are no extra marks and no initiations, and the usual marks take two thirds of the rate.
+Under 300 kbit/s a report has two arrivals for each path. A packet that is far too late at the configured rate is not sent, also under `copies`.
 
-**Tests,** expected to fail: `open/S9-*`.
+**Tests.** `found/S9-*`, and the model's unit tests. S8's file has the sweeps: 8 of 150 thin paths report late, in place of 18.
 
-Seed 1200001446 of the swarm is this bug, and still has 13 late reports: a radio of 0.19 Mbit/s is alone for 0.4 s. Its shrunk form fails at 2b92335 too, and passes with 0.4 Mbit/s.
-`open/S9-thin-radio-while-a-relay-is-dead.toml` is that form with 0.12 Mbit/s, which gives 26 or 27 late reports on five seeds.
+**Cost.** A thin path brings reports less often, and a new peer that only this path reaches is found later while it has a queue. The wire format is the same. Not every run gains: seed 770114740 has one late report, and had none.
 
-The other figures are of 2b92335. Source files are under `crates/hawser-proto/src/`. `open/` is in `crates/hawser-sim/tests/`.
+**Left.** At 50 kbit/s one mark takes 20 ms on each hop, and a queue of 10 ms drops it if it meets one of the hop's own packets. Paths of 100 kbit/s with long round trips also still fail, for the first packets that are sent on them.
+Expected to fail: `open/S9-*`.
+
+**Tried.** No least window and no extra marks, alone, mended none of 16 seeds. A gap behind the hop's own packets doubled the failures on thin paths. A report in only every second packet gained little, and broke `reported/swarm/seed-30580155.toml`.
+
+**Lead.** A shorter control packet for thin paths. That changes the wire format.
+
+The first figures are of 2b92335. Source files are under `crates/hawser-proto/src/`. `found/` and `open/` are in `crates/hawser-sim/tests/`.

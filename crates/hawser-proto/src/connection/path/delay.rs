@@ -11,7 +11,7 @@ use crate::replay::LossCounters;
 use crate::{TICK, Time, TimeDelta};
 
 /// The shortest measurement interval. It is a little under the usual time between two reports.
-const MIN_INTERVAL: TimeDelta = TimeDelta::from_nanos(TICK.as_nanos() * 3 / 4);
+pub(super) const MIN_INTERVAL: TimeDelta = TimeDelta::from_nanos(TICK.as_nanos() * 3 / 4);
 /// The base delay rises by one part in this many of the time that passes, until a sample lowers it
 /// again. At 1 ms a second it outruns clock drift.
 const BASE_DELAY_AGEING: u64 = 1_000;
@@ -29,6 +29,8 @@ pub struct Interval {
     pub delivery_rate: f64,
     /// The highest rate at which packets arrived that had left back to back.
     pub train_rate: f64,
+    /// The same for the one train that waited longest. Jitter makes that one the slowest, and a bottleneck does not.
+    pub peak_train_rate: f64,
     /// The share of its packets that was lost, and the longest queueing delay of the others.
     pub loss: f64,
     pub peak_queue: TimeDelta,
@@ -52,6 +54,8 @@ pub struct DelayEstimator {
     start: Option<Delivered>,
     samples: Option<Samples>,
     train_rate: f64,
+    /// The raw delay and the rate of the train that has waited longest.
+    peak_train: Option<(i64, f64)>,
     /// The raw delay with no queue, in nanoseconds, and when it was last updated.
     base: Option<(i64, Time)>,
     /// One-way delays by the receiver's clock bound: each interval's mean, and its least.
@@ -91,7 +95,11 @@ impl DelayEstimator {
         let Some((base, _)) = self.base else { return };
         let time = time + TimeDelta::between_nanos(base, raw_delay) + TICK / BASE_DELAY_AGEING;
         // The base delay includes the time that a short packet takes at the bottleneck.
-        self.train_rate = self.train_rate.max((bits - SHORT_PACKET_BITS) / time.as_secs_f64());
+        let rate = (bits - SHORT_PACKET_BITS) / time.as_secs_f64();
+        self.train_rate = self.train_rate.max(rate);
+        if self.peak_train.is_none_or(|(peak, _)| raw_delay > peak) {
+            self.peak_train = Some((raw_delay, rate));
+        }
     }
 
     /// Ends the open interval, if it is long enough and has a sample. `offset` is the least that
@@ -128,12 +136,18 @@ impl DelayEstimator {
         Some(Interval {
             loss: 1.0 - arrived as f64 / covered as f64,
             train_rate: std::mem::take(&mut self.train_rate),
+            peak_train_rate: self.peak_train.take().map_or(0.0, |(_, rate)| rate),
             is_marked: end.marked > start.marked,
             peak_queue: above(most, base),
             queue: above(least, base),
             base_fell: above(old_base, base),
             delivery_rate: bits / (end.at - start.at).as_secs_f64(),
         })
+    }
+
+    /// How long a packet with this raw delay has waited in queues.
+    pub fn queue(&self, raw_delay: i64) -> Option<TimeDelta> {
+        self.base.map(|(base, _)| TimeDelta::between_nanos(base, raw_delay))
     }
 
     /// Makes the next interval's least delay the base delay.

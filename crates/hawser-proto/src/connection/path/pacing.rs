@@ -50,6 +50,8 @@ impl Restraint {
 pub struct Pacing {
     /// See [`SHORT_QUEUE_AFTER`].
     bursts_cut_short: i32,
+    /// The link is paced at its very rate, and even a [short burst](SHORT_BURST) may overflow its queue.
+    pub has_short_queue: bool,
     /// The first hop's queue, at the configured rate.
     link: Pacer,
     /// The same at the controller's rate.
@@ -75,6 +77,7 @@ impl Pacing {
     pub fn new(rate: Rate) -> Self {
         Self {
             bursts_cut_short: 0,
+            has_short_queue: false,
             link: Pacer::new(rate),
             controlled: Pacer::new(rate.scaled(CLOCK_MARGIN)),
             repairs: Pacer::new(rate),
@@ -140,6 +143,9 @@ impl Pacing {
     }
 
     fn burst(&self) -> TimeDelta {
+        if self.has_short_queue {
+            return RESUME_AT;
+        }
         let frame = self.link.time_for(FRAME_BYTES);
         let saves_sends = frame <= BURST * 2 && self.bursts_cut_short < SHORT_QUEUE_AFTER;
         if saves_sends { frame.clamp(SHORT_BURST, BURST) } else { SHORT_BURST }

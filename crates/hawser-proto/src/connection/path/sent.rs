@@ -27,6 +27,10 @@ impl SentPacket {
         Self { departure, size, stream, queued_nanos }
     }
 
+    pub fn sent_at(&self) -> Time {
+        self.departure - self.queued()
+    }
+
     /// The time from its sending to its departure. The first hop is busy all that time.
     pub fn queued(&self) -> TimeDelta {
         TimeDelta::from_nanos(self.queued_nanos.into())
@@ -43,6 +47,8 @@ pub struct SentPackets {
     /// How many of `packets` are covered.
     covered: usize,
     bytes_in_flight: usize,
+    /// The bytes of all packets that it has ever had.
+    bytes: u64,
     /// The number and departure of the oldest packet that was forgotten in flight. Without it, a cut
     /// path would never be overdue if the peer's reports are further apart than `memory`.
     oldest_forgotten: Option<(u64, Time)>,
@@ -57,6 +63,7 @@ impl SentPackets {
             packets: VecDeque::new(),
             covered: 0,
             bytes_in_flight: 0,
+            bytes: 0,
             oldest_forgotten: None,
             memory,
         }
@@ -72,6 +79,7 @@ impl SentPackets {
         }
         self.packets.push_back(packet);
         self.bytes_in_flight += packet.size;
+        self.bytes += packet.size as u64;
     }
 
     pub fn get(&self, number: u64) -> Option<SentPacket> {
@@ -101,6 +109,16 @@ impl SentPackets {
     pub fn unreported_since(&self) -> Option<Time> {
         let forgotten = self.oldest_forgotten.map(|(_, departure)| departure);
         forgotten.or_else(|| Some(self.oldest_in_flight()?.departure))
+    }
+
+    /// The packets that were sent after this one.
+    pub fn after(&self, number: u64) -> impl Iterator<Item = SentPacket> {
+        self.packets.iter().skip((number + 1).saturating_sub(self.first) as usize).copied()
+    }
+
+    /// The bytes of this packet and of all before it.
+    pub fn bytes_until(&self, number: u64) -> u64 {
+        self.bytes - self.after(number).map(|packet| packet.size as u64).sum::<u64>()
     }
 
     pub fn bytes_in_flight(&self) -> usize {

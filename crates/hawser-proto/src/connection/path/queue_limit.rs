@@ -1,0 +1,114 @@
+//! Holds data back, of any priority and under any policy, while the [predicted queue](super::bottleneck) would
+//! make the peer report losses late.
+//!
+//! Any path may be the last one a moment later, so this applies to all. But until a link has been full, the model
+//! understates its rate, and messages would be lost for nothing. So the configured rate is *trusted* where messages
+//! need it and another path can carry the marks.
+
+use super::Path;
+use super::congestion::{LEAST_SHARE, UNHINDERED_SHARE};
+use super::state::DOWN_AFTER;
+use crate::{PathState, TICK, Time, TimeDelta};
+
+/// How long after the deadline a packet may arrive, by the model. A loss must be reported within 100 ms. The rest is
+/// for the wait for the next tick, for the mark's own time on a thin link, and for errors of the model.
+const UNPROVEN_MARGIN: TimeDelta = TimeDelta::from_millis(35);
+/// A link that has been full may well get slower, and gains nothing from a queue of late packets.
+const FULL_MARGIN: TimeDelta = TimeDelta::from_millis(20);
+/// Messages do not need a path while one quicker path has so many times their rate, and the path's.
+/// A path of like size is there to take over, and the streams' rate is not yet known at their start.
+const AMPLE_CAPACITY: f64 = 2.5;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Trust {
+    /// Every other path is down, or too long for the marks.
+    #[default]
+    Sole,
+    /// It only adds redundancy.
+    Spare,
+    /// The quickest path is failing. This one is trusted unless it is still proving its rate.
+    TakesOver,
+    Needed,
+}
+
+#[derive(Debug, Default)]
+pub struct QueueLimit {
+    trust: Trust,
+    /// What one copy of all streams takes on the wire, in bits a second.
+    pub demand: f64,
+    /// When the limit last held data back.
+    reached_at: Option<Time>,
+}
+
+/// Decides which paths are trusted. `order` has their indices, quickest first.
+pub fn assign_trust(paths: &mut [Path], order: &[usize]) {
+    let is_covered = paths.iter().filter(|path| path.can_carry_marks()).count() > 1;
+    let (mut quicker_rate, mut first_state) = (0.0, None);
+    for &index in order {
+        let path = &mut paths[index];
+        let rate = path.controller.pacing_rate().0 as f64;
+        path.queue_limit.trust = if !is_covered {
+            Trust::Sole
+        } else if quicker_rate <= path.queue_limit.demand.max(rate) * AMPLE_CAPACITY {
+            Trust::Needed
+        } else if first_state == Some(PathState::Active) {
+            Trust::Spare
+        } else {
+            Trust::TakesOver
+        };
+        let state = path.state();
+        if state != PathState::Down {
+            first_state.get_or_insert(state);
+            quicker_rate = rate.max(quicker_rate);
+        }
+    }
+}
+
+impl Path {
+    /// The earliest time for the next source, repair or MTU probe.
+    pub fn data_at(&self, now: Time) -> Time {
+        let QueueLimit { trust, reached_at, .. } = self.queue_limit;
+        let bottleneck = &self.estimator.bottleneck;
+        let slack = self.estimator.max_delay() - self.least_delay();
+        if bottleneck.was_full(now) {
+            return bottleneck.data_at(slack + FULL_MARGIN);
+        }
+        let most = || slack + UNPROVEN_MARGIN;
+        match trust {
+            Trust::Needed => Time::default(),
+            Trust::TakesOver if reached_at.is_none_or(|at| now - at >= DOWN_AFTER) => {
+                Time::default()
+            }
+            Trust::TakesOver | Trust::Spare => bottleneck.data_at(most()),
+            Trust::Sole => {
+                let feedback = self.estimator.min_rtt().unwrap_or_default() + TICK;
+                bottleneck
+                    .data_at(most().max(feedback.scaled(UNHINDERED_SHARE / LEAST_SHARE - 1.0)))
+            }
+        }
+    }
+
+    /// Call it after each source and repair.
+    pub(super) fn note_queue_limit(&mut self, now: Time) {
+        if self.data_at(now) > now {
+            self.queue_limit.reached_at = Some(now);
+        }
+    }
+
+    /// The earliest time for the next control packet.
+    pub fn control_at(&self) -> Time {
+        self.pacing.control_at().max(self.estimator.bottleneck.control_at())
+    }
+
+    /// Whether one packet of this size is far too late on the two hops, even at the configured rate. It would only
+    /// hold up the mark behind it.
+    pub fn delays_marks(&self, packet_size: usize, max_delay: TimeDelta) -> bool {
+        let delay = self.least_delay() + self.estimator.link_rate.time_for(packet_size) * 2;
+        delay > max_delay + UNPROVEN_MARGIN
+    }
+
+    fn can_carry_marks(&self) -> bool {
+        self.state() != PathState::Down
+            && self.least_delay() < self.estimator.max_delay() + UNPROVEN_MARGIN
+    }
+}
