@@ -144,9 +144,10 @@ An overflow now leaves one packet of each gap as lost. Test: `a_receivers_stalls
 **Still open,** with no fix tried:
 
 - An overflow of one socket excuses the gaps of all the thread's paths, since `note_overflow` is not told the socket. Of 100 drops and 100 true losses, 2 are reported. Expected to fail: `one_sockets_overflow_hides_no_loss_of_another_path`.
-- A packet that is believed and then read counts once for its path, but twice in its stream's tally: 100 count as 198. Expected to fail: `a_packet_that_is_believed_and_then_read_counts_once_for_its_stream`.
 - A stream with a long deadline is shed after 10 to 50 ms while the thread is losing. No test shows it. In eight simulated runs with stalls, bulk with a deadline of 2 s lost nothing in the four with no alarm, and 1 to 56% in the others, where shedding was not told apart from pauses.
   With 16 cranes and stalls of 200 ms, a slower stream lost 5% with no alarm. That was not traced to this rule.
+
+**Mended later.** A packet that was believed and then read counted twice in its stream's tally: 100 as 198. `a_packet_that_is_believed_and_then_read_counts_once_for_its_stream` now passes.
 
 **Second reading of the changed tests.**
 
@@ -176,4 +177,4 @@ The checks of shed packets show no fault. A packet that is only believed never e
 
 ## Worse on real processes
 
-At e49cb26a, `stalls-receiving` missed 18% of the video and paused streams for up to 4 s, against 2.5% for 99ec7fc5 beside it. That is one run each. It is not diagnosed, and no test shows it.
+At e49cb26a, `stalls-receiving` missed 18% of the video, against 2.5% for 99ec7fc5 beside it. That was the speed of the core, and no commit: see [D2](bug-D2-passing-stall-pauses-streams.md#a-nearly-full-thread).

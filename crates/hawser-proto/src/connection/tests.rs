@@ -312,8 +312,7 @@ fn a_packet_that_is_believed_and_then_read_counts_once_for_its_stream() {
         (0..2).for_each(|_| ends.shed(&body));
     }
     let counted = count(&ends) - before;
-    println!("{counted} of 100");
-    hawser_testkit::known_bug("D1", "counted twice", || assert!(counted <= 100, "counted twice"));
+    assert!(counted <= 100, "{counted} of 100");
 }
 
 /// Both paths lack 100 packets after a stall. One socket has dropped that many, so the other path has lost its own.

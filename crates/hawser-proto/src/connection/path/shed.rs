@@ -73,6 +73,11 @@ impl ShedPackets {
         window.excuse_gap(dropped.max(skipped.count() as u64));
     }
 
+    /// Whether a packet with this number has been believed, and no gap has shown it yet.
+    pub fn has_believed(&self, number: u64) -> bool {
+        self.believed.binary_search(&number).is_ok()
+    }
+
     /// Call it when a source or a repair of this path is not authentic.
     pub fn distrust(&mut self, now: Time) {
         self.believed.clear();
