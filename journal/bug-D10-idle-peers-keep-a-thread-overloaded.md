@@ -56,12 +56,6 @@ Now each control packet decides whether its sender is excused (`Liveness::excuse
 
 **Not run:** a restart beside a full thread. By reading it takes the same steps as on an idle connection. Nor was any of this played on real processes.
 
-## Still open
-
-A stale packet excuses no silence, but a full thread with no `takeover_after` still waits a keep-alive before it calls. So it says `link_down` for a live, idle peer until then. No fix was tried for this alone.
-The attack's first draft, in which a full thread did not wait so, failed `idle_peers_do_not_keep_a_slow_thread_overloaded`.
-Expected to fail: `a_full_thread_that_has_read_stale_packets_does_not_say_that_a_live_link_is_down`. With a `keep_alive` of 5 s, the link is still down 2 s after a wait of 0.8 s.
-
 ## A last reading
 
 By another engineer, who ran nothing.
@@ -83,3 +77,41 @@ Tests: `a_swamped_thread_is_full_although_its_time_for_missing_peers_counts_as_s
 ## A last reading
 
 By reading only, a second engineer found no wrong data, lost number, panic or hang in e49cb26a, and a fast stream cannot stay sparse, since its sources are counted before they are shed. But many sparse streams with long deadlines can now be neither paused nor shed early, so other streams' commands and marks can wait behind them, and a swamped thread's own messages wait for up to 32 batches of each socket.
+
+## With the default keep-alive
+
+**How it showed.** In `stalls-idle-crowded` of `tests/faults`, 400 idle peers share a centre that has half of a core. It never resumed, and 1,968 messages had no number at its end.
+A full thread could also say `link_down` of a live, idle peer for a whole keep-alive.
+
+**Cause.** The first fix waits one keep-alive before a call. With the default of 100 ms that is no longer than before, so it did nothing. On a slow core the keep-alives alone took 70% of the thread.
+Once it was late, both ends called and woke each other, and the cranes also opened new trunks. That is three to five times the traffic, so the thread stayed late.
+
+**Fix,** for a connection with no recent message. Nothing changes on the wire. [The protocol](../docs/protocol.md#12-idle-connections) has the rules.
+
+- Beside a busy thread, a call wakes neither end, and gets one packet as its answer. Calls are then cheap, so a thread that has read stale packets calls at once. That ends the false `link_down` in a round trip.
+- A full thread's keep-alive is at least 500 ms, and its peers follow.
+- A thread whose input is late counts as full at once, so the old calls that it reads after a stall wake nothing.
+
+**Tests.** `idle_peers_let_a_thread_recover_from_a_stall`: as a scenario, 05bc39f0 misses 28% and all. `a_full_thread_that_has_read_stale_packets_does_not_say_that_a_live_link_is_down` was an expected failure.
+Three more in `connection/tests.rs` are for the single rules, and were not run without them. The third rule has no test of its own.
+
+**Real processes,** in the order of the runs. The cores' speed varied by a factor of two. All cases still count as broken, for the resuming or for losses that are reported late after the stall.
+
+| build | case | resumes after | misses from 1.12 s on | alarms |
+| --- | --- | --- | --- | --- |
+| fdb36bb2 | `stalls-idle-peers`; `-crowded` | 2.5 s; never | 34%; all | 407; 223 |
+| the first and third rule | the same, slow core | 0.8 s; never | none; all | 0; 403 |
+| the same again | `-crowded`, slow core | over 4 s | not noted | 412 |
+| all three | `-crowded`, fast core | 1.1 s | none | 0 |
+| 05bc39f0 | `-crowded`, fast core | 1.6 s | 4% of the commands | 408 |
+| all three | `stalls-idle-peers`; `-crowded` | in time; 1.1 s | none | 0 |
+| the same again | the same | in time; 1.3 s | none; 4% | 0 |
+
+No run with all three rules met a core as slow as that of the first rows. Only the simulator shows that case.
+
+**Cost.** While a thread is full, an idle connection finds a dead or restarted peer up to 400 ms later. A thread that is over 90% busy calls every 60 ms, and not 20.
+
+**Tried.** To leave a thread's own wait out of a packet's staleness avoids the false `link_down` altogether. But then a message that is lost in a long stall gets none either, which is a promise.
+
+**Still open.** After a stall the thread reads, and answers, all that its peers have sent meanwhile. That took 1 s on half a core. Expected to fail: `a_thread_with_many_idle_peers_resumes_within_500_ms_of_a_stall`.
+A lead, not tried: to drop unread the Initials and hop reports that have waited for seconds.

@@ -62,8 +62,15 @@ impl Liveness {
 
     /// Takes in a control packet. If it answers something from
     /// this end, `not_before` is the local time of that. A jump of the peer's clock then does not make
-    /// the peer seem dead for ever.
-    pub fn handle_control(&mut self, now: Time, control: &Control, not_before: Option<Time>) {
+    /// the peer seem dead for ever. A peer that answers calls without waking has no other way to show that, so
+    /// any new packet of such a one `is_answer`.
+    pub fn handle_control(
+        &mut self,
+        now: Time,
+        control: &Control,
+        not_before: Option<Time>,
+        is_answer: bool,
+    ) {
         let drifted = |(quickest, at): (i64, Time)| {
             quickest.saturating_add_unsigned((now - at).as_nanos() / (1_000_000 / MAX_DRIFT_PPM))
         };
@@ -76,7 +83,7 @@ impl Liveness {
             // A packet that is too old to be of use does not excuse the silence after it.
             let longest = if self.heard_at == now { *KEEP_ALIVE_RANGE.end() } else { TICK };
             self.interval = control.interval.clamp(TICK, longest);
-            if self.interval == TICK {
+            if self.interval == TICK || is_answer {
                 (self.answer_due, self.deaf_until) = (None, Time::default());
             } else if self.answer_due.take_if(|due| *due <= self.alive_at).is_some() {
                 // One of its keep-alives may be lost.
@@ -116,7 +123,12 @@ impl Liveness {
     }
 
     fn is_unused(&self, used_at: Time) -> bool {
-        self.newest_arrived_at - used_at > self.deadline + UNUSED_AFTER
+        self.is_unused_at(self.newest_arrived_at, used_at)
+    }
+
+    /// Whether a connection whose last message was at `used_at` has had none for about as long as makes it idle.
+    pub fn is_unused_at(&self, now: Time, used_at: Time) -> bool {
+        now - used_at > self.deadline + UNUSED_AFTER
     }
 
     /// Whether its silence counts only once it has been called.
@@ -133,6 +145,13 @@ impl Liveness {
     pub fn expect_answer(&mut self, due: Time) {
         if self.may_be_idle() {
             self.answer_due.get_or_insert(due);
+        }
+    }
+
+    /// Notes that this end asks for no more answers. One that is not late yet is no longer expected.
+    pub fn stop_asking(&mut self, now: Time) {
+        if self.unheard_for(now) <= LINK_DOWN_AFTER {
+            self.answer_due = None;
         }
     }
 
@@ -221,11 +240,11 @@ mod tests {
     #[test]
     fn a_held_packet_is_no_sign_of_life_unless_it_proves_that_the_clock_jumped() {
         let mut liveness = Liveness::new(at(0));
-        liveness.handle_control(at(10_000), &control(70_000, TICK), None);
-        liveness.handle_control(at(13_000), &control(70_020, TICK), None);
+        liveness.handle_control(at(10_000), &control(70_000, TICK), None, false);
+        liveness.handle_control(at(13_000), &control(70_020, TICK), None, false);
         assert!(!liveness.is_alive(at(13_000)) && !liveness.link_is_up(at(13_000)));
 
-        liveness.handle_control(at(14_000), &control(70_040, TICK), Some(at(13_980)));
+        liveness.handle_control(at(14_000), &control(70_040, TICK), Some(at(13_980)), false);
         assert!(liveness.is_alive(at(14_000)) && liveness.link_is_up(at(14_000)));
     }
 
@@ -234,7 +253,7 @@ mod tests {
         let (mut liveness, interval) = (Liveness::new(at(0)), TimeDelta::from_millis(250));
         let is_up = |millis| {
             if millis % 250 == 0 && millis < 5_000 {
-                liveness.handle_control(at(millis), &control(millis + 1, interval), None);
+                liveness.handle_control(at(millis), &control(millis + 1, interval), None, false);
             }
             liveness.expect_answer(at(millis + 30));
             liveness.link_is_up_for(at(millis), TimeDelta::from_millis(60))
@@ -247,7 +266,7 @@ mod tests {
     #[test]
     fn only_an_unused_connection_gives_a_full_thread_a_keep_alive() {
         let (mut liveness, keep_alive) = (Liveness::new(at(0)), TimeDelta::from_secs(5));
-        liveness.handle_control(at(1_000), &control(1_000, TICK), None);
+        liveness.handle_control(at(1_000), &control(1_000, TICK), None, false);
         assert_eq!(liveness.overdue_at_if_unused(at(400), keep_alive), at(6_000));
         for used_at in [600, 3_000] {
             assert_eq!(liveness.overdue_at_if_unused(at(used_at), keep_alive), at(1_070));
@@ -257,7 +276,7 @@ mod tests {
     #[test]
     fn an_idle_peer_is_dead_only_once_it_has_failed_to_answer() {
         let mut liveness = Liveness::new(at(0));
-        liveness.handle_control(at(1_000), &control(1_000, TimeDelta::from_secs(1)), None);
+        liveness.handle_control(at(1_000), &control(1_000, TimeDelta::from_secs(1)), None, false);
         assert!(liveness.is_alive(at(1_900)));
         liveness.expect_answer(at(1_950));
         assert!(liveness.is_alive(at(2_050)) && !liveness.is_alive(at(2_051)));

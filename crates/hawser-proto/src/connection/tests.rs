@@ -421,5 +421,54 @@ fn a_full_thread_that_has_read_stale_packets_does_not_say_that_a_live_link_is_do
         ends.ends[1].session.as_ref().unwrap().liveness.link_is_up(ends.now)
     });
     assert!(is_up_later, "a keep-alive does not bring it up");
-    hawser_testkit::known_bug("D10", "still down", || assert!(is_up, "still down"));
+    assert!(is_up, "still down");
+}
+
+/// Hundreds of connections that woke for a call would keep the thread full.
+#[test]
+fn a_call_wakes_neither_end_of_an_unused_connection_beside_a_full_thread() {
+    for full in 0..2 {
+        let mut ends = Ends::woken_with_a_full_thread(full);
+        ends.run(1_000, false);
+        // Each end misses one keep-alive, and its first calls are lost.
+        let delay = std::mem::replace(&mut ends.delay, |_, _| None);
+        while !ends.ends.iter().all(|end| end.search.is_on()) {
+            ends.run(1, false);
+        }
+        ends.delay = delay;
+        for _ in 0..1_000 {
+            ends.run(1, false);
+            assert!(ends.ends.iter().all(|end| end.activity.is_idle()), "end {full} is full");
+        }
+        assert!(ends.seems_alive_at(0) && ends.seems_alive_at(1), "end {full} is full");
+    }
+}
+
+/// The answers to its last calls are lost, and the full thread has not woken, so no other packet comes.
+#[test]
+fn an_end_that_has_been_busy_does_not_take_a_full_thread_for_dead() {
+    let mut ends = Ends::woken_with_a_full_thread(1);
+    ends.run(1_000, false);
+    let now = ends.now;
+    ends.ends[0].keep_busy(now, TimeDelta::from_millis(300));
+    for step in 0..1_000 {
+        ends.is_deaf = step > 270;
+        ends.run(1, false);
+        assert!(ends.seems_alive_at(0), "after {step} ms");
+    }
+    ends.run(200, true);
+    assert!(!ends.seems_alive_at(0), "the answers hide its death");
+}
+
+#[test]
+fn both_ends_send_fewer_keep_alives_while_a_thread_is_full_and_the_connection_is_unused() {
+    let mut ends = Ends::new(2, 1);
+    let intervals = |ends: &mut Ends, is_full| {
+        ends.ends[1].set_full(is_full);
+        ends.run(3_000, false);
+        assert!(ends.seems_alive_at(0) && ends.seems_alive_at(1));
+        ends.ends.each_ref().map(|end| end.activity.next_tick() - end.activity.last_tick())
+    };
+    assert_eq!(intervals(&mut ends, true), [TimeDelta::from_millis(500); 2]);
+    assert_eq!(intervals(&mut ends, false), [DEFAULT_KEEP_ALIVE; 2]);
 }
