@@ -44,3 +44,48 @@ The backlog outlasted the 400 ms, because the senders took the sockets' overflow
 ## The attack on the second fix
 
 See [D1](bug-D1-deferred-connection-never-catches-up.md#the-attack-on-the-second-fix). With f3b750cf, `stalls-receiving` and `stalls-busy` raised no alarm on the quieter machine, but still missed 0.8 and 0.9%.
+
+## A nearly full thread
+
+**How it showed.** `stalls-receiving` missed 18% at e49cb26a, with pauses of seconds, and 2.5% at 99ec7fc5 beside it. That looked like a regression.
+
+**It was not one.** The speed of this machine's cores changes by a factor of two within minutes: the same calm load took 23% of a core in one run, and 51% in another. The case fills 60 to 98% of a thread accordingly.
+In four runs in a row, 05bc39f0 missed 5.7%, 99ec7fc5 37%, f3b750cf 2.9% and 05bc39f0 5.1%. On a fast core, 05bc39f0 missed 0.03% of `stalls-busy`, and 44% on a slow one.
+The simulator shows no added traffic (a wire ratio of 3.14 against 3.16) or work (0.62 cores against 0.61) for such a load. A real centre's profile is flat, also after a stall.
+
+**But the centre's traces showed a bug,** which made a slow core cost so much. A nearly full thread has to shed to work off a stall, and what it sheds counts as growth. So a stall of 31 ms paused 12 of 31 streams.
+From then on the thread counted as full, and no stall was excused at all. One of 26 ms paused 19 more. So each stall renewed the pause. The excuse also missed the first 25 ms of a stall between two turns, and all of one by the hypervisor.
+
+**Fix.** `endpoint/recovery.rs`. A stall is one step of a turn, or a gap between two with input waiting, of over 10 ms. If the thread had kept up until then, it pauses nothing until it has caught up. A full one takes only its smallest step, and only if the wait grows.
+That ends after 400 ms, or when the wait has grown by three times the stall's length. It sheds as before meanwhile.
+
+**Tests.** Both were played as scenarios with the rule switched off. `recovery.rs` has a unit test for each limit.
+
+| test | without | with |
+| --- | --- | --- |
+| `frequent_stalls_pause_nothing_on_a_thread_that_is_all_but_full` | 11 alarms, 16% missed | none, 2.2% |
+| `stalls_pause_hardly_more_streams_on_a_thread_that_has_paused_some` (13 alarms with no stalls) | 30 alarms | 16 |
+
+**Real processes,** in turns, on ten cores of a busy machine. Timing was spoiled in every run, and **P34 held in none with the fix.** It held twice at 05bc39f0, on the fastest cores. With no alarm the rule does nothing.
+"Busy" is the centre's share of its core in the first second, before any stall. The drafts are those under "Tried".
+
+| case | with the fix: busy, video missed, alarms | without |
+| --- | --- | --- |
+| `stalls-receiving`, first draft, against its own build | 80%, 7.7%, 32; 94%, 9.5%, 90 | 81%, 15%, 186; 91%, 11%, 156 |
+| `stalls-busy`, second draft | 71%, 0.16%, 0 | 74%, 0.03%, 0 |
+| `stalls-receiving`; `stalls-busy`, third draft | 58%, 0.15%, 0; 79%, 0.04%, 0 | 58%, 0.23%, 0; 69%, 0.006%, 0 |
+| the same, as it is | 70%, 0.05%, 0; 76%, 0.05%, 0 | 62%, 0.01%, 0; 65%, 0.15%, 0 |
+| `stalls-receiving` again | 54%, 0.09%, 0 | 58%, 0.90%, 0 |
+
+In three pairs of `overload-receiving`, commands missed 0.65, 0 and 0.21% with the fix, and 0, 0.11 and 0.17% at 05bc39f0. Four seconds of 15 had no whole video, against three. The alarm took 483 to 610 ms, against 107 to 305.
+
+**Cost.** An overload that begins with a stall is met later, by a few times the stall's length. On that machine it was about 300 ms.
+
+**Tried.**
+
+- To shed all bulk until the queue is gone. It lost more (8.6% against 2.3% with stalls of 45 ms), and no less from 100 ms after a stall. Four real runs with and without it missed 1.9 to 28%.
+- First draft: to take any turn of over 10 ms for a stall. An overload begins with such turns, and one seed then lost 1.2% of its commands.
+- Second draft: no limit on the growth. In four real runs of `overload-receiving` the alarm took 96 to 692 ms, and 0 to 20% of the commands missed. 05bc39f0 had 92 to 313 ms, and 0.04 to 12%.
+- Third draft: no step at all on a full thread. In three such runs, 10 seconds of 15 had no whole video, against 5. Commands missed 0 to 1.0%, against 0.1 to 9.4%.
+
+What a nearly full thread still misses after a stall is [D1](bug-D1-deferred-connection-never-catches-up.md).

@@ -169,6 +169,20 @@ fn a_stall_in_each_second_pauses_nothing_on_a_nearly_full_thread() {
     assert!(alarms(&outcome) == 0, "it pauses");
 }
 
+/// It has to shed to work off each stall. That is no sign of an overload.
+#[test]
+fn frequent_stalls_pause_nothing_on_a_thread_that_is_all_but_full() {
+    let outcome = play(Receiver, &with_commands(19), (2.0, 5.0), &stalls(30, 450));
+    assert!(alarms(&outcome) == 0, "it pauses");
+}
+
+#[test]
+fn stalls_pause_hardly_more_streams_on_a_thread_that_has_paused_some() {
+    let [calm, stalled] = [String::new(), stalls(45, 700)]
+        .map(|thread| alarms(&play(Receiver, &with_commands(26), (2.0, 5.0), &thread)));
+    assert!(calm > 0 && stalled <= calm * 3 / 2, "{stalled} alarms against {calm}");
+}
+
 #[test]
 fn short_stalls_that_cost_no_message_pause_nothing() {
     let outcome = play(Sender, &cranes(14), (0.8, 4.8), &stalls(10, 40));
