@@ -106,6 +106,7 @@ Three more in `connection/tests.rs` are for the single rules, and were not run w
 | 05bc39f0 | `-crowded`, fast core | 1.6 s | 4% of the commands | 408 |
 | all three | `stalls-idle-peers`; `-crowded` | in time; 1.1 s | none | 0 |
 | the same again | the same | in time; 1.3 s | none; 4% | 0 |
+| with the fixes of D3 | `-crowded` | 1.2 s | 2% of one stream | 0 |
 
 No run with all three rules met a core as slow as that of the first rows. Only the simulator shows that case.
 

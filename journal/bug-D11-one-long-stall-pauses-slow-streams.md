@@ -29,3 +29,7 @@ D2 is about short stalls that repeat, and [D10](bug-D10-idle-peers-keep-a-thread
 ## The attack on the fix
 
 See [D1](bug-D1-deferred-connection-never-catches-up.md#the-attack-on-the-second-fix). The first case was not played again.
+
+## The first case again
+
+With the later fixes of [D2](bug-D2-passing-stall-pauses-streams.md#a-nearly-full-thread) and D10, `cranes-paused` held. That is one run, on fast cores, and no older build was played beside it.

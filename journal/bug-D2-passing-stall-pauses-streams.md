@@ -66,7 +66,7 @@ That ends after 400 ms, or when the wait has grown by three times the stall's le
 | `frequent_stalls_pause_nothing_on_a_thread_that_is_all_but_full` | 11 alarms, 16% missed | none, 2.2% |
 | `stalls_pause_hardly_more_streams_on_a_thread_that_has_paused_some` (13 alarms with no stalls) | 30 alarms | 16 |
 
-**Real processes,** in turns, on ten cores of a busy machine. Timing was spoiled in every run, and **P34 held in none with the fix.** It held twice at 05bc39f0, on the fastest cores. With no alarm the rule does nothing.
+**Real processes,** in turns, on ten cores of a busy machine. Timing was spoiled in every run, and **P34 held only on the fastest cores:** once with the fix, and three times at 05bc39f0. With no alarm the rule does nothing.
 "Busy" is the centre's share of its core in the first second, before any stall. The drafts are those under "Tried".
 
 | case | with the fix: busy, video missed, alarms | without |
@@ -76,8 +76,10 @@ That ends after 400 ms, or when the wait has grown by three times the stall's le
 | `stalls-receiving`; `stalls-busy`, third draft | 58%, 0.15%, 0; 79%, 0.04%, 0 | 58%, 0.23%, 0; 69%, 0.006%, 0 |
 | the same, as it is | 70%, 0.05%, 0; 76%, 0.05%, 0 | 62%, 0.01%, 0; 65%, 0.15%, 0 |
 | `stalls-receiving` again | 54%, 0.09%, 0 | 58%, 0.90%, 0 |
+| and with the fixes of D3 | 53%, 0.015%, 0 | 65%, 0.008%, 0 |
 
 In three pairs of `overload-receiving`, commands missed 0.65, 0 and 0.21% with the fix, and 0, 0.11 and 0.17% at 05bc39f0. Four seconds of 15 had no whole video, against three. The alarm took 483 to 610 ms, against 107 to 305.
+In a last pair, with the fixes of D3, no command missed against 0.19%, and the alarm took 92 against 75 ms. Both had a second with no whole video.
 
 **Cost.** An overload that begins with a stall is met later, by a few times the stall's length. On that machine it was about 300 ms.
 
