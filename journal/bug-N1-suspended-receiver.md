@@ -30,6 +30,13 @@ With the time asleep left out of the clock, both unit tests failed. The test on 
 C's event has one more field, at its end. Test: `an_expiry_that_is_kept_through_a_suspension_has_passed`, from C.
 
 **No fix for a kept number on `CLOCK_MONOTONIC`.** The application compares two numbers and calls nothing. Both are the same with and without the suspension. That leaves a gateway's frames, whose readers would break on another clock.
-Such an application can see a suspension itself, as [the guide](../docs/clocks.md#from-where-to-where) says. A `late` frame after waking was not tried; it would come behind the message.
+Such an application can see a suspension itself, as [the guide](../docs/clocks.md#from-where-to-where) says.
 
 One more engineer read this, and found no fault. The library allocates C's event, so older programs are not affected by its new field; a new program can check `size`. No real host was suspended.
+
+## The third attempt
+
+**A gateway's frames are no longer silently late.** At its first upkeep after waking, within 50 ms, a framed gateway names as `late` what it handed over in the last deadline before the suspension. Test:
+`a_frame_whose_time_stood_still_in_a_suspension_is_named_as_late`, on a real process with simulated clocks. **Cost:** the report comes behind the messages, and also names those that the application had used in time.
+
+The proof for a kept number was read again, and holds. No fix is left to try.

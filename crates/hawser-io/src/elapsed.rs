@@ -56,6 +56,11 @@ impl<K: Fn(clockid_t) -> i64> Elapsed<K> {
         Sample { now: raw + slept.max(known), boot }
     }
 
+    pub(crate) fn last_wake(&self) -> Option<u64> {
+        self.sample();
+        self.woke_by.load(SeqCst).try_into().ok()
+    }
+
     /// What `CLOCK_MONOTONIC` reads at `time`, or a little less.
     pub(crate) fn to_monotonic(&self, time: u64) -> u64 {
         time.saturating_add_signed(-self.lead().1)

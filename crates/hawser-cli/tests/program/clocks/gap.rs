@@ -18,9 +18,21 @@ use crate::quickstart::{Quickstart, RECEIVER, SENDER};
 /// What the application learns of a message with a deadline of 2 s that waits through a gap of 2.5 s. And whether
 /// the receiver had to learn of the gap from its samples.
 fn fate_after_a_gap(kind: &[u8]) -> (&'static str, bool) {
+    fate_of_one_that_waits(Waits::InTheReceiver, kind)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Waits {
+    InTheReceiver,
+    /// Its deadline is of 10 s, so that it is still valid when the gap begins.
+    InTheApplication,
+}
+
+fn fate_of_one_that_waits(waits: Waits, kind: &[u8]) -> (&'static str, bool) {
+    let deadline = if waits == Waits::InTheReceiver { "\"2s\"" } else { "\"10s\"" };
     let quickstart = Quickstart::new();
     let fixture = &quickstart.fixture;
-    ["sender.toml", "receiver.toml"].iter().for_each(|it| fixture.edit(it, "\"60ms\"", "\"2s\""));
+    ["sender.toml", "receiver.toml"].iter().for_each(|it| fixture.edit(it, "\"60ms\"", deadline));
     fixture.edit("receiver.toml", "#framed", "framed");
     fixture.write("gap.c", include_str!("gap.c"));
     fixture.write("gap", "-");
@@ -35,12 +47,23 @@ fn fate_after_a_gap(kind: &[u8]) -> (&'static str, bool) {
     let sender = quickstart.start_end("sender");
     sender.wait_for(|event| matches!(event, Event::NewEpoch { .. }));
 
+    let send = || application.send_to(b"stop", quickstart.address(SENDER)).unwrap();
+    if waits == Waits::InTheApplication {
+        let mut bytes = [0; 100];
+        send();
+        eventually("it is handed over", || {
+            let len = application.recv(&mut bytes).unwrap();
+            matches!(Frame::parse(&bytes[..len]).unwrap().body, Body::Message { .. })
+        });
+    }
     receiver.signal(Signal::STOP);
     let states = format!("cat /proc/{}/task/*/status | grep ^State", receiver.pid());
     eventually("it has stopped", || {
         crate::namespace::run(&states).lines().all(|it| it.contains("stop"))
     });
-    application.send_to(b"stop", quickstart.address(SENDER)).unwrap();
+    if waits == Waits::InTheReceiver {
+        send();
+    }
     thread::sleep(Duration::from_millis(2_500));
     File::options().write(true).open(fixture.path("gap")).unwrap().write_all(kind).unwrap();
     receiver.signal(Signal::CONT);
@@ -68,6 +91,11 @@ fn fate(application: &UdpSocket) -> &'static str {
 #[test]
 fn a_message_that_waited_in_a_suspended_receiver_is_lost() {
     assert_eq!(fate_after_a_gap(b"s"), ("lost", false));
+}
+
+#[test]
+fn a_frame_whose_time_stood_still_in_a_suspension_is_named_as_late() {
+    assert_eq!(fate_of_one_that_waits(Waits::InTheApplication, b"s").0, "named as late");
 }
 
 #[test]
