@@ -159,9 +159,28 @@ The simulated thread follows the gateway's new steps.
 In `stalls-sending`, the draft without cause 5 paused streams after two stalls, and missed 0.76%. With it there was no alarm, and 0.012% missed. One crane missed 0.106%, which still breaks P34.
 In two of the first runs, all three relays were overloaded just after the peak, and commands missed for 0.45 s. They shared their cores with builds, and it did not happen on the idle ones.
 
-**Cost.** A `shed` line can come 250 ms later, and a process that is killed loses those. A sender that is just full reports more losses of a long stall late (about 250 against 140), since it no longer pauses streams for it.
+**Cost.** A `shed` line can come 300 ms later, and a process that is killed loses those. A sender that is just full reports more losses of a long stall late (about 250 against 140), since it no longer pauses streams for it.
 An overload that begins with a stall can be paused up to 400 ms later; it is shed meanwhile.
 
 **Tried, and left out.** The rule of the 60 ms on a thread that is not full too: stalls of 140 ms then cost 17% where they cost 13%, and most late reports stayed.
 
 **Still open.** The four expected failures. On the slowest cores here, a quarter of one is not enough for the control packets and commands of 48 cranes, and commands then miss throughout.
+
+## The attack on the third fix
+
+**Numbers.** No wrong number was found. By reading: a close, a reload that keeps the socket, a new epoch, a pause by the peer, a refused filter, and the runs of `shed` in two-way UDP.
+A stream that gets only a count stays in the list for the next turn, with any adapter, so none stays discarding or unfed.
+`each_message_keeps_the_number_of_its_place_through_pauses` is new. It floods eight gateways of a real sender that is stopped again and again. With the drops left out that are taken before a backlog, it failed three times of three.
+It passed 18 times of 18, three at once on two busy cores. It cannot force a pause, and it hardly reaches a resumption with a socket that is not yet empty. Only the unit test covers that.
+
+**One small fault, mended.** If the last read of a paused socket was a full batch, the socket was empty, but still counted what it read as dropped. The first messages after the pause were then lost, with their numbers.
+Test: `a_socket_that_is_found_empty_counts_no_later_datagram_as_dropped`.
+
+**The simulated thread was too kind.** A stream that ran again sent the messages that the kernel had dropped meanwhile. They are now lost, as in a gateway. No limit was changed.
+`stalls_do_not_pause_more_and_more_at_a_sender_that_is_just_full` then misses 15.7%, and may miss 19. Its seeds give 12 to 20% each, so a change to the sender can tip it.
+The simulator still feeds such a stream as soon as it has messages, where a gateway waits for 15 ms.
+
+**Frequent stalls hide no overload.** Stalls of equal length renew the excuse each time. But with 26 and 40 cranes, and stalls of 15 to 40 ms in each 60 to 400, the sender paused in every run, and delivered within a point as much as 05bc39f0, or more.
+With the first seed, 40 cranes kept 7 videos whole against 13 in one pattern. With three more seeds they kept 11 or 12, against 6 to 12.
+
+Not tried: stalls together with an overload on real processes, and the new tests in virtual time with each rule taken out.

@@ -346,12 +346,13 @@ impl ThreadDriver<'_, '_> {
                 return self.spend(self.core.keys.read_us);
             }
             let was_ahead = std::mem::take(&mut end.is_ahead);
-            if was_ahead && !is_paused {
-                end.ingress.overflow += std::mem::take(&mut end.ingress.waiting).len() as u64;
+            if !is_paused {
+                // What the kernel has dropped is lost, although the stream runs again.
+                let kept = if was_ahead { 0 } else { in_socket };
+                end.ingress.overflow += end.ingress.waiting.drain(kept..).len() as u64;
             }
             end.undiscarded = is_paused.then_some(0);
-            let read =
-                if is_paused || was_ahead { waiting.min(1 + in_socket) } else { waiting } as f64;
+            let read = waiting.min(1 + in_socket) as f64;
             let sealed = stream.send_waiting(now, &self.core.clock, end, connection) as f64;
             self.spend(read * self.core.keys.read_us + sealed * self.core.keys.message_us);
         }
