@@ -70,3 +70,6 @@ By reading only, a second engineer found no wrong data, lost number, panic or ha
 
 **A fault in the wait.** It also held the repairs back for a quicker path that was healthy but not active, as after a cut has healed, or when it is left out for its MTU. It no longer does. Nobody has attacked that change, and it has no test of its own.
 It was found when `frames_keep_their_spacing_through_a_fibre_cut` failed. That test's own weakness is [N17](bug-N17-false-late.md). Waits of 0.5 and 2 s failed it too, and with no margin at all the two tests above failed.
+
+**A second reader** of that change (55cb4062) found it right, and added its case to `long_fades_get_more_repairs_only_once_a_cut_has_had_time_to_show_a_queue`.
+By reading: `failing_for` is also zero at the very instant of a failure, so a plan that is made then has the added repairs, until the next one. That was not measured, and was left.

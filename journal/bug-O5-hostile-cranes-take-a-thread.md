@@ -52,3 +52,7 @@ Not tried: hostile cranes on real processes, and cranes that change their rate t
   The thread resumes streams until it is 93% busy, and such a thread has a queue. To keep 1 ms it would have to leave honest streams paused that it can carry, since it cannot tell which are honest.
 - **The stream of low priority.** No rule can mend this. Twenty honest cranes with video of high priority send exactly what the hostile ones of that test do, and for them the promise of priority demands that the upload is paused.
   Only the receiver's own configuration could tell the two apart.
+
+## A second reader
+
+e94edd5d was read by another engineer, who found no fault. It weakens no existing test. The quarter is of all that is offered, with the paused streams, so in a deep overload false claims can take more than a quarter of what the thread carries. That was not played.

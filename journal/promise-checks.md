@@ -534,3 +534,17 @@ A release build, on busy cores, at a load of about 180. Each case ran once, and 
 
 With the later fixes of X1, X2, X4, X5, X7 and O8, and the other changes up to eecd34ba, 1,000 runs of the swarm from seed 1,730,000,000 pass.
 400 port days from 1,731,000,000 miss 0.0008% at a wire ratio of 3.09, as at 05bc39f0.
+
+## 2027-01-05, at 5725db5d: the six starred cases again
+
+A release build, played once each by an engineer who did not write it. These runs replace no verdict of 05bc39f0. The ten cores had no other work, but the machine's load was 95 to 130, and the timing was spoiled in all six.
+**Every promise held, and no end raised `overloaded`.** That fits the guess that the builds had taken the ends' cores. It does not prove it, since the build is newer too.
+
+| case | here | stalls of the checker | 05bc39f0 |
+| --- | --- | --- | --- |
+| `idle` | 0.053% of the video; one crane 0.14% | 10 | 14 to 35% in three wakes |
+| `cut-fibre` | video up to 0.005% | 17 | 1.3% |
+| `cut-often` | video up to 0.025%; 2 commands of 20,608 | 43 | 2.7% |
+| `relay-faults` | nothing missed | 18 | 0.29% |
+| `restarts` | no late report; afterwards 0.018% of the video, and one crane 0.14% | 33 | 750 late reports; 0.19% |
+| `storm` | at most 243 ms to resume | 56 | 4.2 s |
