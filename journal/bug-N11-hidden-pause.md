@@ -146,3 +146,9 @@ By another engineer, who ran nothing.
 **The new excuses of `random_pauses.rs` are stricter.** The old ones were too wide. Each new one lies within an old one (at most 104 ms beside a fibre that is well, against 110), and the seeds and days are the same.
 
 The bound on a doubt's wait shows no silently late message, overflow or hang. A fall that the wall clocks excuse is at most their slack of 0.6 ms.
+
+## A third attempt, not merged
+
+**A fix is left to try.** One was built for a delay that has just grown, for a sender's pause in the 60 ms, and for a sender's pause just before the receiver's. Its tests failed before and pass with it,
+and of 600 pauses on lossy radios 11 made a message silently late, against 22. It was left out because two fault tests then fail, and there was no time to trace them:
+`congestion/busy-host.toml` has 0.999798 on time where 0.9998 is needed, and `congestion/jitter-spells.toml` 0.999742 where 0.99975 is. On three other seeds each, a draft of it missed no more than 05bc39f0.
