@@ -2,11 +2,15 @@
 //!
 //! The forecast takes losses for chance, but a relay can choose what it drops. So the sound paths carry just what they
 //! would after the cut of such a path. That one keeps its usual share, and whatever it delivers is a gain.
+//!
+//! A budget has no room for two plans, so there such a path loses its share. But an honest queue drops much too, and
+//! the other paths may be poor. Then an urgent stream has both plans anyway, and any other goes back to the path
+//! as soon as that stops dropping.
 
 use arrayvec::ArrayVec;
 
 use super::allocate::{Allocation, Share};
-use super::estimate::{COVER_FAILURE, PathEstimate};
+use super::estimate::{COVER_FAILURE, LOSSY, PathEstimate};
 use super::ratios::Goal;
 use crate::{MAX_PATHS, PathState};
 
@@ -24,8 +28,14 @@ pub fn with_droppers_cut(
     let usable = paths.iter().filter(|it| !it.is_down());
     let least = usable.clone().map(PathEstimate::failure).fold(1.0, f64::min);
     let heavy = COVER_FAILURE.max(least * MUCH_WORSE);
-    let drops =
-        |it: &PathEstimate| !it.is_down() && (it.has_dropped || it.proven_loss >= Some(heavy));
+    let is_marked =
+        |it: &PathEstimate| it.is_singled_out || it.has_dropped || it.proven_loss >= Some(heavy);
+    let is_replaced = usable.clone().any(|it| !is_marked(it) && can_carry(it));
+    let has_one_plan = goal.redundancy.budget.is_some() && (is_replaced || !goal.urgent);
+    let is_forgiven = |it: &PathEstimate| {
+        has_one_plan && !is_replaced && !it.is_singled_out && it.short_term_loss < heavy
+    };
+    let drops = |it: &PathEstimate| !it.is_down() && is_marked(it) && !is_forgiven(it);
     let mut sound = usable.filter(|it| !drops(it));
     if !paths.iter().any(drops) || sound.clone().map(|it| it.capacity).sum::<f64>() < 1.0 {
         return allocate(paths);
@@ -34,8 +44,8 @@ pub fn with_droppers_cut(
         let judge = |it: &PathEstimate| if drops(it) { PathEstimate { state, ..*it } } else { *it };
         allocate(&ArrayVec::<_, MAX_PATHS>::from_iter(paths.iter().map(judge)))
     };
-    // A budget has no room for two plans. It is spent on the active paths first.
-    if goal.redundancy.budget.is_some() {
+    // The budget is spent on the active paths first.
+    if has_one_plan {
         return allocate_as(PathState::Suspect);
     }
     let (mut allocations, usual) = (allocate_as(PathState::Down), allocate(paths));
@@ -48,4 +58,9 @@ pub fn with_droppers_cut(
         }
     }
     allocations
+}
+
+/// Whether a path could carry the stream alone, and well.
+fn can_carry(path: &PathEstimate) -> bool {
+    path.capacity >= 1.0 && path.failure() < COVER_FAILURE && path.late < LOSSY
 }
