@@ -44,8 +44,9 @@ impl SingledOut {
         for ((watch, path), &arrived) in self.0.iter_mut().zip(&*paths).zip(arrived) {
             // Beside a newer report, an old count would make packets in flight seem lost.
             if path.was_reported_at(stamp) {
-                let covered = path.estimator.covered_by_stream.get(stream);
-                let reading = Reading { covered, arrived, path: path.estimator.counters() };
+                let counts = &path.estimator.covered_by_stream;
+                let (covered, queued) = (counts.all.get(stream), counts.queued.get(stream));
+                let reading = Reading { covered, queued, arrived, path: path.estimator.counters() };
                 watch.add(now, reading, path.estimator.loss.recent.burst());
             }
         }
@@ -57,7 +58,7 @@ impl SingledOut {
             let alarm = is_guilty.then_some(Alarm::StreamDropped { path: path.index });
             // A fade of the other streams puts the alarm off, but does not start its wait again.
             let (lost, sent) = watch.others;
-            if !is_guilty || lost < sent * OTHERS_LOSS {
+            if !is_guilty || (lost < sent * OTHERS_LOSS && !watch.may_overflow()) {
                 path.dropped_streams +=
                     u64::from(watch.alarm.update(now, (alarm, ALARM_AFTER), events));
             }
@@ -78,14 +79,17 @@ struct Watch {
     proved_at: Option<Time>,
     /// The path's other packets since the dropping began: those that were lost, and all.
     others: (f64, f64),
+    /// The same for the stream's own, if all that were queued are taken to be lost, and are left out.
+    unqueued: (f64, f64),
     alarm: LastingAlarm,
 }
 
 /// The totals of one report.
 #[derive(Clone, Copy)]
 struct Reading {
-    /// The stream's packets that it covers, and those of them that have arrived.
+    /// The stream's packets that it covers, those of them that were queued, and those that have arrived.
     covered: u16,
+    queued: u16,
     arrived: u16,
     path: LossCounters,
 }
@@ -104,15 +108,24 @@ impl Watch {
         let path_loss = all_lost / all.max(1.0);
         let others = (all - f64::from(covered)).max(0.0);
         if !self.proved_within(now, OVER_AFTER) {
-            self.others = (0.0, 0.0);
+            (self.others, self.unqueued) = Default::default();
         }
         self.others = (self.others.0 + all_lost - lost, self.others.1 + others);
+        let queued = f64::from(after.queued.wrapping_sub(before.queued));
+        self.unqueued.0 += lost - queued;
+        self.unqueued.1 += f64::from(covered) - queued;
         let excess = lost - f64::from(covered) * (path_loss.max(0.0) + ALLOWANCE);
         let proof = PROOF_PACKETS + PROOF_BURSTS * burst;
         self.excess = (self.excess + excess).clamp(0.0, 2.0 * proof);
         if excess > 0.0 && self.excess >= proof {
             self.proved_at = Some(now);
         }
+    }
+
+    /// Whether a full queue would explain the stream's losses. A short one overflows with no sign of congestion.
+    fn may_overflow(&self) -> bool {
+        let (lost, sent) = self.unqueued;
+        lost < sent * OTHERS_LOSS + PROOF_PACKETS
     }
 
     fn proved_within(&self, now: Time, time: TimeDelta) -> bool {
@@ -136,7 +149,8 @@ mod tests {
             };
             // The counts wrap in the second tally.
             let total = |each: u16| each.wrapping_mul(tally).wrapping_sub(10);
-            let reading = Reading { covered: total(50), arrived: total(stream_arrived), path };
+            let reading =
+                Reading { covered: total(50), queued: 0, arrived: total(stream_arrived), path };
             watch.add(Time::default(), reading, 1.0);
         }
         watch.proved_at.is_some()
