@@ -1,11 +1,18 @@
 # S16. After a short outage, the repairs of an urgent stream stall the others
 
-Status: open
+Status: fixed
 
-**How it shows.** Seed 1300020897 of the swarm has one path, which is out for 0.23 s, and deadlines of 785 ms. Two streams of normal priority then stall for 0.7 s. The stream of high priority loses nothing.
+**How it showed.** Seed 1300020897 of the swarm has one path, which is out for 0.23 s, and deadlines of 785 ms. A stream of normal priority then stalled for 850 ms. It missed 29%, against 7% at 99ec7fc5.
 
-**Cause.** An outage is left out of the loss rate only if it is longer than the deadline (`connection/path/estimator.rs`). This one makes the rate 54%, so the urgent stream sends two repairs for each source. That takes the whole link until the rate has decayed.
+**The cause.** An outage that is shorter than the deadline counts in the loss rate, which becomes 55%. So the stream of high priority sends two dense repairs for each source.
+The repairs for a gap (K6) came on top of those, and together they took the whole link.
 
-**Lead.** Leave out every outage of over 100 ms, and let the repairs for a gap (K6) fill it. No fix was tried.
+**The fix.** A source and two repairs stay the most that a path sends for a symbol. Beyond that, a repair for a gap takes the place of a dense one (`schedule/queue.rs`).
 
-**Tests,** expected to fail: `open/S16-*`, in `crates/hawser-sim/tests/`. The source file is under `crates/hawser-proto/src/`.
+**The tests.** `found/S16-*` failed before. Two tests in `queue.rs` check the exchange, and that its debt ends with the tick.
+
+**The first case** passes. The stream misses 7% again, and the urgent one nothing.
+
+**The cost.** None was measured. **Not tried:** to leave such an outage out of the loss rate. The repairs for a gap follow that rate, so they would need one of their own.
+
+Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. All figures are from the simulator.
