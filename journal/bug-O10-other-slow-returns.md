@@ -47,7 +47,7 @@ application's next message left no margin. The test of a fade passed or failed b
 **The second fix.** The console that takes sends an Invite for each stream that it receives, beside its key confirmation. The crane then starts those streams at once, and repeats their Opens until they are accepted.
 Only a take does this, so no other session starts differently. The same 24 takes need 205 to 268 ms. With the fibre alone cut, 60 takes need 132 to 141 ms.
 
-**Cost.** A new control frame, which an older crane skips. If the console removes a stream within a round trip of its take, the crane's first messages have numbers that nobody reports. That epoch's end is not clean.
+**Cost.** A new control frame, which an older crane skips. See also [the attack](#the-attack-on-the-invite).
 
 **Fresh seeds.** Of 500 for each of the three swarms of consoles, seed 73211 failed as `MixedEpochs` in two. By its trace that was the checker's fault. A console was paused after its Invite, and the crane began that epoch and later left it.
 The console woke four seconds later, began the epoch, and rightly reported its 24 messages as lost. The checker took only an epoch that had begun *before* the crane left it for a displaced one. It now takes this one too, with a list of consoles. The seed is a test.
@@ -78,3 +78,25 @@ By a second engineer, by reading only, on the repeated Response. No fault was fo
 The microwave test has the same 24 phases, seeds and limit as before. The renamed file has the same content and the same expected words.
 
 A form of the test of a fade that left the application's wait out, with a limit of 296 ms, was once taken back: its second reader showed that it passes takes of up to 304 ms.
+
+## The attack on the Invite
+
+**Found and fixed: two new ways to lose numbered messages with no report.** An Accept promises that each number is accounted for, and the Invite did not.
+
+| case | was | now |
+| --- | --- | --- |
+| The console closes or replaces a stream between its Invite and the crane's Open | 18 messages had no report | The stream stays, as any closing one does. It accepts that Open, and asks for the last number. A name has one Invite in a session, so the deadline cannot change under it |
+| The crane closes a stream, and a fade takes all its Opens for 210 ms | 10 messages had no report | The closed stream repeats its Open until that is answered, and then its closing Mark |
+
+**Tests.** `a_stream_that_the_console_removes_after_it_has_invited_it_reports_every_number` and `a_stream_that_the_crane_closes_while_all_its_opens_are_lost_reports_every_number` failed before the fix.
+`no_close_during_a_take_leaves_a_number_unreported` and `an_invited_stream_takes_its_open_although_another_has_replaced_it` were written after it; the first also passed 1,000 seeds.
+`the_crane_is_told_if_the_console_has_removed_...` demanded the unreported end. Its assertions are now in `the_crane_is_told_if_a_stream_that_was_invited_has_closed_during_an_outage`.
+
+**Cost.** After a take, a receive stream that the crane does not send takes as long to close as one with a silent sender: 460 ms with a deadline of 60 ms.
+
+**As with any epoch,** numbers get no report if the session ends first, as at a second take, or if a closing receiver hears nothing for all its wait. The sender's end is then not clean. If no Open has arrived, the console does not see that epoch at all.
+
+**By reading, no fault.** An Invite is under the session's keys and replay window, and counts only after the crane has put that console in control, so no other console's or older epoch's message can come of it.
+A repeated one finds the stream open, and an overtaken one is ignored. The Open carries the smaller deadline, and the receiver never goes above it. The dissector cannot see control frames. Not tried: a take with many streams, or on real processes with a reload in it.
+
+**Second reader** of the checker's change: it is as strict as it can be. It needs a list of consoles, competing receivers, and an epoch that its sender has already left. That epoch is then judged just like one that began a moment before the sender left.

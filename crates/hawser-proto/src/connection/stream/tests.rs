@@ -85,3 +85,22 @@ fn an_epoch_has_the_shorter_of_the_two_ends_deadlines() {
         assert_eq!(fixture.receivers.longest_deadline(), Some(agreed));
     }
 }
+
+/// The sender may have numbered messages with the deadline of the Invite.
+#[test]
+fn an_invited_stream_takes_its_open_although_another_has_replaced_it() {
+    let (mut fixture, mut frames) = (Fixture::new(), Vec::new());
+    fixture.receivers.invite(&mut frames);
+    fixture.receivers.close(fixture.now, StreamId(0), None);
+    let (name, deadline, delivery) = ("hoist".into(), DEADLINE / 2, Delivery::Ordered);
+    fixture.receivers.add(StreamId(2), RecvConfig { name, deadline, delivery }).unwrap();
+    frames.clear();
+    fixture.receivers.invite(&mut frames);
+    assert!(
+        matches!(frames[..], [StreamFrame::Invite { name, .. }] if name == NameHash::of("slew"))
+    );
+    for (number, agreed) in [(0, DEADLINE), (1, deadline)] {
+        assert!(fixture.opens("hoist", number, DEADLINE));
+        assert_eq!(fixture.receivers.longest_deadline(), Some(agreed));
+    }
+}
