@@ -130,3 +130,27 @@ The hand-over check holds on this code, with its five seeds. Of 500 fresh seeds 
 - Every disk that knew of the command is old, or all are empty. Each party then has just what it had before the command, or at its first start. Test: `no_take_is_undone_if_every_disk_is_old`.
 - A crane that is behind hears only a console that is behind too. It could ask all its consoles after every silence of its controller. But then any outage of a radio, with one standby switched off, would stop the crane until a take, where 500 ms are promised.
   That would not mend it either: the two processes can run side by side with no silence at all, each with the console that it can reach.
+
+## The attack on the wait for a forgetful console
+
+**Ordinary operation,** on real processes with the default state directories of the consoles:
+
+| case | the crane |
+| --- | --- |
+| first start; all lose power together; a single console, and both lose power | runs |
+| a console is added, or the first standby, by a reload of the crane; a third is added by a restart | runs |
+| a console is added while the crane is off | needs a take |
+| the first standby is added by a restart of the crane | needs a take |
+| the crane and its consoles are upgraded together from 2b92335 | needs a take |
+
+In the last three the crane sees just what it would after a take that its disk and a console have forgotten, so the wait stays. The changelog and the guide now give these steps.
+The alarm told the operator to bring into reach a console that was in reach. It now says that a new one needs a take. A fleet's files and the library were only read.
+
+**Second reader.**
+
+- The swarm with no saved terms let a run end in the wait if *any* named console had no term, by an alarm of *any* process. Now the present process must have raised it, and *every* console that it names must have no term. All three swarms pass 400 fresh seeds.
+- `a_command_is_confirmed_only_when_...` is stricter: old terms speak against the command, where no terms said nothing. `no_timer_ends_the_wait_...` is as strict.
+- `a_later_term_of_another_crane_...` has the input that `ConsoleState::restore` now gives, and allows no stop where it allowed one.
+- The planted bug with five Initiations must show the same breach, and the model with no bug is run at that size too.
+
+No further fix was found for what is left of H1 and H2.

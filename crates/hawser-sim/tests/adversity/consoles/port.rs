@@ -202,7 +202,7 @@ impl Port {
     }
 
     /// When the process began that ran at an end just before this time.
-    fn started_at(&self, end: usize, time: Nanos) -> Nanos {
+    pub fn started_at(&self, end: usize, time: Nanos) -> Nanos {
         self.starts.iter().rfind(|it| it.1 == end && it.0 < time).map_or(0, |it| it.0)
     }
 

@@ -7,7 +7,7 @@
 use std::panic::catch_unwind;
 
 use fastrand::Rng;
-use hawser_proto::{Alarm, ControlRecord};
+use hawser_proto::{Alarm, ConnectionEvent, Console, ControlRecord};
 use rayon::prelude::*;
 
 use super::port::{COMMAND_TIME, Port};
@@ -90,7 +90,7 @@ fn play(seed: u64, disks: Disks) -> usize {
     heal(&mut port);
     play_on(&mut port, COMMAND_TIME + 2 * SECOND);
     let controller = port.controller_at(CRANE);
-    let may_wait = disks == Disks::Faulty && waits_for_a_console_with_no_term(&mut port);
+    let may_wait = disks == Disks::Faulty && waits_for_consoles_with_no_term(&mut port);
     assert!(port.has_decided() || may_wait, "seed {seed}");
     port.expect_controller(controller);
 
@@ -101,16 +101,20 @@ fn play(seed: u64, disks: Disks) -> usize {
     port.told(CRANE).len()
 }
 
-/// Such a console may have forgotten a command, so only a take ends the wait. The crane must have named it.
-fn waits_for_a_console_with_no_term(port: &mut Port) -> bool {
-    let named = port.alarms(CRANE).into_iter().rev().find_map(|alarm| match alarm {
-        Alarm::ControllerUnknown { unheard } => Some(unheard),
+/// Such a console may have forgotten a command, so only a take ends the wait. The crane's present process must
+/// have said so, and must wait for no other console.
+fn waits_for_consoles_with_no_term(port: &mut Port) -> bool {
+    let started = port.started_at(CRANE, Nanos::MAX);
+    let told = port.history().events.iter().filter(|it| it.end == CRANE && it.at >= started);
+    let named = told.rev().find_map(|told| match told.event {
+        ConnectionEvent::Alarm(Alarm::ControllerUnknown { unheard }) => Some(unheard),
         _ => None,
     });
-    named.unwrap_or_default().iter().any(|console| {
+    let has_no_term = |console: Console| {
         let end = port.consoles[usize::from(console.number())];
         port.connection(end).console_record().is_some_and(|it| it.control.is_none())
-    })
+    };
+    named.is_some_and(|named| !named.is_empty() && named.iter().all(has_no_term))
 }
 
 /// Notes each command's outcome soon after it is known.
