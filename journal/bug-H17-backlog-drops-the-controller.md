@@ -12,3 +12,7 @@ The log's limit on lines could do the same, with two hand-overs in one second of
 **Test.** `the_controller_that_was_named_last_is_that_of_the_last_epoch`, which fails without the fix.
 
 **Cost.** None.
+
+## The attack
+
+By reading only: the last name of a controller survives each drop, and the counts add up. No fault was found.

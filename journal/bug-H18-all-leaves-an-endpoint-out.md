@@ -11,3 +11,7 @@ Status: fixed
 **Test.** `a_command_for_all_cranes_fails_if_an_endpoint_hangs_up_on_it`, which fails with the old program. A bare socket stands for the endpoint.
 
 **Cost.** None.
+
+## The attack
+
+By reading only: just a refused connection, a missing socket and a 404 count as "no cranes". No fault was found.

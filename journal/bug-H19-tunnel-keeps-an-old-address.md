@@ -11,3 +11,7 @@ Status: fixed
 **Test.** `an_address_that_a_reload_takes_from_a_peer_is_not_that_peers_once_the_reload_is_done`, which fails with the old program.
 
 **Cost.** A reload with a tunnel takes up to 50 ms longer.
+
+## The attack
+
+By reading only, for a wait with no end: each worker holds the table once, and renews it in its periodic work, also with no peers. A worker that has died ends the wait with an error. No fault was found.

@@ -40,3 +40,5 @@ The crane then names the new console in its hop report, which ends the bar.
 **Test.** `a_console_can_take_the_crane_while_the_controller_is_barred`. It also shows that the standby's sources and the barred console's Control packets are still dropped. It plays bare hops, and not a whole take.
 
 **Cost.** The relay checks the tag of a barred console's Control packets, if the connection has a standby there.
+
+**A second engineer** read this, and ran nothing. A standby gains only Initiations and Control packets, within its own allowance. The older test in `urgent.rs` has the same steps and assertions.

@@ -48,3 +48,5 @@ By reading, the same held for streams and for `set_peers`. And a handle checked 
 **Test.** `what_takes_the_name_of_one_that_another_thread_is_closing_starts_when_that_has_ended`, for a peer and for a stream. Each half fails without its lock. No test plays the race of two `close` calls.
 
 **Cost.** Such a call waits as long as the `close` does.
+
+**A second engineer** read this for deadlocks. Each change waits only for earlier ones, and `origin` is never locked inside one. No fault was found, and nothing was run.
