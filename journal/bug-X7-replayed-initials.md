@@ -49,3 +49,12 @@ A relay does not limit its answers, so its Initials have no date. Recordings the
 That engineer also read `hop/replays.rs` and its callers, and found no other fault. Only a valid Initial takes a slot, and the table cannot grow.
 
 **Second reading.** `relay_overload/main.rs` only gained hooks, and is as strict as before. The table of `docs/security.md` left out the answer that a replay costs, and now has it.
+
+## The attack on the dates
+
+A second engineer found that the date could keep an honest end out. Its clock has gone back, and somebody repeats its newest recording 95 times a second, which is too slow for a replay.
+On a path under about 550 kbit/s, that took every answer, for as long as it went on. In `a_crane_whose_clock_has_gone_back_resumes_during_slow_replays_on_a_thin_path` the crane was back within a second in none of six runs, and without dates in all six.
+
+Now the newest Initials go first with at most half of the answers, and all compete for the others. That test passes, and so does the one with 2,000 recordings, which fails without dates.
+By reading: a date is noted only after the MAC is checked, so none can be forged. One in the future leaves its own console outdated, which costs nothing while there are answers to spare.
+Ends of 05bc39f0 and of this build connected on direct paths, either way round. The test that lost its `known_bug` asserts the same as before.

@@ -66,6 +66,9 @@ pub struct TrunkServer {
     unsealed: Vec<usize>,
     /// Limits cookie replies, which anyone can cause with a replay, if they use a path's bandwidth.
     cookie_replies: Option<Pacer>,
+    /// When an Initial with the newest date may next go before the outdated ones. It may be a recording, from before the
+    /// client's clock went back. So only every second reply is given that way.
+    next_overtaking: Time,
     version_replies: Pacer,
     bad_tokens: BadTokens,
     replays: Replays,
@@ -116,6 +119,7 @@ impl TrunkServer {
             opened: 0,
             unsealed: Vec::new(),
             cookie_replies: cookie_rate.map(Pacer::new),
+            next_overtaking: Time::default(),
             version_replies: Pacer::new(VERSION_REPLY_RATE),
             bad_tokens: BadTokens::default(),
             replays: Replays::new(
@@ -158,7 +162,7 @@ impl TrunkServer {
             (!has_cookie && self.cookie_replies.is_some()).then(|| reader.u64().unwrap_or(0));
         let console = initial.claims.console;
         if let (Some(limit), Some(date)) = (&self.cookie_replies, date)
-            && self.replays.is_outdated(console, date)
+            && (self.replays.is_outdated(console, date) || now < self.next_overtaking)
             && limit.backlog(now) > reply_backlog(limit, envelope, 1)
         {
             return Err(DropReason::OverRate);
@@ -262,10 +266,14 @@ impl TrunkServer {
         let key = self.secrets[caller.secret].token_key(caller.initial.claims);
         out.extend(key.mac("cookie reply", &[&caller.initial.client_key, &out]));
         let size = wire_len(caller.envelope.from, out.len());
-        if let Some(limit) = &mut self.cookie_replies
-            && !limit.admit(now, size, reply_backlog(limit, caller.envelope, 2))
-        {
-            return Err(DropReason::OverRate);
+        if let Some(limit) = &mut self.cookie_replies {
+            let overtakes = limit.backlog(now) > reply_backlog(limit, caller.envelope, 1);
+            if !limit.admit(now, size, reply_backlog(limit, caller.envelope, 2)) {
+                return Err(DropReason::OverRate);
+            }
+            if overtakes {
+                self.next_overtaking = now + limit.time_for(2 * size);
+            }
         }
         self.reply(caller.envelope, &out, outbox);
         Ok(())
