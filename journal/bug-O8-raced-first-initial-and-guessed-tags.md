@@ -81,3 +81,9 @@ Those two ways had one cause: an end that hears its relay never asked again what
 | After a change of port, an outsider passes on over half of the datagrams. | The port has not changed, the hop loses the others, and the new address is a racer's. |
 
 An end with no NAT could compare the observed address with its own. That was not built: behind a NAT a racer could forge the private address, and would then be trusted for good.
+
+## The attack on the checks
+
+A second engineer changed a crane's port three times, 0.3 and 2 s apart, with the checks and without them. There were one and eight connections, 0 to 60% of loss, and 0.25 and 45 Mbit/s, with ten seeds each.
+The checks cost no message and no epoch, and opened no more trunks, beyond chance. `an_address_that_was_left_is_preferred_once_and_not_for_long` fails without either of its two rules.
+The two tests whose set-up moved into helpers are as strict as before. A NAT that changes between two ports for each datagram was not tried.

@@ -102,3 +102,5 @@ The cost is a probe now and then on a path that loses a repair and then two sour
 ## A last reading
 
 By reading only, a second engineer found no wrong data, lost number, panic or hang in a5c33086. Somebody who narrows one path to under 1,000 bytes now needs only a failure of 50 ms on another to have the symbols cut, which is the cost named above.
+
+A second engineer read the five rules under "Why that test passed by luck", and found no fault. The search starts again only with a shorter size, so it cannot do so for ever. Nothing was run.

@@ -58,3 +58,6 @@ A first version did not ask whether the thread was busy, and so lost messages fo
 
 **The cost.** A busy thread that sends so much through honest narrow IPv6 routers loses that path's long datagrams until the search has ended, once in each session. The second row shows how many.
 Every narrow destination that is sent to in the rest of that second is refused too. **What is left:** a thread that shares its core never counts as busy, and fragments as before.
+
+A second engineer read the bound, and found no fault: a refusal always lets the batch go on. The unit tests fail without the rule of the busy thread, if a refusal is forgotten, and if it never ends.
+The test of somebody on the path is as strict as before. The honest narrow router was not played again.

@@ -62,3 +62,11 @@ An end also spends 40% of its own budget for requests on Initials, since it take
 | those, and three times the budget for requests in the first 500 ms | 1; 571 ms | 4; 550 ms |
 
 With (a), the control packets of each tick still take 45% of the path. What is left to try is a longer tick on such a path.
+
+## The attack on the proof of control
+
+A second engineer found no fault. By reading: a proof names its console, the crane's process and the count of changes, under a key that no console has. A crane ends the session whenever it has no controller, so it makes no proof for a console that has released it.
+An old controller's proof counts only until the relay hears of a later change. The unit test in `hop/attachment.rs` fails without the check of the MAC, and without that of the count. The test of the one-way cut asserts the same as before.
+
+**A mix of builds.** 05bc39f0 and this build were played as crane, consoles and relays, in all eight combinations, and both ways on direct paths. Each run had two paths, 200 commands a second, a take, and a restart of the crane and of a console.
+Those with relays also had a take during a one-way cut. Every take was confirmed, the streams flowed after each step, and no command came from the wrong console. The load was under a standby's share, so the runs do not show which limit applied.

@@ -69,3 +69,9 @@ Four runs of 32 honest connections with the fibre cut, and 5 to 20% of loss, mis
 
 **What failed.** With a hundredth of the budget for every relay from the start, the last row still lost 23,393. So no budget can mend it. What is left is the liar's 64,000 datagrams a second, which must be read before they can be dropped.
 Leaving that path would not stop them either. A true equation proves no lie, so such a relay cannot be quarantined.
+
+## The attack on that rule
+
+A second engineer played 32 honest connections on a thread that was 75 to 93% busy, with 10 to 30% of loss, on three, two and one path. In ten such runs no relay was ever taken to ask for too much.
+Then every relay was treated so, as costly cranes could bring about. Of 256,000 messages, three runs lost 85, 11 and 527, in place of 87, 6 and 403.
+The unit test fails if no relay is treated so, and if every one is. Threads with more connections were not tried.

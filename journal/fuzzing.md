@@ -76,6 +76,7 @@ No move of `peer` wrote a Tally, a Pause, an Invite or filler, so only raw bytes
 Marks in the code showed that the kept inputs reach the Tally's counts, pauses, filler at an end and at a relay, and proofs at a console and at a relay. Those of `consoles` reach honest Invites. No input was checked to bring a relay a valid proof.
 
 This was **a short run and not a campaign**, at eecd34ba. `decoder` was left out for want of time; three lines of the codec have changed since it last ran. The inputs of `peer` and `relay` were kept.
+New moves can change what an old input does. So the limit of one number in a tick was removed again: the last of its two inputs in `fuzz/found` still fails then, and so does the corpus. The other no longer does.
 
 | target | `peer` | `liar` | `consoles` | `relay` | `config` | `parsers` |
 | --- | --- | --- | --- | --- | --- | --- |
