@@ -91,3 +91,20 @@ In a last pair, with the fixes of D3, no command missed against 0.19%, and the a
 - Third draft: no step at all on a full thread. In three such runs, 10 seconds of 15 had no whole video, against 5. Commands missed 0 to 1.0%, against 0.1 to 9.4%.
 
 What a nearly full thread still misses after a stall is [D1](bug-D1-deferred-connection-never-catches-up.md).
+
+## The attack on the recovery
+
+By a second engineer, in virtual time only. Receivers with 14 to 24 cranes had stalls of 12 to 100 ms, every 60 to 1,000 ms.
+
+**Found: stalls could hide an overload for good.** A thread that sheds enough catches up just before each stall, so each one began a new recovery.
+With 17 cranes and 45 ms in every 200, it missed 20% of the video and 11% of the commands, and raised no alarm. With the recovery switched off it paused, and missed 2.5% of the commands.
+
+**Mended.** What it sheds in recoveries beyond 2% of its input is a debt. Over 30 ms of input, the next stall is no excuse and raises the alarm. One stall alone never does.
+`stalls_that_overload_a_receiver_raise_the_alarm` and `stalls_that_overload_a_receiver_do_not_keep_it_from_pausing_for_its_commands` fail without that. In the second, 0.6% of the commands miss, against 9.4%.
+
+**Cost.** Such a thread pauses video again: with 18 cranes and 45 ms in every 300, 27% of it misses against 16%. Real processes were not played.
+
+**What is left.** With 16 cranes and 45 ms in every 200, the alarm comes but nothing is paused, and 7% of the commands miss. That is [D1](bug-D1-deferred-connection-never-catches-up.md)'s open part.
+Stalls of 60 or 100 ms that cost about their own time raise no alarm, although that can be over 5%.
+
+**Tried.** To refuse the excuse to a thread that is behind in most intervals. One that misses only 3% is that too, and it paused.

@@ -176,6 +176,21 @@ fn frequent_stalls_pause_nothing_on_a_thread_that_is_all_but_full() {
     assert!(alarms(&outcome) == 0, "it pauses");
 }
 
+/// It catches up before each stall, but only by shedding. Over a tenth is missed from the first second on.
+#[test]
+fn stalls_that_overload_a_receiver_raise_the_alarm() {
+    [(16, 200), (17, 200), (18, 300)].par_iter().for_each(|&(count, every_ms)| {
+        let outcome = play(Receiver, &with_commands(count), (0.0, 2.0), &stalls(45, every_ms));
+        assert!(outcome.report.on_time < 0.95 && alarms(&outcome) > 0, "with {count} cranes");
+    });
+}
+
+#[test]
+fn stalls_that_overload_a_receiver_do_not_keep_it_from_pausing_for_its_commands() {
+    let outcome = play(Receiver, &with_commands(17), (2.0, 3.0), &stalls(45, 200));
+    assert!(commands(&outcome) >= 0.96, "commands are missed");
+}
+
 #[test]
 fn stalls_pause_hardly_more_streams_on_a_thread_that_has_paused_some() {
     let [calm, stalled] = [String::new(), stalls(45, 700)]
