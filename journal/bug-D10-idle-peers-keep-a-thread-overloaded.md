@@ -116,3 +116,24 @@ No run with all three rules met a core as slow as that of the first rows. Only t
 
 **Still open.** After a stall the thread reads, and answers, all that its peers have sent meanwhile. That took 1 s on half a core. Expected to fail: `a_thread_with_many_idle_peers_resumes_within_500_ms_of_a_stall`.
 A lead, not tried: to drop unread the Initials and hop reports that have waited for seconds.
+
+## The attack on that fix
+
+By a second engineer, in virtual time only. A trial build made one end of each unused connection say *high*, *full*, or *full* and *light* in turns.
+It played `idle.rs`, and with *full* also `consoles`, `pools.rs`, `rivals.rs` and `closing.rs`. Takes and takeovers held.
+In silences on lossy paths, one first message of about 38,000 was missed. A dead relay cost at most 110 ms of messages, as on a light thread.
+
+**Found: any full thread broke the limits for idle connections.** A dead peer took 630 ms, where 332 are allowed, and a listener's restart over 500 ms. But slower keep-alives do not help a thread that video fills.
+Now only a *crowded* thread slows them: one for which a step for each connection takes 0.5 ms. `a_thread_that_video_fills_finds_its_dead_idle_peers_within_their_keep_alive` had 680 ms without that, and now has 270.
+On a crowded thread it stays open: `a_crowded_thread_finds_a_dead_idle_peer_within_the_configured_keep_alive` is expected to fail. The late restart has the same cause, and no test of its own.
+
+**Found: a false `link_down` on a single path.** At 60 ms, only two calls fit before it. With 2% of loss that showed three times, and never on a light thread.
+On its last usable path an end now calls every 20 ms until the link is down, and the same runs show none. `two_lost_calls_on_the_only_path_do_not_take_a_full_thread_for_dead` fails without that.
+An end that leaves the slow keep-alive before its peer caused none.
+
+**Second reading of the tests.** The existing ones only lost `known_bug` or gained an argument, and are as strict. But `idle_peers.rs` was **not as strict** as the draft that it replaced: 50 peers, 64 times the costs, and a stall of 200 ms.
+The draft's text was not kept, so it was written again from those figures. It fails on three seeds of three: nothing is delivered for 1.4 to 1.5 s after the stall, and for 4 s after the start. Both are now expected failures in that file.
+
+**Tried.** Not to answer a call that had waited since before the last tick. The draft's case was no better, and the long stall was worse.
+
+**By reading, not mended.** A relay learns of the slower tick only with the next hop report. Until then one lost keep-alive can make it say that the peer is absent.

@@ -5,6 +5,12 @@ use hawser_testkit::known_bug;
 /// The share that is on time from `from_s` on, of one stream beside 100 idle peers. Their thread stands still from 3 to 4 s.
 /// It is so many `times` slower than a real one: at 32 they stand for 400 on half of a slow core.
 fn on_time(times: f64, from_s: f64) -> f64 {
+    play(100, times, (from_s, 6.5), (1000, 4000))
+}
+
+/// The same with so many idle `peers`. The share counts from the first time to the second.
+fn play(peers: u32, times: f64, (from_s, seconds): (f64, f64), stall: (u32, u32)) -> f64 {
+    let (for_ms, every_ms) = stall;
     let paths = [8, 25, 40].map(|delay_ms| {
         format!(
             "[[paths]]\nname = 'p{delay_ms}'\nrate_mbit = 45\nrelays = 0
@@ -13,13 +19,13 @@ fn on_time(times: f64, from_s: f64) -> f64 {
     });
     let [read_us, packet_us, send_us] = [0.8, 0.6, 2.0].map(|it| it * times);
     let text = format!(
-        "about = 'A test.'\nseed = 1\nseconds = 6.5\ndeadline_ms = 60
+        "about = 'A test.'\nseed = 1\nseconds = {seconds:.1}\ndeadline_ms = 60
         [[streams]]\ncount = 1\ntraffic = 'steady'\npps = 100\nbytes = 1000
-        [[streams]]\ncount = 100\ntraffic = 'steady'\npps = 0.001\nbytes = 64
+        [[streams]]\ncount = {peers}\ntraffic = 'steady'\npps = 0.001\nbytes = 64
         {}[expect]\nfrom_s = {from_s:.1}
         [receiver_thread]\nconnections = 1000\nsocket_kib = 1024
         read_us = {read_us:.1}\npacket_us = {packet_us:.1}\nsend_us = {send_us:.1}\nmessage_us = {send_us:.1}
-        preempted = {{ for_ms = 1000, every_ms = 4000 }}",
+        preempted = {{ for_ms = {for_ms}, every_ms = {every_ms} }}",
         paths.concat()
     );
     let outcome = hawser_sim::run(&text.parse().unwrap_or_else(|error| panic!("{error}")));
@@ -37,5 +43,20 @@ fn idle_peers_let_a_thread_recover_from_a_stall() {
 #[test]
 fn a_thread_with_many_idle_peers_resumes_within_500_ms_of_a_stall() {
     let on_time = on_time(40.0, 4.5);
+    known_bug("D10", "are missed", || assert!(on_time >= 0.999, "messages are missed"));
+}
+
+/// These stand for 3,200. The stall ends at 8 s, and the two seconds before it are whole.
+#[test]
+fn a_thread_that_its_idle_peers_nearly_fill_resumes_within_500_ms_of_a_short_stall() {
+    let play = |times| play(50, 64.0, times, (200, 8000));
+    assert_eq!([(5.7, 7.7), (10.5, 11.5)].map(play), [1.0, 1.0]);
+    known_bug("D10", "are missed", || assert!(play((8.5, 10.0)) >= 0.999, "messages are missed"));
+}
+
+/// They are all awake at first, which takes several times all of its time.
+#[test]
+fn a_thread_that_its_idle_peers_nearly_fill_delivers_within_2_s_of_their_start() {
+    let on_time = play(50, 64.0, (2.0, 5.0), (200, 8000));
     known_bug("D10", "are missed", || assert!(on_time >= 0.999, "messages are missed"));
 }

@@ -472,3 +472,38 @@ fn both_ends_send_fewer_keep_alives_while_a_thread_is_full_and_the_connection_is
     assert_eq!(intervals(&mut ends, true), [TimeDelta::from_millis(500); 2]);
     assert_eq!(intervals(&mut ends, false), [DEFAULT_KEEP_ALIVE; 2]);
 }
+
+/// One keep-alive is lost, and then whatever the caller is sent for 70 ms.
+#[test]
+fn two_lost_calls_on_the_only_path_do_not_take_a_full_thread_for_dead() {
+    let mut ends = Ends::new(1, 1);
+    ends.ends[1].set_full(true);
+    ends.run(3_000, false);
+    ends.is_deaf = true;
+    while !ends.ends[0].search.is_on() {
+        ends.run(1, false);
+    }
+    for step in 0..1_000 {
+        ends.is_deaf = step < 70;
+        ends.run(1, false);
+        assert!(ends.seems_alive_at(0), "after {step} ms");
+    }
+}
+
+/// The thread is crowded too, so its keep-alive is longer than the configured one.
+#[test]
+fn a_crowded_thread_finds_a_dead_idle_peer_within_the_configured_keep_alive() {
+    let mut ends = Ends::new(2, 1);
+    ends.ends[1].set_full(true);
+    ends.run(3_000, false);
+    while ends.ends[0].activity.last_tick() != ends.now {
+        ends.run(1, false);
+    }
+    ends.delay = |_, _| None;
+    let [seems_alive, seems_alive_later] = [270, 400].map(|steps| {
+        ends.run(steps, false);
+        ends.seems_alive_at(1)
+    });
+    assert!(!seems_alive_later, "it is never found");
+    hawser_testkit::known_bug("D10", "found late", || assert!(!seems_alive, "it is found late"));
+}

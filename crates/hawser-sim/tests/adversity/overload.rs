@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use hawser_proto::{Alarm, TimeDelta};
+use hawser_proto::{Alarm, ConnectionEvent, TimeDelta};
 use hawser_sim::adversary::{HopPacket, Lie, lies};
 use hawser_sim::scenario::{Preempted, ThreadKeys};
 use hawser_testkit::known_bug;
@@ -249,4 +249,30 @@ fn a_thread_with_thousands_of_idle_peers_recovers_from_a_long_stall() {
 #[test]
 fn idle_peers_do_not_keep_a_slow_thread_overloaded() {
     assert_eq!([false, true].map(|it| silent_among_idle_peers(90.0, it, 7 * SECOND)), [0, 0]);
+}
+
+/// Their keep-alives cost it next to nothing, so it has no reason to slow them.
+#[test]
+fn a_thread_that_video_fills_finds_its_dead_idle_peers_within_their_keep_alive() {
+    const CRANES: usize = 24;
+    const IDLE: usize = 8;
+    let mut setup = Setup::kestrel(1).losing(0.0).streams(CRANES, 2_000);
+    setup.scenario.receiver_thread =
+        Some(ThreadKeys { connections: CRANES, ..ThreadKeys::default() });
+    let mut rig = setup.build();
+    rig.ends.iter_mut().for_each(|end| end.config.keep_alive = TimeDelta::from_millis(100));
+    rig.traffic[..IDLE].iter_mut().for_each(|it| it.per_second = 0);
+    let mut rig = rig.open();
+    rig.run(SECOND);
+    let delays = Vec::from_iter((0..IDLE).map(|number| {
+        slow_down(&mut rig, End::Receiver, 5.0, 310 * MS);
+        rig.change_end(2 * number + CONSOLE, Change::Kill);
+        let is_found = |_: &u64| {
+            slow_down(&mut rig, End::Receiver, 5.0, 10 * MS);
+            rig.events(2 * number + CRANE).any(|it| it == ConnectionEvent::LinkDown)
+        };
+        (1..100).find(is_found).expect("it is found") * 10
+    }));
+    // The longest round trip is 82 ms.
+    assert!(delays.iter().all(|&ms| ms <= 100 + 82 + 170), "{delays:?}");
 }

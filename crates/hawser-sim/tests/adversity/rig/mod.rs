@@ -140,6 +140,10 @@ impl Rig {
 
     fn send_next(&mut self, stream: usize) {
         let Traffic { per_second, lengths } = self.traffic[stream].clone();
+        if per_second == 0 {
+            self.next_sends[stream] = Nanos::MAX;
+            return;
+        }
         self.next_sends[stream] += self.rng.u64(..=2 * SECOND / per_second);
         let len = self.rng.usize(lengths);
         if !self.quiet {
