@@ -33,3 +33,8 @@ See [D1](bug-D1-deferred-connection-never-catches-up.md#the-attack-on-the-second
 ## The first case again
 
 With the later fixes of [D2](bug-D2-passing-stall-pauses-streams.md#a-nearly-full-thread) and D10, `cranes-paused` held. That is one run, on fast cores, and no older build was played beside it.
+
+## The attack: it no longer happens in virtual time
+
+A second engineer played the test's case with 145, 150 and 154 streams. With no stall that thread carries 154, and pauses at 160. None raised an alarm, or missed a message from 500 ms after the stall.
+So no expected failure can be written. One run on real processes is too few to call it fixed.

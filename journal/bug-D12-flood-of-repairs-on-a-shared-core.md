@@ -37,4 +37,11 @@ By reading only, a second engineer found no wrong data, lost number, panic or ha
 
 Each path now has 128 repairs beyond the 1,024, so a relay's flood leaves the others theirs: `a_flood_of_repairs_on_one_path_leaves_the_others_theirs`. A peer that floods on all its paths gets under twice the old limit. The first case was not timed again.
 
-The status was `fixed`, although the table shows that it can still fail. What is left has no expected failure yet.
+The status was `fixed`, although the table shows that it can still fail.
+
+## The attack
+
+The limit for each path was only read, and shows no fault. The changed unit test is as strict as before.
+
+What is left now has an expected failure, `wide_repairs_cost_a_neighbour_nothing_on_a_fifth_of_a_core`. It plays the benchmark's attacker against a simulated thread that has its core for 3 ms in every 15.
+The neighbour loses 247 of 250 messages, and none with the whole core or with no attack. That is far worse than on real processes, and the difference was not traced. No further fix was tried.

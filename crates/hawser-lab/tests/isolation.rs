@@ -10,6 +10,10 @@ use hawser_proto::testing::TestEnd;
 use hawser_proto::{
     DropReason, Outbox, Received, RecvConfig, Relay, Time, TimeDelta, WallOffset, Work,
 };
+use hawser_sim::scenario::{Change, End, Preempted};
+use hawser_sim::time::MILLI;
+use hawser_sim::world::{Datagram, World};
+use hawser_testkit::known_bug;
 
 const DURATION: TimeDelta = TimeDelta::from_secs(2);
 const HOME: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 1);
@@ -174,4 +178,64 @@ fn no_attack_takes_more_than_its_share_of_a_relays_thread_or_holds_it_for_long()
         let is_effective = cost.over_budget > 0 && cost.longest_call > Work::from_micros(100);
         assert!(!recodes || is_effective, "{attack:?}: {cost:?}");
     }
+}
+
+/// How many of 250 messages a neighbour on the centre's thread loses, in a second of the attack if there is one.
+fn lost_by_a_neighbour(attack: Option<Attack>, preempted: Option<Preempted>) -> u64 {
+    // The second connection's sender.
+    const HOSTILE: usize = 2;
+    let path = |name| {
+        format!(
+            "[[paths]]\nname = '{name}'\nrate_mbit = 45\nrelays = 0
+            near = {{ delay_ms = 0.1 }}\nfar = {{ delay_ms = 0.1 }}\n"
+        )
+    };
+    let text = format!(
+        "about = 'A test.'\nseed = 1\nseconds = 10\ndeadline_ms = 60
+        [[streams]]\ncount = 2\ntraffic = 'steady'\npps = 1\nbytes = 64
+        [[streams.also]]\nname = '{STREAM_NAME}'\ntraffic = 'steady'\npps = 1\nbytes = 64
+        {}[receiver_thread]\nconnections = 2",
+        ["a", "b", "c"].map(path).concat()
+    );
+    let mut world = World::new(&text.parse().unwrap_or_else(|error| panic!("{error}")), 0..2);
+    world.record();
+    world.start_clock();
+    let honest = (0..world.ends.len()).filter(|&end| end != HOSTILE);
+    honest.for_each(|end| world.change_end(end, Change::Restart));
+    world.run_until(world.now() + 1_000 * MILLI);
+    world.thread_keys(End::Receiver).preempted = preempted;
+
+    let mut attacker = attack.map(|it| Attacker::new(it, &world.ends[HOSTILE].config, None));
+    let (addresses, mut sent) = ([0, 1, 2].map(|it| world.address(HOSTILE, it)), Outbox::default());
+    for millis in 0..2_000 {
+        if (500..1_500).contains(&millis) && millis % 4 == 0 {
+            world.send(0, 1_000);
+        }
+        let heard = world.tap_mut().capture.replace(Vec::new()).unwrap_or_default();
+        if let Some(attacker) = &mut attacker {
+            let now = Time::from_nanos(world.now());
+            for it in heard.iter().filter(|it| addresses.contains(&it.to)) {
+                attacker.handle(now, it.from, &it.bytes, &mut sent);
+            }
+            attacker.poll(now, &mut sent);
+        }
+        for (transmit, bytes) in sent.iter() {
+            let (from, to) = (addresses[transmit.socket], transmit.to);
+            _ = world.inject(&Datagram { from, to, bytes: bytes.into() });
+        }
+        sent.clear();
+        world.run_until(world.now() + MILLI);
+    }
+    let verdict = world.checkers().next().unwrap().verdict();
+    assert_eq!(verdict.breaches(), 0, "{:?}", verdict.examples);
+    verdict.lost + verdict.late_reported
+}
+
+#[test]
+fn wide_repairs_cost_a_neighbour_nothing_on_a_fifth_of_a_core() {
+    let attack = Some(Attack::WideRepairs);
+    let fifth = Some(Preempted { for_ms: 12.0, every_ms: 15.0 });
+    assert_eq!([lost_by_a_neighbour(None, fifth), lost_by_a_neighbour(attack, None)], [0, 0]);
+    let lost = lost_by_a_neighbour(attack, fifth);
+    known_bug("D12", "are lost", || assert!(lost == 0, "{lost} are lost"));
 }
