@@ -82,3 +82,27 @@ Only a socket of their own for urgent streams would mend those, which needs a se
 ## The attack on the second fix
 
 [D1](bug-D1-deferred-connection-never-catches-up.md#the-attack-on-the-second-fix) has the findings, the second reading and the runs. `overload-receiving` held once with f3b750cf, and broke on a machine that stalled more. It was not attacked by other loads.
+
+## A full receiver that falls behind again
+
+**How it showed.** In `overload-receiving`, about one second in three had no whole video, which breaks P32.
+
+**Cause,** from a trace of each turn. A full receiver resumes streams until it is 93 to 98% busy. This machine's cores change their speed by more than that room, so it fell behind again every second or two.
+It then shed from all running streams alike, for the 200 to 400 ms until its pauses had acted.
+
+**Fix.** It sheds last from the quarter of those streams that it would pause last (`choose_kept`). And after it has fallen behind again once, it leaves a tenth more of its time free (`RESERVE`).
+
+**Tests.** `a_full_receiver_whose_core_slows_down_keeps_some_streams_whole`: two of 24 are whole, and none with the first rule switched off. The second rule has only a unit test, `a_receiver_that_has_relapsed_leaves_more_room`.
+
+**Real processes.** One release build with switches, in turns, beside other work. Each row is one half of a set of pairs.
+
+| rules | runs in which P32 held | seconds with no whole video | commands missed, of 8,017 in each run | % of video missed |
+| --- | --- | --- | --- | --- |
+| neither | 0 of 3 | 5 of 15 | 13, 21, 19 | 57, 45, 45 |
+| the first | 2 of 3 | 1 of 15 | 5, 18, 1 | 52, 51, 51 |
+| the first | 2 of 4 | 2 of 20 | 0, 6, 8, 2 | 51, 59, 56, 37 |
+| both | 3 of 4 | 1 of 20 | 5, 0, 0, 0 | 44, 57, 43, 61 |
+
+So it is better, and not cured. One earlier run with neither rule had no whole video in its last second, and missed no command.
+
+**Cost.** On a steady core, a receiver that has fallen behind twice carries about a tenth less for the rest of that overload.

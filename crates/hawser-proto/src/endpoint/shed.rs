@@ -54,6 +54,7 @@ impl Endpoint {
     /// Whether to drop a record unread, which is then counted.
     pub(super) fn sheds(&mut self, handle: ConnectionHandle, input: Input, body: &[u8]) -> bool {
         let Input::Record((path, arrival, envelope), head) = input else { return false };
+        let is_kept = self.keeps(handle);
         let Slot { connection, load, .. } = &mut self.slots[handle.0];
         let is_deferred = self.fair_queue.is_deferred(handle);
         // A deferred connection may catch up slowly, and its marks wait behind its data.
@@ -70,8 +71,12 @@ impl Endpoint {
         let Some(worth) = connection.worth(self.clock, path, record) else { return false };
         // A sparse stream's sources are too few to be the cause of a queue, and its deadline may be long.
         let may_stay = worth.is_sparse && head.kind == Kind::Source;
-        let is_in_the_way =
-            is_losing && !may_stay && waited > longest_wait(worth.priority, head.kind);
+        let rank = if is_kept && worth.priority == Priority::Normal {
+            Priority::High
+        } else {
+            worth.priority
+        };
+        let is_in_the_way = is_losing && !may_stay && waited > longest_wait(rank, head.kind);
         // A small socket overflows before any wait is long, and does so again while its gaps are decoded.
         let adds_to_overflow =
             self.load.overflows && head.kind != Kind::Source && worth.priority != Priority::High;

@@ -85,6 +85,19 @@ fn a_busy_receiver_with_half_of_its_core_for_200_ms_pauses_nothing() {
     assert!((0..rig.ends.len()).all(|host| !rig.alarms(host).contains(&Alarm::Overloaded)));
 }
 
+/// It has resumed streams until it is nearly full again, so it falls behind at once.
+#[test]
+fn a_full_receiver_whose_core_slows_down_keeps_some_streams_whole() {
+    const CRANES: usize = 24;
+    let mut rig = port(End::Receiver, CRANES);
+    slow_down(&mut rig, End::Receiver, 4.0, 1_500 * MS);
+    let before = rig.losses();
+    slow_down(&mut rig, End::Receiver, 6.8, 700 * MS);
+    let after = rig.losses();
+    let least = (0..CRANES).map(|it| after[it] - before[it]).min().unwrap();
+    assert!(least <= 14, "each stream lost at least {least} of 1,400");
+}
+
 /// The first console numbers half a million commands a second, and does not send them. That costs
 /// neither end anything.
 #[test]
