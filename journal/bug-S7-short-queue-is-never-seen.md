@@ -56,7 +56,6 @@ The limit grows while it is in use, and falls back on loss. It ends if the loss 
 **Tests.** `found/S7-*`, and the file's unit tests. Two of those files are stalls of 0.9 and 3.3 s that the swarm found.
 
 **Cost.** Not every run gains. The open video misses 6.6% in place of 4.8%, and two links that heal in part passed before and now fail. 100 cuts with lossy, jittery radios missed 0.016% in place of 0.013%, so a few false limits are left.
-A limit that is not filled can stay for as long as a quarter of it is used, also after the link has healed. Seed 1430001917 has one, and misses 13 more messages after healing.
 
 **Tried.** Each looser rule gained more, and took jitter for a queue. With the fastest train of each interval, 200 port days missed four times as much.
 With no more proof for light traffic, `a_narrow_path_that_was_left_out…` failed. With only slow growth, seed 1420001861 stalled after its link had healed.
@@ -65,3 +64,25 @@ With no more proof for light traffic, `a_narrow_path_that_was_left_out…` faile
 
 **Lead.** The receiver samples the largest packets, so on a busy link the base delay creeps up by the time of one such packet. Trains then seem up to three times too fast, which hides the true ones and ends limits.
 A base delay from short packets would mend that. A train whose middle was dropped overstates the rate too.
+
+## The attack on the third fix
+
+A second engineer found that **the limit outlasted its fault** in two ways. Both are mended.
+
+- **A radio that dips.** A dip of 0.12 s on a radio with a queue of 10 ms set a limit of 7 Mbit/s. The radio's usual losses and jitter then kept it from growing for seconds.
+  Now a link that has carried over 1.5 times the measured rate gets no limit. Test: `found/S7-limit-outlasts-a-dip.toml`.
+- **A limit that is not filled** never grew. Now it grows after twelve intervals in a row with no wait and with faster trains. Test: `found/S7-limit-that-is-not-filled-seed-1430001917.toml`.
+
+| missed | 05bc39f0 | the third fix | with the first rule |
+| --- | --- | --- | --- |
+| the first test, on five seeds | 0 to 0.4% | 8 to 18% | 0 to 0.13% |
+| 120 cuts of the port's fibre, with a path that dips to 1 to 15 Mbit/s about once a second | 0.51% | 0.91% | 0.54% |
+| 60 variations of the open file | 7.9% | 3.8% | 3.8% |
+
+The rest of the second row comes from [S8's limit on the queue](bug-S8-late-reports-on-a-slow-last-path.md).
+
+**Cost.** A link that falls for good, and has a short queue, is left to the controller and the burst limit, as at 05bc39f0. 50 such days at the port miss 0.45% in place of 0.44%.
+
+**Left.** A link with jitter that was slow from the session's start can keep its limit until its own losses end it. 50 such days at the port missed 29 messages, against 24 with no limit.
+
+**Tried.** To end each limit after 0.5 to 2 s, and later each time, broke `found/S15-upload-with-no-rate-on-a-short-queue.toml`. So did growth after a single interval with no wait. To end a limit for fast trains alone left the second row at 0.76%.

@@ -34,13 +34,17 @@ const LIGHT_FACTOR: f64 = 4.0;
 /// There is no limit above this share of the configured rate. On two hops that have that rate, trains show half of it.
 const SLOW_LINK: f64 = 0.45;
 
+/// Nor is there one if the link has carried so many times as much. It is then only in a dip, which the limit would outlast.
+const DIP: f64 = 1.5;
+
 /// The limit is in use in an interval that delivers the first share of it, and is not needed under the second.
 const USED: f64 = 0.8;
 const UNUSED: f64 = 0.25;
 /// In use, it grows by this share, then by twice that, and so on. It doubles in half a second.
 const STEP: f64 = 0.002;
 const MAX_STEP: f64 = 0.1;
-/// It takes the largest step if no packet has waited, and a train was so many times as fast.
+/// It takes the largest step if no packet has waited, and a train was so many times as fast. If it is needed
+/// but not in use, [`FILTER`] intervals in a row must show that.
 const FASTER_TRAIN: f64 = 1.2;
 /// Rates within this factor of each other cannot be told apart.
 const SAME_RATE: f64 = 1.05;
@@ -58,6 +62,8 @@ pub struct ShortQueue {
     limit: Option<Limit>,
     /// For how many more intervals a deep queue is remembered.
     deep_for: u32,
+    /// The highest sustained rate so far.
+    best_rate: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -68,6 +74,7 @@ struct Limit {
     /// In intervals.
     age: usize,
     unused_for: u32,
+    faster_for: usize,
     /// How often it has grown since the last loss.
     steps: u32,
     /// How often it has not stopped the loss.
@@ -79,11 +86,16 @@ impl ShortQueue {
         self.intervals.push(interval);
         self.deep_for =
             if interval.queue > DEEP_QUEUE { MEMORY } else { self.deep_for.saturating_sub(1) };
+        self.best_rate = self.best_rate.max(self.sustained_rate());
         let limit = match self.limit {
             Some(limit) => limit.after(interval, self.sustained_rate()),
             None => self.link_rate().map(|rate| Limit { rate, measured: rate, ..Limit::default() }),
         };
-        let limit = limit.filter(|it| self.deep_for == 0 && it.rate < ceiling * SLOW_LINK);
+        let limit = limit.filter(|it| {
+            self.deep_for == 0
+                && it.rate < ceiling * SLOW_LINK
+                && self.best_rate <= it.measured * DIP
+        });
         // What was measured under a limit shows the limit, and not the link.
         if self.limit.is_some() && limit.is_none() {
             self.intervals = Recent::default();
@@ -152,16 +164,17 @@ impl Limit {
         let uses = |share| interval.delivery_rate > self.rate * share;
         let is_used = uses(USED);
         self.unused_for = if uses(UNUSED) { 0 } else { self.unused_for + 1 };
+        let is_faster =
+            interval.peak_queue < DELAY_NOISE / 2 && interval.train_rate > self.rate * FASTER_TRAIN;
+        self.faster_for = if is_faster { self.faster_for + 1 } else { 0 };
         self.age += 1;
         self.measured = self.measured.max(sustained / SAME_RATE);
         // The first reports are of packets that left before the limit.
         if interval.loss > OVERFLOW_LOSS && self.age > FILTER {
             self.doubts += u32::from(self.rate <= self.measured * SAME_RATE);
             (self.rate, self.steps) = ((self.rate * BACKOFF).max(self.measured), 0);
-        } else if is_used {
+        } else if is_used || (self.unused_for == 0 && self.faster_for >= FILTER) {
             self.steps += 1;
-            let is_faster = interval.peak_queue < DELAY_NOISE / 2
-                && interval.train_rate > self.rate * FASTER_TRAIN;
             let step = if is_faster { MAX_STEP } else { f64::from(self.steps) * STEP };
             self.rate *= 1.0 + step.min(MAX_STEP);
         }
@@ -231,6 +244,21 @@ mod tests {
         let full = Interval { queue: BURSTS.peak_queue, peak_train_rate: 0.0, ..BURSTS };
         assert_eq!(after(&[(4, full)]), Some(8.0));
         assert_eq!(after(&[(4, Interval { peak_queue: full.queue * 2, ..full })]), None);
+    }
+
+    #[test]
+    fn a_link_that_has_carried_far_more_gets_no_limit() {
+        let dip_from = |delivery_rate| {
+            after(&[(4, Interval { delivery_rate, ..CLEAN }), (20, CLEAN), (4, BURSTS)])
+        };
+        assert_eq!([20e6, 25e6].map(dip_from), [Some(15.0), None]);
+    }
+
+    #[test]
+    fn a_limit_that_is_not_filled_grows_once_no_packet_has_waited_for_a_while() {
+        let healed = Interval { peak_queue: TimeDelta::ZERO, train_rate: 30e6, ..CLEAN };
+        let then = |count| after(&[(4, BURSTS), (count, healed)]);
+        assert_eq!([FILTER - 1, FILTER + 1].map(then), [Some(15.0), Some(18.0)]);
     }
 
     #[test]
