@@ -34,7 +34,7 @@ The model held that path back. Its limit was at most 80 ms, under a deadline of 
 With four streams on each of the 11 recorded radios, five missed less and five more, by at most 14%. That was before the last changes to S7's limit.
 
 **Other runs,** with the fixes of S7 and S15. 1,000 port days from 1,410,000,000 miss 0.0005% with and without them. 3,000 runs of the swarm from 1,430,000,000 have no stall and no late report.
-Three of them fail in other ways. 1430000073 fails at 05bc39f0 too. 1430000018 and 1430001917 do not, and their shrunk forms pass on six other seeds.
+Three of them fail in other ways. 1430000073 fails at 05bc39f0 too. 1430000018 and 1430001917 do not: see the last section.
 
 | video missed on real processes | 05bc39f0, release build | with the fix, debug build |
 | --- | --- | --- |
@@ -56,3 +56,33 @@ To ignore waits of up to half the slack left 17 of the slow radios late.
 
 A second engineer only read the first fix. The checker lost its excuse for `copies`, so it is stricter than before.
 The figures for `copies` in `docs/performance.md` were not measured again. They are of 0789c85, or of d8b6d78 for the recorded radios, and the page now says that they are older than this fix. Those of K8 and K9 are of 2b92335.
+
+## The attack on the second fix
+
+**A flood could hold commands back.** The limit was the same for all priorities. So at a session's start an upload filled the predicted queue, and the first commands were lost behind it.
+Now lower priorities stop 20 ms sooner. Test: `found/S8-flood-holds-commands-back-seed-1430000018.toml`. Of 16 other seeds of its shrunk form, two failed and none does now. The same holds with an upload of normal priority.
+Seed 1430001917 was [S7's limit](bug-S7-short-queue-is-never-seen.md).
+
+**Stalls and jitter cost nothing more in the simulator.** Each row is 60 days of 8 s on the port's paths, with the fibre cut. 70c34360 has the second fix, and not the mends above.
+
+| video messages missed | 05bc39f0 | 70c34360 |
+| --- | --- | --- |
+| the sender pauses for 10 to 100 ms, about once a second | 90 | 88 |
+| the receiver does | 40 | 44 |
+| one relay does, for up to 60 ms | 553 | 622 |
+| all relays do, for up to 40 ms | 3,817 | 3,839 |
+| a thread is preempted for up to 18 ms | 480 | 434 |
+| jitter of up to 12 ms | 448 | 453 |
+| spells of more jitter, 120 days | 3,117 | 3,095 |
+| spells of heavy loss, 120 days | 925 | 920 |
+| dips of a path's rate, 120 days | 9,805 | **17,403** |
+
+Only the last difference is beyond noise. Most of it was S7's limit, and is mended. **The limit on the queue still costs about 5 to 8% more misses there,** which is twice the noise.
+
+| video missed on real processes, release builds in pairs | 05bc39f0 | 70c34360 |
+| --- | --- | --- |
+| `stalls-sending` | 0.033%, 0.0006% | 0.0055%, 0.0018% |
+| `cut-fibre`, both directions | 0.0094%, 0.0015% | 0.017%, 0.0054% |
+| `relay-faults`, both directions | none | 0.0011% |
+
+No promise was broken. The checker's timing was spoiled in all of these runs but one, so they rule out only a large cost. Not tried: recorded radios, and the mends on real processes.

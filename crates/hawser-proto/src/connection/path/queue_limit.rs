@@ -8,13 +8,15 @@
 use super::Path;
 use super::congestion::{LEAST_SHARE, UNHINDERED_SHARE};
 use super::state::DOWN_AFTER;
-use crate::{PathState, TICK, Time, TimeDelta};
+use crate::{PathState, Priority, TICK, Time, TimeDelta};
 
 /// How long after the deadline a packet may arrive, by the model. A loss must be reported within 100 ms. The rest is
 /// for the wait for the next tick, for the mark's own time on a thin link, and for errors of the model.
 const UNPROVEN_MARGIN: TimeDelta = TimeDelta::from_millis(35);
 /// A link that has been full may well get slower, and gains nothing from a queue of late packets.
 const FULL_MARGIN: TimeDelta = TimeDelta::from_millis(20);
+/// Lower priorities leave this much of the queue to the highest, or a flood would hold that back too.
+const URGENT_ROOM: TimeDelta = TimeDelta::from_millis(20);
 /// Messages do not need a path while one quicker path has so many times their rate, and the path's.
 /// A path of like size is there to take over, and the streams' rate is not yet known at their start.
 const AMPLE_CAPACITY: f64 = 2.5;
@@ -65,25 +67,32 @@ pub fn assign_trust(paths: &mut [Path], order: &[usize]) {
 }
 
 impl Path {
-    /// The earliest time for the next source, repair or MTU probe.
+    /// The earliest time for the next source, repair or MTU probe of the highest priority.
     pub fn data_at(&self, now: Time) -> Time {
-        let QueueLimit { trust, reached_at, .. } = self.queue_limit;
+        self.data_at_for(now, self.top_priority)
+    }
+
+    pub fn data_at_for(&self, now: Time, priority: Priority) -> Time {
+        let kept = if priority > self.top_priority { URGENT_ROOM } else { TimeDelta::ZERO };
         let bottleneck = &self.estimator.bottleneck;
+        self.longest_wait(now).map_or(Time::default(), |most| bottleneck.data_at(most - kept))
+    }
+
+    /// How long data may wait in the queue, unless the path is trusted.
+    fn longest_wait(&self, now: Time) -> Option<TimeDelta> {
+        let QueueLimit { trust, reached_at, .. } = self.queue_limit;
         let slack = self.estimator.max_delay() - self.least_delay();
-        if bottleneck.was_full(now) {
-            return bottleneck.data_at(slack + FULL_MARGIN);
+        if self.estimator.bottleneck.was_full(now) {
+            return Some(slack + FULL_MARGIN);
         }
-        let most = || slack + UNPROVEN_MARGIN;
+        let most = slack + UNPROVEN_MARGIN;
         match trust {
-            Trust::Needed => Time::default(),
-            Trust::TakesOver if reached_at.is_none_or(|at| now - at >= DOWN_AFTER) => {
-                Time::default()
-            }
-            Trust::TakesOver | Trust::Spare => bottleneck.data_at(most()),
+            Trust::Needed => None,
+            Trust::TakesOver if reached_at.is_none_or(|at| now - at >= DOWN_AFTER) => None,
+            Trust::TakesOver | Trust::Spare => Some(most),
             Trust::Sole => {
                 let feedback = self.estimator.min_rtt().unwrap_or_default() + TICK;
-                bottleneck
-                    .data_at(most().max(feedback.scaled(UNHINDERED_SHARE / LEAST_SHARE - 1.0)))
+                Some(most.max(feedback.scaled(UNHINDERED_SHARE / LEAST_SHARE - 1.0)))
             }
         }
     }
