@@ -96,7 +96,7 @@ On radios of 0.5 Mbit/s that much filler missed 0.19%, against 0.15%: twenty of 
 So a path of under 0.8 Mbit/s now gets none (`reported/no-filler-on-very-thin-radios.toml`). Before that last rule, 2,000 fresh runs of the swarm passed.
 A large stream on a radio that has 60% of its `rate` of 2 Mbit/s missed 0.21%, against 0.17%.
 
-`open/S9-thin-path-seed-91114544.toml` began to pass, by chance: on 60 other seeds it fails 41 times, against 43 before. It now has twelve connections in place of one, so that it fails every time. Its limits are the same.
+`open/S9-thin-path-seed-91114544.toml` began to pass, by chance: on 60 other seeds it fails 41 times, against 43 before. A copy with twelve connections and the same limits fails every time: `open/S9-twelve-thin-paths-seed-91114544.toml`.
 
 ## On a busy host
 
@@ -115,3 +115,8 @@ Source files are under `crates/hawser-proto/src/connection/`. `found/` is in `cr
 The fuzz target `liar` parsed each repair that it recoded, and so stopped at filler, on its saved corpus. It now passes over filler, as a relay does. What it asserts of the ends is unchanged.
 
 By reading only, a second engineer found `liar` as strict as before fdb36bb2. It passes over only empty content, which `is_filler` also does for a repair; any other repair that does not parse still stops it, and no assertion changed.
+
+## The attack on filler for thin radios
+
+A second engineer played 24 cuts with four or eight light streams on shared radios of 1 to 8 Mbit/s. In most, each stream was told the whole radio's rate. 10 missed over 0.1%, against 15 at 05bc39f0.
+Five missed more than before, by up to 15 of 6,400 messages. The largest loss had eight streams that were each told 1 Mbit/s of a radio of 4. Nothing was changed.

@@ -60,3 +60,8 @@ By another engineer, who ran nothing.
 The rules for light streams and their repeats show no fault. They change only the order and the number of packets, and a stream that waits for an idle path has a wake-up in the future.
 
 Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. Figures are from the simulator, unless they say otherwise.
+
+## The attack on the share of overfull paths
+
+A second engineer played 150 fresh mixes of streams, with one path cut. No light stream of high priority missed a message, and video of high priority missed as much as at 05bc39f0.
+Video of normal priority missed 0.010% where all streams fit (0.008% before), 0.060% where it alone fits (the same), and 1.39% where it does not fit (1.37%). Nothing was changed.

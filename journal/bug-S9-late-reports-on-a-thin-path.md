@@ -21,3 +21,8 @@ Expected to fail: `open/S9-*`.
 **Lead.** A shorter control packet for thin paths. That changes the wire format.
 
 The first figures are of 2b92335. Source files are under `crates/hawser-proto/src/`. `found/` and `open/` are in `crates/hawser-sim/tests/`.
+
+## The second reading
+
+[K1's fix](bug-K1-slow-stream-misses-in-bursts.md) changed `open/S9-thin-path-seed-91114544.toml` from one connection to twelve, after it had passed by chance. The new form has the same limits, and is stricter. But the original fails again with the fix above.
+So it is back, unchanged, and the new form is beside it as `open/S9-twelve-thin-paths-seed-91114544.toml`. If the original passes by chance again, it moves to `found/`.
