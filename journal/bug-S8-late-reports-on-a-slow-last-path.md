@@ -77,7 +77,8 @@ Seed 1430001917 was [S7's limit](bug-S7-short-queue-is-never-seen.md).
 | spells of heavy loss, 120 days | 925 | 920 |
 | dips of a path's rate, 120 days | 9,805 | **17,403** |
 
-Only the last difference is beyond noise. Most of it was S7's limit, and is mended. **The limit on the queue still costs about 5 to 8% more misses there,** which is twice the noise.
+Only the last difference is beyond noise. Most of it was S7's limit, and is mended. **The limit on the queue still costs something there:** with the mends, 240 such days miss 20,036 messages of video against 18,785, and 80 commands against 60.
+With the mends, 1,000 port days from 1,470,000,000 miss 0.0003%, as at 05bc39f0, and 2,000 runs of the swarm from that seed pass. 11 of the 150 slow radios report late.
 
 | video missed on real processes, release builds in pairs | 05bc39f0 | 70c34360 |
 | --- | --- | --- |
