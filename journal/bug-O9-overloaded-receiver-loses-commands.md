@@ -105,4 +105,22 @@ It then shed from all running streams alike, for the 200 to 400 ms until its pau
 
 So it is better, and not cured. One earlier run with neither rule had no whole video in its last second, and missed no command.
 
-**Cost.** On a steady core, a receiver that has fallen behind twice carries about a tenth less for the rest of that overload.
+**Cost.** On a steady core, a receiver that has fallen behind twice carries about a tenth less, while over a fifth of its load is paused.
+
+### The attack on that fix
+
+By a second engineer, in virtual time, with 24 cranes on one thread.
+
+**Found and fixed: the reserve kept streams paused after the load had gone (P33).** It ended only when nothing was paused, and it could be the only reason for a pause. It now holds only in a deep overload (`DEEP_SHARE`).
+`a_busy_receiver_that_has_fallen_behind_twice_resumes_every_stream` fails without that. The runs on real processes above were not repeated.
+
+| cost of the usual load, which the thread carried whole before the overload | 2.2 | 2.5 | 2.8 | 3.0 | 3.2 |
+| --- | --- | --- | --- | --- | --- |
+| streams that still miss in the sixth second after it, with neither rule | 0 | 0 | 0 | 1 | 3 |
+| with both | 0 | 1 | 3 | 4 | 5 |
+| now | 0 | 0 | 0 | 2 | 2 |
+
+The last two columns are close to the thread's capacity, and it resumes streams only up to 93% of that.
+
+**Commands lose nothing by the kept streams.** With a core 6.8, 10 and 14 times slower for a second, 0, 65 and 669 of 1,200 were lost, and 0, 99 and 720 with neither rule.
+**A hostile crane,** by reading only: it can be kept if it sends little. That lets its packets wait as long as those of high priority, which it could claim anyway. As it sends more, it loses that place.

@@ -98,6 +98,21 @@ fn a_full_receiver_whose_core_slows_down_keeps_some_streams_whole() {
     assert!(least <= 14, "each stream lost at least {least} of 1,400");
 }
 
+/// The usual load fits, but not beside the reserve that it has kept since it fell behind again.
+#[test]
+fn a_busy_receiver_that_has_fallen_behind_twice_resumes_every_stream() {
+    const CRANES: usize = 24;
+    const USUAL: f64 = 2.8;
+    let mut rig = port(End::Receiver, CRANES);
+    for (times, span) in [(USUAL, SECOND), (4.0, 1_500 * MS), (6.8, 700 * MS), (USUAL, 2 * SECOND)]
+    {
+        slow_down(&mut rig, End::Receiver, times, span);
+    }
+    let before = rig.losses();
+    slow_down(&mut rig, End::Receiver, USUAL, 500 * MS);
+    assert_eq!(rig.losses(), before);
+}
+
 /// The first console numbers half a million commands a second, and does not send them. That costs
 /// neither end anything.
 #[test]
