@@ -100,3 +100,6 @@ A form of the test of a fade that left the application's wait out, with a limit 
 A repeated one finds the stream open, and an overtaken one is ignored. The Open carries the smaller deadline, and the receiver never goes above it. The dissector cannot see control frames. Not tried: a take with many streams, or on real processes with a reload in it.
 
 **Second reader** of the checker's change: it is as strict as it can be. It needs a list of consoles, competing receivers, and an epoch that its sender has already left. That epoch is then judged just like one that began a moment before the sender left.
+
+**Second reader** of these fixes, by reading. A close cannot hang: it keeps the tick fast, its wait has the same bound as any other, and the end of that wait or of the session withdraws the invitation.
+The moved test keeps its assertions, and the diskless swarm's excuse is narrower than before.

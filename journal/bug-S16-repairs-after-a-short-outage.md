@@ -16,3 +16,8 @@ The repairs for a gap (K6) came on top of those, and together they took the whol
 **The cost.** None was measured. **Not tried:** to leave such an outage out of the loss rate. The repairs for a gap follow that rate, so they would need one of their own.
 
 Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. All figures are from the simulator.
+
+## The attack
+
+A second engineer compared urgent streams of 50 and 1,000 messages a second before and after this group of fixes, on one and two paths, with deadlines of 60 and 300 ms.
+At 5% loss, in bursts of 20 or fades of 30 ms, the misses were the same in all 16 cases. At 20% loss they rose by at most an eighth.

@@ -12,10 +12,15 @@ use arrayvec::ArrayVec;
 use super::allocate::{Allocation, Share};
 use super::estimate::{COVER_FAILURE, LOSSY, PathEstimate};
 use super::ratios::Goal;
-use crate::{MAX_PATHS, PathState};
+use crate::{MAX_PATHS, PathState, TimeDelta};
 
 /// A path's loss rate marks it only if it is this many times that of the best path. Otherwise they need each other.
 const MUCH_WORSE: f64 = 1.5;
+/// A lossy path is suspect for a moment many times a second. If a budget allows less than this ratio, copies on the
+/// dropping path in those moments would take all the room of its repairs...
+const TIGHT_BUDGET: f64 = 1.5;
+/// ...so they begin only once it has been failing for this long.
+const BRIEF_FAILURE: TimeDelta = TimeDelta::from_millis(10);
 
 type Allocations = [Allocation; MAX_PATHS];
 
@@ -44,9 +49,18 @@ pub fn with_droppers_cut(
         let judge = |it: &PathEstimate| if drops(it) { PathEstimate { state, ..*it } } else { *it };
         allocate(&ArrayVec::<_, MAX_PATHS>::from_iter(paths.iter().map(judge)))
     };
-    // The budget is spent on the active paths first.
     if has_one_plan {
-        return allocate_as(PathState::Suspect);
+        let holds =
+            sound.any(|it| can_carry(it) && !it.is_clean() && it.failing_for < BRIEF_FAILURE);
+        if !holds || goal.urgent || goal.allowance.ratio >= TIGHT_BUDGET {
+            // The budget is spent on the active paths first.
+            return allocate_as(PathState::Suspect);
+        }
+        let mut allocations = allocate_as(PathState::Down);
+        for path in paths.iter().filter(|it| drops(it)) {
+            allocations[path.index].state = PathState::Suspect;
+        }
+        return allocations;
     }
     let (mut allocations, usual) = (allocate_as(PathState::Down), allocate(paths));
     let is_covered = sound.any(PathEstimate::is_active);
