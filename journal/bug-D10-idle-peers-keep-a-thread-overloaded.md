@@ -137,3 +137,5 @@ The draft's text was not kept, so it was written again from those figures. It fa
 **Tried.** Not to answer a call that had waited since before the last tick. The draft's case was no better, and the long stall was worse.
 
 **By reading, not mended.** A relay learns of the slower tick only with the next hop report. Until then one lost keep-alive can make it say that the peer is absent.
+
+**Second reader** of the rule for crowded threads, and of the calls on a last path: no fault, by reading only.

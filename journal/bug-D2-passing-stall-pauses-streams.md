@@ -108,3 +108,5 @@ With 17 cranes and 45 ms in every 200, it missed 20% of the video and 11% of the
 Stalls of 60 or 100 ms that cost about their own time raise no alarm, although that can be over 5%.
 
 **Tried.** To refuse the excuse to a thread that is behind in most intervals. One that misses only 3% is that too, and it paused.
+
+**Second reader** of the debt that ends the excuse for frequent stalls: no fault, by reading only.

@@ -184,3 +184,5 @@ The simulator still feeds such a stream as soon as it has messages, where a gate
 With the first seed, 40 cranes kept 7 videos whole against 13 in one pattern. With three more seeds they kept 11 or 12, against 6 to 12.
 
 Not tried: stalls together with an overload on real processes, and the new tests in virtual time with each rule taken out.
+
+**Second reader** of the fix for a pause that ends on a full batch: no fault, by reading only.

@@ -25,3 +25,5 @@ Status: fixed in part
 **What failed.** The same rule beside a clean path cost up to 14 of 27,000 messages, where none had missed.
 
 **Still open** (`open/k12-*`): the rule needs another path that loses under 10%, and the last three rows were not traced. The first three are still two or three times their cut.
+
+Of 2,000 fresh seeds of the swarm two failed, 1934001507 and 1934001806. Both have no budget, and fail at 2b92335 too. They resume slowly over a round trip of about 100 ms, like O10.

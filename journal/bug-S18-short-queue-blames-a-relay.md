@@ -15,3 +15,7 @@ The stream is still sent as if the path were cut.
 A queue that other traffic fills is not known to the sender, and was not tried.
 
 Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. All figures are from the simulator.
+
+## The attack
+
+A second engineer read the fix and found no fault. It changes only the alarm. No case of it was run.

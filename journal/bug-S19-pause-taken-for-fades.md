@@ -22,3 +22,7 @@ with late reports as in S8. Its shrunk file fails at 99ec7fc5 too.
 **What failed.** Filler's memory of a shortage also lasts 30 s, but a change to it made no difference, and was dropped.
 
 Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. All figures are from the simulator.
+
+## The attack
+
+A second engineer read the fix and found no fault. No case of it was run.

@@ -58,3 +58,5 @@ On a path under about 550 kbit/s, that took every answer, for as long as it went
 Now the newest Initials go first with at most half of the answers, and all compete for the others. That test passes, and so does the one with 2,000 recordings, which fails without dates.
 By reading: a date is noted only after the MAC is checked, so none can be forged. One in the future leaves its own console outdated, which costs nothing while there are answers to spare.
 Ends of 05bc39f0 and of this build connected on direct paths, either way round. The test that lost its `known_bug` asserts the same as before.
+
+**Second reader** of the rule that leaves half of the answers to older dates: no fault, by reading only.
