@@ -27,3 +27,29 @@ Status: fixed in part
 **Still open** (`open/k12-*`): the rule needs another path that loses under 10%, and the last three rows were not traced. The first three are still two or three times their cut.
 
 Of 2,000 fresh seeds of the swarm two failed, 1934001507 and 1934001806. Both have no budget, and fail at 2b92335 too. They resume slowly over a round trip of about 100 ms, like O10.
+
+## A last reading
+
+By another engineer, who changed no code. All runs were in the simulator.
+
+**The limit of `found/k12-*` is sound.** With the fibre cut in place of the lie, that seed misses 169 of 16,000 (98.944%), with and without the fix. The limit allows 168. The fix misses 136, and the build before it 700.
+So the test holds P27 strictly on its seed. The guess of 99.7% asked for more than the promise. But the limit is a fixed number, and will not follow if the cut improves.
+On seeds 1 to 12 the fix misses 612 and the cut 753. On seed 2 alone it is worse, with 14 against 10.
+
+**The fix made nothing clearly worse** in 14 variations: bursts, fades, light streams, budgets of 1.1 to 1.6, and a cut of the other path. A budget of 1.1 misses 2% more than before, and as much as its cut.
+
+**Found, and open: under a budget, a brief fault costs messages for 10 s after it has ended. 2b92335 did not do that.** This fix did not cause it. By reading, it is K2's mark, which takes a healed path's share for 10 s.
+Take the file of `found/k12-*` with 8 s, and give 5G `burst_packets = 20`. Let the fault last 0.5 s, from 2 s. These are the messages missed from 4 s on, of 64,000, on seeds 20 to 27.
+
+| the fibre's fault, and the budget | 2b92335 | 05bc39f0 | 1522a3a4 |
+| --- | --- | --- | --- |
+| its relay drops 45%, 1.3 | 3 | 2,700 | 2,320 |
+| it is cut, 1.3 | not run | not run | 4 |
+| it loses 30% at random, 1.3 | 6 | 2,527 | 2,388 |
+| the same, 2.0 | 3 | 1,310 | 1,305 |
+| the same with microwave too, 2.0 | 2 | 1,636 | 1,617 |
+| the same with microwave too, 3.0 | 0 | 43 | 55 |
+| the same with microwave too, no budget | 0 | 0 | 0 |
+
+So this breaks P27 beside a radio that loses only 5%, and needs no hostile relay. In the run that was checked, each miss was a numbered loss. **It has no test, and the README's line does not cover it.**
+A lead: `can_carry` ignores bursts, so such a radio counts as a replacement, and the healed path is never forgiven.

@@ -124,3 +124,8 @@ The last two columns are close to the thread's capacity, and it resumes streams 
 
 **Commands lose nothing by the kept streams.** With a core 6.8, 10 and 14 times slower for a second, 0, 65 and 669 of 1,200 were lost, and 0, 99 and 720 with neither rule.
 **A hostile crane,** by reading only: it can be kept if it sends little. That lets its packets wait as long as those of high priority, which it could claim anyway. As it sends more, it loses that place.
+
+## A last reading
+
+Another engineer read `DEEP_SHARE`, ran nothing, and found no fault. Once the caution has passed, a thread with the reserve runs at 83%, so only a load that does not fit can keep over a fifth paused.
+The changed fixture keeps its three assertions. A relapse with less than a fifth paused now has no reserve, which has not been played on real processes.

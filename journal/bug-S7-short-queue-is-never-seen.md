@@ -86,3 +86,8 @@ The rest of the second row comes from [S8's limit on the queue](bug-S8-late-repo
 **Left.** A link with jitter that was slow from the session's start can keep its limit until its own losses end it. 50 such days at the port missed 29 messages, against 24 with no limit.
 
 **Tried.** To end each limit after 0.5 to 2 s, and later each time, broke `found/S15-upload-with-no-rate-on-a-short-queue.toml`. So did growth after a single interval with no wait. To end a limit for fast trains alone left the second row at 0.76%.
+
+## A last reading
+
+Another engineer read both mends, and found no fault. With the fibre cut and a dip on each radio, eight seeds miss 76 messages, as at 05bc39f0. Before the mends they missed 1,613.
+`best_rate` is never forgotten, so a path whose link falls for good gets no limit for as long as that path lives. Three such links missed within 1.4% of 05bc39f0, or one message more. That is the cost named above.

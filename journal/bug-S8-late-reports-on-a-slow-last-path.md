@@ -87,3 +87,17 @@ With the mends, 1,000 port days from 1,470,000,000 miss 0.0003%, as at 05bc39f0,
 | `relay-faults`, both directions | none | 0.0011% |
 
 No promise was broken. The checker's timing was spoiled in all of these runs but one, so they rule out only a large cost. Not tried: recorded radios, and the mends on real processes.
+
+## A last reading
+
+Another engineer read the room for the highest priority, and played 16 seeds of 5 s for each case. The wait saturates at zero, so an empty queue still takes a lower priority. No loss was reported late.
+
+**It has a cost at a session's start on a single path.** Video that shares its direction with a stream of high priority, however light, misses 5 to 9 more messages. In the two cases checked, none missed after the first second.
+
+| video missed in 16 starts, beside 50 short messages a second of high priority | 05bc39f0 | before the room | with it |
+| --- | --- | --- | --- |
+| microwave alone, 1,000 messages a second | 36 | 58 | 175 |
+| the same with 2,000 | 1,414 | 1,445 | 1,589 |
+| 5G alone, 2,000 | 97 | 134 | 220 |
+
+With no such stream, or with two or three paths, the misses did not rise. On links far slower than configured they went both ways. The room is worth that cost, since it keeps commands whole.
