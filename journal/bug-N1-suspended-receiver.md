@@ -40,3 +40,12 @@ One more engineer read this, and found no fault. The library allocates C's event
 `a_frame_whose_time_stood_still_in_a_suspension_is_named_as_late`, on a real process with simulated clocks. **Cost:** the report comes behind the messages, and also names those that the application had used in time.
 
 The proof for a kept number was read again, and holds. No fix is left to try.
+
+## The attack on the third attempt
+
+By a second engineer. With the check taken out, the test on a real process fails, so it holds the fix.
+
+One fault was found: if a new epoch began before the first upkeep after waking, the old epoch's messages were not named in their own epoch. The gateway now also looks before each event of the connection.
+Test: `what_a_suspension_has_made_late_is_named_before_the_next_epoch`, which failed before.
+
+By reading: a gateway remembers 6.4 s of a busy stream, so with a longer deadline older frames are not named. No real host was suspended.
