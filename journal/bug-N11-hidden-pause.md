@@ -35,7 +35,7 @@ The receiver's decisions depend only on the packets that it gets and on its own 
    and it must deliver them. To name them late would be to do so at every blackout. It needs the host's clock, such as `ptp_kvm`. Test: `a_hidden_pause_and_then_a_blackout_make_nothing_silently_late`.
 2. **A short hidden pause while the forward delay grows by as much, and stays so.** Packets then seem to take as long as before, and reports seem to take longer. That is just what a queue on the way back looks like, in which
    messages are on time. A receiver that distrusted it would lose its messages to every such queue. The error is at most the forward delay, and shrinks by 0.2 ms a second.
-   Test: `a_short_pause_in_which_the_route_grows_as_much_makes_nothing_silently_late`.
+   Test: `a_route_that_grows_in_the_instant_of_a_pause_makes_nothing_silently_late`.
 3. **Both ends paused together,** with the network between them. No clock and no packet differs from a history with no pause.
 
 **Left at first** (see [the second attempt](#the-second-attempt)). A pause of under about 1 ms is not seen. One of under 2 ms, or a short one in a session's first half second, lowers the floor, but the few messages
@@ -97,7 +97,7 @@ and one that has just fallen waits a second before it is watched. Test: `a_route
 The first three have their former expected failures as tests. The rest were found by `adversity/random_pauses.rs`. Those four tests failed before. On its first 400 days, 5,519 messages were silently late before, on 13 days, and 3 on 2 days after.
 Of 3,000 days, 25 had a silently late message. One had no excuse, and is the table's last row. The test's excuses are those below.
 
-**What is left.** Cases 1 to 3 above, and these forms of them:
+**What was left** (see [the third attempt](#the-third-attempt)). Cases 1 to 3 above, and these forms of them:
 
 - **The sender pauses before a report has reached it** since the receiver's pause. The heartbeats were quick for a moment, and every report took its usual time: just a queue that drained briefly.
   The same holds for the other order, with a queue that stood briefly. Test: `a_pause_of_the_sender_before_any_report_has_reached_it_makes_nothing_silently_late`.
@@ -147,8 +147,73 @@ By another engineer, who ran nothing.
 
 The bound on a doubt's wait shows no silently late message, overflow or hang. A fall that the wall clocks excuse is at most their slack of 0.6 ms.
 
-## A third attempt, not merged
+## The third attempt
 
-**A fix is left to try.** One was built for a delay that has just grown, for a sender's pause in the 60 ms, and for a sender's pause just before the receiver's. Its tests failed before and pass with it,
-and of 600 pauses on lossy radios 11 made a message silently late, against 22. It was left out because two fault tests then fail, and there was no time to trace them:
-`congestion/busy-host.toml` has 0.999798 on time where 0.9998 is needed, and `congestion/jitter-spells.toml` 0.999742 where 0.99975 is. On three other seeds each, a draft of it missed no more than 05bc39f0.
+It took up what had no proof. Each of these tests failed before. The fixes add no packet, and ask for no echo.
+
+| was silently late | fix | test |
+| --- | --- | --- |
+| The forward delay had just grown, so the fall ended above the level. Every later message was late, about 2,000 in the test | Such a fall is reported if no path's echo comes within the jitter's range of its floor for 1.5 s after it (`clock/masked.rs`) | `a_delay_that_has_just_grown_does_not_hide_a_short_pause`, and the former expected failure `a_short_pause_in_which_the_route_grows_as_much_makes_nothing_silently_late`, whose route grows 100 ms before |
+| The sender paused just before the receiver. Only one quick report shows that | A rise of over 2 ms that no later echo shows again is reported | `a_pause_of_the_receiver_just_after_one_of_the_sender_makes_nothing_silently_late` |
+| Slow heartbeats shrank a pause that one of the sender then covered | The ceiling is compared with its least since the fall | `slow_heartbeats_do_not_shrink_a_pause_that_one_of_the_sender_then_covers` |
+
+More unit tests in `clock/tests.rs` hold the lesser rules. In `random_pauses.rs` a new route now excuses 80 ms, in place of 160.
+
+**Cost.** More of [N17](bug-N17-false-late.md): a burst that drains within 1.3 s after a lasting queue has formed on every way back counts as a pause.
+
+### The attack on the third attempt
+
+By a second engineer. As first built, the fix also asked for echoes after a burst, and sent a report at once after a fall of over 2 ms. `congestion/busy-host` and `jitter-spells` then failed, so both were traced.
+
+| ten other seeds: messages lost, of about 960,000 | without it | as first built | the limit |
+| --- | --- | --- | --- |
+| `busy-host`: mean, and runs that fail | 201, 4 | 189, 5 | 191 |
+| `jitter-spells` | 224, 5 | 208, 1 | 240 |
+
+**The failures were chance.** Both limits lie near the mean, and any change to what is sent draws the losses anew. The clocks cause few of those misses: with no falls at all, six seeds of `jitter-spells` lost 212 on average, against 226. What causes the rest was not traced.
+
+**But the trace showed a real fault.** In `busy-host` the fix found about 40 false pauses of around 1 ms in each run, and 20 false corrections in the ten runs, against 3. A floor is the luckiest report's, and an echo had to come within 0.5 ms of it.
+Now the jitter's range is allowed: six of those runs then had 1 false pause, against 259. Test: `a_burst_that_drains_is_no_pause_if_the_reports_are_short_by_no_more_than_jitter`. The two files still failed, with 195 and 249.
+
+So the parts that change what is sent without a pause were left out. A masked fall now waits until the sender renews its echo by itself, which takes 1.5 s in place of 0.65. Both files then lose exactly as many as without the fix, 179 and 222.
+
+**A cut path got a real pause back.** [N17's fix](bug-N17-false-late.md#the-attack-on-that-fix) let any path's echo restore a cut path's floor, but a way back that drains gives the same echo as a false fall.
+
+| with the fibre cut and a pause of 10 ms | silently late | fix | test |
+| --- | --- | --- | --- |
+| microwave's way back drains at once, or 0.3 s later | about 2,400 | A path that is slower than the watched one counts only if jitter explains what that one lacks | `a_slow_path_whose_way_back_drains_rules_out_no_pause_for_a_cut_one` |
+| either radio's drains 2 s later, after the report | about 1,450 | A confirmed pause stays in the floor until the path's own echo | `a_pause_that_was_reported_stays_in_a_cut_paths_floor_when_a_way_back_drains` |
+
+**Cost:** after a false report, a cut path's floor stays low until the path is back. **Tried, and failed:** never to count a slower path. Seed 1075 of the test of jitter and cuts then named messages, since only microwave's echo cleared its last 0.6 ms.
+
+| on other seeds | before all this | after |
+| --- | --- | --- |
+| 300 pauses on lossy radios, half with one of the sender within 0.6 s: runs with a silently late message | 15 | 13 |
+| 100 runs of jitter and cuts at a steady 58 ms: false corrections, and runs that name a message | 1, 0 | 1, 0 |
+| 80 runs with keyframes and a queue on the way back: runs that name a message | 0 | 0 |
+| 600 port days from 441,900,000, against 05bc39f0: missed, and the wire ratio | 0.0007%, 3.10 | 0.0006%, 3.09 |
+| 600 runs of the swarm from 441,800,000: failures | not run | 0 |
+
+**The changed tests are stricter.** One expected failure became an assertion with the same times, and one excuse is half as long. **Not tried:** real processes with hidden pauses, and a hostile peer's timestamps.
+
+### What is left
+
+**A fix is left to try** for a sender that pauses up to 60 ms after a report could have reached it. Test: `a_pause_of_the_sender_once_a_report_has_reached_it_makes_nothing_silently_late`. It passes if the receiver reports at once after a fall of over 2 ms,
+the sender keeps the first report that asks until that path has echoed it, and an echo that only takes back a fall raises no level. With those, 600 pauses on radios had 11 runs with a silently late message, against 22.
+They cost about 3 packets a second in `jitter-spells`, and the two files above need more margin first. So does seed 294 of `a_swarm_passes`, which a draft failed: its messages of 64 kB overflow three short queues, and at 05bc39f0 it failed on 12 of 40 other seeds.
+
+Each of the rest has the same samples as a history with no pause, in which the messages are on time and must be delivered.
+
+- **A blackout follows,** or both ends pause together: cases 1 and 3. So does a pause of the sender before a report has reached it.
+- **The best path is cut, and the watched path's way back drains before the pause is confirmed.** Those are the samples of a forward queue that drains while one stands briefly on the way back.
+  Never to restore a cut path's floor would mend it, but every fall of a radio would then cost margin until the path is back. Test: `a_watched_path_whose_way_back_drains_just_after_a_pause_makes_nothing_silently_late`.
+- **The delay grows in the pause's instant,** so that at most one heartbeat shows it: case 2, with one slow packet. **Two fixes were tried on a draft, and failed,** on runs with keyframes and a queue on the way back:
+
+  | a fall counts | of 120 runs with no pause |
+  | --- | --- |
+  | after two slow heartbeats, as now | nothing lost or named |
+  | after one | 17 named 7,001 messages, and 255 were lost |
+  | always, so that only the echoes decide | all named messages, and 3.1% were lost. The expected failure passes, and two tests of ordinary queues fail |
+
+- **Jitter covers a part of the pause,** up to the jitter's range. The samples are those of a lucky heartbeat, and of a way back that has as much more queue.
+- By reading: a pause that a grown delay masks needs 1.5 s of echoes. A blackout, an epoch's end or a pause of the sender in that time hides it, as in cases 1 and 3.

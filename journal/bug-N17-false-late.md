@@ -77,3 +77,14 @@ The false corrections that are left name only a message with under 1 ms left. Th
 **Cost.** For a second after a real pause, a steady latency is up to 4 ms longer, so the report may name a tenth of a second of messages that it would have spared. On a path with jitter, a pause of under 2 ms can hide behind one of the sender for half a second.
 
 **Tried, and failed.** Half a second for a shortfall of any size within the jitter's range: 28 of those 600 runs had a silently late message.
+
+## The attack on that fix
+
+A second engineer found that "any path's echo counts" **made about 3,000 messages silently late** after a real pause, where the earlier rule made none: the fibre was cut, and a queue on microwave's way back drained.
+[It is mended](bug-N11-hidden-pause.md#the-attack-on-the-third-attempt), with no more false corrections in 100 runs. The other four rules were only read, and showed no fault beyond the costs above.
+
+## What is left
+
+The proof above was read again, and holds: a queue that moves to the way back gives the very samples of a pause, so whatever spares it leaves that pause silently late. [N11's third attempt](bug-N11-hidden-pause.md#the-third-attempt) adds a burst that drains as such a queue forms.
+
+On an overloaded host the queues are its threads' waits, and the same proof holds for the samples that are taken. **Not tried:** taking the falls from the kernel's arrival times, which leave out the receiver's own wait. That could make false reports rarer, but the waits of the sender and of a relay would remain.

@@ -29,7 +29,7 @@ struct Open {
     /// The floor before it fell, and when that was.
     floor: Limit,
     fell_at: Time,
-    /// The watched path and its ceiling, from when the answers had clearly failed to restore it.
+    /// The watched path and its least ceiling, while the answers clearly failed to restore the floor.
     ceiling: Option<(usize, Limit)>,
     correction: Correction,
     /// The echo of a report from this time confirms it.
@@ -91,6 +91,13 @@ impl Doubt {
         open.correction = Correction { since: since.min(open.correction.since), until: now, by };
     }
 
+    /// The echoes have had their chance already, since a pause that may have been as early as `since`.
+    pub fn confirm(&mut self, now: Time, since: Time) {
+        if let Some(open) = &mut self.open {
+            (open.correction.since, open.due) = (open.correction.since.min(since - TICK), now);
+        }
+    }
+
     /// Takes in the present floor, and the ceiling of a packet on `path`.
     pub fn follow(&mut self, floor: Limit, path: usize, ceiling: Limit, falls: &Falls) {
         let ceiling = Some(ceiling).filter(|&it| !falls.is_stale(it));
@@ -102,11 +109,14 @@ impl Doubt {
             if let Some((watched, earlier)) = open.ceiling {
                 // A pause of the sender restores the floor too, but it raises the ceiling by as much.
                 let ceiling = ceiling.filter(|_| path == watched);
+                if let Some(ceiling) = ceiling.filter(|_| by >= feared - SUDDEN) {
+                    open.ceiling = Some((watched, ceiling.or_lower(Some(earlier))));
+                }
                 let risen = ceiling.map(|it| by + it.offset - earlier.as_ceiling(now));
                 let held = feared.min(risen.unwrap_or(Offset::MAX));
                 by = if held > falls.jitter() { by.max(held) } else { by };
             } else if falls.is_watched(path) && falls.is_shown(by.min(feared)) {
-                open.ceiling = ceiling.map(|it| (path, it));
+                open.ceiling = falls.level(now).map(|it| (path, it));
             }
             open.correction.by = duration(by.min(feared));
             if self.vouched_at >= open.confirmed_by {

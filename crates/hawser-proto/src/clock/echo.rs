@@ -14,7 +14,7 @@ pub struct BestEcho {
 
 impl BestEcho {
     /// The best echo is replaced after this time, even if the receiver has not asked for that.
-    const KEEP: TimeDelta = TimeDelta::from_secs(1);
+    pub(super) const KEEP: TimeDelta = TimeDelta::from_secs(1);
 
     /// A receiver that has lowered or discarded its floor has no use for an old echo, and `wants_new`. On a path with
     /// jitter only a lucky report restores that floor, so it gets the best of those since the last echo.

@@ -135,7 +135,7 @@ impl Falls {
         fall
     }
 
-    fn remember(&mut self, now: Time, fall: Offset) {
+    pub fn remember(&mut self, now: Time, fall: Offset) {
         if self.recent.len() == MAX_FALLS {
             self.recent[1].1 += self.recent[0].1;
             self.recent.pop_front();
@@ -161,18 +161,21 @@ impl Falls {
     /// whole range, but it does not do that to all of them for long. A small shortfall is given that time.
     pub fn is_shown(&self, shortfall: Offset) -> bool {
         let beyond = |noise: Offset, time: Time| shortfall - self.since(time) > noise.max(SUDDEN);
-        let range = (JITTER_RANGE * self.jitter()).min(nanos(SMALL)).max(self.jitter());
-        beyond(range, self.answered) || beyond(self.jitter(), self.answered - LUCKY_WITHIN)
+        beyond(self.jitter_range(), self.answered)
+            || beyond(self.jitter(), self.answered - LUCKY_WITHIN)
     }
 
     /// A packet with this ceiling has an echo that is so much above the floor. Unless the ceiling has risen too,
     /// the sender may have paused and then this end. So the rest counts as a fall until a later report shows it again.
-    pub fn leap(&mut self, by: Offset, path: usize, ceiling: Limit) {
+    /// Returns that fall.
+    pub fn leap(&mut self, by: Offset, path: usize, ceiling: Limit) -> Offset {
         let rest = by - self.excess(path, ceiling).max(0);
         self.rise(by, path, ceiling);
-        if self.is_beyond_noise(rest) {
-            self.remember(ceiling.at, rest);
+        if !self.is_beyond_noise(rest) {
+            return 0;
         }
+        self.remember(ceiling.at, rest);
+        rest
     }
 
     /// The floor has risen, by a packet with this ceiling.
@@ -208,9 +211,23 @@ impl Falls {
         self.since(self.answered.min(time - PROMPT))
     }
 
+    /// The least recent ceiling of the watched path.
+    pub fn level(&self, now: Time) -> Option<Limit> {
+        Some(Limit { offset: self.levels[self.watched].lowest(now)?, at: now })
+    }
+
     /// That of the watched path.
     pub fn jitter(&self) -> Offset {
         self.levels[self.watched].jitter
+    }
+
+    pub fn watched(&self) -> usize {
+        self.watched
+    }
+
+    /// How far jitter alone may move one sample. More than a small fall is granted only if the mean change is more.
+    pub fn jitter_range(&self) -> Offset {
+        (JITTER_RANGE * self.jitter()).min(nanos(SMALL)).max(self.jitter())
     }
 
     pub fn is_watched(&self, path: usize) -> bool {

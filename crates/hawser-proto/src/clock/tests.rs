@@ -186,6 +186,71 @@ fn a_receiver_that_wants_a_new_echo_gets_the_quickest_report_since_the_last_one(
 }
 
 #[test]
+fn slow_heartbeats_do_not_shrink_a_pause_that_one_of_the_sender_then_covers() {
+    // The second has the first answer.
+    for queues in [[0, 6_000, 6_000], [1_800, 1_800, 0]] {
+        let mut fixture = Fixture::claiming(TimeDelta::ZERO);
+        fixture.jitter(100, ms(0), ms(0));
+        fixture.ahead = AHEAD - ms(8);
+        queues.into_iter().for_each(|queue| fixture.round_trip_with(ms(0), micros(queue)));
+        fixture.ahead = AHEAD;
+        assert!(fixture.jitter(200, ms(0), ms(0)) > Some(ms(7)), "{queues:?}");
+    }
+}
+
+#[test]
+fn a_burst_that_drains_long_after_a_queue_has_formed_on_the_way_back_is_no_pause() {
+    let mut fixture = Fixture::claiming(TimeDelta::ZERO);
+    fixture.jitter(100, ms(0), ms(0));
+    fixture.jitter(50, ms(20), ms(0));
+    fixture.jitter(3, ms(20), ms(15));
+    assert_eq!(fixture.jitter(100, ms(20), ms(0)), None);
+}
+
+#[test]
+fn a_burst_that_drains_is_no_pause_if_the_reports_are_short_by_no_more_than_jitter() {
+    let mut fixture = Fixture::claiming(TimeDelta::ZERO);
+    fixture.jitter(100, ms(0), ms(0));
+    fixture.jitter(3, micros(1_500), ms(15));
+    assert_eq!(fixture.jitter(200, micros(1_500), ms(0)), None);
+}
+
+#[test]
+fn a_backlog_that_this_end_reads_at_once_is_no_delay_that_has_grown() {
+    let (mut masked, now) = (Masked::new(1), Time::default() + AHEAD);
+    masked.answer(now, 0);
+    for waited in [60, 40, 20, 0] {
+        masked.note(0, Limit { offset: nanos(ms(waited)), at: now }, Some(0));
+    }
+    assert!(masked.answer(now + ms(2_000), nanos(ms(20))).is_none());
+}
+
+#[test]
+fn a_pause_that_a_longer_route_masks_is_reported_from_its_own_time_after_a_cut() {
+    let mut fixture = Fixture::claiming(TimeDelta::ZERO);
+    fixture.jitter(100, ms(0), ms(0));
+    fixture.jitter(3, ms(0), ms(9));
+    let paused = fixture.now;
+    fixture.ahead = AHEAD - ms(8);
+    fixture.round_trip_with(ms(0), ms(9));
+    fixture.now += ms(3_000);
+    fixture.round_trip_with(ms(0), ms(9));
+    assert!(fixture.bound.take_correction(fixture.now).is_some_and(|it| it.since < paused));
+}
+
+#[test]
+fn a_slightly_slow_report_after_a_burst_does_not_shrink_a_later_pause() {
+    let mut fixture = Fixture::claiming(TimeDelta::ZERO);
+    fixture.jitter(100, ms(0), ms(0));
+    for (trips, forward) in [(3, 9), (4, 0), (3, 9)] {
+        fixture.jitter(trips, ms(1), ms(forward));
+    }
+    fixture.ahead = AHEAD - ms(8);
+    assert!(fixture.jitter(200, ms(0), ms(9)) > Some(ms(7)));
+    assert_eq!(fixture.overestimate_ms(), 10);
+}
+
+#[test]
 fn with_one_clock_no_queue_looks_like_a_pause() {
     let mut fixture = Fixture::claiming(TimeDelta::ZERO);
     (fixture.bound.wall_error, fixture.delay) = (Some(TimeDelta::ZERO), TimeDelta::from_micros(10));

@@ -161,6 +161,17 @@ fn a_short_pause_in_which_the_route_grows_as_much_makes_nothing_silently_late() 
     rig.run(OPENED + SECOND + 100 * MS - rig.now());
     pause(&mut rig, CRANE, 15 * MS);
     rig.run(2 * SECOND);
+    assert_eq!(silently_late(&rig), 0);
+}
+
+#[test]
+fn a_route_that_grows_in_the_instant_of_a_pause_makes_nothing_silently_late() {
+    let setup = Setup::one_clean_path(1).slowing(Hop::Near, OPENED + SECOND, 15.0);
+    let mut rig = steady(setup, [0, 25]);
+    // The first slow packets would arrive at the end of the pause.
+    rig.run(OPENED + SECOND + 25 * MS - rig.now());
+    pause(&mut rig, CRANE, 15 * MS);
+    rig.run(3 * SECOND);
     known_bug("N11", "silently late", || assert_eq!(silently_late(&rig), 0, "silently late"));
 }
 
@@ -297,6 +308,52 @@ fn a_pause_of_the_sender_just_after_one_of_the_receiver_makes_nothing_silently_l
 }
 
 #[test]
+fn a_pause_of_the_sender_once_a_report_has_reached_it_makes_nothing_silently_late() {
+    let mut silent = Vec::new();
+    for (seed, awake) in (0..).zip((26..60).step_by(3)) {
+        let mut rig = steady(Setup::one_clean_path(seed), [0, 25]);
+        pause(&mut rig, CRANE, 22 * MS);
+        rig.run(awake * MS);
+        pause(&mut rig, CONSOLE, 22 * MS);
+        rig.run(3 * SECOND);
+        silent.extend(Some((awake, silently_late(&rig))).filter(|it| it.1 > 0));
+    }
+    known_bug("N11", "silently late", || assert_eq!(silent, [], "silently late"));
+}
+
+#[test]
+fn a_pause_of_the_receiver_just_after_one_of_the_sender_makes_nothing_silently_late() {
+    let mut silent = Vec::new();
+    for (seed, awake) in (0..).zip((0..60).step_by(5)) {
+        let mut rig = steady(Setup::one_clean_path(seed), [0, 25]);
+        pause(&mut rig, CONSOLE, 15 * MS);
+        rig.run(awake * MS);
+        pause(&mut rig, CRANE, 15 * MS);
+        rig.run(3 * SECOND);
+        silent.extend(Some((awake, silently_late(&rig))).filter(|it| it.1 > 0));
+    }
+    assert_eq!(silent, []);
+}
+
+#[test]
+fn a_delay_that_has_just_grown_does_not_hide_a_short_pause() {
+    let route = [(4_000, 15.0, 0.0)];
+    let queue =
+        Vec::from_iter((0..30).map(|it| (3_700 + 20 * it, [12.0, 18.0][it as usize % 2], 0.0)));
+    let mut silent = Vec::new();
+    for (seed, at) in (0..).zip((4_080..4_200).step_by(15)) {
+        for (grown, millis) in [(&route[..], 8), (&route, 15), (&queue, 12)] {
+            let mut rig = steady(queueing(Setup::one_clean_path(seed), grown), [0, 25]);
+            rig.run(at * MS - rig.now());
+            pause(&mut rig, CRANE, millis * MS);
+            rig.run(4 * SECOND);
+            silent.extend(Some((at, millis, silently_late(&rig))).filter(|it| it.2 > 0));
+        }
+    }
+    assert_eq!(silent, []);
+}
+
+#[test]
 fn a_pause_of_the_sender_before_any_report_has_reached_it_makes_nothing_silently_late() {
     let mut rig = steady(Setup::one_clean_path(1), [0, 25]);
     for end in [CRANE, CONSOLE] {
@@ -428,6 +485,39 @@ fn queueing(mut setup: Setup, queues: &[(u64, f64, f64)]) -> Setup {
         set.back_delay_ms = set.back_delay_ms.map(|ms| ms + back);
     }
     setup
+}
+
+/// The fibre is cut, and the crane pauses. So many ms later a queue on this path's way back drains.
+fn silently_late_if_a_way_back_drains(path: usize, after: u64) -> usize {
+    let mut setup = Setup::kestrel(1).losing(0.0).streams(1, 500);
+    setup.scenario.paths.swap(FIBRE, path);
+    let mut setup = queueing(setup, &[(0, 0.0, 12.0), (4_000 + after, 0.0, 0.0)]);
+    setup.scenario.paths.swap(FIBRE, path);
+    let mut rig = unclaimed(setup);
+    rig.ends[CRANE].config.paths[FIBRE].min_delay_back = TimeDelta::from_millis(8);
+    rig.ends[CRANE].set_delivery(Delivery::Steady(TimeDelta::from_millis(58)));
+    let mut rig = open(rig);
+    rig.cut_at_cranes(FIBRE, true);
+    rig.run(4 * SECOND - rig.now());
+    pause(&mut rig, CRANE, 10 * MS);
+    rig.run(5 * SECOND);
+    silently_late(&rig)
+}
+
+#[test]
+fn a_slow_path_whose_way_back_drains_rules_out_no_pause_for_a_cut_one() {
+    assert_eq!([0, 300].map(|after| silently_late_if_a_way_back_drains(2, after)), [0; 2]);
+}
+
+#[test]
+fn a_pause_that_was_reported_stays_in_a_cut_paths_floor_when_a_way_back_drains() {
+    assert_eq!([1, 2].map(|path| silently_late_if_a_way_back_drains(path, 2_000)), [0; 2]);
+}
+
+#[test]
+fn a_watched_path_whose_way_back_drains_just_after_a_pause_makes_nothing_silently_late() {
+    let silent = silently_late_if_a_way_back_drains(1, 300);
+    known_bug("N11", "silently late", || assert_eq!(silent, 0, "silently late"));
 }
 
 fn named_after(queues: &[(u64, f64, f64)]) -> usize {

@@ -18,8 +18,8 @@ const DAY: Range<Nanos> = OPENED + 20 * MS..OPENED + 6 * SECOND;
 const WAITS: Nanos = 60 * MS;
 /// Those, and a round trip of 5G.
 const NEAR: Nanos = WAITS + 50 * MS;
-/// Eight heartbeats, after which a longer route is a path's level.
-const JUST: Nanos = 160 * MS;
+/// By then two heartbeats have shown a longer route.
+const JUST: Nanos = 80 * MS;
 
 #[derive(Debug)]
 struct Day {
