@@ -303,15 +303,18 @@ impl TrunkServer {
     ) -> Result<(TrunkId, Records<'a>), DropReason> {
         let key = (header.connection, header.path, header.towards.peer());
         let list = self.by_opener.get(&key).ok_or(DropReason::UnknownConnection)?;
-        // After a NAT rebinding, the client's datagrams still count while it opens a new trunk.
+        // After a NAT rebinding, the client's datagrams still count while it opens a new trunk. They do not say which
+        // console has moved, so each one's last trunk is tried.
         let from = received.envelope.from;
         let is_known = list.iter().any(|&index| self.trunks[index].link.address == from);
-        let last_heard = || list.iter().copied().max_by_key(|&index| self.trunks[index].heard);
-        let moved = if is_known { None } else { last_heard() };
         let mut refusal = None;
         for &index in list.iter().rev() {
+            let own =
+                list.iter().filter(|&&it| self.trunks[it].console == self.trunks[index].console);
+            let has_moved =
+                !is_known && own.max_by_key(|&&it| self.trunks[it].heard) == Some(&index);
             let ServerTrunk { link, serial, heard, .. } = &mut self.trunks[index];
-            if link.address == from || moved == Some(index) {
+            if link.address == from || has_moved {
                 match link.open(received.bytes, scratch) {
                     Ok(opened) => {
                         *heard = now;
@@ -443,4 +446,31 @@ impl TrunkServer {
 fn reply_backlog(limit: &Pacer, envelope: Envelope, reserves: usize) -> TimeDelta {
     REPLY_BURST
         + limit.time_for(reserves * FRESH_REPLIES * wire_len(envelope.from, COOKIE_REPLY_LEN))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::vectors::{open_trunk, secs};
+
+    /// An end moves to a new port by itself if its path fails. It still hears the server at the old one, so it opens
+    /// no new trunk.
+    #[test]
+    fn a_console_at_a_new_port_is_heard_although_another_was_heard_last() {
+        let (mut client, mut server, request) = open_trunk();
+        let mut link = open_trunk().0;
+        link.address.set_port(1);
+        let (console, loss) = (Console::new(7).unwrap(), Default::default());
+        let standby = ServerTrunk { link, serial: 9, console, heard: secs(6), members: 0, loss };
+        let index = server.trunks.insert(standby);
+        server.by_opener.values_mut().for_each(|list| list.push(index));
+
+        let (mut outbox, head) = (Outbox::default(), RecordHead::new(Kind::Control, console, 0));
+        client.send(head, 1_500, &mut outbox, |out| out.extend([0; 30]));
+        client.seal(0, false, &mut outbox);
+        let (_, datagram) = outbox.iter().next().unwrap();
+        let received = Received::new("192.0.2.9:9".parse().unwrap(), secs(7), datagram);
+        let opened = server.open(secs(7), Header::parse(datagram).unwrap(), received, &mut vec![]);
+        assert_eq!(opened.map(|(trunk, _)| trunk), Ok(request.trunk));
+    }
 }
