@@ -51,5 +51,5 @@ Take the file of `found/k12-*` with 8 s, and give 5G `burst_packets = 20`. Let t
 | the same with microwave too, 3.0 | 0 | 43 | 55 |
 | the same with microwave too, no budget | 0 | 0 | 0 |
 
-So this breaks P27 beside a radio that loses only 5%, and needs no hostile relay. In the run that was checked, each miss was a numbered loss. **It has no test, and the README's line does not cover it.**
+So this breaks P27 beside a radio that loses only 5%, and needs no hostile relay. In the run that was checked, each miss was a numbered loss. It is now [K13](bug-K13-brief-loss-under-a-budget.md).
 A lead: `can_carry` ignores bursts, so such a radio counts as a replacement, and the healed path is never forgiven.
