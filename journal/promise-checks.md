@@ -7,7 +7,7 @@ Every run is here, the bad ones too. No run was repeated to get a pass.
 | --- | --- |
 | the stream check | 35 cases of cuts, bursts, restarts, relays, stalls and overloads, with 8 to 48 cranes |
 | the hand-over check | 42 fixed cases of hand-over, the tunnel and two-way UDP, and five seeds of random faults |
-| the fault cases | 21 random cases: a crane's disk and reboots, reloads and orderly stops, clocks, and the consoles' saved terms. The last three were added for the final check. Later came 15 timed cases of overloads, stalls and narrow paths |
+| the fault cases | 21 random cases: a crane's disk and reboots, reloads and orderly stops, clocks, and the consoles' saved terms. The last three were added for the final check. Later came 15 timed cases of overloads, stalls and narrow paths, and ten of takes, boots and paused gateways |
 
 *Spoiled* means that a rate or a time was missed only near a stall of the checker or the machine, which shows nothing either way. Safety is never spoiled.
 
@@ -548,3 +548,57 @@ A release build, played once each by an engineer who did not write it. These run
 | `relay-faults` | nothing missed | 18 | 0.29% |
 | `restarts` | no late report; afterwards 0.018% of the video, and one crane 0.14% | 33 | 750 late reports; 0.19% |
 | `storm` | at most 243 ms to resume | 56 | 4.2 s |
+
+## 2027-01-05: ten new fault cases, and S20
+
+By an engineer who wrote none of the code. The cases are `takes-`, `boots-` and `pauses-` in [tests/faults](../tests/faults/README.md). These runs were on busy cores, with release builds.
+
+| build | runs | result |
+| --- | --- | --- |
+| about 674e06e6 | eight cases, with their own seeds | Seven held. `takes-plain` was broken by a wrong rule: see below |
+| the same | 25 runs with `SEED` 1 to 4 | 24 held. **`takes-new-port` with `SEED=2` was broken:** no command for 3.1 s after the fade |
+| the same | both `takes-deaf-crane` cases, written for that | **broken:** no command for 8.8 s, until the other paths healed. This is [S20](bug-S20-console-at-a-new-port-is-not-heard.md) |
+| 05bc39f0 | six cases, to see them fail | `takes-one-way` missed 76% (X4), and both `boots-` cases obeyed a console with no take (H2). The other three held |
+| before 9c2e6776 | both `takes-removed` cases | broken: nine epochs had numbers with no report (O10) |
+
+Seven falsified records of `takes-plain`, `-removed`, `-new-port` and `pauses-reload` were all caught.
+
+**S20 is old.** Some hundred trial rounds narrowed it to a cut of the last path towards the crane for over 2 s. After 3 s on the microwave, commands needed at least 4.7 s at 2b92335, 99ec7fc5, 05bc39f0 and 674e06e6.
+
+**One new rule was wrong, and was replaced after its first run.** It demanded that every take succeed. But a take just after another's [is refused](../docs/handover.md#the-commands), and all 22 refusals came within 80 ms of one.
+Now such a refusal is allowed for 0.2 s, and must have no effect. The steps and the seed are the same. No second engineer has read this change yet.
+
+## 2027-01-05, at d2bd95a2: after the third set of fixes
+
+A release build. Each check ran once. **No message was wrong, repeated, out of order, silently late or from the wrong console.** The stream check had ten cores of its own.
+The others ran at the same time on ten more, which builds could use too. The machine's load was about 8 to 22.
+
+### The stream check
+
+Timing was spoiled in 23 of 35 cases, but no verdict was. The self-test caught all 25 false records. **Thirty cases held.** Of the 36 promises that it plays, these four were broken.
+
+| broken | case | here | timing | 05bc39f0, on shared cores |
+| --- | --- | --- | --- | --- |
+| P8 | `fades-40ms` | video up to 0.50%, and status 0.12% | good | 0.64% |
+| P8 | `random-bursts` | two of eight videos, 0.100 and 0.112% | spoiled | spoiled |
+| P9 | `long-cut-fleet`, with no claim | 1.6% (U3) | spoiled | 2.1% |
+| P14 | `overload-deep` | 43 of 1,075,295 reports, after up to 108 ms | good | 1.7 s |
+| P32 | `overload-collapse` | one second with no whole video. No command missed | spoiled | also 0.46% of the commands |
+
+**The regression in stalls is gone.** The three `stalls-` cases missed at most 0.0014% of the video and 0.06% of the commands, with no alarm. The five overloads together missed one command.
+
+### The hand-over check and the fault cases
+
+All 42 cases of the hand-over check and its five seeds held, and all ten false records were caught. Eight of the ten new cases held, and nine of the 15 timed ones. No case was only spoiled.
+The 21 cases of disks, reloads, clocks and terms, and the lab, were not played.
+
+| broken | case | here | fdb36bb2 |
+| --- | --- | --- | --- |
+| P26 | both `takes-deaf-crane` cases | no command for 8.8 s (S20) | not played |
+| P32 | `overload-restart`; `overload-hand-over` | **new:** 9 of 1,298 and 19 of 2,077 urgent messages missed. The cause was not looked for | held |
+| P14, P26 | `stalls-idle-peers` | 0.66 s to resume; reports after up to 373 ms (D10) | 2.5 s; 1.2 s |
+| P14, P26 | `stalls-idle-crowded` | 1.1 s to resume; reports after up to 722 ms (D10). Every message had a number | never resumed; 7 s |
+| P14 | `narrow-last-trickle` | 73 reports, after up to 157 ms (S9) | 28, after up to 148 ms |
+| P6 | `narrow-frames` | 17% of the video (S7) | 18% |
+
+**With the fix of S20,** six `takes-` cases were played once, and all held. Both `takes-deaf-crane` cases were back within 0.29 s in every round. The other checks were not played on that build.
