@@ -602,3 +602,26 @@ The 21 cases of disks, reloads, clocks and terms, and the lab, were not played.
 | P6 | `narrow-frames` | 17% of the video (S7) | 18% |
 
 **With the fix of S20,** six `takes-` cases were played once, and all held. Both `takes-deaf-crane` cases were back within 0.29 s in every round. The other checks were not played on that build.
+
+## 2027-01-05, with the fix of S20 (b0eac605)
+
+A release build, played once by an engineer who did not write it. **No message was wrong, repeated, out of order, silently late or from the wrong console.**
+The stream check had ten cores of its own. The full CI ran on twelve others meanwhile. The last ten had the other two checks and the short runs of [the attack on S20](bug-S20-console-at-a-new-port-is-not-heard.md#the-attack). The machine's load was 7 to 59.
+
+**The stream check.** Of 35 cases, 27 held, seven were broken, and one was only spoiled (P34 in `stalls-receiving`). Timing was spoiled in 18. The self-test caught all 25 false records.
+
+| broken | case | here | timing | d2bd95a2 |
+| --- | --- | --- | --- | --- |
+| P8 | `fades-10ms` | one of four videos, 0.121% | good | held, with 0.092% |
+| P8 | `fades-40ms` | video up to 0.57%, and status 0.12% | spoiled | 0.50% |
+| P9 | `long-cut-fleet`, with no claim | 1.6% (U3) | spoiled | 1.6% |
+| P14 | `overload-crowded` | 1,298 of 526,197 reports, after up to 148 ms | good | held |
+| P14 | `overload-collapse` | 973 of 626,960 reports, after up to 134 ms | spoiled | P14 held, and P32 was broken |
+| P14 | `overload-deep` | 3 of 1,095,725 reports, just over 100 ms | spoiled | 43, after up to 108 ms |
+| P32 | `overload-receiving` | two seconds with no whole video. 2 of 8,017 commands missed | spoiled | held |
+
+`random-bursts` held this time. The four cases that broke a promise anew have one console for each crane, and there the fix tries the same trunk as before. The load of the CI may have made the overloads deeper, but that is not shown.
+
+**The hand-over check.** All 42 cases and five seeds held, and all ten false records were caught.
+
+**The fault cases.** `takes-new-port` held, and was back within 0.67 s of each fade. The others were not played in this run.
