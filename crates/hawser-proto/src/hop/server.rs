@@ -304,17 +304,13 @@ impl TrunkServer {
         let key = (header.connection, header.path, header.towards.peer());
         let list = self.by_opener.get(&key).ok_or(DropReason::UnknownConnection)?;
         // After a NAT rebinding, the client's datagrams still count while it opens a new trunk. They do not say which
-        // console has moved, so each one's last trunk is tried.
+        // console or process has moved, so every trunk is tried.
         let from = received.envelope.from;
         let is_known = list.iter().any(|&index| self.trunks[index].link.address == from);
         let mut refusal = None;
         for &index in list.iter().rev() {
-            let own =
-                list.iter().filter(|&&it| self.trunks[it].console == self.trunks[index].console);
-            let has_moved =
-                !is_known && own.max_by_key(|&&it| self.trunks[it].heard) == Some(&index);
             let ServerTrunk { link, serial, heard, .. } = &mut self.trunks[index];
-            if link.address == from || has_moved {
+            if link.address == from || !is_known {
                 match link.open(received.bytes, scratch) {
                     Ok(opened) => {
                         *heard = now;
@@ -457,12 +453,21 @@ mod tests {
     /// no new trunk.
     #[test]
     fn a_console_at_a_new_port_is_heard_although_another_was_heard_last() {
+        is_heard_beside(Console::new(7).unwrap());
+    }
+
+    #[test]
+    fn so_it_is_beside_another_process_with_its_own_token() {
+        is_heard_beside(open_trunk().2.claims.console);
+    }
+
+    fn is_heard_beside(console: Console) {
         let (mut client, mut server, request) = open_trunk();
         let mut link = open_trunk().0;
         link.address.set_port(1);
-        let (console, loss) = (Console::new(7).unwrap(), Default::default());
-        let standby = ServerTrunk { link, serial: 9, console, heard: secs(6), members: 0, loss };
-        let index = server.trunks.insert(standby);
+        let loss = Default::default();
+        let other = ServerTrunk { link, serial: 9, console, heard: secs(6), members: 0, loss };
+        let index = server.trunks.insert(other);
         server.by_opener.values_mut().for_each(|list| list.push(index));
 
         let (mut outbox, head) = (Outbox::default(), RecordHead::new(Kind::Control, console, 0));
