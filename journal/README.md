@@ -81,6 +81,9 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [H14](bug-H14-local-user-blocks-take.md) | Any local user can still make `take` fail | fixed |
 | [H15](bug-H15-new-keys.md) | New keys for the controller leave the crane released | fixed |
 | [H16](bug-H16-new-stream-not-told.md) | A stream that a reload starts is not told the controller | fixed |
+| [H17](bug-H17-backlog-drops-the-controller.md) | A full backlog names the wrong controller | fixed |
+| [H18](bug-H18-all-leaves-an-endpoint-out.md) | `release --all` succeeds, and has left an endpoint's cranes out | fixed |
+| [H19](bug-H19-tunnel-keeps-an-old-address.md) | After a reload, the tunnel still gives an address to its old owner | fixed |
 | [C1](bug-C1-sender-paused.md) | After the sender's clock stood still, old messages were delivered as fresh | fixed |
 | [C2](bug-C2-unordered-message-twice.md) | An unordered stream can deliver a message twice | fixed |
 | [C3](bug-C3-empty-message-zero-target.md) | One empty message leaves the target rate at zero | fixed |
@@ -121,7 +124,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [X4](bug-X4-standby-takes-the-hop.md) | A console that is not in control uses half of the crane's hop | fixed in part |
 | [X5](bug-X5-one-relay-stops-a-thread.md) | One lying relay stops all of a thread's connections, and is never quarantined | fixed in part |
 | [X6](bug-X6-file-lease.md) | A local user stops a worker thread with a file lease | fixed |
-| [X7](bug-X7-replayed-initials.md) | Replayed Initials make a relay refuse its honest connections | fixed in part |
+| [X7](bug-X7-replayed-initials.md) | Replayed Initials make a relay refuse its honest connections | fixed |
 | [O1](bug-O1-no-listener-no-numbers.md) | With nothing listening at a receive gateway, no message gets a `lost` line | fixed in part |
 | [O2](bug-O2-two-way-ports-after-a-boot.md) | A two-way reply reaches another client after a boot, or with no table of ports (with H10 and X6) | fixed in part |
 | [O3](bug-O3-latency-cut-to-deadline.md) | A steady latency was cut to the sender's deadline, with no alarm | fixed |
@@ -156,17 +159,22 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [S6](bug-S6-burst-delays-a-restart.md) | One burst of 20 packets makes a restart take 0.7 s | fixed |
 | [S7](bug-S7-short-queue-is-never-seen.md) | A queue of 3 ms is never seen if the configured rate is too high | fixed in part |
 | [S8](bug-S8-late-reports-on-a-slow-last-path.md) | Losses are reported late on a last path that is too slow | fixed in part |
-| [S9](bug-S9-late-reports-on-a-thin-path.md) | Losses are reported late on a last path of under 0.25 Mbit/s | open |
+| [S9](bug-S9-late-reports-on-a-thin-path.md) | Losses are reported late on a last path of under 0.25 Mbit/s | fixed in part |
 | [S10](bug-S10-urgent-stream-beside-others.md) | An urgent stream has 99.1 to 99.9% beside others | fixed in part |
 | [S11](bug-S11-more-misses-after-healing.md) | A few more misses in the second after healing | fixed in part |
 | [S12](bug-S12-faults-of-the-swarms-checker.md) | The swarm's checker fails runs that keep the promises, and its excuses hide bugs | fixed in part |
 | [S13](bug-S13-false-backlog-delays-a-failover.md) | A short false backlog can delay the notice of a cut | open |
 | [S14](bug-S14-takeover-in-a-held-hop.md) | A receiver that takes over while its only hop is held can resume late | fixed |
-| [S15](bug-S15-no-rate-beside-bulk.md) | With no `rate`, a bulk stream hurts the commands, and losses are reported late | open |
+| [S15](bug-S15-no-rate-beside-bulk.md) | With no `rate`, a bulk stream hurts the commands, and losses are reported late | fixed in part |
+| [S16](bug-S16-repairs-after-a-short-outage.md) | After a short outage, the repairs of an urgent stream stall the others | fixed |
+| [S17](bug-S17-budget-after-a-full-queue.md) | Under a budget, a stream stays on poor paths after a full queue on its best one | fixed |
+| [S18](bug-S18-short-queue-blames-a-relay.md) | A short queue makes `stream_dropped` blame an honest relay | fixed |
+| [S19](bug-S19-pause-taken-for-fades.md) | After a receiver's pause, short bursts of loss are taken for long fades | fixed in part |
+| [S20](bug-S20-console-at-a-new-port-is-not-heard.md) | A console that has moved to a new port is not heard by its relay | fixed |
 | [K1](bug-K1-slow-stream-misses-in-bursts.md) | A stream of under 600 messages a second misses 0.1 to 0.27% | fixed in part |
 | [K2](bug-K2-dropping-relay-worse-than-its-cut.md) | On two paths, a relay that drops data is worse than its cut | fixed |
 | [K3](bug-K3-relay-drops-one-light-stream.md) | A relay that drops one light stream is worse than its cut | fixed |
-| [K4](bug-K4-light-low-priority-stream-misses.md) | A light stream of low priority misses up to 2.3% after a cut | fixed in part |
+| [K4](bug-K4-light-low-priority-stream-misses.md) | A light stream of low priority misses up to 2.3% after a cut | fixed |
 | [K5](bug-K5-transfer-costs-video.md) | A transfer of the same priority costs video 0.9% after a cut | fixed in part |
 | [K6](bug-K6-fast-stream-with-a-long-deadline.md) | A fast stream with a long deadline misses 0.8% after a cut | fixed |
 | [K7](bug-K7-clean-second-path-gets-part-of-a-copy.md) | A clean second path gets only part of a copy | fixed |
@@ -174,6 +182,8 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [K9](bug-K9-networks-where-copies-do-better.md) | On some networks copies do better | open |
 | [K10](bug-K10-video-misses-in-fades-of-15-ms.md) | The main case misses 0.13 to 0.17% in fades of 15 and 20 ms | fixed in part |
 | [K11](bug-K11-silent-stream-costs-the-video.md) | A silent stream with a short deadline costs the video 0.3% | fixed |
+| [K12](bug-K12-dropping-relay-under-a-budget.md) | Under a budget, a relay that drops data is worse than its cut | fixed in part |
+| [K13](bug-K13-brief-loss-under-a-budget.md) | Under a budget, a brief loss on the best path costs messages for 10 s | open |
 | [F1](bug-F1-x264-test-races-the-next-shower.md) | The GStreamer test raced the example's next shower | fixed |
 | [F2](bug-F2-short-stall-makes-a-relay-refuse.md) | A stall of 30 ms made a relay refuse honest connections | fixed |
 | [F3](bug-F3-low-rate-is-tried-again-quickly.md) | On a slow path, a rate that had failed twice was approached quickly | fixed |

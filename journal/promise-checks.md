@@ -625,3 +625,16 @@ The stream check had ten cores of its own. The full CI ran on twelve others mean
 **The hand-over check.** All 42 cases and five seeds held, and all ten false records were caught.
 
 **The fault cases.** `takes-new-port` held, and was back within 0.67 s of each fade. The others were not played in this run.
+
+## 2027-01-05, more runs by a developer
+
+**The two overloads of `tests/faults` that broke at d2bd95a2** were played twice more with each build, in turns, to see whether that is new. The first result stands.
+With the first fix of S20, `overload-restart` and `overload-hand-over` held both times. At 05bc39f0 one of the four runs broke: 0.19% of `status` in `overload-hand-over`. So it is not new, and its cause is not traced (O9).
+
+**Stalls, at 674e06e6 and 05bc39f0,** in turns, beside CI. `stalls-receiving` held with both. `stalls-busy` held with the first, and broke P34 with the second (0.08% of the video).
+At 7a757a96, on a busier machine, `stalls-busy` broke P34 (0.055%, and one crane 0.19%). The other runs of overloads are in the files of D3 and O9.
+
+**With the second fix of S20,** `takes-new-port` and both `takes-deaf-crane` cases held. Beside a refused process, commands had a gap of 260 ms, where they stopped for 11 s.
+
+**A second reading of the rule for a refused take** (`JUST_TAKEN` in `takes.py`). The documents of 2b92335 have that refusal, though they speak of commands at the same time. The rule is nearly as strict as they allow.
+It counts its 0.2 s from the command's return, a take by the holder opens it too, and it does not check that a second try works.
