@@ -48,4 +48,4 @@ The outside checks on this build are in [the record of the checks](promise-check
 ## After the attack
 
 The first fix tried only each console's last trunk, so a refused process with the same token still kept the controller out. A datagram from an unknown address is now tried with every trunk of its connection, path and role.
-That is at most four tags for each console. Test: `so_it_is_beside_another_process_with_its_own_token`. Nobody has attacked this form, and the two outside checks ran before it.
+That is at most four tags for each console. Test: `so_it_is_beside_another_process_with_its_own_token`. Nobody has attacked this form, and the stream check ran before it. The hand-over check holds with it.

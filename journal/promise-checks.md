@@ -638,3 +638,5 @@ At 7a757a96, on a busier machine, `stalls-busy` broke P34 (0.055%, and one crane
 
 **A second reading of the rule for a refused take** (`JUST_TAKEN` in `takes.py`). The documents of 2b92335 have that refusal, though they speak of commands at the same time. The rule is nearly as strict as they allow.
 It counts its 0.2 s from the command's return, a take by the holder opens it too, and it does not check that a second try works.
+
+**The hand-over check, with the second fix of S20,** held in all cases. A first call had a wrong argument, and played nothing.

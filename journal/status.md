@@ -32,7 +32,7 @@ The traces did show real faults that made a slow core costly. They are mended in
 | --- | --- |
 | the stream check, at d2bd95a2 | Safety holds, and so do all `stalls-` cases. 30 of 35 cases hold. **P8, P9, P14 and P32 are broken.** Timing was spoiled in 23 |
 | the same, with the first fix of S20, partly beside CI | Safety holds. 27 hold, and one is spoiled. The same four promises are broken; the latest report took 148 ms |
-| the hand-over check, at both | all cases hold |
+| the hand-over check, at both and on the final code | all cases hold |
 | the 15 timed cases of `tests/faults`, at d2bd95a2 | 9 hold. Two overloads lost 0.7 and 0.9% of an urgent stream. The two with idle peers (D10) and two narrow ones break too |
 | its ten new cases | eight held. Two found S20, and hold now |
 | 200 cranes in the lab | not run since fdb36bb2 |
