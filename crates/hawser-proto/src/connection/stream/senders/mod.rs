@@ -1,4 +1,7 @@
-//! The streams that this end sends: opening and closing them, and choosing whose packet is next.
+//! The streams that this end sends: opening and closing them, and taking their messages.
+
+mod frames;
+mod packets;
 
 use arrayvec::ArrayVec;
 
@@ -8,30 +11,23 @@ use super::send::SendStream;
 use super::set::StreamSet;
 use super::sharing;
 use crate::connection::MessageCounts;
-use crate::connection::path::{Hop, Path};
+use crate::connection::path::Path;
 use crate::connection::pause::Demand;
-use crate::connection::schedule::Room;
 use crate::connection::session::Session;
 use crate::crypto::Entropy;
 use crate::event_queue::EventQueue;
-use crate::hop::Trunks;
 use crate::protection::StreamParameters;
+use crate::wire::FIRST_NUMBER;
 use crate::wire::control::{HighWaterMark, NameHash, StreamFrame};
 use crate::wire::hop::HopReport;
 use crate::wire::packet::StreamNumber;
-use crate::wire::{FIRST_NUMBER, Kind};
 use crate::{
-    Accepted, Alarm, ConnectionEvent, MAX_PATHS, MAX_STREAMS, Priority, SendConfig, SendError,
-    SendStats, Seq, StreamError, StreamId, TICK, Time, TimeDelta,
+    Accepted, ConnectionEvent, MAX_PATHS, MAX_STREAMS, Priority, SendConfig, SendError, SendStats,
+    Seq, StreamError, StreamId, TICK, Time, TimeDelta,
 };
 
 /// How long after a message's deadline the peer may still need its mark, to report it as lost.
 const LINGER: TimeDelta = TimeDelta::from_millis(150);
-
-/// How long a Pause frame holds. The peer repeats it in each tick, on every path.
-const PAUSE_HOLDS: TimeDelta = TimeDelta::from_millis(80);
-/// A pause that begins sooner than this after the last one raises no alarm, so a peer cannot flood the log.
-const PAUSE_ALARM_GAP: TimeDelta = TimeDelta::from_millis(10_000);
 
 #[derive(Default)]
 pub struct Senders {
@@ -351,190 +347,6 @@ impl Senders {
         awake.peek().is_some() && awake.all(|sender| sender.was_paused)
     }
 
-    /// Takes in the peer's answer about one stream. Returns whether that began an epoch, lets
-    /// one begin, or asks for the last mark of one.
-    pub fn handle_frame(
-        &mut self,
-        now: Time,
-        frame: StreamFrame,
-        session: &Session,
-        entropy: &mut Entropy,
-        events: &mut EventQueue,
-    ) -> bool {
-        let Some(number) = frame.number() else {
-            return self.handle_invite(now, frame, session, entropy, events);
-        };
-        if matches!(frame, StreamFrame::Stop { .. })
-            && let Some(index) = self.closed.iter().position(|closed| closed.number == number)
-        {
-            let name = self.closed.remove(index).name;
-            return self.senders.iter().any(|successor| successor.name == name);
-        }
-        if matches!(frame, StreamFrame::Accept { .. } | StreamFrame::Refuse { .. })
-            && let Some(closed) = self.closed.iter_mut().find(|closed| closed.number == number)
-            && closed.open.take().is_some()
-        {
-            // The peer takes no last mark from before the Open that it got.
-            closed.mark.at = now;
-            return true;
-        }
-        let Some(index) = self.senders.iter().position(|it| it.number() == Some(number)) else {
-            return false;
-        };
-        let sender = &mut self.senders[index];
-        match (frame, &sender.state) {
-            (StreamFrame::Accept { deadline, .. }, State::Opening(_)) => {
-                sender.start_epoch(now, (number, deadline), session, entropy, events);
-                true
-            }
-            (StreamFrame::Accept { deadline, .. }, State::Open(stream))
-                if deadline == stream.parameters.deadline =>
-            {
-                sender.awaits_accept = false;
-                false
-            }
-            // The stream that gave the Invite has closed, and has stopped waiting for the Open.
-            (StreamFrame::Accept { .. } | StreamFrame::Refuse { .. }, State::Open(_))
-                if sender.awaits_accept =>
-            {
-                self.abandon(now, index, events);
-                true
-            }
-            (StreamFrame::Refuse { is_too_short, .. }, State::Opening(_)) => {
-                let was_too_short =
-                    std::mem::replace(&mut sender.stats.deadline_too_short, is_too_short);
-                if is_too_short && !was_too_short {
-                    events
-                        .push(sender.stats.stream, ConnectionEvent::Alarm(Alarm::DeadlineTooShort));
-                }
-                if !std::mem::replace(&mut sender.stats.refused, true) {
-                    events.push(sender.stats.stream, ConnectionEvent::Refused);
-                }
-                false
-            }
-            (StreamFrame::Tally { tally, .. }, _) => {
-                sender.stream_mut().into_iter().for_each(|stream| stream.handle_tally(now, tally));
-                false
-            }
-            (StreamFrame::Pause { .. }, _) => {
-                let last = sender.paused_until.replace(now + PAUSE_HOLDS);
-                if last.is_none_or(|until| now > until + PAUSE_ALARM_GAP) {
-                    events.alarm(Alarm::PeerOverloaded);
-                }
-                false
-            }
-            (StreamFrame::Close { .. }, State::Open(_)) if sender.closing_until.is_none() => {
-                let name = sender.name;
-                let Some(stream) = sender.stream_mut() else { return false };
-                stream.prepare(now, &session.paths);
-                let mark = stream.mark(now);
-                sender.end_epoch(true, events);
-                self.remember(Closed { number, name, mark, open: None });
-                self.awake.insert(index);
-                true
-            }
-            (StreamFrame::Stop { .. }, _) => {
-                self.awake.insert(index);
-                let closing = sender.closing_until.is_some();
-                sender.end_epoch(closing, events);
-                if closing {
-                    self.remove(index);
-                }
-                false
-            }
-            _ => false,
-        }
-    }
-
-    /// Starts a stream a round trip before its Accept could come. Returns whether it did.
-    fn handle_invite(
-        &mut self,
-        now: Time,
-        frame: StreamFrame,
-        session: &Session,
-        entropy: &mut Entropy,
-        events: &mut EventQueue,
-    ) -> bool {
-        // One that newer frames have overtaken may no longer be true.
-        let (StreamFrame::Invite { name, deadline, shortest }, None) = (frame, session.answered)
-        else {
-            return false;
-        };
-        self.number_new_streams(now);
-        let is_invited = |it: &&mut Sender| it.name == name && it.config.deadline >= shortest;
-        for sender in self.senders.iter_mut().filter(is_invited) {
-            if let State::Opening(number) = sender.state {
-                sender.start_epoch(now, (number, deadline), session, entropy, events);
-                sender.awaits_accept = true;
-                return true;
-            }
-        }
-        false
-    }
-
-    /// Ends an epoch that the peer has not accepted as it was begun. The stream opens again after the peer's Stop.
-    fn abandon(&mut self, now: Time, index: usize, events: &mut EventQueue) {
-        let sender = &mut self.senders[index];
-        let Some(stream) = sender.stream() else { return };
-        let (number, name, mark) = (stream.parameters.number, sender.name, stream.mark(now));
-        sender.end_epoch(false, events);
-        self.awake.insert(index);
-        if sender.closing_until.is_some() {
-            self.remove(index);
-        }
-        self.remember(Closed { number, name, mark, open: None });
-    }
-
-    /// Takes in how many packets of one stream have arrived on each path, from a control packet with this `stamp`.
-    pub fn handle_arrivals(
-        &mut self,
-        now: Time,
-        (number, stamp, arrived): (StreamNumber, Time, &[u16]),
-        paths: &mut [Path],
-        events: &mut EventQueue,
-    ) {
-        let mut awake = self.streams_mut(self.awake);
-        if let Some(stream) = awake.find(|it| it.parameters.number == number) {
-            stream.singled_out.handle_counts(now, (number.tag(), stamp, arrived), paths, events);
-        }
-    }
-
-    /// Appends a frame for each stream that is not idle, and for one that is, for the path with this
-    /// index. An idle stream's mark finds out whether the peer has closed it, and keeps its truncated
-    /// timestamps readable.
-    pub fn write_frames(&self, now: Time, path: usize, frames: &mut Vec<StreamFrame>) {
-        let mut due = self.awake;
-        if !self.senders.is_empty() {
-            due.insert(self.idle_turn % self.senders.len());
-        }
-        for sender in due.iter().map(|index| &self.senders[index]) {
-            // The peer would answer Stop to a closing Mark that came before the Open.
-            let closing = sender.closing_until.is_some() && !sender.awaits_accept;
-            frames.extend(sender.stream().map(|it| it.mark_frame(now, path, closing)));
-            frames.extend(sender.open_frame());
-        }
-        frames.extend(self.closed.iter().map(|&Closed { number, mark, ref open, .. }| {
-            let earlier = [mark].into_iter().collect();
-            open.clone().unwrap_or(StreamFrame::Mark {
-                number,
-                mark,
-                closing: true,
-                idle: false,
-                earlier,
-            })
-        }));
-    }
-
-    /// Call it before each round of packets.
-    pub fn prepare(&mut self, now: Time, paths: &[Path]) {
-        for index in self.live.iter() {
-            let stream = self.senders[index].stream_mut();
-            if !stream.is_some_and(|stream| stream.prepare(now, paths)) {
-                self.live.remove(index);
-            }
-        }
-    }
-
     pub fn tick(&mut self, now: Time, has_session: bool, events: &mut EventQueue) {
         let has_lingered = |sender: &Sender| sender.closing_until.is_some_and(|until| until <= now);
         while let Some(index) = self.awake.iter().find(|&it| has_lingered(&self.senders[it])) {
@@ -649,111 +461,6 @@ impl Senders {
         {
             busiest.budget.add_wire(bytes as f64);
         }
-    }
-
-    /// Takes the next packet for one path from the queues, if one is due and the path has room.
-    pub fn pop(&mut self, now: Time, index: usize, path: &mut Path) -> Option<NextPacket> {
-        self.pop_symbols(now, index, path).or_else(|| {
-            let gap_of = |sender: usize| {
-                Some((self.senders[sender].stream()?.packet_gap(now, index)?, sender))
-            };
-            let (gap, sender) = self.live.iter().filter_map(gap_of).min().unzip();
-            path.needs_filler(now, gap).then_some(NextPacket { sender: sender?, is_filler: true })
-        })
-    }
-
-    fn pop_symbols(&mut self, now: Time, index: usize, path: &Path) -> Option<NextPacket> {
-        let backlog = path.pacing.backlog(now);
-        let Some(room) = path.room(now) else {
-            self.streams_mut(self.live).for_each(|stream| stream.expire(now, index, backlog));
-            return None;
-        };
-        let live = self.live.iter().filter_map(|it| self.senders[it].stream());
-        self.fair_queues[index].prepare(live, index);
-        let fair_queue = &self.fair_queues[index];
-        let mut longest = [TimeDelta::ZERO; Priority::ALL.len()];
-        for stream in self.streams(self.live).filter(|it| it.queue(index).source_bytes() > 0) {
-            let longest = &mut longest[stream.priority as usize];
-            *longest = stream.parameters.deadline.max(*longest);
-        }
-        let rank = |it: &SendStream| fair_queue.rank(now, it, index, longest[it.priority as usize]);
-        let mut turns = ArrayVec::<_, { 2 * MAX_STREAMS }>::new();
-        for sender in self.live.iter() {
-            let stream = self.senders[sender].stream();
-            turns.extend(stream.map(|stream| (rank(stream), sender)));
-        }
-        turns.sort_unstable();
-        let mut gap_is_open = false;
-        // Neither a lower priority nor a flood must keep the path so busy that the repairs of this one never leave.
-        let (mut lowest, mut floods_wait) = (Priority::Low, None);
-        turns.into_iter().find_map(|(rank, sender)| {
-            let (stream, priority) = (self.senders[sender].stream_mut()?, rank.served_at.priority);
-            gap_is_open |= stream.gap_until(path).is_some_and(|until| now < until)
-                && stream.queue(index).next_due().is_some_and(|due| due <= now);
-            let gives_way =
-                priority > lowest || (stream.place.goes_last && floods_wait == Some(priority));
-            let is_held =
-                path.pacing.restrains(now, priority) || now < path.data_at_for(now, priority);
-            if gap_is_open || gives_way || is_held {
-                stream.expire(now, index, backlog);
-                return None;
-            }
-            let popped = stream.pop(now, index, (room, backlog));
-            if !popped && room == Room::Repairs && stream.queue(index).waits_for_idle(now, backlog)
-            {
-                if path.has_priorities {
-                    lowest = priority;
-                }
-                // A stream with a short deadline has a second copy instead.
-                if !stream.place.goes_last && !sharing::is_short(stream.parameters.deadline) {
-                    floods_wait = Some(priority);
-                }
-            }
-            popped.then_some(NextPacket { sender, is_filler: false })
-        })
-    }
-
-    /// Encodes and sends the packet that was just popped. Returns false if the hop has no trunk.
-    pub fn transmit(
-        &mut self,
-        now: Time,
-        packet: NextPacket,
-        path: &mut Path,
-        hop: &mut Hop,
-        trunks: &mut Trunks,
-    ) -> bool {
-        let Some(stream) = self.senders[packet.sender].stream_mut() else { return false };
-        let is_filler = packet.is_filler;
-        let kind = if stream.popped_a_source() && !is_filler { Kind::Source } else { Kind::Repair };
-        let header = (kind, stream.parameters.number);
-        let size = path.send_data(now, header, is_filler, &mut hop.link, trunks, |out| {
-            if !is_filler {
-                stream.write_popped(out);
-            }
-        });
-        if size > 0 {
-            let stats = &mut hop.stats.send;
-            *(if kind == Kind::Source { &mut stats.sources } else { &mut stats.repairs }) += 1;
-            stats.bytes += size as u64;
-            // What the relay adds is on the wire too.
-            stream.budget.add_wire(size as f64 * (1.0 + path.estimator.loss.recoded));
-            let cost = (size, path.pacing.time_for(size));
-            self.fair_queues[path.index].charge(now, stream, path.index, cost);
-        }
-        size > 0
-    }
-
-    /// When a path will next have a packet to send. A stream that waits for a report has no such time,
-    /// and must not hide that of another stream.
-    pub fn next_due(&self, now: Time, path: &Path) -> Option<Time> {
-        let due = |stream: &SendStream| {
-            let due = stream.queue(path.index).next_due()?;
-            let overtaken = self.fair_queues[path.index].overtaken(now, stream, path.index);
-            let priority = overtaken.map_or(stream.priority, |it| it.priority);
-            let wakeup = path.pacing.data_wakeup(priority).max(path.data_at_for(now, priority));
-            Some(due.max(wakeup)).max(stream.gap_until(path))
-        };
-        self.streams(self.live).filter_map(due).filter(|&at| at > now).min()
     }
 
     pub fn stats(&self) -> Vec<SendStats> {

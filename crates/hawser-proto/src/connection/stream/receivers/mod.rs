@@ -1,4 +1,6 @@
-//! The streams that this end receives: accepting them, and polling each for deliveries.
+//! The streams that this end receives: adding and closing them, and polling each for deliveries.
+
+mod frames;
 
 use std::collections::VecDeque;
 
@@ -11,21 +13,16 @@ use super::tally::TallyTimer;
 use crate::clock::ClockBound;
 use crate::connection::MessageCounts;
 use crate::connection::budgets::{Budgets, Depth};
-use crate::connection::path::Path;
 use crate::connection::session::Session;
 use crate::event_queue::EventQueue;
-use crate::protection::StreamParameters;
 use crate::replay::ReplayWindow;
-use crate::wire::control::{NameHash, StreamFrame, Tally};
+use crate::wire::control::{NameHash, StreamFrame};
 use crate::wire::packet::StreamNumber;
 use crate::{
     Alarm, ConnectionEvent, Correction, Delivery, Event, GUARD, MAX_STREAMS, Priority, RecvConfig,
-    RecvStats, Seq, StreamError, StreamId, TICK, Time, TimeDelta,
+    RecvStats, Seq, StreamError, StreamId, Time, TimeDelta,
 };
 
-/// A Refuse, a Stop or a Tally is sent until this many ticks have passed. If all of them are lost, the peer's
-/// next frame causes another.
-const ANSWER_TICKS: u8 = 2;
 /// A stream whose messages arrive with less time left than this cannot wait for a longer turn of its thread.
 const MIN_SLACK: TimeDelta = TimeDelta::from_millis(4);
 
@@ -253,174 +250,6 @@ impl Receivers {
 
     pub fn longest_deadline(&self) -> Option<TimeDelta> {
         self.open().map(|stream| stream.parameters.deadline).max()
-    }
-
-    /// Takes in a frame from a stream's sender, which wrote it at `written` by its own clock. Returns
-    /// whether that opened an epoch.
-    pub fn handle_frame(
-        &mut self,
-        now: Time,
-        written: Time,
-        frame: StreamFrame,
-        session: &Session,
-        events: &mut EventQueue,
-    ) -> bool {
-        let Some(number) = frame.number() else { return false };
-        let live = self.receivers.iter().position(|receiver| receiver.number() == Some(number));
-        match (frame, live) {
-            (StreamFrame::Mark { mark, closing, idle, earlier, .. }, Some(index)) => {
-                self.ready.insert(index);
-                let receiver = &mut self.receivers[index];
-                receiver.confirmed = true;
-                let Some(stream) = &mut receiver.stream else { return false };
-                stream.handle_marks(mark, closing, &earlier);
-                if let Some(wait) = receiver.closing.as_mut().filter(|_| closing) {
-                    wait.handle_last_mark(now);
-                }
-                let (next, deadline) = (stream.next(), stream.parameters.deadline);
-                if !idle && receiver.tally_timer.is_due(now, next, mark.seq, deadline) {
-                    let tally = Tally { next, lost: receiver.lost };
-                    self.answer(StreamFrame::Tally { number, tally, arrived: Default::default() });
-                }
-            }
-            (_, Some(index)) => self.receivers[index].confirmed &= !self.has_invited,
-            // Its Open follows.
-            (StreamFrame::Mark { closing: false, .. }, None)
-                if self.has_invited && self.used_numbers.is_fresh(number.0) => {}
-            (StreamFrame::Open { name, deadline, priority, .. }, None)
-                if self.used_numbers.is_fresh(number.0) =>
-            {
-                let Some(index) = self.taker_of(name) else {
-                    if !self.is_changing {
-                        self.answer(StreamFrame::Refuse { number, is_too_short: false });
-                    }
-                    return false;
-                };
-                let receiver = &self.receivers[index];
-                // An Open that a newer one has overtaken is ignored.
-                let is_newer = |it: &Receiver| it.name == name && it.number() > Some(number);
-                if now >= receiver.reopen_at && !self.receivers.iter().any(is_newer) {
-                    let deadline = deadline.min(receiver.deadline);
-                    if self.receivers[index].refuses(number, deadline, events) {
-                        self.answer(StreamFrame::Refuse { number, is_too_short: true });
-                        return false;
-                    }
-                    let receiver = &self.receivers[index];
-                    let sender = session.role.peer();
-                    let parameters =
-                        StreamParameters::new(&session.agreement, sender, number, deadline);
-                    let stream = RecvStream::new(parameters, written, receiver.delivery);
-                    self.start_epoch(now, index, stream, events);
-                    self.receivers[index].priority = priority;
-                    self.remove_closed();
-                    self.sort_by_urgency();
-                    return true;
-                }
-            }
-            (_, None) => {
-                // The peer has given this number up, and an Open that comes late must not bring the refusal back.
-                for receiver in self.receivers.iter_mut().filter(|it| it.refused == Some(number)) {
-                    receiver.forget_refusal();
-                    self.used_numbers.record(number.0);
-                }
-                self.answer(StreamFrame::Stop { number });
-            }
-        }
-        false
-    }
-
-    /// The stream that an Open of this name is for.
-    fn taker_of(&self, name: NameHash) -> Option<usize> {
-        let named = || self.receivers.iter().enumerate().filter(|(_, it)| it.name == name);
-        let invited = named().find(|(_, it)| it.is_invited);
-        invited.or_else(|| named().find(|(_, it)| it.closing.is_none())).map(|(index, _)| index)
-    }
-
-    fn start_epoch(
-        &mut self,
-        now: Time,
-        index: usize,
-        stream: RecvStream,
-        events: &mut EventQueue,
-    ) {
-        let StreamParameters { number, epoch, .. } = stream.parameters;
-        // The peer has closed whichever stream had this name or this tag.
-        for other in 0..self.receivers.len() {
-            if self.receivers[other].name == self.receivers[index].name
-                || self.receivers[other].number().is_some_and(|it| it.tag() == number.tag())
-            {
-                self.end_epoch(other, events);
-            }
-        }
-        self.used_numbers.record(number.0);
-        let receiver = &mut self.receivers[index];
-        (receiver.stream, receiver.confirmed) = (Some(Box::new(stream)), false);
-        (receiver.lost, receiver.paced, receiver.reopen_at) = (0, 0, now + TICK);
-        events.push(receiver.stats.stream, ConnectionEvent::NewEpoch(epoch));
-    }
-
-    /// The end is clean if the sender has said its last number, since all before it are then accounted for.
-    fn end_epoch(&mut self, index: usize, events: &mut EventQueue) {
-        let receiver = &mut self.receivers[index];
-        receiver.is_invited = false;
-        self.unconfirmed.into_iter().for_each(|correction| receiver.correct(correction, events));
-        if let Some(mut stream) = receiver.stream.take() {
-            let gaps = VecDeque::from_iter(std::iter::from_fn(|| stream.close_gap()));
-            receiver.stats.lost += gaps.iter().map(|gap| gap.end.0 - gap.start.0).sum::<u64>();
-            events.report_losses(receiver.stats.stream, gaps);
-            self.dropped_rows += stream.dropped_rows();
-            let StreamParameters { number, epoch, .. } = stream.parameters;
-            let (next, clean) = (stream.next(), stream.is_closing());
-            events.push(receiver.stats.stream, ConnectionEvent::EpochEnded { epoch, next, clean });
-            // An idle sender's next mark may be seconds away.
-            if receiver.closing.is_some() {
-                self.answer(StreamFrame::Stop { number });
-            }
-        }
-    }
-
-    fn answer(&mut self, frame: StreamFrame) {
-        self.answers.retain(|(queued, _)| queued.number() != frame.number());
-        if self.answers.len() < 2 * MAX_STREAMS {
-            self.answers.push((frame, ANSWER_TICKS));
-        }
-    }
-
-    pub fn write_frames(&self, paths: &[Path], frames: &mut Vec<StreamFrame>) {
-        let unconfirmed = self.receivers.iter().filter(|receiver| !receiver.confirmed);
-        frames.extend(unconfirmed.filter_map(|receiver| {
-            let StreamParameters { number, deadline, .. } = receiver.stream.as_ref()?.parameters;
-            Some(StreamFrame::Accept { number, deadline })
-        }));
-        let closing = self.receivers.iter().filter(|receiver| receiver.closing.is_some());
-        frames.extend(closing.filter_map(|it| Some(StreamFrame::Close { number: it.number()? })));
-        frames.extend(self.answers.iter().map(|(frame, _)| {
-            let mut frame = frame.clone();
-            // These must be as new as the report beside them.
-            if let StreamFrame::Tally { number, arrived, .. } = &mut frame
-                && self.receivers.len() > 1
-                && paths.len() > 1
-            {
-                arrived.extend(paths.iter().map(|it| it.incoming.by_stream.get(number.tag())));
-            }
-            frame
-        }));
-        let paused = self.receivers.iter().filter(|receiver| receiver.pace.is_paused());
-        frames.extend(paused.filter_map(|it| Some(StreamFrame::Pause { number: it.number()? })));
-    }
-
-    /// Lets the peer start its streams with no wait for their Accepts. Call it only before the peer's first frames.
-    pub fn invite(&mut self, frames: &mut Vec<StreamFrame>) {
-        // A name has one invitation in a session, so the stream that gave it is the one that must accept.
-        if !std::mem::replace(&mut self.has_invited, true) {
-            self.receivers.iter_mut().for_each(|it| it.is_invited = true);
-        }
-        let invited = self.receivers.iter().filter(|it| it.is_invited && it.closing.is_none());
-        frames.extend(invited.map(|it| StreamFrame::Invite {
-            name: it.name,
-            deadline: it.deadline,
-            shortest: it.shortest_deadline(),
-        }));
     }
 
     /// Pauses the fast streams of this priority and below, and resumes the others.
