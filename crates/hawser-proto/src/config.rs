@@ -112,9 +112,15 @@ pub enum Delivery {
     #[default]
     Ordered,
     /// At once. Losses are still reported in ascending order, and no later than in an ordered stream.
+    // A lost message then holds up no other. The gain was not measured. It is off by default,
+    // because the promise is an ordered stream. Choose it if each message stands alone. See
+    // journal/library.md.
     Unordered,
     /// In order, and not before the message has this age by the clock bound: a jitter buffer. A
     /// message that arrives later is still delivered until its deadline.
+    // Through a cut of the fibre, the latency then varied by 0.16 ms at p99, against 33 to 34 ms in
+    // order. It is off by default, because every message waits that long. Choose it for an
+    // application that needs even spacing and has no buffer of its own. See journal/library.md.
     Steady(TimeDelta),
 }
 
@@ -309,6 +315,9 @@ pub enum Recode {
     Off,
     /// Replaces each source or repair by a new combination of the last `window` packets. This is
     /// the heaviest load for a relay, and is meant for capacity planning.
+    // It gains a stream nothing that was measured. It is off by default, because it takes 2 to 18
+    // cores for 500,000 packets a second, and leaves the receiver nothing to check before decoding.
+    // Turn it on only to size a relay. See journal/code-variants.md.
     All {
         /// The number of packets in each combination.
         window: u16,

@@ -43,12 +43,18 @@ struct Relay {
     #[arg(long, value_name = "N", value_parser = Within::<u16>::from(1..=256))]
     window: Option<u16>,
     /// Make every packet out a fresh dense combination of the window
+    // On, it gives the heaviest load: 2 to 18 cores for 500,000 packets a second. It is off by
+    // default, because a relay in service does not recode everything. Turn it on for an upper
+    // bound. See journal/code-variants.md.
     #[arg(long)]
     recode_all: bool,
     /// How long to measure for
     #[arg(long, value_name = "N", default_value = "5", value_parser = positive)]
     seconds: f64,
     /// Send each packet by itself, and not in frames or with the others of its trunk
+    // On, it gives the cost where a link spreads each frame out: 8.1 to 8.4 µs a packet, against
+    // 4.8 to 5.4 (docs/performance.md). It is off by default, because senders do send in frames.
+    // Turn it on to size a relay behind links as slow as 45 Mbit/s. See journal/relay-speed.md.
     #[arg(long)]
     unbatched: bool,
     /// The relay's threads [default: the relay's own]
@@ -58,6 +64,9 @@ struct Relay {
     #[arg(long, value_name = "PPS", value_parser = positive)]
     surge: Option<f64>,
     /// Then kill the relay for as long again, start it, and watch its streams come back
+    // On, it also shows how the streams come back. It has no gain to measure. It is off by default,
+    // because the run takes longer. Turn it on to see whether a full relay can take all its streams
+    // back at once. No journal entry is about it.
     #[arg(long, conflicts_with = "surge")]
     restart: bool,
     /// Print the report as one JSON object

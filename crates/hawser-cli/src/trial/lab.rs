@@ -174,9 +174,15 @@ struct Options {
     #[arg(long, value_name = "SECONDS", requires = "hand_over")]
     hand_over_at: Option<f64>,
     /// Cut every GSO run in software, on veth pairs in place of loopback; needs root and ethtool
+    // On, the costs are nearer to those of a network card with no offload. The journal has no
+    // figure for the difference. It is off by default, because it needs root. Turn it on to size a
+    // host. See journal/bars-of-0.2.md.
     #[arg(long)]
     veth: bool,
     /// Give each endpoint a monotonic clock of its own, in a time namespace
+    // On, a run shows any code that compares the clocks of two hosts. It has no gain to measure. It
+    // is off by default, because it needs Linux 6.2, and root or user namespaces. Turn it on after
+    // a change to the clock bound. No journal entry is about it; see docs/lab.md.
     #[arg(long)]
     own_clocks: bool,
     /// Give an endpoint a thread for each so many messages a second of its streams, and a relay

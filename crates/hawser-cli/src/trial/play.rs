@@ -35,6 +35,9 @@ pub struct Args {
     #[arg(long, value_name = "SHARE")]
     target_miss: Option<f64>,
     /// Do not tell the ends their paths' rates
+    // On, a run shows what an operator gets who states no `rate`: 9 of the 10 files of `promises/`
+    // still passed. It is off by default, because the guides say to state it. Turn it on to test
+    // congestion control. See journal/bars-of-0.2.md.
     #[arg(long)]
     no_rates: bool,
 }

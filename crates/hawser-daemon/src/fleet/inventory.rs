@@ -25,11 +25,15 @@ pub struct Inventory {
     #[serde(with = "text")]
     #[serde(alias = "passes_expire")]
     pub tokens_expire: Date,
+    // Off by default: `PeerEntry::clock_error` says why, and when to turn it on. See
+    // journal/clock-claims.md.
     #[serde(default, with = "text::optional")]
     pub clock_error: Option<TimeDelta>,
     #[serde(default, with = "text::optional")]
     pub keep_alive: Option<TimeDelta>,
     /// For the cranes that have a standby.
+    // Off by default: `PeerEntry::takeover_after` says why, and when to turn it on. See
+    // journal/handover.md.
     #[serde(default, with = "text::optional")]
     pub takeover_after: Option<TimeDelta>,
     #[serde(default, with = "text::optional")]
@@ -100,6 +104,8 @@ pub struct Stream {
     pub centre_gateway_base: SocketAddr,
     #[serde(with = "text")]
     pub crane_gateway: SocketAddr,
+    // Off by default: `ReceiveEntry::framed` says why, and when to turn it on. See
+    // journal/independent-check.md.
     #[serde(default)]
     pub framed: bool,
     pub frame_id: Option<u32>,
@@ -107,9 +113,15 @@ pub struct Stream {
     pub deadline: Option<TimeDelta>,
     #[serde(default, with = "text::optional")]
     pub policy: Option<Policy>,
+    // Off by default: `SendEntry::target_miss` says why, and when to turn it on. See
+    // journal/redundancy-that-sets-itself.md.
     #[serde(default, deserialize_with = "text::share")]
     pub target_miss: Option<f64>,
+    // Off by default: `SendEntry::budget` says why, and when to turn it on. See
+    // journal/redundancy-that-sets-itself.md.
     pub budget: Option<f64>,
+    // Off by default: `SendEntry::feedback` says why, and when to turn it on. See
+    // journal/target-rate.md.
     #[serde(default)]
     pub feedback: bool,
     #[serde(default, with = "text::optional")]

@@ -43,6 +43,8 @@ pub struct EndpointFile {
     #[serde(default, with = "text::optional")]
     pub metrics: Option<SocketAddr>,
     /// The default of [`PathEntry::shared_interface`].
+    // Off by default, for the reason given there. Turn it on at a centre whose paths all leave
+    // through one switch. See journal/modems.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub shared_interface: bool,
     /// A network device whose packets go to the peers that have `allowed` addresses.
@@ -83,8 +85,16 @@ pub struct PeerEntry {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub consoles: Vec<ConsoleEntry>,
     /// At a console: it waits for a command, or for a takeover. By default all but the first in the list do.
+    // On, the first console too leaves the crane to whoever has it, and waits. The gain was not
+    // measured. It is off for the first console, so that a new crane has a controller with no
+    // command. Turn it on where a person must always give the first `take`. See
+    // journal/handover.md.
     pub standby: Option<bool>,
     /// At the responder: a standby takes over once the controller has been silent for this long.
+    // On, a crane whose console has died gets a standby 0.3 to 0.6 s after this time, with no
+    // command. It is off by default, because the crane then changes hands with no person deciding
+    // it. Turn it on only if every standby is ready to drive at any moment. See
+    // journal/handover.md, and docs/handover.md for the figure.
     #[serde(default, with = "text::optional")]
     pub takeover_after: Option<TimeDelta>,
     /// Where a responder saves who is in control, and a console its term. By default systemd's `StateDirectory`, or else
@@ -98,9 +108,16 @@ pub struct PeerEntry {
     /// A higher generation takes the connection over from a lower; by default zero.
     pub generation: Option<u32>,
     /// A claim that this host's wall clock is within this much of true time.
+    // With 100 µs at both ends and the fibre cut, a message's age is overestimated by at most 1 ms
+    // and not by 25 (docs/clocks.md), so the slowest path stays useful. It is off by default,
+    // because a false claim makes messages silently late. Turn it on if both hosts have PTP or GPS
+    // time, and the claim also holds while they have lost it. See journal/clock-claims.md.
     #[serde(default, with = "text::optional")]
     pub clock_error: Option<TimeDelta>,
     /// Both ends run on one host, and so read one clock. The ends verify this.
+    // On, 99.999% were on time in a cut of the fibre for ten minutes, against 97.6% with no claim.
+    // It is off by default, because the two ends are nearly always on two machines. Turn it on for
+    // a trial on one machine, as `hawser init` does. See journal/clock-claims.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub same_host: bool,
     /// The addresses in the tunnel that are this peer's. It gets the packets to them, and may send
@@ -179,11 +196,23 @@ pub struct SendEntry {
     #[serde(default, with = "text::optional")]
     pub policy: Option<Policy>,
     /// The share of messages that may miss the deadline with one path cut.
+    // On, the sender spends what it forecasts this share to need, so a loose target saves
+    // bandwidth. The journal has no figure for that saving. It is off by default, because the
+    // sender then aims at the promise by itself. Turn it on for a stream that may miss more than
+    // that, or must miss less. See journal/redundancy-that-sets-itself.md.
     #[serde(default, deserialize_with = "text::share")]
     pub target_miss: Option<f64>,
     /// The most bytes on the wire for each byte of messages.
+    // On, it bounds the bill: in fades of 10 ms, a budget of 2.6 sent 2.61 bytes for each byte and
+    // missed 0.094%, against 2.94 and 0.052% with none. It is off by default, because it prevails
+    // over the 99.9%. Turn it on where bytes cost more than losses do. See
+    // journal/redundancy-that-sets-itself.md.
     pub budget: Option<f64>,
     /// The gateway tells the application its target rate, in frames.
+    // On, an encoder can send less when the paths carry less. In the simulator's overload, video
+    // that followed the rate missed 0.12 to 0.22%, and video that did not missed 45%. It is off by
+    // default, because an ordinary UDP application does not expect datagrams back. Turn it on if
+    // the application reads the frames and can change its rate. See journal/target-rate.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub feedback: bool,
 }
@@ -208,9 +237,16 @@ pub struct ReceiveEntry {
     #[serde(default, with = "text::optional")]
     pub deadline: Option<TimeDelta>,
     /// When a message that has arrived is handed over; by default in order.
+    // The other modes are off by default: `Delivery` in hawser-proto says what each gains, and when
+    // to choose it. See journal/library.md.
     #[serde(default, with = "text::optional")]
     pub delivery: Option<Delivery>,
     /// The gateway sends frames, not bare messages.
+    // On, the application gets each message's number, epoch and `valid_until`, and the losses, in
+    // the stream itself. That gain is information, and was not measured. It is off by default,
+    // because an application that knows nothing of Hawser would take the header for data. Turn it
+    // on for anything that moves a crane. No journal entry is about this choice;
+    // journal/independent-check.md checks what frames promise.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub framed: bool,
     /// The number that names this stream in its frames; by default the peer's `id`.
@@ -246,6 +282,8 @@ pub struct TwoWayEntry {
     #[serde(default, with = "text::optional")]
     pub policy: Option<Policy>,
     /// Of what this end receives; by default in order.
+    // As for a stream. Choose `unordered` if the clients are independent, so that one client's lost
+    // datagram holds up no other. The gain was not measured. See journal/library.md.
     #[serde(default, with = "text::optional")]
     pub delivery: Option<Delivery>,
 }
@@ -266,6 +304,10 @@ pub struct PathEntry {
     /// Of this end's hop; by default [`DEFAULT_MTU`].
     pub mtu: Option<u16>,
     /// A claim of the minimum one-way delay from initiator to responder.
+    // On, 99.999% were on time in a cut of the fibre for ten minutes, against 97.6% with no claim.
+    // It is off by default, because only the operator knows the delay, and a value that is too high
+    // makes messages silently late. Turn it on for every path whose least delay you have measured.
+    // See journal/clock-claims.md.
     #[serde(default, with = "text::optional")]
     pub min_delay: Option<TimeDelta>,
     /// The same from responder to initiator; by default `min_delay`.
@@ -287,8 +329,14 @@ pub struct PathEntry {
     /// The network interface to send through.
     pub interface: Option<String>,
     /// The path is meant to leave by the same interface as others that say so.
+    // On, it silences the warning and the alert about paths that leave by one interface. It changes
+    // no traffic, so no gain was measured. It is off by default, because such paths fail together,
+    // and that is usually a mistake. Turn it on only where it is meant. See journal/modems.md.
     pub shared_interface: Option<bool>,
     /// The DSCP to mark datagrams with, 0 to 63.
+    // On, routers that honour the mark can serve this path first. The gain was not measured. It is
+    // off by default, because the values belong to each network. Turn it on if the network's
+    // operator gives you one. No journal entry is about it.
     pub dscp: Option<u8>,
     /// Datagrams are sent as ECN-capable; by default true.
     pub ecn: Option<bool>,
@@ -382,11 +430,16 @@ pub struct RelayFile {
     /// Beyond this many connections, new ones are refused; by default [`DEFAULT_MAX_CONNECTIONS`].
     pub max_connections: Option<NonZeroUsize>,
     /// Beyond this sum of the rates in their tokens, new connections are refused.
+    // On, a relay sends new connections to the next relay before its link is full. The gain was not
+    // measured. It is off by default, because a relay does not know its link's rate. Turn it on if
+    // that link is slower than the relay's cores. No journal entry is about it;
+    // journal/relay-overload.md says what a relay does when its cores are full.
     #[serde(default, with = "text::optional")]
     pub max_rate: Option<Rate>,
     /// What the relay adds; by default `"fitted"`.
     pub recode: Option<RecodeEntry>,
     /// The DSCP to mark datagrams with, 0 to 63.
+    // Off by default, as `PathEntry::dscp` is, and for the same reason. Give both the same value.
     pub dscp: Option<u8>,
     /// Datagrams are sent as ECN-capable; by default true.
     pub ecn: Option<bool>,
@@ -424,6 +477,7 @@ pub enum RecodeEntry {
     /// `"off"`
     Off,
     /// `{ all = WINDOW }`
+    // Off by default: see `Recode::All` in hawser-proto, and journal/code-variants.md.
     All(u16),
 }
 
