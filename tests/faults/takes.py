@@ -8,6 +8,7 @@ from timed import RESUME, SPOILED
 
 CASES = {
     "takes-plain": dict(seed=3100, fault="plain", relays=True, seconds=15),
+    "takes-again": dict(seed=3150, fault="again", relays=True, seconds=15),
     "takes-removed": dict(seed=3200, fault="removed", relays=False, seconds=60),
     "takes-removed-relays": dict(seed=3300, fault="removed", relays=True, seconds=60),
     "takes-one-way": dict(seed=3400, fault="one_way", relays=True, seconds=40),
@@ -21,8 +22,8 @@ DEADLINE = 0.3
 STREAMS = dict(hoist=(200, 1000, False), lights=(100, 100, False), video=(300, 1000, True), status=(200, 200, True))
 # A path comes back about 2 s after its NAT entry has died.
 BACK_WITHIN = 2.5
-# A console hears of another's take after 100 ms and a round trip. Until then its own is refused.
-JUST_TAKEN = 0.2
+# A console hears of a hand-over 100 ms and one round trip after its instant. Until then its own take may be refused.
+JUST_TAKEN = 0.1 + 2 * max(delay for _, delay in PATHS)
 
 
 class Hop(Link):
@@ -56,7 +57,7 @@ class Site(Rig):
             for index, (name, delay) in enumerate(PATHS):
                 path, port = dict(name=name, rate="16Mbit/s"), 7400 + index
                 if is_crane == relays:
-                    is_lossy = name != "fibre" or fault in ("plain", "removed")
+                    is_lossy = name != "fibre" or fault in ("plain", "again", "removed")
                     self.hops[node].append(Hop(self.loop, port := next(ports), 7400 + index, delay, 0.05 * is_lossy, seed))
                 if relays:
                     console = "" if is_crane else f"--console {CONSOLES.index(node)}"
@@ -88,6 +89,13 @@ class Site(Rig):
 
     def plain(self, taker, dice):
         self.command("take", taker).join()
+        sleep(dice.choice([0, 0.05, 0.5]))
+
+    def again(self, taker, dice):
+        """A console whose take has failed gives it again at once, as the refusal tells it to."""
+        self.command("take", taker).join()
+        if not of(self.record, "command")[-1]["ok"]:
+            self.command("take", taker).join()
         sleep(dice.choice([0, 0.05, 0.5]))
 
     def removed(self, taker, dice):
@@ -229,11 +237,25 @@ def paths_carry(record):
     return [(rule + SPOILED * is_held_up, t, words) for rule, t, words in wrong], words
 
 
+def rightly_refused(record):
+    """A take may be refused once, if the crane has just changed to another console and this one has not been told."""
+    named = [it for it in of(record, "controller", gateway="7310/17") if it["value"]]
+    changes = [it for before, it in zip([{}, *named], named) if it["number"] != before.get("number")]
+    failed, lines = of(record, "command", ok=False), of(record, "line", event="controller")
+
+    def is_right(take):
+        change = next((it for it in reversed(changes) if it["t"] < take["t"]), None)
+        if not change or "has just taken control" not in take["says"]:
+            return False
+        holder = CONSOLES[change["number"]]
+        told = of(lines, "line", node=take["node"], console=holder) + of(failed, "command", node=take["node"])
+        return holder != take["node"] and take["began"] - change["t"] < JUST_TAKEN and not any(change["t"] < it["t"] < take["began"] for it in told)
+    return list(filter(is_right, failed))
+
+
 def judge(record):
     """A take that is rightly refused must have no effect, so it is left out of the record."""
-    confirmed = of(record, "command", ok=True)
-    refused = [it for it in of(record, "command", ok=False) if "has just taken control" in it["says"]
-               and any(0 <= it["began"] - other["t"] < JUST_TAKEN and other["node"] != it["node"] for other in confirmed)]
+    refused = rightly_refused(record)
     record = [it for it in record if it["kind"] != "command" or it not in refused]
     wrong, epochs = streams.judge(record, lambda _: DEADLINE)
     last, commands = of(record, "calm")[0]["node"], of(record, "command")
