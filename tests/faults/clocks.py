@@ -1,4 +1,4 @@
-"""Two ends are suspended, paused unseen, slewed and stepped, one fault at a time. Ages are measured on the true clock."""
+"""Two ends are suspended, paused unseen, slewed and stepped, one fault at a time or one pause just after another. Ages are measured on the true clock."""
 import mmap, random
 import streams
 from rig import *
@@ -10,10 +10,13 @@ CASES = {
     "clocks-suspended": dict(seed=200, faults=["suspend"], paths=THREE, claims=True),
     "clocks-hidden": dict(seed=300, faults=["hide"], paths=THREE, claims=False),
     "clocks-hidden-briefly": dict(seed=400, faults=["hide briefly"], paths=ONE, claims=False),
+    "clocks-hidden-in-turn": dict(seed=420, faults=["hide in turn"], paths=ONE, claims=False),
+    "clocks-hidden-in-turn-three": dict(seed=440, faults=["hide in turn"], paths=THREE, claims=False),
     "clocks-slewed": dict(seed=500, faults=["slew", "queue"], paths=ONE, claims=False),
     "clocks-all": dict(seed=600, faults=["stall", "queue", "step", "suspend", "hide", "hide briefly", "slew"], paths=THREE, claims=True),
 }
 SECONDS = 30
+BRIEF = [0.012, 0.03, 0.045]
 DELIVERIES = dict(ordered="ordered", unordered="unordered", steady="52ms")
 WALL, MONOTONIC, RAW, BOOT = range(4)
 STAND_STILL = {"stall": [], "suspend": [MONOTONIC, RAW], "hide": [WALL, MONOTONIC, RAW, BOOT], "hide briefly": [WALL, MONOTONIC, RAW, BOOT]}
@@ -75,7 +78,7 @@ def play(seed, faults, paths, claims):
     while now() < until:
         node, fault = dice.choice("ab"), dice.choice(faults)
         size = dice.choice({"slew": [-83333, -5000, -5000, -500, 500, 5000, 83333], "step": [-3600, -0.02, 0.02, 3600],
-                            "queue": [0.02, 0.041, 0.056], "hide briefly": [0.012, 0.03, 0.045]}.get(fault, [0.07, 0.2, 0.7, 2]))
+                            "queue": [0.02, 0.041, 0.056], "hide briefly": BRIEF, "hide in turn": BRIEF}.get(fault, [0.07, 0.2, 0.7, 2]))
         rig.note("fault", node=node, fault=fault, size=size)
         if fault == "slew":
             clocks[node].slew = size
@@ -87,6 +90,11 @@ def play(seed, faults, paths, claims):
                 for it in wires:
                     it.queue = queue
                 sleep(0.4)
+        elif fault == "hide in turn":
+            # The other end stops 60 to 150 ms after this one has gone on. Both send and receive, so this plays both orders.
+            stand_still(node, "hide briefly", size, False)
+            sleep(dice.uniform(0.05, 0.14))
+            stand_still("b" if node == "a" else "a", "hide briefly", dice.choice([size, *BRIEF]), False)
         else:
             stand_still(node, fault, size, fault == "suspend" or dice.random() < 0.5)
         sleep(dice.choice([0.8, 1.2, 2]))
