@@ -162,7 +162,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [S9](bug-S9-late-reports-on-a-thin-path.md) | Losses are reported late on a last path of under 0.25 Mbit/s | fixed in part |
 | [S10](bug-S10-urgent-stream-beside-others.md) | An urgent stream has 99.1 to 99.9% beside others | fixed in part |
 | [S11](bug-S11-more-misses-after-healing.md) | A few more misses in the second after healing | fixed in part |
-| [S12](bug-S12-faults-of-the-swarms-checker.md) | The swarm's checker fails runs that keep the promises, and its excuses hide bugs | fixed in part |
+| [S12](bug-S12-faults-of-the-swarms-checker.md) | The swarm's checker fails runs that keep the promises, and its excuses hide bugs | fixed |
 | [S13](bug-S13-false-backlog-delays-a-failover.md) | A short false backlog can delay the notice of a cut | open |
 | [S14](bug-S14-takeover-in-a-held-hop.md) | A receiver that takes over while its only hop is held can resume late | fixed |
 | [S15](bug-S15-no-rate-beside-bulk.md) | With no `rate`, a bulk stream hurts the commands, and losses are reported late | fixed in part |

@@ -1,6 +1,6 @@
 # S12. The swarm's checker fails runs that keep the promises, and its excuses hide bugs
 
-Status: fixed in part
+Status: fixed
 
 **How it shows.** 30 of 136,000 fresh runs failed at 2b92335, and some failures were the checker's own. Its excuses also hid S6 to S8. None was found in the checks of bytes, order, numbers, lateness or epochs.
 
@@ -55,8 +55,9 @@ Only the checker's own tests were run with these two changes, and no swarm. `mis
 
 The two late reports of the 4,500 runs are seeds 1200001446 and 1200003390. They show [S9](bug-S9-late-reports-on-a-thin-path.md) and [S8](bug-S8-late-reports-on-a-slow-last-path.md).
 
-**Still open** is the standby's death in the table above. The checker would need a sign that the standby had begun to take over, and no fix was tried.
-Expected to fail: `the_death_of_a_standby_that_took_nothing_over_hides_no_stall`. `the_death_of_a_standby_begins_a_new_stall_only_if_it_may_be_taking_over` asks for today's rule, so a fix must add that sign to its record.
+**The standby's death** in the table above was mended later. The simulator now tells the checker whether the standby held a path to the other end when it died, and only then does a new stall begin.
+Test: `the_death_of_a_standby_that_took_nothing_over_hides_no_stall`, which was an expected failure. `the_death_of_a_standby_begins_a_new_stall_only_if_it_may_be_taking_over` gained that sign in its record, and keeps its limits.
+Seed 402365081 still passes. The cost: a standby that dies after a relay let it in, but before it has heard so, can fail a run that kept the promises.
 
 ## A last reading
 

@@ -568,6 +568,7 @@ fn the_death_of_a_standby_begins_a_new_stall_only_if_it_may_be_taking_over() {
     let stall_ms = |generation, before, after| {
         let mut record = with_rival(generation);
         record.incident_at(sender(0, 1), Change::Kill).incident_at(sender(0, 1), Change::Restart);
+        record.checker.reaches_its_peer(sender(1, generation));
         record.lose_for(before).incident_at(sender(1, generation), Change::Kill).lose_for(after);
         record.finish().stall / MILLI
     };
@@ -582,6 +583,5 @@ fn the_death_of_a_standby_that_took_nothing_over_hides_no_stall() {
     record.incident_at(sender(0, 1), Change::Kill).incident_at(sender(0, 1), Change::Restart);
     record.lose_for(400).incident_at(sender(1, 1), Change::Kill).lose_for(400);
     let stall_ms = record.finish().stall / MILLI;
-    println!("{stall_ms} ms");
-    hawser_testkit::known_bug("S12", "is hidden", || assert!(stall_ms > 500, "a stall is hidden"));
+    assert!(stall_ms > 500, "a stall is hidden");
 }

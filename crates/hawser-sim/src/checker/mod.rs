@@ -155,6 +155,11 @@ impl Checker {
         self.got_at(at, Peer::sole(self.source.other()), seen);
     }
 
+    /// `peer` holds a path to the other end. Only then can the death of a standby begin a new stall.
+    pub fn reaches_its_peer(&mut self, peer: Peer) {
+        self.rivals.reaches_its_peer(self.as_end_of_stream(peer));
+    }
+
     /// Like [`incident`](Self::incident), where an end may have rival hosts. The driver must also
     /// tell of each host's first start, as a restart.
     pub fn incident_at(&mut self, at: Nanos, peer: Peer, change: Change) {

@@ -46,6 +46,8 @@ pub(super) struct Rivals {
 struct HostState {
     generation: u32,
     running: bool,
+    /// It has held a path to the other end, since it started.
+    has_reached_peer: bool,
     epoch: Option<u64>,
     /// The highest generation that it has had an epoch with, since it started.
     highest_peer: u32,
@@ -101,13 +103,18 @@ impl Rivals {
         self.choose_holder(at, ledger);
     }
 
-    /// Whether `peer` is a standby that is entitled to the stream, which no running host at its end has. It
-    /// may hold the relays and the other end before it announces an epoch, so its death begins another takeover.
+    /// `peer` holds a path to the other end, which keeps its rivals off that path.
+    pub(super) fn reaches_its_peer(&mut self, peer: Peer) {
+        self.host(peer).has_reached_peer = true;
+    }
+
+    /// Whether `peer` is a standby that is entitled to the stream, which no running host at its end has, and
+    /// holds a path. It has announced no epoch yet, but its death begins another takeover.
     fn may_be_taking_over(&self, peer: Peer) -> bool {
         let hosts = &self.hosts[peer.end as usize];
         self.contested == Some(peer.end)
             && peer.host != self.holder
-            && hosts.get(peer.host).is_some_and(|it| it.running)
+            && hosts.get(peer.host).is_some_and(|it| it.running && it.has_reached_peer)
             && peer.generation == hosts[self.holder].generation
             && !hosts.iter().any(|it| it.running && it.epoch.is_some())
     }

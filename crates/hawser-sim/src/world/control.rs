@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use hawser_proto::{Connection, ConnectionConfig, Console, DropReason, Handover, Time};
-use hawser_proto::{PeerKey, PrivateKey, TokenClaims};
+use hawser_proto::{Obstacle, PeerKey, PrivateKey, TokenClaims};
 
 use super::World;
 use super::agenda::Step;
@@ -94,8 +94,14 @@ impl World {
     pub fn change_end(&mut self, end: usize, change: Change) {
         let host = &mut self.ends[end];
         let streams = self.connections[host.connection].streams.clone();
+        let held_a_path =
+            change == Change::Kill && host.connection().is_some_and(|it| reaches_its_peer(it));
         for &stream in &streams {
-            self.streams[stream].checker.incident_at(self.now.elapsed(), host.peer(), change);
+            let checker = &mut self.streams[stream].checker;
+            if held_a_path {
+                checker.reaches_its_peer(host.peer());
+            }
+            checker.incident_at(self.now.elapsed(), host.peer(), change);
         }
         match change {
             Change::Kill => host.kill(&mut self.diagnostics),
@@ -294,4 +300,9 @@ impl World {
     pub fn tap_mut(&mut self) -> &mut Tap {
         self.network.tap.as_mut().expect("the world records")
     }
+}
+
+/// Whether a relay, or the other end itself, has let this end in on a path where its peer is.
+fn reaches_its_peer(connection: &Connection) -> bool {
+    connection.stats().paths.iter().any(|path| path.obstacle.is_none_or(|it| it > Obstacle::Taken))
 }
