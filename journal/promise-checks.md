@@ -7,7 +7,7 @@ Every run is here, the bad ones too. No run was repeated to get a pass.
 | --- | --- |
 | the stream check | 35 cases of cuts, bursts, restarts, relays, stalls and overloads, with 8 to 48 cranes |
 | the hand-over check | 42 fixed cases of hand-over, the tunnel and two-way UDP, and five seeds of random faults |
-| the fault cases | 21 random cases: a crane's disk and reboots, reloads and orderly stops, clocks, and the consoles' saved terms. The last three were added for the final check. Later came 15 timed cases of overloads, stalls and narrow paths, and ten of takes, boots and paused gateways |
+| the fault cases | 21 random cases: a crane's disk and reboots, reloads and orderly stops, clocks, and the consoles' saved terms. The last three were added for the final check. Later came 15 timed cases of overloads, stalls and narrow paths, and 15 of takes, boots, paused gateways, pauses in turn and budgets |
 
 *Spoiled* means that a rate or a time was missed only near a stall of the checker or the machine, which shows nothing either way. Safety is never spoiled.
 
@@ -640,3 +640,80 @@ At 7a757a96, on a busier machine, `stalls-busy` broke P34 (0.055%, and one crane
 It counts its 0.2 s from the command's return, a take by the holder opens it too, and it does not check that a second try works.
 
 **The hand-over check, with the second fix of S20,** held in all cases. A first call had a wrong argument, and played nothing.
+
+## At 4f76a782: a stream check by the author of the last fix
+
+**It was not run by an independent engineer.** It is recorded late, its folder is lost, and these are its only figures. Safety held, and 25 of the 35 cases held. Timing was spoiled in 23.
+
+| broken | case | here |
+| --- | --- | --- |
+| P8 | `fades-10ms`, `random-bursts`, `fades-40ms` | 0.148% in the first |
+| P9 | `long-cut-fleet` | |
+| P14 | `overload-crowded`, `-collapse`, `-deep` | 158, 113 and 194 ms |
+| P34 | all three `stalls-` cases | 0.03, 0.40 and 0.97% of the video, and 82 alarms in `stalls-busy` |
+
+## 2027-01-06, at ceaafcab: before the last set of fixes
+
+A release build, checked once by an engineer who wrote none of the code. **No message was wrong, repeated, out of order, silently late or from the wrong console.**
+The machine was a virtual one with 32 cores of an AMD EPYC. The stream check and then the hand-over check had ten of them. The others were full, at a load of 20 to 100.
+
+### The stream check
+
+Of 35 cases, 19 held, seven were broken, and nine were only spoiled. **Timing was spoiled in 34.** The self-test caught all 25 false records.
+
+| broken | case | here | 4f76a782 |
+| --- | --- | --- | --- |
+| P8 | `fades-10ms` | video up to 0.37%, and status 0.15% | 0.148% |
+| P11 | `upload-at-cut` | a camera 0.59%, and status 0.54%. Most misses came within 0.3 s of one stall of 23 ms | held |
+| P26 | `blackouts` | afterwards two videos missed up to 0.18% | held |
+| P26, P34 | `stalls-receiving` | 37% of the video, 0.28% of the commands, 256 alarms, and 18.9 s to resume | under 1% |
+| P14 | `overload-crowded`, `-collapse`, `-deep` | reports after up to 192, 164 and 109 ms | 158, 113 and 194 ms |
+| P32 | the same three | 4.9, 2.1 and 3.7% of the commands, and seconds with no whole video | held |
+| P33 | `overload-crowded` | afterwards 7.3% of the upload | held |
+
+These were only spoiled, and show nothing: P3 (`cut-fibre`, `cut-at-centre`), P7 (`cut-at-centre`), P8 (`random-bursts`, `fades-40ms`), P9 with no claim (2.2%), P10 (`transfer-at-cut`), P15 (`blackouts`), P16 (`idle`),
+and P26 and P34 in `stalls-sending` and `stalls-busy`, which missed 12 and 56% of the video.
+
+The centre of `overload-crowded` used over 90% of its core before its fault began. So a slow core may explain why the stalls and overloads are worse than at 4f76a782. That is not shown.
+
+### Why the timing is spoiled
+
+One stall of over 10 ms marks a whole case. Two causes were found, and both are the machine's.
+
+- **A core that has gone idle wakes late.** The host took 1.5 to 3.7% of the time of the check's cores, which often halt, and 0.2% of full ones. This makes the proxies late: in 11 cases over 2% of the datagrams were, and then every missed share is spoiled.
+- **The kernel's memory monitor, `kdamond`, runs for 20 to 40 ms twice a second.** It was seen on the check's cores, the least busy ones. In all 34 cases a canary was over 10 ms late, often at that rhythm. It belongs to the machine, and was left alone.
+
+`everyday` and `relay-upgrade` were then played side by side in four ways, in turns and twice each, at a load of about 85. No promise was broken. These runs replace no verdict.
+
+| way | datagrams over 1 ms late | worst datagram | time taken by the host, of 160 s | timing good, of four |
+| --- | --- | --- | --- | --- |
+| as usual | 0.7 to 1.6% | 17 ms | 1.8 and 2.7 s | 0 |
+| `nice -n -20` | 0.26 to 0.66% | 7 ms | 1.7 and 2.1 s | 1 |
+| a busy loop under `chrt -i 0` on each core | 0.02 to 0.07% | 4.4 ms | 0.1 and 0.2 s | 2 |
+| both | 0.05 to 0.15% | 4.8 ms | 0.2 s | 1 |
+
+**So keep the cores awake with such loops.** They yield to all other work, and change no case. Only late canaries were left then. An otherwise idle machine may draw `kdamond` away, but that was not tried, nor were the loops in an overload.
+
+### The hand-over check and the fault cases
+
+All 42 cases of the hand-over check and its five seeds held, and all ten false records were caught.
+The 31 untimed fault cases ran on the full cores, at low priority, and 28 held. The 15 timed ones were not played.
+
+| broken | case | here |
+| --- | --- | --- |
+| `ends-agree` | `reloads-singly`, `reloads-stops` | the ends disagreed on 3 and 7 epochs. The proxies were up to 1.0 and 0.9 s late |
+| `ends-agree` | `pauses-reload` | one epoch. The sender wrote no line for 0.6 s. The receiver waited 0.26 s for it, and reported an unclean end |
+
+That rule needs timely paths. In the first two, the findings that were read came within 4 s after the rig had stood still, and ended uncleanly. The cases were not played again.
+
+**Five cases are new.** Each ran once with each build named.
+
+| case | ceaafcab | 2b92335 |
+| --- | --- | --- |
+| `clocks-hidden-in-turn`, and `-three` (N11) | held, in 18 and 21 pairs of pauses. So they do not show the open part of N11 | **broken:** silently late after most pairs |
+| `budget-brief-loss` (K13) | **broken:** 4.1% missed after the fibre had healed | held, with no miss |
+| `budget-brief-cut`, its control | spoiled: 6 of 5,040, all near a hold-up | not played |
+| `takes-again` | held: 17 takes were refused, and each second try worked | not played |
+
+**The rule for a refused take is now as strict as the documents.** It allows 100 ms and the longest round trip, 180 ms in all, from the instant at which the crane named another console. A take by the holder opens no such time.
+A console that has been told, or has been refused once, has no excuse. No step or seed of the older cases has changed, and all eight `takes-` cases held under it. Of six made-up records it judged each rightly. No second engineer has read this change yet.
