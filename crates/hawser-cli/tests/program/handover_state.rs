@@ -15,9 +15,9 @@ use crate::fixture::{Fixture, Program, Service};
 use crate::handover::{expect_named, guides_files, next_named, start_guides};
 use crate::namespace::{in_own_network, rerun_in_namespaces, run, shell};
 
-const FILE: &str = "state/controller-17";
+pub const FILE: &str = "state/controller-17";
 
-fn command(verb: &str, console: &Service) -> String {
+pub fn command(verb: &str, console: &Service) -> String {
     format!("{verb} crane-17 --pid {}", console.pid())
 }
 
@@ -29,14 +29,14 @@ fn next_alarm(service: &Service, wanted: Fault) -> String {
     }
 }
 
-fn wait_until_saved(fixture: &Fixture, file: &str, words: &str) {
+pub fn wait_until_saved(fixture: &Fixture, file: &str, words: &str) {
     eventually("it is saved", || {
         fs::read_to_string(fixture.path(file)).is_ok_and(|it| it.contains(words.trim()))
     });
 }
 
 /// The crane's file with no list, and north as its only peer.
-fn with_only_north(fixture: &Fixture) -> String {
+pub fn with_only_north(fixture: &Fixture) -> String {
     let text = fixture.read("crane.toml");
     let (before, after) =
         (text.split_once("consoles").unwrap().0, text.split_once("receive").unwrap().1);

@@ -72,14 +72,17 @@ impl List {
         }
     }
 
-    /// What a line means for these consoles. There is nothing if it is about another peer altogether.
+    /// What a line means for these consoles. If it is about another peer altogether, only a release holds:
+    /// that may be the same console with a new key, and it must still `take` the crane.
     pub fn record(&self, line: &Line) -> Option<ControlRecord> {
         let entry_of = |it: &Listed| line.entry_of(&it.key);
         if let ([new], [old]) = (&self.0[..], &line.consoles[..])
             && [new.name, old.name] == [UNLISTED; 2]
             && entry_of(new).is_none()
         {
-            return None;
+            let &(term, None) = line.control.as_ref()? else { return None };
+            let control = Some(ControlState { term, controller: None });
+            return Some(ControlRecord { control, reserved: line.reserved, ..Default::default() });
         }
         let control = line.control.as_ref().map(|(term, key)| {
             let controller = key.as_ref().and_then(|key| self.successor(key, line));

@@ -1,0 +1,52 @@
+//! Who has the guide's crane when keys are replaced, or when other processes use its state directory.
+
+use hawser::PrivateKey;
+use hawser_daemon::log::Event;
+use hawser_testkit::eventually;
+
+use crate::fixture::Fixture;
+use crate::handover::guides_files;
+use crate::handover_state::{FILE, command, wait_until_saved, with_only_north};
+use crate::namespace::in_own_network;
+
+/// Gives `owner` the key with this byte, in every file that names it.
+fn replace_key(fixture: &Fixture, owner: &str, byte: u8) {
+    let (old, new) = (fixture.read(&format!("{owner}.public")), PrivateKey::from_bytes([byte; 32]));
+    let public = new.public().to_string();
+    fixture.write(&format!("{owner}.key"), &new.reveal());
+    fixture.write(&format!("{owner}.public"), &public);
+    for file in ["crane.toml", "north.toml", "south.toml"] {
+        fixture.write(file, &fixture.read(file).replace(old.trim(), &public));
+    }
+}
+
+#[test]
+fn new_keys_undo_no_release_of_a_crane_with_no_list() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = guides_files();
+    let crane = with_only_north(&fixture).replace("receive", "state_directory = 'state'\nreceive");
+    fixture.write("crane.toml", &crane);
+    let north = fixture.read("north.toml");
+    let (before, rest) = north.split_once("consoles").unwrap();
+    fixture.write("north.toml", &format!("{before}send{}", rest.split_once("send").unwrap().1));
+    let [crane, north] = ["crane", "north"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
+    eventually("it is released", || {
+        fixture.command(&command("release", &north)).output().unwrap().status.success()
+    });
+    wait_until_saved(&fixture, FILE, "released");
+
+    replace_key(&fixture, "north", 8);
+    replace_key(&fixture, "crane", 9);
+    crane.reload().unwrap();
+    drop(north);
+    let is_refused = || {
+        let north = fixture.start("endpoint north.toml");
+        let first =
+            north.wait_for(|it| matches!(it, Event::Controller { .. } | Event::NewEpoch { .. }));
+        matches!(first, Event::Controller { console: None })
+    };
+    assert!(is_refused(), "the reload has undone the release");
+    drop(crane);
+    let _crane = fixture.start("endpoint crane.toml");
+    assert!(is_refused(), "the restart has undone the release");
+}
