@@ -5,7 +5,7 @@ use hawser_daemon::log::Event;
 use hawser_testkit::eventually;
 
 use crate::fixture::Fixture;
-use crate::handover::guides_files;
+use crate::handover::{expect_named, guides_files, next_named, start_guides};
 use crate::handover_state::{FILE, command, wait_until_saved, with_only_north};
 use crate::namespace::in_own_network;
 
@@ -49,4 +49,29 @@ fn new_keys_undo_no_release_of_a_crane_with_no_list() {
     drop(crane);
     let _crane = fixture.start("endpoint crane.toml");
     assert!(is_refused(), "the restart has undone the release");
+}
+
+/// The consoles still have their lines from under the old key, in which north is in control.
+#[test]
+fn a_backup_from_before_a_change_of_keys_undoes_no_take() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, services) = start_guides(&["takeover_after"]);
+    wait_until_saved(&fixture, FILE, &fixture.read("north.public"));
+    wait_until_saved(&fixture, "north.state/terms", "control");
+    wait_until_saved(&fixture, "south.state/terms", "standby");
+    let files = [FILE, "crane.key", "north.toml", "south.toml"];
+    let backup = files.map(|it| fixture.read(it));
+    drop(services);
+    let start =
+        || ["crane", "north", "south"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
+
+    replace_key(&fixture, "crane", 9);
+    let services = start();
+    expect_named(&services[0], Some("north"));
+    fixture.run(&command("take", &services[2]));
+    drop(services);
+
+    files.iter().zip(backup).for_each(|(file, text)| fixture.write(file, &text));
+    fixture.boot();
+    assert_eq!(next_named(&start()[0]), None);
 }

@@ -182,8 +182,12 @@ impl Candidate {
     pub fn handle_inquiry(&mut self) {
         // A take would end the inquiry, so it must not be sent only to carry a Release frame.
         self.needs_session = false;
-        if let (Term::NONE, Some(foreign)) = (self.usual.term, self.foreign) {
-            self.usual.term = foreign;
+        // Its own memory may be from before a change of the crane's key that a backup has undone.
+        let is_news = |it: &Term| self.usual.term == Term::NONE || it.is_after(self.usual.term);
+        if let Some(term) = self.foreign.filter(is_news) {
+            let is_outdated = self.usual.intent == Intent::Resume;
+            let intent = if is_outdated { Intent::StandBy } else { self.usual.intent };
+            self.usual = Request { intent, term };
         }
         if let Some(Command::Take { from, .. }) = &mut self.command {
             from.get_or_insert(None);
