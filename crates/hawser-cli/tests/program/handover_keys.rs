@@ -1,10 +1,12 @@
 //! Who has the guide's crane when keys are replaced, or when other processes use its state directory.
 
+use std::fs;
+
 use hawser::PrivateKey;
 use hawser_daemon::log::Event;
 use hawser_testkit::eventually;
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, Program};
 use crate::handover::{expect_named, guides_files, next_named, start_guides};
 use crate::handover_state::{FILE, command, wait_until_saved, with_only_north};
 use crate::namespace::in_own_network;
@@ -74,4 +76,30 @@ fn a_backup_from_before_a_change_of_keys_undoes_no_take() {
     files.iter().zip(backup).for_each(|(file, text)| fixture.write(file, &text));
     fixture.boot();
     assert_eq!(next_named(&start()[0]), None);
+}
+
+/// The package's units share one state directory, and `hawser init` always writes the same id.
+#[test]
+fn another_connection_with_the_same_id_does_not_start_in_a_cranes_directory() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = guides_files();
+    fixture.run("keygen other.key");
+    let other = with_only_north(&fixture).replace("receive", "state_directory = 'state'\nreceive");
+    fixture.write("other.toml", &other.replace("crane.key", "other.key").replace(":7320", ":7321"));
+    fixture.write("twin.toml", &other.replace(":7320", ":7322"));
+    fs::create_dir(fixture.path("state")).unwrap();
+    for [first, second] in [["crane", "other"], ["other", "crane"], ["twin", "other"]] {
+        let _first = fixture.start(&format!("endpoint {first}.toml"));
+        let second = format!("endpoint {second}.toml");
+        let mut program = Program(fixture.command(&second).spawn().unwrap());
+        eventually("it gives up", || program.has_ended());
+        fixture.refuses(&second, &["state_directory", "the same id"]);
+    }
+
+    // With one key they are one end, as when a higher generation takes over. Another id has its own file.
+    let _twin = fixture.start("endpoint twin.toml");
+    fixture.write("rival.toml", &other);
+    let _rival = fixture.start("endpoint rival.toml");
+    fixture.edit("other.toml", "id = 17", "id = 18");
+    fixture.start("endpoint other.toml");
 }

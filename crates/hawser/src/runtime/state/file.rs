@@ -16,7 +16,7 @@ use super::line::Line;
 /// A write that has failed is repeated at this interval.
 pub const RETRY_EVERY: Duration = Duration::from_millis(100);
 /// A process that is just ending may hold the lock. It is tried so many times, at that interval.
-const LOCK_TRIES: usize = 10;
+pub const LOCK_TRIES: usize = 10;
 
 /// A connection that a reload starts shares the file of the one before it, whose last write may still be under way.
 static OPEN: Mutex<BTreeMap<PathBuf, Weak<StateFile>>> = Mutex::new(BTreeMap::new());
@@ -150,7 +150,8 @@ impl Drop for StateFile {
 pub fn open_lock(path: &Path) -> io::Result<File> {
     path.parent().into_iter().try_for_each(fs::create_dir_all)?;
     let path = path.with_extension("lock");
-    File::open(&path).or_else(|_| File::options().append(true).create(true).mode(0o600).open(&path))
+    File::open(&path)
+        .or_else(|_| File::options().read(true).append(true).create(true).mode(0o600).open(&path))
 }
 
 /// It opens the file each time, since a write to one that has been removed or replaced would save nothing.

@@ -6,6 +6,7 @@
 //! | [`BootCopy`] | the process | the worker, before any console hears of a change |
 //! | [`StateFile`] | a boot | a thread of its own |
 
+mod claim;
 mod console;
 mod copy;
 mod file;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 
 use hawser_proto::{Connection, ControlRecord, Role};
 
+use self::claim::{Claim, Taken};
 pub(super) use self::console::ConsoleState;
 use self::copy::BootCopy;
 use self::file::StateFile;
@@ -27,6 +29,7 @@ use crate::config::{ConfigError, PeerSettings};
 pub(super) struct CraneState {
     list: List,
     file: Option<Arc<StateFile>>,
+    _claim: Option<Claim>,
     copy: Option<BootCopy>,
     /// What the file and the copy said when they were opened.
     found: Option<ControlRecord>,
@@ -42,7 +45,7 @@ pub struct Remembered {
 
 /// Opens a responder's file, which it must have if it lists its consoles. This waits for the disk.
 pub(super) fn open_file(peer: &PeerSettings) -> Result<Option<Arc<StateFile>>, ConfigError> {
-    let error = |message| ConfigError::new(format!("peer[{}].state_directory", peer.name), message);
+    let error = |message| error(peer, message);
     let directory = peer.state_directory.as_ref().filter(|_| peer.config.role == Role::Responder);
     let Some(directory) = directory else {
         let message =
@@ -65,10 +68,26 @@ pub(super) fn open_file(peer: &PeerSettings) -> Result<Option<Arc<StateFile>>, C
     Ok(Some(file))
 }
 
+fn claim_id(peer: &PeerSettings) -> Result<Option<Claim>, ConfigError> {
+    let Some(directory) = &peer.state_directory else { return Ok(None) };
+    Claim::make(directory, &peer.config).map_err(|Taken| {
+        let problem = format!(
+            "another process runs another crane with the same id from {}",
+            directory.display()
+        );
+        error(peer, problem + "; give this one another directory, or another id")
+    })
+}
+
+fn error(peer: &PeerSettings, message: String) -> ConfigError {
+    ConfigError::new(format!("peer[{}].state_directory", peer.name), message)
+}
+
 impl CraneState {
     /// This waits for the disk, so a worker must not call it.
     pub fn open(peer: &PeerSettings) -> Result<Self, ConfigError> {
         let (list, file) = (List::of(peer), open_file(peer)?);
+        let _claim = claim_id(peer)?;
         let copy = match file.as_ref().filter(|_| peer.config.handover.is_some()) {
             Some(file) => BootCopy::open(&peer.config, file.path()),
             None => {
@@ -79,7 +98,7 @@ impl CraneState {
         let on_disk = file.as_ref().and_then(|it| list.record(&it.line()?));
         let in_memory = copy.as_ref().and_then(|it| list.record(&it.read()?));
         let found = on_disk.map(|_| ControlRecord::recover(on_disk, in_memory));
-        Ok(Self { list, file, copy, found, is_saving: false })
+        Ok(Self { list, file, _claim, copy, found, is_saving: false })
     }
 
     /// Call it before the connection's first turn.

@@ -1,0 +1,43 @@
+//! Shared locks on single bytes of a file, so that one descriptor can hold thousands of them.
+//!
+//! They belong to the open file, and go when its process ends. The file may be empty.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+
+use libc::c_int;
+
+use crate::sys::check;
+
+/// Locks the byte at `offset`, which others may lock too. The file must be open for reading.
+pub fn lock_byte(file: &File, offset: i64) -> io::Result<()> {
+    control(file, libc::F_OFD_SETLK, libc::F_RDLCK, offset..offset + 1).map(drop)
+}
+
+/// Undoes [`lock_byte`].
+pub fn unlock_byte(file: &File, offset: i64) -> io::Result<()> {
+    control(file, libc::F_OFD_SETLK, libc::F_UNLCK, offset..offset + 1).map(drop)
+}
+
+/// Whether any of these bytes is locked through another opening of the file.
+pub fn is_locked_by_another(file: &File, bytes: Range<i64>) -> io::Result<bool> {
+    // To the kernel, a length of zero means all the rest.
+    Ok(!bytes.is_empty()
+        && control(file, libc::F_OFD_GETLK, libc::F_WRLCK, bytes)? != libc::F_UNLCK)
+}
+
+/// Returns the kind of lock that the kernel answers with.
+fn control(file: &File, command: c_int, kind: c_int, bytes: Range<i64>) -> io::Result<c_int> {
+    let mut lock = libc::flock {
+        l_type: kind as _,
+        l_whence: libc::SEEK_SET as _,
+        l_start: bytes.start,
+        l_len: bytes.end - bytes.start,
+        l_pid: 0,
+    };
+    // SAFETY: these commands take a `flock`, and this one outlives the call.
+    check(unsafe { libc::fcntl(file.as_raw_fd(), command, &raw mut lock) })?;
+    Ok(lock.l_type.into())
+}

@@ -1,0 +1,92 @@
+//! Which crane an id stands for in a state directory.
+//!
+//! A crane's file is named by its id, but unrelated connections may have the same id, and the package's units share
+//! one directory. So a responder locks one byte of the directory's `ids.lock`, which its id and its own key pick.
+//! Processes with one key are one end, and share that byte.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::{io, thread};
+
+use hawser_io::{is_locked_by_another, lock_byte, unlock_byte};
+use hawser_proto::ConnectionConfig;
+use parking_lot::Mutex;
+
+use super::file::{LOCK_TRIES, RETRY_EVERY, open_lock};
+use super::line::hash;
+
+/// Each id has this many bytes.
+const KEYS: i64 = 1 << 30;
+
+/// A process opens each directory's file once, so a reload that brings a new key does not meet its own old lock.
+static OPEN: Mutex<BTreeMap<PathBuf, Weak<Locks>>> = Mutex::new(BTreeMap::new());
+
+struct Locks {
+    file: File,
+    /// How many claims there are to each byte.
+    claims: Mutex<BTreeMap<i64, usize>>,
+}
+
+/// Holds the id until it is dropped.
+pub struct Claim {
+    locks: Arc<Locks>,
+    byte: i64,
+}
+
+/// Another process holds the id with another key.
+pub struct Taken;
+
+impl Claim {
+    /// There is none if the directory is missing or fails, which must not keep a crane from starting.
+    pub fn make(directory: &Path, config: &ConnectionConfig) -> Result<Option<Self>, Taken> {
+        let key = hash(config.key.public().to_string()).cast_signed().rem_euclid(KEYS);
+        let Ok(claim) = Self::lock(directory, i64::from(config.id.0) * KEYS + key) else {
+            return Ok(None);
+        };
+        for _ in 0..LOCK_TRIES {
+            if !claim.is_contested() {
+                return Ok(Some(claim));
+            }
+            thread::sleep(RETRY_EVERY);
+        }
+        Err(Taken)
+    }
+
+    fn lock(directory: &Path, byte: i64) -> io::Result<Self> {
+        let (directory, mut open) = (directory.canonicalize()?, OPEN.lock());
+        let locks = match open.get(&directory).and_then(Weak::upgrade) {
+            Some(locks) => locks,
+            None => {
+                let file = open_lock(&directory.join("ids"))?;
+                let locks = Arc::new(Locks { file, claims: Mutex::default() });
+                open.retain(|_, it| it.strong_count() > 0);
+                open.insert(directory, Arc::downgrade(&locks));
+                locks
+            }
+        };
+        let mut claims = locks.claims.lock();
+        lock_byte(&locks.file, byte)?;
+        *claims.entry(byte).or_default() += 1;
+        drop(claims);
+        Ok(Self { locks, byte })
+    }
+
+    fn is_contested(&self) -> bool {
+        let first = self.byte - self.byte % KEYS;
+        let mut others = [first..self.byte, self.byte + 1..first + KEYS].into_iter();
+        others.any(|bytes| is_locked_by_another(&self.locks.file, bytes).unwrap_or(false))
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        let mut claims = self.locks.claims.lock();
+        let count = claims.entry(self.byte).and_modify(|it| *it -= 1).or_default();
+        if *count == 0 {
+            claims.remove(&self.byte);
+            unlock_byte(&self.locks.file, self.byte).ok();
+        }
+    }
+}

@@ -1,0 +1,17 @@
+# T3. Two units with the same id share a crane's file
+
+Status: fixed
+
+**Who found it.** A tester, on real processes. It repeated in 3 runs of 3, and not without the trigger.
+
+**How it showed.** Two of the package's units ran on one host, with different keys and the same `id`. The second started as released, and wrote that over the first one's file. At its next restart the first had lost a confirmed take.
+
+**Cause.** The units share one state directory, the file is named by the id alone, and a responder with no list took no lock.
+
+**Fix** (`state/claim.rs`). Each responder locks a byte of `ids.lock`, which its id and its own key pick. It does not start while another process holds that id with another key. One descriptor serves any number of peers.
+
+**Test.** `another_connection_with_the_same_id_does_not_start_in_a_cranes_directory`, in both orders, and with no list at either. It failed before the fix.
+
+**Cost.** Two such units that ran before must get different ids or directories. Two that never run at the same time are taken for one crane whose keys have changed.
+
+**Not chosen.** A directory for each unit. An upgrade would have had to move the files, and a downgrade would then have found old ones.
