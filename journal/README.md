@@ -87,6 +87,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [T1](bug-T1-new-keys-undo-a-release.md) | New keys undo a release if the crane has no list of consoles | fixed |
 | [T3](bug-T3-two-units-share-a-file.md) | Two units with the same id share a crane's file | fixed |
 | [T4](bug-T4-backup-older-than-the-keys.md) | A backup from before a change of keys undoes a take | fixed |
+| [T8](bug-T8-downgrade-releases-the-crane.md) | A downgrade releases a crane that lists its consoles | fixed |
 | [C1](bug-C1-sender-paused.md) | After the sender's clock stood still, old messages were delivered as fresh | fixed |
 | [C2](bug-C2-unordered-message-twice.md) | An unordered stream can deliver a message twice | fixed |
 | [C3](bug-C3-empty-message-zero-target.md) | One empty message leaves the target rate at zero | fixed |

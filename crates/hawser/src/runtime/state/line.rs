@@ -2,10 +2,12 @@
 //! the list of consoles is edited.
 //!
 //! ```text
-//! TERM  CONTROLLER  RESERVED  KEY:NAME:GENERATION:UNORDERED ...  CHECKSUM
+//! TERM  CONTROLLER
+//! RESERVED  KEY:NAME:GENERATION:UNORDERED ...  CHECKSUM
 //! ```
 //!
 //! The controller is a public key, `released` or `none`. Each console has the start of its key, and a hash of its name.
+//! Earlier versions read only the first row, so a crane keeps its controller after a downgrade.
 
 use hawser_proto::{Console, ControlRecord, ControlState, PeerKey, Term};
 
@@ -121,18 +123,23 @@ impl Line {
             Some((term, key)) => (term.0, key.as_deref().unwrap_or(RELEASED)),
             None => (0, NONE),
         };
-        let mut text = format!("{term} {holder} {}", self.reserved.unwrap_or_default().0);
+        let mut text = self.reserved.unwrap_or_default().0.to_string();
         for Entry { key_start, name, generation, is_unordered } in &self.consoles {
             text += &format!(" {key_start}:{name:x}:{generation}:{}", u8::from(*is_unordered));
         }
-        format!("{:1$}\n", format!("{text} {:x}", hash(&text)), LINE_LEN - 1)
+        let checksum = hash(format!("{term} {holder} {text}"));
+        format!("{:1$}\n", format!("{term} {holder}\n{text} {checksum:x}"), LINE_LEN - 1)
     }
 
     /// There is none if the text is damaged.
     pub fn parse(text: &str) -> Option<Self> {
-        let text = text.lines().next()?.trim_end();
+        // Earlier versions wrote one row, padded with spaces, and may have left anything behind it.
+        let (first, rest) = text.split_once('\n').unwrap_or((text, ""));
+        let second = if first.ends_with(' ') { "" } else { rest.lines().next()? };
+        let joined = format!("{first} {second}");
+        let text = joined.trim_end();
         let (checked, checksum) = text.rsplit_once(' ')?;
-        // Earlier versions wrote only the term and the controller.
+        // The earliest wrote only the term and the controller.
         let is_short = !checked.contains(' ');
         if !is_short && u64::from_str_radix(checksum, 16) != Ok(hash(checked)) {
             return None;
@@ -219,6 +226,18 @@ mod tests {
     fn the_line_of_an_earlier_version_is_read() {
         let line = Line::parse(&format!("{:79}\n", format!("7 {}", key(2)))).unwrap();
         assert_eq!(list(&[("north", 1), ("south", 2)]).record(&line), Some(held(7, 1)));
+    }
+
+    /// That version takes all the rest of the first line for the key, and writes 80 bytes over the file's start.
+    #[test]
+    fn an_earlier_version_can_read_the_line_and_write_over_it() {
+        let both = list(&[("north", 1), ("south", 2)]);
+        let text = both.line(held(7, 1)).text();
+        assert_eq!(text.lines().next().unwrap().trim_end(), format!("7 {}", key(2)));
+        let overwritten = format!("{:79}\n{}", format!("8 {}", key(1)), &text[80..]);
+        assert_eq!(both.record(&Line::parse(&overwritten).unwrap()), Some(held(8, 0)));
+        // Builds in between wrote it all on one line.
+        assert_eq!(Line::parse(&text.replacen('\n', " ", 1)), Line::parse(&text));
     }
 
     #[test]
