@@ -85,8 +85,10 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [H18](bug-H18-all-leaves-an-endpoint-out.md) | `release --all` succeeds, and has left an endpoint's cranes out | fixed |
 | [H19](bug-H19-tunnel-keeps-an-old-address.md) | After a reload, the tunnel still gives an address to its old owner | fixed |
 | [T1](bug-T1-new-keys-undo-a-release.md) | New keys undo a release if the crane has no list of consoles | fixed |
+| [T2](bug-T2-fleet-swaps-the-consoles-keys.md) | `hawser fleet` gives a standby another console's key | fixed |
 | [T3](bug-T3-two-units-share-a-file.md) | Two units with the same id share a crane's file | fixed |
 | [T4](bug-T4-backup-older-than-the-keys.md) | A backup from before a change of keys undoes a take | fixed |
+| [T5](bug-T5-fleet-renumbers-the-controller.md) | A new standby gives the controller another number, and cuts it off | fixed |
 | [T8](bug-T8-downgrade-releases-the-crane.md) | A downgrade releases a crane that lists its consoles | fixed |
 | [C1](bug-C1-sender-paused.md) | After the sender's clock stood still, old messages were delivered as fresh | fixed |
 | [C2](bug-C2-unordered-message-twice.md) | An unordered stream can deliver a message twice | fixed |

@@ -297,3 +297,52 @@ fn a_bad_inventory_is_named_and_changes_nothing() {
 fn the_key_that_version_0_1_had_for_the_expiry_gives_the_same_files() {
     assert_eq!(change(&small_fleet(), "tokens_expire", "passes_expire"), [""; 0]);
 }
+
+const WITH_STANDBY: &str = "[centre.north.hosts]\na = '1-2'\n[centre.south.standby]\ns = '1-2'";
+
+/// Each console of crane 1 with its number and its key, as the crane lists them.
+fn consoles(fixture: &Fixture) -> BTreeMap<String, (u8, String)> {
+    let text = fixture.read("out/cranes/crane-0001.toml");
+    let listed = config::from_toml::<EndpointFile>(&text).unwrap().peers.remove(0).consoles;
+    let entries = listed.into_iter().zip(0..);
+    entries
+        .map(|(it, place)| (it.name, (it.number.unwrap_or(place), it.public_key.to_string())))
+        .collect()
+}
+
+/// The edit is refused, and writes nothing. With the exception that the error gives, each console that stays keeps
+/// its number and its key.
+fn keeps_the_consoles(fixture: &Fixture, from: &str, to: &str) {
+    let (files, before) = (hosts(fixture), consoles(fixture));
+    fixture.edit("inventory.toml", from, to);
+    let refusal = fixture.command(RUN).output().unwrap();
+    assert!(!refusal.status.success() && hosts(fixture) == files, "it is not refused");
+    let error = String::from_utf8(refusal.stderr).unwrap();
+    let exception = &error[error.find("[[exception]]").expect(&error)..];
+    fixture.write("inventory.toml", &format!("{}\n{exception}", fixture.read("inventory.toml")));
+    fixture.run(RUN);
+    let after = consoles(fixture);
+    assert!(after.keys().any(|name| before.contains_key(name)));
+    assert!(after.iter().all(|(name, it)| before.get(name).is_none_or(|old| old == it)));
+}
+
+#[test]
+fn a_standby_that_becomes_the_host_gets_no_other_consoles_key() {
+    let swapped = "[centre.north.standby]\na = '1-2'\n[centre.south.hosts]\ns = '1-2'";
+    let fixture = fleet_with(WITH_STANDBY);
+    keeps_the_consoles(&fixture, WITH_STANDBY, swapped);
+    keeps_the_consoles(&fleet_with(WITH_STANDBY), WITH_STANDBY, "[centre.south.hosts]\ns = '1-2'");
+    // The old host can now go, with no more to do.
+    change(&fixture, "[centre.north.standby]\na = '1-2'", "");
+    assert_eq!(consoles(&fixture)["south.s"].0, 1);
+}
+
+#[test]
+fn a_standby_that_comes_or_goes_gives_no_other_a_new_number() {
+    let east = "[centre.east.standby]\ne = '1-2'\n[centre.north";
+    keeps_the_consoles(&fleet_with(WITH_STANDBY), "[centre.north", east);
+    let three = WITH_STANDBY.replace("[centre.north", east);
+    keeps_the_consoles(&fleet_with(&three), east, "[centre.north");
+    let last = change(&fleet_with(WITH_STANDBY), "s = '1-2'", "s = '1-2'\nt = '1'");
+    assert_eq!(last.len(), 4);
+}

@@ -1,6 +1,7 @@
 //! What an inventory says, and that its parts agree.
 
 use std::collections::{BTreeMap, HashSet};
+use std::fmt;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::time::SystemTime;
@@ -158,15 +159,6 @@ pub enum Side {
     Crane,
 }
 
-impl Side {
-    pub fn other(self) -> Self {
-        match self {
-            Self::Centre => Self::Crane,
-            Self::Crane => Self::Centre,
-        }
-    }
-}
-
 /// A control centre.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -187,6 +179,13 @@ pub struct CentreHost<'a> {
     pub host: &'a str,
 }
 
+/// Its name in a list of consoles.
+impl fmt::Display for CentreHost<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.centre, self.host)
+    }
+}
+
 /// Settings that differ for some cranes.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -196,6 +195,9 @@ pub struct Exception {
     pub generation: Option<u32>,
     /// Raised to give them and their consoles new keys.
     pub key_version: Option<u32>,
+    /// Their consoles as `CENTRE.HOST`, each at the place of its number. `hawser fleet` asks for it when an edit
+    /// would change a number.
+    pub consoles: Option<Vec<String>>,
 }
 
 /// Midnight UTC at the start of a day.
@@ -246,12 +248,16 @@ impl Inventory {
     }
 
     /// The value from the last exception that sets this key for `crane`.
-    pub fn exception(&self, crane: u16, key: impl Fn(&Exception) -> Option<u32>) -> Option<u32> {
+    pub fn exception<'a, T>(
+        &'a self,
+        crane: u16,
+        key: impl Fn(&'a Exception) -> Option<T>,
+    ) -> Option<T> {
         self.exceptions.iter().rev().filter(|e| e.cranes.contains(crane)).find_map(key)
     }
 
-    /// The machines that may control `crane`, by their console numbers: its own host, and then its standbys.
-    pub fn consoles(&self, crane: u16) -> Vec<CentreHost<'_>> {
+    /// The machines that may control `crane`: its own host, and then its standbys.
+    fn consoles(&self, crane: u16) -> Vec<CentreHost<'_>> {
         let with_crane = |table: fn(&Centre) -> &BTreeMap<String, Numbers>| {
             self.centres.iter().flat_map(move |(centre, tables)| {
                 let hosts = table(tables).iter().filter(move |(_, cranes)| cranes.contains(crane));
@@ -259,6 +265,23 @@ impl Inventory {
             })
         };
         with_crane(|it| &it.hosts).chain(with_crane(|it| &it.standby)).collect()
+    }
+
+    /// The same with their numbers. One that no exception names gets the lowest that is free. Number 0 has the key that
+    /// goes with the crane from host to host, so no standby gets it in that way. One that finds no number is left out.
+    pub fn numbered_consoles(&self, crane: u16) -> Vec<(Console, CentreHost<'_>)> {
+        let hosts = self.consoles(crane);
+        let named = self.exception(crane, |it| it.consoles.as_deref()).unwrap_or_default();
+        let stated = |host: &CentreHost<'_>| named.iter().position(|it| *it == host.to_string());
+        let mut taken = Vec::from_iter(hosts.iter().filter_map(stated));
+        let number = |(place, host): (usize, &CentreHost<'_>)| {
+            let lowest = usize::from(place > 0);
+            let number = stated(host).or_else(|| (lowest..).find(|it| !taken.contains(it)))?;
+            taken.push(number);
+            Console::new(number.try_into().ok()?)
+        };
+        let numbers = hosts.iter().enumerate().map(number);
+        numbers.zip(&hosts).filter_map(|(number, &host)| Some((number?, host))).collect()
     }
 
     /// `cranes` is sorted.
@@ -273,8 +296,8 @@ impl Inventory {
                     "is in no centre's `hosts`; correct the number"
                 } else if consoles[0] == (CentreHost { centre, host }) {
                     "is this host's own; choose another host as its standby"
-                } else if consoles.len() > Console::COUNT.into() {
-                    "has over seven standbys; remove some"
+                } else if consoles.len() > self.numbered_consoles(crane).len() {
+                    "has over seven standbys, or none of the eight numbers left for one; remove some"
                 } else {
                     continue;
                 };
@@ -306,6 +329,10 @@ impl Inventory {
             if let Some(crane) = exception.cranes.iter().find(|crane| !hosts.contains_key(crane)) {
                 let message = format!("no centre has crane {crane}; correct the number");
                 return Err(ConfigError::new(format!("exception[{index}].cranes"), message));
+            }
+            if exception.consoles.as_ref().is_some_and(|it| it.len() > Console::COUNT.into()) {
+                let message = "a crane has at most eight; remove some";
+                return Err(ConfigError::new(format!("exception[{index}].consoles"), message));
             }
         }
         Ok(hosts.into_keys().collect())
