@@ -346,3 +346,24 @@ fn a_standby_that_comes_or_goes_gives_no_other_a_new_number() {
     let last = change(&fleet_with(WITH_STANDBY), "s = '1-2'", "s = '1-2'\nt = '1'");
     assert_eq!(last.len(), 4);
 }
+
+/// Whichever host is reloaded first, a standby could be heard while the controller is not.
+#[test]
+fn no_keys_are_replaced_at_a_crane_that_a_standby_may_take_over() {
+    let fixture = fleet_with(WITH_STANDBY);
+    let inventory = fixture.read("inventory.toml");
+    fixture.write("inventory.toml", &format!("takeover_after = '1s'\n{inventory}"));
+    fixture.run(RUN);
+    let exception = "s = '1-2'\n[[exception]]\ncranes = '1'\nkey_version = 1";
+    fixture.edit("inventory.toml", "s = '1-2'", exception);
+    fixture.refuses(RUN, &["key_version", "takeover = false"]);
+    fixture.edit("inventory.toml", "key_version = 1", "key_version = 1\ntakeover = false");
+    fixture.refuses(RUN, &["key_version", "takeover = false"]);
+
+    assert_eq!(
+        change(&fixture, "key_version = 1", "key_version = 0"),
+        ["changed cranes/crane-0001.toml"]
+    );
+    assert_eq!(change(&fixture, "key_version = 0", "key_version = 1").len(), 3);
+    assert_eq!(change(&fixture, "takeover = false", ""), ["changed cranes/crane-0001.toml"]);
+}

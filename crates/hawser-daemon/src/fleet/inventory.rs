@@ -198,6 +198,8 @@ pub struct Exception {
     /// Their consoles as `CENTRE.HOST`, each at the place of its number. `hawser fleet` asks for it when an edit
     /// would change a number.
     pub consoles: Option<Vec<String>>,
+    /// False keeps the inventory's `takeover_after` from them, as while their keys are replaced.
+    pub takeover: Option<bool>,
 }
 
 /// Midnight UTC at the start of a day.

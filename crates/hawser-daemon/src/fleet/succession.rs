@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
 
-use hawser::config::{self, ConfigError, EndpointFile, PeerEntry};
+use hawser::config::{self, ConfigError, EndpointFile, PeerEntry, Secret};
 
 type Files = BTreeMap<PathBuf, String>;
 /// Of each endpoint's file that has changed.
@@ -26,7 +26,8 @@ pub fn check_succession(old: &Files, new: &Files) -> Result<(), ConfigError> {
         });
         BTreeMap::from_iter(parsed)
     });
-    check_numbers(&old, &new)
+    check_numbers(&old, &new)?;
+    check_keys(&old, &new)
 }
 
 /// A console's tokens and handshakes have its number, and its key follows from whether that is 0.
@@ -72,4 +73,24 @@ fn names(peer: &PeerEntry, own: &str) -> ConsoleNames {
         names[number].clone_from(&console.name);
     }
     names
+}
+
+/// Between two reloads the crane has one console's keys and not another's, so it could hear only a standby.
+fn check_keys(old: &Peers<'_>, new: &Peers<'_>) -> Result<(), ConfigError> {
+    let key = |peer: &PeerEntry| match &peer.key {
+        Some(Secret::Inline(key)) => Some(key.public()),
+        _ => None,
+    };
+    let pairs = old.iter().filter_map(|(file, peers)| peers.first().zip(new.get(file)?.first()));
+    let at_risk = pairs.filter(|(old, new)| old.takeover_after.is_some() && key(old) != key(new));
+    let ids = Vec::from_iter(at_risk.map(|(old, _)| old.id.to_string())).join(", ");
+    if ids.is_empty() {
+        return Ok(());
+    }
+    let message = format!(
+        "a standby could take cranes {ids} over while their new keys are rolled out; first give \
+         them `takeover = false` in an [[exception]] and deploy that, then raise this and deploy, \
+         and then remove `takeover = false`"
+    );
+    Err(ConfigError::new("exception.key_version", message))
 }
