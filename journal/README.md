@@ -89,6 +89,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [T3](bug-T3-two-units-share-a-file.md) | Two units with the same id share a crane's file | fixed |
 | [T4](bug-T4-backup-older-than-the-keys.md) | A backup from before a change of keys undoes a take | fixed |
 | [T5](bug-T5-fleet-renumbers-the-controller.md) | A new standby gives the controller another number, and cuts it off | fixed |
+| [T6](bug-T6-a-moved-host-is-stopped.md) | The roll-out stops a host that has changed its centre | fixed |
 | [T8](bug-T8-downgrade-releases-the-crane.md) | A downgrade releases a crane that lists its consoles | fixed |
 | [T9](bug-T9-new-keys-cause-a-takeover.md) | A roll-out of new keys gives the crane to its standby | fixed |
 | [C1](bug-C1-sender-paused.md) | After the sender's clock stood still, old messages were delivered as fresh | fixed |

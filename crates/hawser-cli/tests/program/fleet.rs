@@ -367,3 +367,11 @@ fn no_keys_are_replaced_at_a_crane_that_a_standby_may_take_over() {
     assert_eq!(change(&fixture, "key_version = 0", "key_version = 1").len(), 3);
     assert_eq!(change(&fixture, "takeover = false", ""), ["changed cranes/crane-0001.toml"]);
 }
+
+/// The guide's loop knows a host by its file's name, and stops the service of one that is removed.
+#[test]
+fn a_host_that_changes_its_centre_is_removed_before_it_is_added() {
+    let changes = change(&small_fleet(), "[centre.north.hosts]", "[centre.east.hosts]");
+    let verbs = Vec::from_iter(changes.iter().map(|line| line.split_once(' ').unwrap().0));
+    assert_eq!(verbs, ["removed", "removed", "added", "added"]);
+}

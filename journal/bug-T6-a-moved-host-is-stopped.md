@@ -1,0 +1,15 @@
+# T6. The roll-out stops a host that has changed its centre
+
+Status: fixed
+
+**Who found it.** A tester, on real processes. It repeated in 3 runs of 3, and not without the trigger.
+
+**How it showed.** A centre was renamed. `hawser fleet` listed each of its hosts as `added`, and last as `removed`. The guide's loop then disabled their services.
+
+**Cause.** The list goes by the files' paths, and the loop by their names.
+
+**Fix** (`fleet/output.rs`). A removal comes first if a host of that name stays.
+
+**Test.** `a_host_that_changes_its_centre_is_removed_before_it_is_added`, which failed before the fix.
+
+**Cost.** Such a host is stopped and started, and not reloaded. A standby's name and key follow from its centre, so if it was in control, the crane counts as released, as after the removal of any controller.
