@@ -1,4 +1,4 @@
-//! Who has the guide's crane when keys are replaced, or when other processes use its state directory.
+//! Who has the guide's crane when keys or ids are replaced, when it has no list of consoles, or when other processes use its state directory.
 
 use std::fs;
 
@@ -22,15 +22,22 @@ fn replace_key(fixture: &Fixture, owner: &str, byte: u8) {
     }
 }
 
-#[test]
-fn new_keys_undo_no_release_of_a_crane_with_no_list() {
-    let Some(()) = in_own_network() else { return };
+/// North is the only console, and neither end has a list.
+fn files_with_no_list() -> Fixture {
     let fixture = guides_files();
-    let crane = with_only_north(&fixture).replace("receive", "state_directory = 'state'\nreceive");
+    let crane =
+        with_only_north(&fixture).replace("\nreceive", "\nstate_directory = 'state'\nreceive");
     fixture.write("crane.toml", &crane);
     let north = fixture.read("north.toml");
     let (before, rest) = north.split_once("consoles").unwrap();
     fixture.write("north.toml", &format!("{before}send{}", rest.split_once("send").unwrap().1));
+    fixture
+}
+
+#[test]
+fn new_keys_undo_no_release_of_a_crane_with_no_list() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = files_with_no_list();
     let [crane, north] = ["crane", "north"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
     eventually("it is released", || {
         fixture.command(&command("release", &north)).output().unwrap().status.success()
@@ -84,10 +91,10 @@ fn another_connection_with_the_same_id_does_not_start_in_a_cranes_directory() {
     let Some(()) = in_own_network() else { return };
     let fixture = guides_files();
     fixture.run("keygen other.key");
-    let other = with_only_north(&fixture).replace("receive", "state_directory = 'state'\nreceive");
+    let other =
+        with_only_north(&fixture).replace("\nreceive", "\nstate_directory = 'state'\nreceive");
     fixture.write("other.toml", &other.replace("crane.key", "other.key").replace(":7320", ":7321"));
     fixture.write("twin.toml", &other.replace(":7320", ":7322"));
-    fs::create_dir(fixture.path("state")).unwrap();
     for [first, second] in [["crane", "other"], ["other", "crane"], ["twin", "other"]] {
         let _first = fixture.start(&format!("endpoint {first}.toml"));
         let second = format!("endpoint {second}.toml");
@@ -102,4 +109,19 @@ fn another_connection_with_the_same_id_does_not_start_in_a_cranes_directory() {
     let _rival = fixture.start("endpoint rival.toml");
     fixture.edit("other.toml", "id = 17", "id = 18");
     fixture.start("endpoint other.toml");
+}
+
+#[test]
+fn a_release_that_a_crane_with_no_list_cannot_save_is_not_confirmed() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = files_with_no_list();
+    let [crane, north] = ["crane", "north"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
+    crane.wait_for(|it| matches!(it, Event::NewEpoch { .. }));
+    // Not even root can write this.
+    fs::create_dir_all(fixture.path(FILE)).unwrap();
+    fixture.refuses(&command("release", &north), &["cannot save"]);
+    fs::remove_dir(fixture.path(FILE)).unwrap();
+    wait_until_saved(&fixture, FILE, "released");
+    fixture.run(&command("take", &north));
+    assert!(fixture.read(FILE).contains(fixture.read("north.public").trim()));
 }

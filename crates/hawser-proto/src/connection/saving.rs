@@ -13,7 +13,7 @@ const LOOK_FOR: TimeDelta = TimeDelta::from_secs(1);
 
 #[derive(Default)]
 pub struct Saving {
-    /// Commands wait for the disk. A responder that lists no consoles may have none, and saves only if it can.
+    /// Commands wait for the disk. At a responder that lists no consoles, the first release makes that so.
     is_needed: bool,
     /// The last record that the driver was given.
     given: Option<ControlRecord>,
@@ -41,6 +41,7 @@ impl Saving {
         record: ControlRecord,
         events: &mut EventQueue,
     ) -> Option<ControlRecord> {
+        self.is_needed |= record.control.is_some_and(|it| it.controller.is_none());
         let is_new = self.given.replace(record) != Some(record);
         if is_new {
             self.unsaved_since = Some(now);

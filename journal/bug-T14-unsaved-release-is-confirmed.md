@@ -1,0 +1,15 @@
+# T14. A crane with no list confirms a release that it cannot save
+
+Status: fixed
+
+**Who found it.** A tester, on real processes. It repeated in 3 runs of 3, and not without the trigger.
+
+**How it showed.** The disk of a crane with one console was full, or read-only. `hawser release` succeeded. After a restart of both ends, the crane obeyed its console again.
+
+**Cause.** The fix of H1 made commands wait for the disk only at a crane that lists its consoles.
+
+**Fix** (`connection/saving.rs`). From its first release on, a crane with no list waits for its disk as the others do. An ordinary start still does not.
+
+**Test.** `a_release_that_a_crane_with_no_list_cannot_save_is_not_confirmed`, which failed before the fix.
+
+**Cost.** Such a crane cannot be taken back after a release while its disk fails.
