@@ -125,3 +125,21 @@ fn a_release_that_a_crane_with_no_list_cannot_save_is_not_confirmed() {
     fixture.run(&command("take", &north));
     assert!(fixture.read(FILE).contains(fixture.read("north.public").trim()));
 }
+
+#[test]
+fn a_new_id_gives_the_crane_to_no_other_console_and_nor_does_the_old_one_afterwards() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, services) = start_guides(&["takeover_after"]);
+    let [crane, north, south] = &services;
+    for (from, to, taker, name) in [(17, 18, south, "south"), (18, 17, north, "north")] {
+        fixture.run(&command("take", taker));
+        expect_named(crane, Some(name));
+        for (file, service) in ["crane", "north", "south"].into_iter().zip(&services) {
+            fixture.edit(&format!("{file}.toml"), &format!("id = {from}"), &format!("id = {to}"));
+            service.reload().unwrap();
+        }
+        let first =
+            crane.wait_for(|it| matches!(it, Event::Alarm { .. } | Event::Controller { .. }));
+        assert!(!matches!(first, Event::Controller { console: Some(_) }), "{first:?}");
+    }
+}

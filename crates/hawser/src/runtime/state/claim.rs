@@ -5,7 +5,7 @@
 //! Processes with one key are one end, and share that byte.
 
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::{io, thread};
@@ -39,7 +39,7 @@ pub struct Claim {
 pub struct Taken;
 
 impl Claim {
-    /// There is none if the directory is missing or fails, which must not keep a crane from starting.
+    /// There is none if the directory fails, which must not keep a crane from starting.
     pub fn make(directory: &Path, config: &ConnectionConfig) -> Result<Option<Self>, Taken> {
         let key = hash(config.key.public().to_string()).cast_signed().rem_euclid(KEYS);
         let Ok(claim) = Self::lock(directory, i64::from(config.id.0) * KEYS + key) else {
@@ -55,6 +55,7 @@ impl Claim {
     }
 
     fn lock(directory: &Path, byte: i64) -> io::Result<Self> {
+        fs::create_dir_all(directory)?;
         let (directory, mut open) = (directory.canonicalize()?, OPEN.lock());
         let locks = match open.get(&directory).and_then(Weak::upgrade) {
             Some(locks) => locks,
@@ -71,6 +72,12 @@ impl Claim {
         *claims.entry(byte).or_default() += 1;
         drop(claims);
         Ok(Self { locks, byte })
+    }
+
+    /// Whether another process runs any crane with this id from the same directory.
+    pub fn is_held_by_another(&self, id: u32) -> bool {
+        let first = i64::from(id) * KEYS;
+        is_locked_by_another(&self.locks.file, first..first + KEYS).unwrap_or(false)
     }
 
     fn is_contested(&self) -> bool {

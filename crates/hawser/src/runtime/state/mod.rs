@@ -10,6 +10,7 @@ mod claim;
 mod console;
 mod copy;
 mod file;
+mod last_id;
 mod line;
 mod terms;
 
@@ -33,6 +34,8 @@ pub(super) struct CraneState {
     copy: Option<BootCopy>,
     /// What the file and the copy said when they were opened.
     found: Option<ControlRecord>,
+    /// What a worker remembers under this id is then out of date.
+    had_another_id: bool,
     /// The connection waits to hear that its last record is saved.
     is_saving: bool,
 }
@@ -87,7 +90,9 @@ impl CraneState {
     /// This waits for the disk, so a worker must not call it.
     pub fn open(peer: &PeerSettings) -> Result<Self, ConfigError> {
         let (list, file) = (List::of(peer), open_file(peer)?);
-        let _claim = claim_id(peer)?;
+        let claim = claim_id(peer)?;
+        let follow = |(file, claim)| last_id::follow(peer, &list, file, claim);
+        let had_another_id = file.as_ref().zip(claim.as_ref()).is_some_and(follow);
         let copy = match file.as_ref().filter(|_| peer.config.handover.is_some()) {
             Some(file) => BootCopy::open(&peer.config, file.path()),
             None => {
@@ -98,11 +103,12 @@ impl CraneState {
         let on_disk = file.as_ref().and_then(|it| list.record(&it.line()?));
         let in_memory = copy.as_ref().and_then(|it| list.record(&it.read()?));
         let found = on_disk.map(|_| ControlRecord::recover(on_disk, in_memory));
-        Ok(Self { list, file, _claim, copy, found, is_saving: false })
+        Ok(Self { list, file, _claim: claim, copy, found, had_another_id, is_saving: false })
     }
 
     /// Call it before the connection's first turn.
     pub fn restore(&self, connection: &mut Connection, remembered: Option<Remembered>) {
+        let remembered = remembered.filter(|_| !self.had_another_id);
         let remembered = remembered.and_then(|Remembered { line, is_current }| {
             Some(ControlRecord { is_current, ..self.list.record(&line)? })
         });
