@@ -143,3 +143,23 @@ fn a_new_id_gives_the_crane_to_no_other_console_and_nor_does_the_old_one_afterwa
         assert!(!matches!(first, Event::Controller { console: Some(_) }), "{first:?}");
     }
 }
+
+#[test]
+fn a_command_for_all_cranes_includes_those_with_no_list() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = files_with_no_list();
+    let other = |file| {
+        let text = fixture.read(file).replace("id = 17", "id = 18");
+        text.replace("crane-17", "crane-18").replace(":73", ":74")
+    };
+    fixture.write("other.toml", &other("crane.toml"));
+    let (north, key) = (other("north.toml"), fixture.read("north.public"));
+    let list = format!("\nconsoles = [{{ name = 'north', public_key = '{}' }}]\nsend", key.trim());
+    let listed = fixture.read("north.toml").replace("\nsend", &list);
+    fixture.write("north.toml", &(listed + &north[north.find("[[peer]]").unwrap()..]));
+    let [other, north] = ["other", "north"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
+    other.wait_for(|it| matches!(it, Event::NewEpoch { .. }));
+    // The crane with a list is not running, so that part fails.
+    let said = fixture.command(&format!("release --all --pid {}", north.pid())).output().unwrap();
+    assert!(String::from_utf8_lossy(&said.stdout).contains("has released crane-18"), "{said:?}");
+}

@@ -43,7 +43,7 @@ struct Cranes {
     /// Each crane's `name` in the console's file
     #[arg(value_name = "CRANE", required_unless_present = "all")]
     names: Vec<String>,
-    /// Every crane that lists this machine's endpoints among its consoles
+    /// Every crane of this machine's consoles. An endpoint is one if any of its peers has `consoles`
     #[arg(long, conflicts_with = "names")]
     all: bool,
     /// The endpoint's process id; needed only if this machine runs several consoles of one crane, or if its user is
@@ -110,8 +110,12 @@ impl Cranes {
             None => answers.recv().ok(),
         } {
             silent.retain(|it| *it != processes[index]);
-            let is_wanted =
-                |(name, is_listed): &&(_, bool)| (*all && *is_listed) || names.contains(name);
+            // An initiator with no list at all may be anything, such as a crane that calls its centre.
+            let is_console = cranes.names.iter().any(|(_, is_listed)| *is_listed);
+            if *all && !is_console && !cranes.names.is_empty() {
+                eprintln!("{} has no peer with `consoles`, and is left out", processes[index]);
+            }
+            let is_wanted = |(name, _): &&(_, bool)| (*all && is_console) || names.contains(name);
             for (name, _) in cranes.names.iter().filter(is_wanted) {
                 if let Some(other) = of_crane.insert(name.clone(), index) {
                     let (one, other) = (&processes[index], &processes[other]);
