@@ -95,6 +95,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [T14](bug-T14-unsaved-release-is-confirmed.md) | A crane with no list confirms a release that it cannot save | fixed |
 | [T15](bug-T15-new-id-moves-the-crane.md) | A new id gives the crane to its first console | fixed |
 | [T17](bug-T17-all-leaves-cranes-out.md) | `release --all` leaves out the cranes that have no standby | fixed |
+| [T27](bug-T27-move-with-new-keys-needs-a-take.md) | The guide leaves out a take after a move with new keys | fixed |
 | [C1](bug-C1-sender-paused.md) | After the sender's clock stood still, old messages were delivered as fresh | fixed |
 | [C2](bug-C2-unordered-message-twice.md) | An unordered stream can deliver a message twice | fixed |
 | [C3](bug-C3-empty-message-zero-target.md) | One empty message leaves the target rate at zero | fixed |
