@@ -5,6 +5,7 @@
 
 mod encoder;
 mod location;
+mod reader;
 mod sink;
 mod source;
 
