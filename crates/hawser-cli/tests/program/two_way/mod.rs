@@ -103,6 +103,15 @@ fn each_of_many_clients_gets_its_own_replies_and_a_relay_may_die_meanwhile() {
     assert_eq!(flows.len(), clients.len());
 }
 
+/// How many datagrams the kernel has dropped at the socket that has this port.
+fn kernel_drops_at(address: SocketAddr) -> u64 {
+    let sockets = std::fs::read_to_string("/proc/thread-self/net/udp").unwrap();
+    let port = format!(":{:04X}", address.port());
+    let mut rows = sockets.lines().map(|line| Vec::from_iter(line.split_whitespace()));
+    let row = rows.find(|row| row[1].ends_with(&port));
+    row.map_or(0, |row| row[row.len() - 1].parse().unwrap())
+}
+
 #[test]
 fn nothing_reaches_a_client_from_a_stranger_or_for_a_client_from_before_a_restart() {
     let quickstart = prepare();
@@ -120,7 +129,8 @@ fn nothing_reaches_a_client_from_a_stranger_or_for_a_client_from_before_a_restar
         receive(&client).is_some()
     });
     server.send_to(b"for the old client", old_flow).unwrap();
-    UdpSocket::bind(old_flow).expect("the old client's socket is closed");
+    eventually("the old client's socket discards that", || kernel_drops_at(old_flow) == 1);
+    UdpSocket::bind(old_flow).expect_err("nobody else gets the old client's port");
     socket(([127, 0, 0, 1], 0)).send_to(b"from a stranger", flow).unwrap();
     server.send_to(b"", flow).unwrap();
     let mut replies = std::iter::repeat_with(|| next_reply(&client));

@@ -68,7 +68,7 @@ impl Keeper {
         keeper.maintain(now)?;
         if keeper.saved.is_none() {
             // An earlier process could not have left a record either, so any port may have been open before the table.
-            let Shared { table, ready } = &*keeper.shared;
+            let Shared { table, ready, .. } = &*keeper.shared;
             table.suspect(keeper.candidates.iter().copied(), table.made_at)?;
             ready.lock().retain(|&port| table.is_free(now, port).unwrap_or(false));
         }
@@ -77,6 +77,7 @@ impl Keeper {
 
     /// Makes more ports ready if few are left, and shortens a record that has many more than are held.
     pub fn maintain(&mut self, now: Time) -> io::Result<()> {
+        self.shared.held.release(now);
         // In this order, since a port goes from the one to the other.
         let mut needed = BTreeSet::from_iter(self.shared.ready.lock().iter().copied());
         let wanted = if needed.len() < TOP_UP_BELOW { READY - needed.len() } else { 0 };

@@ -23,6 +23,7 @@ struct Life {
 
 impl Host {
     fn new() -> Self {
+        hawser_io::raise_file_limit().unwrap();
         hawser_testkit::isolate();
         hawser_testkit::outlast_boot();
         Self { memory: TempDir::new().unwrap(), disk: TempDir::new().unwrap() }
@@ -194,6 +195,31 @@ fn after_a_boot_that_has_emptied_the_state_directory_every_port_waits_out_two_mi
 fn a_start_that_has_lost_all_its_files_without_a_boot_uses_no_old_port() {
     let [old, new] = [(); 2].map(|()| Host::new().start(now()).take(15_000, now()));
     known_bug("O2", "is used again", || assert!(old.is_disjoint(&new), "a port is used again"));
+}
+
+#[test]
+fn a_port_stays_bound_through_its_quarantine_and_no_longer() {
+    let host = Host::new();
+    let Life { ports, mut keeper } = host.start(now());
+    let flow = ports.bind(([127, 0, 0, 1], 0).into(), &Options::default()).unwrap();
+    let (address, closed) = (flow.socket.local_addr(), now());
+    drop(flow);
+    keeper.maintain(closed + QUARANTINE - TimeDelta::from_millis(1)).unwrap();
+    assert!(std::net::UdpSocket::bind(address).is_err());
+    keeper.maintain(now() + QUARANTINE).unwrap();
+    // The child of another test may have a copy of the socket for a moment.
+    hawser_testkit::eventually("it is free", || std::net::UdpSocket::bind(address).is_ok());
+}
+
+/// The two run at once, as in two containers on the host's network. Each takes over half of the ports.
+#[test]
+fn an_endpoint_with_another_table_uses_no_port_of_one_that_has_stopped() {
+    let hosts = [(); 2].map(|()| Host::new());
+    let [mut first, mut second] = hosts.each_ref().map(|host| host.start(now()));
+    let old = first.take(15_000, now());
+    drop(first);
+    let new = second.take(15_000, now());
+    known_bug("T12", "is used again", || assert!(old.is_disjoint(&new), "a port is used again"));
 }
 
 #[test]
