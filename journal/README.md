@@ -108,6 +108,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [R5](bug-R5-gstreamer-pause.md) | `hawsersrc` handed over a message seconds late after a pause | fixed |
 | [T11](bug-T11-gstreamer-stamps-after-a-pause.md) | After a pause, `hawsersrc` had buffers shown seconds late | fixed |
 | [T10](bug-T10-gstreamer-sink-holds-the-source.md) | The README's GStreamer receiver lost 45% on a perfect link | fixed |
+| [T13](bug-T13-gstreamer-sink-never-ends.md) | `end-with-sender` never ended if the sender had another element on its file | fixed |
 | [R6](bug-R6-log-errors-lose-reports.md) | Reports of losses vanish while the log cannot be written | fixed |
 | [R7](bug-R7-metrics-around-a-reload.md) | The metrics count twice, or not at all, around a reload | fixed |
 | [R8](bug-R8-fleet-wires-cranes-together.md) | `hawser fleet` wires one crane's status into another's commands | fixed |

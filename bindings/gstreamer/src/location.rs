@@ -94,6 +94,20 @@ impl Lease {
         endpoint.warnings().iter().for_each(|warning| crate::warn(element, warning));
         Ok(Self(Some(endpoint)))
     }
+
+    /// Gives the share up, and ends the epoch of a stream that it was for. If it is the last share, the
+    /// shutdown does that.
+    pub fn end_epoch_of(self, stream: &Stream) {
+        // An element that starts meanwhile must find the stream.
+        let endpoints = ENDPOINTS.lock();
+        // The list holds one count, and this share another.
+        if self.0.as_ref().is_some_and(|endpoint| Arc::strong_count(endpoint) > 2)
+            && let Err(error) = stream.restart()
+        {
+            gst::warning!(crate::LOG, "{stream} cannot start again: {error}");
+        }
+        drop(endpoints);
+    }
 }
 
 impl Drop for Lease {

@@ -29,7 +29,7 @@ struct Running {
     sender: Sender,
     events: Receiver,
     encoder: Option<Encoder>,
-    _lease: Lease,
+    lease: Lease,
 }
 
 impl Sink {
@@ -68,17 +68,21 @@ impl BaseSinkImpl for Sink {
         let name = self.encoder_name.lock().clone();
         let encoder = name.map(|name| Encoder::find(element.upcast_ref(), &name));
         let encoder = encoder.transpose().map_err(cannot_start)?;
-        let (_lease, stream) =
+        let (lease, stream) =
             location.open(element.upcast_ref(), Direction::Send).map_err(cannot_start)?;
         let (sender, events) =
             (stream.sender().map_err(cannot_start)?, stream.events().map_err(cannot_start)?);
-        *self.running.lock() = Some(Running { sender, events, encoder, _lease });
+        *self.running.lock() = Some(Running { sender, events, encoder, lease });
         Ok(())
     }
 
     fn stop(&self) -> Result<(), gst::ErrorMessage> {
         let running = self.running.lock().take();
-        running.iter().flat_map(|running| &running.encoder).for_each(Encoder::restore);
+        if let Some(Running { sender, events, encoder, lease }) = running {
+            encoder.iter().for_each(Encoder::restore);
+            drop(events);
+            lease.end_epoch_of(sender.stream());
+        }
         self.target_rate.store(0, Relaxed);
         Ok(())
     }

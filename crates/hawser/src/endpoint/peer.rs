@@ -10,7 +10,7 @@ use super::changing::Change;
 use super::events::Queue;
 use super::{Event, Events, PeerStats, Receiver, Registry, Sender, Stream};
 use crate::Error;
-use crate::config::{ConsoleNames, Direction, PeerSettings, StreamBuilder};
+use crate::config::{ConsoleNames, Direction, PeerSettings, StreamBuilder, StreamSettings};
 use crate::runtime::EndpointControl;
 
 /// The connection to one peer, and its streams.
@@ -76,7 +76,10 @@ impl Peer {
 
     /// Starts one more stream, without disturbing the others. It waits while another thread closes one of its name.
     pub fn add_stream(&self, stream: StreamBuilder) -> Result<Stream, Error> {
-        let settings = stream.settings();
+        self.start_stream(stream.settings())
+    }
+
+    pub(super) fn start_stream(&self, settings: StreamSettings) -> Result<Stream, Error> {
         let name = settings.name.clone();
         let _change = self.begin_change(&name);
         self.control()?.add_stream(self.name(), settings)?;

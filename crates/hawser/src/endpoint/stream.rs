@@ -25,9 +25,8 @@ use crate::{Error, now};
 pub struct Stream(Arc<Shared>);
 
 struct Shared {
-    name: String,
+    settings: StreamSettings,
     peer: Peer,
-    deadline: Duration,
     /// Only a send stream has this.
     outgoing: Option<Outgoing>,
     state: Mutex<State>,
@@ -50,7 +49,7 @@ struct State {
 impl Stream {
     /// What both ends call the stream.
     pub fn name(&self) -> &str {
-        &self.0.name
+        &self.0.settings.name
     }
 
     /// The peer at its other end.
@@ -65,7 +64,7 @@ impl Stream {
 
     /// This end's deadline for it. If the other end's is shorter, that one holds.
     pub fn deadline(&self) -> Duration {
-        self.0.deadline
+        self.0.settings.deadline.into()
     }
 
     /// A handle that sends on it, if it is a send stream. Any number may be taken.
@@ -106,6 +105,13 @@ impl Stream {
             // The only errors say that it has gone.
             control.remove_stream(self.peer().name(), self.name()).ok();
         }
+    }
+
+    /// [Closes](Self::close) the stream, and starts it again with the same settings. The other end sees a
+    /// clean end and a new epoch. This handle stays closed, so use the one that it returns.
+    pub fn restart(&self) -> Result<Self, Error> {
+        self.close();
+        self.peer().start_stream(self.0.settings.clone())
     }
 
     pub(super) fn require(&self, direction: Direction) -> Result<(), Error> {
@@ -203,10 +209,9 @@ impl Stream {
         settings: &StreamSettings,
         outgoing: Option<Outgoing>,
     ) -> Self {
-        let (name, state) = (settings.name.clone(), Mutex::default());
-        let (deadline, process) = (settings.deadline.into(), Process::default());
+        let (settings, state, process) = (settings.clone(), Mutex::default(), Process::default());
         let stream =
-            Self(Arc::new(Shared { name, peer: peer.clone(), deadline, outgoing, state, process }));
+            Self(Arc::new(Shared { settings, peer: peer.clone(), outgoing, state, process }));
         peer.note_stream_added(stream.clone());
         stream
     }
