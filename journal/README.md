@@ -119,6 +119,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [N1](bug-N1-suspended-receiver.md) | After the receiver's host was suspended, old messages were delivered as fresh | fixed in part |
 | [N2](bug-N2-slewed-clock.md) | A slewed clock made messages silently late | fixed |
 | [N3](bug-N3-two-relays-at-one-address.md) | A reload that renames a relay leaves the path dead | fixed |
+| [T7](bug-T7-drain-leaves-idle-connections.md) | A drain left idle connections behind, and their next commands were lost | fixed |
 | [N4](bug-N4-all-during-a-reload.md) | `release --all` leaves out a crane that a reload is restarting | fixed |
 | [N5](bug-N5-ends-that-never-meet.md) | Two ends that reach the same relays never meet | fixed |
 | [N6](bug-N6-stranger-pins-a-port.md) | A stranger keeps an end on a dead NAT entry | fixed |

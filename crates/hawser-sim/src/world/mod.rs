@@ -242,7 +242,11 @@ impl World {
             self.drive_relay(relay);
         } else if next == self.next_sweep {
             self.next_sweep += SWEEP;
-            self.relays.iter_mut().for_each(|relay| relay.sweep(self.now.at));
+            for relay in 0..self.relays.len() {
+                if self.relays[relay].sweep(self.now.at) {
+                    self.drive_relay(relay);
+                }
+            }
         } else if next == fault {
             self.agenda.pop().into_iter().for_each(|(_, step)| self.apply(step));
         } else {

@@ -107,8 +107,13 @@ impl RelayHost {
         liar.next_due().unwrap_or(NEVER).min(wakeup)
     }
 
-    pub(super) fn sweep(&mut self, now: Nanos) {
+    /// Returns whether that has given it something to send.
+    pub(super) fn sweep(&mut self, now: Nanos) -> bool {
         let now = self.host.clock.read(now);
-        self.host.running().into_iter().for_each(|relay| relay.sweep(now));
+        self.host.running().is_some_and(|relay| {
+            let before = relay.next_wakeup();
+            relay.sweep(now);
+            relay.next_wakeup() != before
+        })
     }
 }

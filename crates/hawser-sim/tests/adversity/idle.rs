@@ -164,6 +164,38 @@ fn an_end_that_restarts_during_a_silence_resumes_within_500_ms() {
     assert!(slow.is_empty(), "{slow:#?}");
 }
 
+/// The relay is stopped as soon as it carries nothing, or after the 5 s that it waits by default.
+#[test]
+fn a_drain_moves_an_idle_connection_within_5_s_and_costs_no_message() {
+    for (keep_alive_ms, loss) in [(250, 0.0), (500, 0.0), (1_000, 0.0), (5_000, 0.0), (5_000, 0.05)]
+    {
+        for phase in 0..10 {
+            let mut setup = Setup::one_clean_path(phase).via(FIBRE, Via::Relays(2)).streams(1, 100);
+            setup = setup.also(Direction::Back, Priority::Normal);
+            setup.scenario.paths[0].near.loss = Some(loss);
+            let mut rig = idle(setup, keep_alive_ms);
+            rig.run(keep_alive_ms * MS * phase / 2);
+            let carries = |rig: &mut Rig, relay: usize| {
+                rig.relays[relay].host.running().unwrap().stats().active_connections > 0
+            };
+            let relay = (0..2).find(|&relay| carries(&mut rig, relay)).unwrap();
+            rig.relays[relay].host.running().unwrap().set_draining(true);
+            let began = rig.now();
+            while carries(&mut rig, relay) {
+                assert!(
+                    rig.now() - began < 5 * SECOND,
+                    "keep-alive {keep_alive_ms}, phase {phase}"
+                );
+                rig.run(10 * MS);
+            }
+            rig.change_relay(relay, Change::Kill);
+            if loss == 0.0 {
+                expect_a_message_each_way(&mut rig, 100);
+            }
+        }
+    }
+}
+
 /// The console's hop loses 5% at random. The crane reboots, which takes a minute.
 #[test]
 fn an_idle_connection_resumes_within_500_ms_on_a_lossy_path() {
