@@ -196,17 +196,61 @@ So the parts that change what is sent without a pause were left out. A masked fa
 
 **The changed tests are stricter.** One expected failure became an assertion with the same times, and one excuse is half as long. **Not tried:** real processes with hidden pauses, and a hostile peer's timestamps.
 
-### What is left
+## The fourth attempt
 
-**A fix is left to try** for a sender that pauses up to 60 ms after a report could have reached it. Test: `a_pause_of_the_sender_once_a_report_has_reached_it_makes_nothing_silently_late`. It passes if the receiver reports at once after a fall of over 2 ms,
-the sender keeps the first report that asks until that path has echoed it, and an echo that only takes back a fall raises no level. With those, 600 pauses on radios had 11 runs with a silently late message, against 22.
-They cost about 3 packets a second in `jitter-spells`, and the two files above need more margin first. So does seed 294 of `a_swarm_passes`, which a draft failed: its messages of 64 kB overflow three short queues, and at 05bc39f0 it failed on 12 of 40 other seeds.
+It took up a sender that pauses up to 60 ms after a report could have reached it. The author of the second attempt found that case.
 
-Each of the rest has the same samples as a history with no pause, in which the messages are on time and must be delivered.
+**Cause.** The first report after the pause waited for a tick. Then the sender kept only its quickest report, and after its own pause a later one looked quicker. So the one sample that showed the pause never came back.
 
-- **A blackout follows,** or both ends pause together: cases 1 and 3. So does a pause of the sender before a report has reached it.
+**Fix.** After a great fall, the receiver reports at once, and sets the new flag *urgent* until it has an answer. The sender echoes the first such report in its next control packet on that path.
+A fall is great if it is over 2 ms and over four times the path's jitter. An end that is idle, or receives no stream, does none of this. Without a great fall, every packet is what it was.
+
+**Tests.** `a_pause_of_the_sender_once_a_report_has_reached_it_makes_nothing_silently_late` was an expected failure, and is now an assertion with the same times. `random_pauses.rs` excuses 20 ms of waits, in place of 60.
+`a_fall_is_urgent_until_its_answer_unless_it_is_small_or_within_the_jitter` and the vector `urgent-frames` are new.
+
+| on other seeds | before | after |
+| --- | --- | --- |
+| 200 pairs of pauses of 3 to 15 ms on lossy paths, 0 to 80 ms more than the delay back apart: runs with a silently late message | 68 | 11, all with the fibre cut; not traced |
+| 280 random days of pauses: messages silently late, named, and lost | 0, 129,004 and 47,078 | 0, 129,241 and 46,980 |
+| 200 port days from 2,100,770,000: missed, and the wire ratio | 0.0004%, 3.09 | the same |
+| 300 runs of the swarm from 2,100,880,000: failures | not run | 0 |
+| three seeds with 8 streams: missed in `busy-host`, and in `jitter-spells` | 205 and 231 | 205 and 193 |
+
+The last three rows had [the trial of arrival times](bug-N17-false-late.md#the-kernels-arrival-times) built in too. It changes nothing where no thread is simulated.
+
+**Cost.** One control packet for each great fall, and a flag on the wire, which older ends ignore. For a round trip, each path carries its own echo, and not the others'.
+
+**Tried, and failed.** To count every fall of over 2 ms as great. Three drafts of that lost 189, 194 and 202 messages in `busy-host`, which allows 191. The whole run has only three such falls, on two connections, and they were traced.
+In one, eight heartbeats were by chance slow by the same amount, and passed for a longer route. The other two were the end of a spell. All were within four times the jitter, and the limit for jitter was added after that trace.
+`busy-host` now loses 179, as before. `jitter-spells` still has some great falls, and loses 225 against 222, where 240 are allowed.
+
+**Why `busy-host` has no margin.** Its misses are not the clocks'. On its own seed:
+
+| the radios are 10 ms slower | missed |
+| --- | --- |
+| never | 21 |
+| in spells, only 5G or only microwave | 49 and 50 |
+| in spells, both, as in the file | 179 |
+| always | 191 |
+
+So they come from the time that is left for repairs. Beyond about three copies the sender aims only for 0.06% (`schedule/ratios.rs`), and the file's limit of 0.02% is near the mean of what that gives.
+In spells, a quarter of the repairs also come late, against none on steady slow paths. Neither was changed, since more repairs cost every connection. `jitter-spells` was not traced.
+
+**Not tried:** an attack by a second engineer, and real processes with pauses this close.
+
+## What is left
+
+No receiver can lose just the messages that a hidden pause may have made late. Any hand-over may follow such a pause and be followed by a blackout, so it would have to lose them all.
+
+Each of these cases has the same samples as a history with no pause, in which the messages are on time and must be delivered.
+
+- **A blackout follows,** or both ends pause together: cases 1 and 3.
+- **The sender pauses as long, before a report has reached it.** Let both pauses be *d*. Each report then either left before the first pause, or arrives after the second, and seems to take its usual time. Only the heartbeats
+  that were written before the second and read after the first seem quicker, by *d*. A forward queue of *d* that drains for that moment gives the same times, and `a_standing_queue_that_drains…` forbids naming its messages.
+  The receiver sees the fall only at the next heartbeat, and a report or an echo can be lost, so the moment can be that much longer. Reports at all times would shorten it, but cannot remove the delay back.
 - **The best path is cut, and the watched path's way back drains before the pause is confirmed.** Those are the samples of a forward queue that drains while one stands briefly on the way back.
-  Never to restore a cut path's floor would mend it, but every fall of a radio would then cost margin until the path is back. Test: `a_watched_path_whose_way_back_drains_just_after_a_pause_makes_nothing_silently_late`.
+  **Tried, and failed:** never to restore a cut path's floor. The expected failure then passes, but every fall of a radio stays in the floor until the path is back.
+  With no pause at all, both tests of jitter and cuts then named messages that were on time, one of them 715. Test: `a_watched_path_whose_way_back_drains_just_after_a_pause_makes_nothing_silently_late`.
 - **The delay grows in the pause's instant,** so that at most one heartbeat shows it: case 2, with one slow packet. **Two fixes were tried on a draft, and failed,** on runs with keyframes and a queue on the way back:
 
   | a fall counts | of 120 runs with no pause |

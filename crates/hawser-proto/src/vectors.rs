@@ -407,7 +407,13 @@ fn the_responders_frames() {
         report_every: ms(20),
         echo: None,
         wall: None,
-        report: Some(Report { clock_offset, wants_echo: false, first_path: 0, paths }),
+        report: Some(Report {
+            clock_offset,
+            wants_echo: false,
+            is_urgent: false,
+            first_path: 0,
+            paths,
+        }),
         handover: HandoverFrames { term: Some(TERM.next()), ..Default::default() },
     };
     let frames = [
@@ -432,7 +438,11 @@ fn the_responders_frames() {
     assert_frames("inviting-frames", &control, &frames);
 
     let paths = [silent].into_iter().collect();
-    let report = Some(Report { clock_offset: None, wants_echo: true, first_path: 0, paths });
+    let report =
+        Report { clock_offset: None, wants_echo: true, is_urgent: false, first_path: 0, paths };
+    let urgent = Some(Report { is_urgent: true, ..report.clone() });
+    assert_frames("urgent-frames", &Control { report: urgent, ..control.clone() }, &[]);
+    let report = Some(report);
     let frames = [StreamFrame::Refuse { number: StreamNumber(259), is_too_short: true }];
     assert_frames("doubting-frames", &Control { report, ..control.clone() }, &frames);
 

@@ -10,6 +10,8 @@ pub struct BestEcho {
     best: Option<Echo>,
     /// That report asked for a new echo, and has not had it.
     is_awaited: bool,
+    /// The first urgent report since this path's last control packet.
+    urgent: Option<Echo>,
 }
 
 impl BestEcho {
@@ -27,8 +29,19 @@ impl BestEcho {
                 || (wants_new && !self.is_awaited && echo.left > best.left)
         };
         if self.best.is_none_or(better) {
-            *self = Self { best: Some(echo), is_awaited: wants_new };
+            (self.best, self.is_awaited) = (Some(echo), wants_new);
         }
+    }
+
+    /// The receiver fears a pause. If this end pauses next, the later reports look as quick as ever, and only
+    /// this one shows it. So no better one may take its place.
+    pub fn keep_urgent(&mut self, echo: Echo) {
+        self.urgent.get_or_insert(echo);
+    }
+
+    /// Returns the echo that this path's own next control packet carries, out of turn.
+    pub fn take_urgent(&mut self) -> Option<Echo> {
+        self.urgent.take()
     }
 
     /// Returns the echo for a control packet.

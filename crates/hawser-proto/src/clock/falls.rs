@@ -39,6 +39,8 @@ pub struct Falls {
     watched: usize,
     /// The falls before this time have had their first answer.
     answered: Time,
+    /// When a ceiling last had a great fall: one that is not small, and that jitter does not explain.
+    great_at: Option<Time>,
     /// The stamp of the packet that last raised the levels. An older one may be from before a pause of the sender.
     raised_by: Time,
     /// When each was seen, and its size.
@@ -78,6 +80,7 @@ impl Falls {
             levels: vec![Level::default(); paths],
             watched: 0,
             answered: Time::default(),
+            great_at: None,
             raised_by: Time::default(),
             recent: VecDeque::new(),
         }
@@ -131,8 +134,16 @@ impl Falls {
         if fall <= SUDDEN {
             return 0;
         }
+        if fall > nanos(SMALL).max(JITTER_RANGE * self.levels[path].jitter) {
+            self.great_at = Some(now);
+        }
         self.remember(now, fall);
         fall
+    }
+
+    /// The time of the last great fall, until that has had its first answer.
+    pub fn unanswered(&self) -> Option<Time> {
+        self.great_at.filter(|&at| self.answered < at)
     }
 
     pub fn remember(&mut self, now: Time, fall: Offset) {

@@ -186,6 +186,18 @@ fn a_receiver_that_wants_a_new_echo_gets_the_quickest_report_since_the_last_one(
 }
 
 #[test]
+fn a_fall_is_urgent_until_its_answer_unless_it_is_small_or_within_the_jitter() {
+    for (jitter, fall, is_urgent) in [(0, 1, false), (0, 3, true), (1, 3, false), (1, 9, true)] {
+        let mut fixture = Fixture::claiming(TimeDelta::ZERO);
+        (0..99).for_each(|trip| fixture.round_trip_with(ms(0), ms(10 + trip % 2 * jitter)));
+        fixture.round_trip_with(ms(0), ms(10 - fall));
+        assert_eq!(fixture.bound.unanswered_fall().is_some(), is_urgent, "{jitter}, {fall}");
+        fixture.round_trip_with(ms(0), ms(10 - fall));
+        assert_eq!(fixture.bound.unanswered_fall(), None);
+    }
+}
+
+#[test]
 fn slow_heartbeats_do_not_shrink_a_pause_that_one_of_the_sender_then_covers() {
     // The second has the first answer.
     for queues in [[0, 6_000, 6_000], [1_800, 1_800, 0]] {

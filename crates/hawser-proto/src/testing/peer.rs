@@ -285,7 +285,13 @@ impl TestPeer {
         control(
             now,
             None,
-            Some(Report { clock_offset: None, wants_echo: false, first_path: 0, paths }),
+            Some(Report {
+                clock_offset: None,
+                wants_echo: false,
+                is_urgent: false,
+                first_path: 0,
+                paths,
+            }),
         )
     }
 

@@ -318,7 +318,7 @@ fn a_pause_of_the_sender_once_a_report_has_reached_it_makes_nothing_silently_lat
         rig.run(3 * SECOND);
         silent.extend(Some((awake, silently_late(&rig))).filter(|it| it.1 > 0));
     }
-    known_bug("N11", "silently late", || assert_eq!(silent, [], "silently late"));
+    assert_eq!(silent, []);
 }
 
 #[test]

@@ -14,9 +14,9 @@ use crate::pauses::{late, open, stop};
 use crate::rig::*;
 
 const DAY: Range<Nanos> = OPENED + 20 * MS..OPENED + 6 * SECOND;
-/// The waits for a heartbeat, a report and an echo.
-const WAITS: Nanos = 60 * MS;
-/// Those, and a round trip of 5G.
+/// The wait for a heartbeat.
+const WAITS: Nanos = 20 * MS;
+/// That, and a round trip of 5G.
 const NEAR: Nanos = WAITS + 50 * MS;
 /// By then two heartbeats have shown a longer route.
 const JUST: Nanos = 80 * MS;

@@ -147,6 +147,10 @@ impl Receivers {
         self.receivers.iter().position(|receiver| receiver.stats.stream == stream)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.receivers.is_empty()
+    }
+
     pub fn contains(&self, stream: StreamId) -> bool {
         self.position(stream).is_some()
     }
