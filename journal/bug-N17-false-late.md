@@ -87,4 +87,24 @@ A second engineer found that "any path's echo counts" **made about 3,000 message
 
 The proof above was read again, and holds: a queue that moves to the way back gives the very samples of a pause, so whatever spares it leaves that pause silently late. [N11's third attempt](bug-N11-hidden-pause.md#the-third-attempt) adds a burst that drains as such a queue forms.
 
-On an overloaded host the queues are its threads' waits, and the same proof holds for the samples that are taken. **Not tried:** taking the falls from the kernel's arrival times, which leave out the receiver's own wait. That could make false reports rarer, but the waits of the sender and of a relay would remain.
+On an overloaded host the queues are its threads' waits, and the same proof holds for the samples that are taken.
+
+## The kernel's arrival times
+
+**Tried, and not kept.** They can help, since they leave out the receiver's own wait. The trial gave the protocol each datagram's `arrived_by`, which is never too early. The falls, the masked falls and the doubt took their ceilings from it.
+The floors and the checks of the claims did not, because that time rests on the wall clock.
+
+| | read times | arrival times |
+| --- | --- | --- |
+| 16 runs of `endpoints_hold_many_peers…`, four at once and in turns, on four cores of a very busy machine: false corrections | 641 | 293 |
+| the same on two cores, with a draft | 874 | 336 |
+| a wait of 8 ms for the receiver ends as one for the sender begins, in a unit test | a false correction | none |
+| such a wait begins with a hidden pause of 8 ms, in a unit test | the pause is not seen | it is reported |
+| the tests of `stalls.rs` that fail | 0 | 4 |
+
+Most of those real runs were so starved that they timed out, in both builds. One in each build got a `late` report of earlier numbers with `same_host`, which was not traced.
+
+The four that fail are `a_stream_that_takes_all_of_a_connections_time…`, with a loss reported 2.6 ms too late, `frequent_stalls_pause_nothing_on_a_thread…`, and both `stalls_that_overload_a_receiver…`. Why they fail was not found.
+So the trial would trade fewer false reports, which are safe, for a late report of a loss and missed commands. Whoever finds that cause should try it again. The waits of the sender and of a relay would remain, so it cannot end this bug.
+
+A simulated host that has had a hidden pause must give the time of the read: its kernel stood still too. With the true arrival times, two expected failures of N11 pass for no real reason.
