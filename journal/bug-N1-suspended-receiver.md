@@ -49,3 +49,16 @@ One fault was found: if a new epoch began before the first upkeep after waking, 
 Test: `what_a_suspension_has_made_late_is_named_before_the_next_epoch`, which failed before.
 
 By reading: a gateway remembers 6.4 s of a busy stream, so with a longer deadline older frames are not named. No real host was suspended.
+
+## The findings that had no test
+
+**Long deadlines are mended.** With a deadline of 10 s, the frames of 3.6 s were still valid and not named. A run of messages now lasts long enough for the 128 runs to cover the most time that any message had left.
+Test: `a_message_is_remembered_for_as_long_as_it_is_valid`, which failed before. **Cost:** with a deadline of over 6.4 s, a report names runs of more than 50 ms. No second engineer has attacked this.
+
+The others are expected failures now.
+
+| finding | why it stays | test |
+| --- | --- | --- |
+| The report comes behind the message | The message is in the application's socket before the suspension, and nothing can overtake it there | `a_frame_that_waited_through_a_suspension_is_named_before_it_is_read` |
+| It also names what was used in time | A gateway gets nothing back, so a used message and one that is still held look the same | `a_frame_that_was_used_before_a_suspension_is_not_named` |
+| The first `send_at` after waking may lose its message | Between two readings of the clocks, nothing says when the host slept. So the time may be from before that | `a_time_from_just_after_a_suspension_is_not_made_older_by_it` |

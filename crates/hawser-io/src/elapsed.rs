@@ -185,6 +185,19 @@ mod tests {
     }
 
     #[test]
+    fn a_time_from_just_after_a_suspension_is_not_made_older_by_it() {
+        let host = Host::new();
+        let clock = host.clock();
+        host.sleep(2_000 * MS);
+        host.run(MS, 0);
+        let monotonic = host.slewed.get() as u64;
+        host.run(MS, 0);
+        let dated = clock.date(monotonic) as i64;
+        let age = clock.sample().now - dated;
+        hawser_testkit::known_bug("N1", "too old", || assert_eq!(age, MS, "too old"));
+    }
+
+    #[test]
     fn an_applications_time_from_before_a_suspension_is_older_by_it() {
         let host = Host::new();
         let clock = host.clock();

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use crate::{Epoch, Seq, Time, TimeDelta};
 
-/// Messages are remembered in runs of this duration, and a run is named as a whole.
+/// Messages are remembered in runs of at least this duration, and a run is named as a whole.
 const RUN: TimeDelta = TimeDelta::from_millis(50);
 /// A correction can come four seconds after a fall of the floor, and reach back to two before it.
 const MAX_RUNS: usize = 128;
@@ -26,11 +26,14 @@ pub struct Correction {
 pub struct HandedOver {
     epoch: Option<Epoch>,
     runs: VecDeque<Run>,
+    /// The most time that one of this epoch had left. A suspension can make a message late for that long, so the
+    /// runs must reach back as far.
+    most_slack: TimeDelta,
 }
 
 #[derive(Debug)]
 struct Run {
-    began: Time,
+    during: Range<Time>,
     numbers: Range<Seq>,
     /// The least time that any of them had left.
     slack: TimeDelta,
@@ -41,16 +44,19 @@ impl HandedOver {
     pub fn note(&mut self, now: Time, epoch: Epoch, seq: Seq, valid_until: Time) {
         if self.epoch.replace(epoch) != Some(epoch) {
             self.runs.clear();
+            self.most_slack = TimeDelta::ZERO;
         }
         let (numbers, slack) = (seq..Seq(seq.0 + 1), valid_until - now);
-        if let Some(run) = self.runs.back_mut().filter(|run| now < run.began + RUN) {
+        self.most_slack = self.most_slack.max(slack);
+        if let Some(run) = self.runs.back_mut().filter(|run| now < run.during.end) {
             (run.numbers, run.slack) = (span(&run.numbers, &numbers), run.slack.min(slack));
             return;
         }
         if self.runs.len() == MAX_RUNS {
             self.runs.pop_front();
         }
-        self.runs.push_back(Run { began: now, numbers, slack });
+        let during = now..now + RUN.max(self.most_slack / (MAX_RUNS as u64 - 1));
+        self.runs.push_back(Run { during, numbers, slack });
     }
 
     /// A range with every message that may have been late, given this correction and the earlier ones.
@@ -59,7 +65,7 @@ impl HandedOver {
         let Correction { since, until, by } = correction;
         let mut late: Option<Range<Seq>> = None;
         self.runs.retain_mut(|run| {
-            let is_affected = run.began + RUN > since && run.began <= until;
+            let is_affected = run.during.end > since && run.during.start <= until;
             let by = if is_affected { by } else { TimeDelta::ZERO };
             let is_late = run.slack < by;
             if is_late {
@@ -96,5 +102,17 @@ mod tests {
         assert_eq!(handed.correct(correction), Some((epoch, Seq(2)..Seq(3))));
         assert_eq!(handed.correct(correction), Some((epoch, Seq(1)..Seq(2))));
         assert_eq!(handed.correct(correction), None);
+    }
+
+    #[test]
+    fn a_message_is_remembered_for_as_long_as_it_is_valid() {
+        let (mut handed, epoch) = (HandedOver::default(), Epoch(1));
+        for seq in 0..3_000 {
+            handed.note(at(10 * seq), epoch, Seq(seq), at(10 * seq + 10_000));
+        }
+        let by = TimeDelta::from_nanos(u64::MAX);
+        let correction = Correction { since: at(20_000), until: at(30_000), by };
+        let (_, late) = handed.correct(correction).unwrap();
+        assert!((1_990..=2_000).contains(&late.start.0) && late.end == Seq(3_000), "{late:?}");
     }
 }
