@@ -120,4 +120,13 @@ fn the_operations_guide_does_what_it_says() {
     for journal in ["north-1", "south-1", "crane-0001"].map(journal) {
         assert!(!journal.contains("reload_failed") && !journal.contains("warning"), "{journal}");
     }
+
+    // A relay refuses a new `dscp`. The ends take it, and they come later in the list.
+    let edit = r"sed -i 's/^secret_version/dscp = 46\n&/' inventory.toml";
+    let roll_out = "roll_out </dev/null >errors 2>&1 && echo done || tail -n 1 errors";
+    writeln!(operator.keyboard, "{edit}; {roll_out}").unwrap();
+    let mut answer = String::new();
+    operator.screen.read_line(&mut answer).unwrap();
+    assert_eq!(answer, "not in force on: fibre-1 fibre-2 fibre-3\n");
+    assert!(fixture.read("hosts/south-1/etc/hawser/main.toml").contains("dscp = 46"));
 }

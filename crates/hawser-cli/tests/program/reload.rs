@@ -299,3 +299,35 @@ fn a_gateway_keeps_its_socket_while_its_stream_starts_again() {
     network.stream(1, COMMANDS).load.flows_in(2);
     assert_eq!(inode(), before);
 }
+
+/// What `systemctl reload` does with the package's unit. An error has the words of the command that failed.
+fn reload_as_the_unit_does(fixture: &Fixture, name: &str, service: &Service) -> Result<(), String> {
+    let unit = include_str!("../../../../packaging/hawser.service.in")
+        .replace("/usr/bin/hawser", env!("CARGO_BIN_EXE_hawser"))
+        .replace("/etc/hawser/%i", fixture.path(name).to_str().unwrap());
+    unit.lines().filter_map(|line| line.strip_prefix("ExecReload=")).try_for_each(|command| {
+        let mut shell = crate::namespace::shell(command);
+        let output = shell.env("MAINPID", service.pid().to_string()).output().unwrap();
+        output.status.success().then_some(()).ok_or(String::from_utf8(output.stderr).unwrap())
+    })
+}
+
+#[test]
+fn the_units_reload_fails_whenever_the_service_refuses_its_file() {
+    let quickstart = crate::quickstart::Quickstart::new();
+    let (relay, end) = (quickstart.start_relay("fibre"), quickstart.start_end("sender"));
+    let fixture = &quickstart.fixture;
+    for (name, service, before, after, cause) in [
+        ("relay-fibre", &relay, "dscp = 46\n", "", "dscp"),
+        ("sender", &end, "threads = 2\n", "", "threads"),
+        ("sender", &end, "", "\n[[peer.send]]\nname = 'more'\n", "gateway"),
+    ] {
+        let file = format!("{name}.toml");
+        let good = fixture.read(&file);
+        fixture.write(&file, &format!("{before}{good}{after}"));
+        let error = reload_as_the_unit_does(fixture, name, service).expect_err(cause);
+        assert!(error.contains("not reloaded") && error.contains(cause), "{error}");
+        fixture.write(&file, &good);
+        assert_eq!(reload_as_the_unit_does(fixture, name, service), Ok(()));
+    }
+}

@@ -25,6 +25,7 @@ pub enum Command {
     Take(watch::handover::Take),
     Release(watch::handover::Release),
     Drain(watch::drain::Args),
+    Reload(watch::reload::Args),
     Fleet(fleet::Args),
     Keygen(keygen::Args),
     #[command(alias = "pass")]
@@ -45,6 +46,7 @@ impl Command {
             Self::Take(args) => watch::handover::take(args),
             Self::Release(args) => watch::handover::release(args),
             Self::Drain(args) => watch::drain::run(args),
+            Self::Reload(args) => watch::reload::run(args),
             Self::Fleet(args) => fleet::run(args),
             Self::Keygen(args) => keygen::run(args),
             Self::Token(args) => token::run(args),

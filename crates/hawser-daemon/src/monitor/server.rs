@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::connections::{Client, Connection, Connections};
 use super::metrics;
+use super::reloads::SharedReloads;
 use super::sampler::{SamplerHandle, Subject};
 use super::timed_socket::TimedSocket;
 
@@ -59,8 +60,9 @@ pub(super) struct Server {
 struct Handler {
     sampler: SamplerHandle,
     subject: Subject,
+    reloads: SharedReloads,
     connections: Connections,
-    /// Whether these clients may drain a relay, and take or release a peer.
+    /// Whether these clients may drain a relay, take or release a peer, and read why a file was refused.
     trusted: bool,
 }
 
@@ -71,7 +73,12 @@ struct Answer {
 }
 
 impl Server {
-    pub fn start(tcp: TcpListener, handle: SamplerHandle, subject: Subject) -> io::Result<Self> {
+    pub fn start(
+        tcp: TcpListener,
+        handle: SamplerHandle,
+        subject: Subject,
+        reloads: &SharedReloads,
+    ) -> io::Result<Self> {
         // The id alone would not do: containers that share a network may each have a process 1.
         let [a, b, c, d, ..] = entropy()?;
         let name = format!(
@@ -87,8 +94,14 @@ impl Server {
         poller.add(&unix, UNIX)?;
         poller.add(&stop, STOP)?;
         let [network, users, operators] = [false, false, true].map(|trusted| {
-            let (sampler, subject) = (handle.clone(), subject.clone());
-            Arc::new(Handler { sampler, subject, connections: Connections::default(), trusted })
+            let (sampler, subject, reloads) = (handle.clone(), subject.clone(), reloads.clone());
+            Arc::new(Handler {
+                sampler,
+                subject,
+                reloads,
+                connections: Connections::default(),
+                trusted,
+            })
         });
         let thread = thread::Builder::new().name("monitor".into()).spawn(move || {
             loop {
@@ -162,6 +175,10 @@ impl Handler {
             ("PUT" | "DELETE", "/drain") if self.trusted => self.drain(method == "PUT"),
             (_, "/drain") => {
                 plain("403 Forbidden", "only root or the relay's user, on its machine")
+            }
+            ("GET", "/reloads") if self.trusted => json(&*self.reloads.lock()),
+            (_, "/reloads") => {
+                plain("403 Forbidden", "only root or the service's user, on its machine")
             }
             _ => plain("404 Not Found", "there are /metrics, /status, /health and /ready"),
         }

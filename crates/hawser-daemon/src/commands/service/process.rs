@@ -15,6 +15,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use crate::diagnosis::host_warnings;
 use crate::log::Changes;
 use crate::log::Event;
+use crate::monitor::SharedReloads;
 
 /// The signals, caught.
 pub struct Signals {
@@ -77,10 +78,13 @@ pub fn ready(ping: impl Fn() -> Result<(), hawser::Error> + Send + 'static) -> a
 }
 
 /// Runs a reload, tells systemd and the operator how it went, and returns the line for programs.
-pub fn reload(reload: impl FnOnce() -> anyhow::Result<Changes>) -> Event {
+pub fn reload(record: &SharedReloads, reload: impl FnOnce() -> anyhow::Result<Changes>) -> Event {
+    record.lock().begun += 1;
     let since = NotifyState::monotonic_usec_now();
     notify(&Vec::from_iter([NotifyState::Reloading].into_iter().chain(since)));
-    let (status, event) = match reload() {
+    let outcome = reload();
+    let error = outcome.as_ref().err().map(|error| format!("{error:#}"));
+    let (status, event) = match outcome {
         Ok(changes) => ("running".to_owned(), Event::Reloaded(changes)),
         Err(error) => {
             let status = format!("not reloaded, so the old configuration runs on: {error:#}");
@@ -90,6 +94,8 @@ pub fn reload(reload: impl FnOnce() -> anyhow::Result<Changes>) -> Event {
         }
     };
     notify(&[NotifyState::Ready, NotifyState::Status(&status)]);
+    let mut record = record.lock();
+    (record.ended, record.error) = (record.begun, error);
     event
 }
 

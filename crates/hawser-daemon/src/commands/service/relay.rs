@@ -36,7 +36,7 @@ pub fn run(Args { config }: Args) -> anyhow::Result<ExitCode> {
     let settings = RelaySettings::load(&config)?;
     warn(&settings.warnings);
     let relay = Relay::start(settings).with_context(|| config.display().to_string())?;
-    let _monitor = Monitor::of_relay(&relay).with_context(|| config.display().to_string())?;
+    let monitor = Monitor::of_relay(&relay).with_context(|| config.display().to_string())?;
     let (log, writer) = Log::new();
     writer.start(Output::stdout())?;
     log.logger.write(None, Event::Ready { address: relay.local_addr() });
@@ -47,9 +47,10 @@ pub fn run(Args { config }: Args) -> anyhow::Result<ExitCode> {
 
     let relay = Arc::new(Mutex::new(relay));
     let (shared, logger) = (relay.clone(), log.logger.clone());
+    let record = monitor.reloads.clone();
     process::spawn("reloader", move || {
         for () in reloads {
-            logger.write(None, process::reload(|| reload(&shared, &config)));
+            logger.write(None, process::reload(&record, || reload(&shared, &config)));
         }
     })?;
     if process::wait_for_stop(&stops) == Stop::Terminate {

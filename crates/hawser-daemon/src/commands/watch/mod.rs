@@ -1,7 +1,8 @@
-//! The commands for running processes: `hawser status`, `top`, `drain`, `take` and `release`.
+//! The commands for running processes: `hawser status`, `top`, `drain`, `reload`, `take` and `release`.
 
 pub mod drain;
 pub mod handover;
+pub mod reload;
 pub mod status;
 pub mod top;
 
