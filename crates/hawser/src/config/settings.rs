@@ -85,8 +85,8 @@ pub struct StreamSettings {
     pub delivery: Delivery,
     /// Where the application is. A program that links the library needs none.
     pub gateway: Option<GatewaySettings>,
-    /// If it carries packets of the tunnel, the index of their class.
-    pub tunnel_class: Option<usize>,
+    /// If it carries packets of the tunnel, the name of their class.
+    pub tunnel_class: Option<String>,
 }
 
 impl StreamSettings {

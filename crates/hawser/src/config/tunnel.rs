@@ -120,10 +120,10 @@ impl TunnelEntry {
     /// The streams of a peer of this role that is in the tunnel.
     pub(super) fn streams(&self, role: Role) -> Vec<StreamSettings> {
         let classes = self.classes();
-        let both = |(index, class): (usize, &ClassEntry)| {
-            [Direction::Send, Direction::Receive].map(|way| class.stream(index, way, role))
+        let both = |class: &ClassEntry| {
+            [Direction::Send, Direction::Receive].map(|way| class.stream(way, role))
         };
-        classes.iter().enumerate().flat_map(both).collect()
+        classes.iter().flat_map(both).collect()
     }
 
     /// `entries` and `peers` are the same peers, before and after resolving.
@@ -254,11 +254,11 @@ impl TunnelEntry {
 
 impl ClassEntry {
     /// A peer's streams need different names, so that from the responder has `.back` added.
-    fn stream(&self, index: usize, direction: Direction, role: Role) -> StreamSettings {
+    fn stream(&self, direction: Direction, role: Role) -> StreamSettings {
         let back = if direction.is_from_initiator(role) { "" } else { ".back" };
         let mut stream = StreamSettings::new(&format!("tunnel.{}{back}", self.name), direction);
         stream.deadline = self.deadline.unwrap_or(DEFAULT_DEADLINE);
-        stream.tunnel_class = Some(index);
+        stream.tunnel_class = Some(self.name.clone());
         if direction == Direction::Send {
             stream.priority = self.priority.unwrap_or_default();
             stream.redundancy = Redundancy { policy: self.policy, ..stream.redundancy };

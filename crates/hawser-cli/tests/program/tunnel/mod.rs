@@ -291,6 +291,30 @@ fn an_address_that_a_reload_takes_from_a_peer_is_not_that_peers_once_the_reload_
 }
 
 #[test]
+fn a_class_is_added_and_removed_and_the_others_keep_their_streams() {
+    let Some(()) = may_make_devices() else { return };
+    let tunnel = Tunnel::new();
+    let (centre, crane) = (tunnel.start_end("centre"), tunnel.start_end("crane"));
+    let (with, without) =
+        ("{ name = 'plc', ports = [503] }, { name = \"urgent", "{ name = \"urgent");
+    for (from, to, effect, class) in
+        [(without, with, changes(2, 0, 0), "plc"), (with, without, changes(0, 2, 0), "other")]
+    {
+        for (file, end) in [("centre.toml", &centre), ("crane.toml", &crane)] {
+            tunnel.fixture.edit(file, from, to);
+            assert_eq!(end.reload(), Ok(effect));
+        }
+        for (class, port) in [(class, 503), ("urgent", 502)] {
+            let before = sent(class);
+            eventually(&format!("port {port} is in {class}"), || {
+                run(&format!("echo | ip netns exec crane socat -u - udp-sendto:10.88.0.1:{port}"));
+                sent(class) > before
+            });
+        }
+    }
+}
+
+#[test]
 fn a_download_keeps_every_byte_while_each_end_crashes_and_starts_again() {
     let Some(()) = may_make_devices() else { return };
     let tunnel = Tunnel::new();

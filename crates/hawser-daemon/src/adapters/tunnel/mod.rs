@@ -56,13 +56,26 @@ struct Table {
     owners: PrefixMap<TunnelPeer>,
     peers: Vec<TunnelPeer>,
     classes: Vec<ClassEntry>,
+    /// One for each of `classes`.
+    class_ids: Vec<ClassId>,
     mtu: u16,
+}
+
+/// A hash of a class's name. Unlike its place in the list, that means the same in every table, and in
+/// a reload the workers go by different ones.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+struct ClassId([u8; 16]);
+
+impl ClassId {
+    fn of(name: &str) -> Self {
+        Self(*blake3::hash(name.as_bytes()).as_bytes().first_chunk().expect("it is longer"))
+    }
 }
 
 #[derive(Clone, Copy)]
 struct Label {
     peer: TunnelPeer,
-    class: usize,
+    class: ClassId,
     is_of_transfer: bool,
     /// The host sent the packet after this time.
     sent_at: Time,
@@ -169,15 +182,20 @@ impl Table {
             owners: allowed.iter().copied().collect(),
             peers,
             classes: classes.clone(),
+            class_ids: classes.iter().map(|class| ClassId::of(&class.name)).collect(),
             mtu: *mtu,
         }
     }
 
+    fn class_of(&self, headers: &Headers) -> ClassId {
+        self.class_ids[headers.class(&self.classes)]
+    }
+
     /// Whether a packet counts among a stream's [`transfer_packets`](hawser::stats::Failures::transfer_packets).
     /// In a class of high priority none does, since every miss matters there.
-    fn is_of_transfer(&self, class: usize, headers: &Headers) -> bool {
-        let is_urgent =
-            self.classes.get(class).is_some_and(|it| it.priority == Some(Priority::High));
+    fn is_of_transfer(&self, class: ClassId, headers: &Headers) -> bool {
+        let mut classes = self.class_ids.iter().zip(&self.classes);
+        let is_urgent = classes.any(|(&id, it)| id == class && it.priority == Some(Priority::High));
         !is_urgent && headers.is_of_transfer(self.mtu)
     }
 }
