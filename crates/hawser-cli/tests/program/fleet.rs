@@ -285,6 +285,7 @@ fn a_bad_inventory_is_named_and_changes_nothing() {
         ("10.1.0.{n}", "10.1.0.1", ["pool[fibre].relays", "list a relay once"]),
         ("10.1.0.{n}:7300", "10.1.0.{n}", ["pool[fibre].relays", "host:port"]),
         ("mtu =", "mut =", ["pool[0].mut", "`mtu`"]),
+        ("mtu =", "threads = 257\nmtu =", ["relays/", "threads: too many"]),
     ] {
         fixture.write("inventory.toml", &good);
         fixture.edit("inventory.toml", from, to);
