@@ -20,6 +20,7 @@ Figures are of the commit that each entry names, or of the time that it was writ
 | [swarm](swarm.md) | Random scenarios: what they found, the planted bugs, endurance, and what the stricter swarm demands. |
 | [processor-time](processor-time.md) | A simulated thread's clock runs ahead by the cost of its work. It catches the fair queue's livelock. |
 | [relay-overload](relay-overload.md) | A full relay carries a share of its connections, and the others stop sending to it. |
+| [slow-cores](slow-cores.md) | Why stalls and overloads still break promises on slow cores, and what was tried. |
 | [overload](overload.md) | A full thread pauses streams at their sender, the lowest priority first. |
 | [fuzzing](fuzzing.md) | Fuzz with real keys, so as to reach past authentication. |
 | [independent-check](independent-check.md) | The promises, checked from the outside by someone else. |

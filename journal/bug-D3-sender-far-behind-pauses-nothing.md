@@ -186,3 +186,18 @@ With the first seed, 40 cranes kept 7 videos whole against 13 in one pattern. Wi
 Not tried: stalls together with an overload on real processes, and the new tests in virtual time with each rule taken out.
 
 **Second reader** of the fix for a pause that ends on a full batch: no fault, by reading only.
+
+## A command waited for two turns
+
+**How it showed.** The outside check found it: on slow cores, 2 to 5% of the commands missed in `overload-crowded`, `-collapse` and `-deep`, with nearly all video paused. [Slow cores](slow-cores.md) has the traces, the trials and every run.
+
+**Cause.** A turn took only the streams that had messages when it began. On a shared core it then reads the paths for 10 to 15 ms. A command that came in that time waited for the rest of that turn, and for most of the next.
+
+**Fix.** A late turn also looks at the slow streams of high priority that had messages in the last one (`expect_urgent_messages`). One that has none is dropped from that list, so idle streams cost nothing.
+
+**Test.** `a_command_that_comes_during_a_late_turn_does_not_wait_for_the_next`: 0.6% miss, against 3.0% in its scenario with the rule switched off. The promise is 0.1%, and that assertion is an expected failure.
+
+**Real processes** were too noisy to prove it. In six pairs, fewer commands missed with the rule in four (0.1 to 4.1% against 2.3 to 7.1%), and more in two (9.5 and 60% against 2.1 and 4.8%). The checker was starved in the last pair.
+In seconds with turns of 32 to 39 ms, about 40 of 2,400 commands missed in builds with the rule, and 116 without. But more of their seconds had turns of over 40 ms: 20 of 96 against 8 of 90. It is not shown that the host alone did that.
+
+**Cost.** A late turn reads some sockets that are empty, and takes commands in smaller batches. A stream with less than one command in a turn gains little. Nobody has attacked this fix.

@@ -243,6 +243,16 @@ fn a_sender_with_a_quarter_of_its_core_keeps_the_commands_from_the_start() {
     known_bug("D3", "are missed", || assert!(worst >= 0.999, "commands are missed"));
 }
 
+/// The commands and the control packets alone fill its share, and its turns take over 30 ms.
+#[test]
+fn a_command_that_comes_during_a_late_turn_does_not_wait_for_the_next() {
+    let thread = stalls(12, 16) + "batch_us = 40";
+    let play = |seed| play_seed(seed, Sender, &with_commands(48), (1.0, 2.0), &thread);
+    let on_time = (1..=4).into_par_iter().map(|seed| commands(&play(seed))).sum::<f64>() / 4.0;
+    assert!(on_time >= 0.985, "only {on_time} are on time");
+    known_bug("D3", "are missed", || assert!(on_time >= 0.999, "commands are missed"));
+}
+
 /// All streams starve together, and a turn has time to read only a few of their sockets.
 #[test]
 fn a_sender_that_has_no_time_to_read_its_sockets_still_numbers_nearly_all_in_time() {

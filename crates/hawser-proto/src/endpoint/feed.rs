@@ -40,6 +40,8 @@ pub(super) struct Feeds {
     is_in_order: bool,
     /// Those that it has left for the next turn.
     left: Vec<Waiting>,
+    /// The urgent ones in which it has found messages.
+    urgent: Vec<(ConnectionHandle, StreamId)>,
     /// It may be long, so the messages of high priority are sent before it goes on.
     is_long: bool,
     /// How long the last turn took.
@@ -88,8 +90,21 @@ impl Endpoint {
         self.feeds.is_in_order = false;
     }
 
+    /// Call it at the start of a turn. The host names only the streams that have messages then. A command that comes
+    /// just afterwards would wait for nearly two turns, which is too long if they are late. So a late turn also looks
+    /// at the urgent streams that had messages in the last one.
+    pub(super) fn expect_urgent_messages(&mut self) {
+        let is_late = self.feeds.is_late(TimeDelta::ZERO);
+        while let Some((handle, stream)) = self.feeds.urgent.pop() {
+            if is_late {
+                self.note_messages(handle, stream);
+            }
+        }
+    }
+
     /// Lets `feed` give one connection the messages of some streams, one stream in each call. It transmits them at
     /// once, while its encoding windows are in the cache. Returns false when this turn takes no more.
+    /// It may ask for a stream that has none.
     ///
     /// Decoding and delivery, whose cost the peer decides, wait for [`serve`](Self::serve). So does the transmission,
     /// if the peer is missing.
@@ -134,6 +149,9 @@ impl Endpoint {
                 Some(_) if is_shed => connection.while_shedding(next.stream, feed),
                 Some(_) => feed(connection),
                 None => {}
+            }
+            if chosen == Some(Feed::Urgent) && connection.has_message_wait() {
+                self.feeds.urgent.push((handle, next.stream));
             }
             costliest = costliest.max(chosen);
             if matches!(chosen, None | Some(Feed::Count)) {
@@ -229,6 +247,7 @@ impl Feeds {
     pub fn remove(&mut self, handle: ConnectionHandle) {
         self.waiting.retain(|it| it.handle != handle);
         self.left.retain(|it| it.handle != handle);
+        self.urgent.retain(|&(other, _)| other != handle);
     }
 }
 

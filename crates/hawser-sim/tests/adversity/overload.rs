@@ -6,6 +6,7 @@ use hawser_proto::{Alarm, ConnectionEvent, TimeDelta};
 use hawser_sim::adversary::{HopPacket, Lie, lies};
 use hawser_sim::scenario::{Preempted, ThreadKeys};
 use hawser_testkit::known_bug;
+use rayon::prelude::*;
 
 use crate::rig::*;
 
@@ -70,6 +71,30 @@ fn a_thread_that_waits_for_its_core_for_a_moment_pauses_nothing() {
         let alarms = Vec::from_iter((0..rig.ends.len()).flat_map(|host| rig.alarms(host)));
         assert!(!alarms.contains(&Alarm::Overloaded), "at the {end}");
     }
+}
+
+/// Its turns grow to 40 ms, so a stream that has nearly starved in one is twice as far behind in the next.
+#[test]
+fn a_sender_that_loses_most_of_its_core_reports_the_first_losses_in_time() {
+    const CRANES: usize = 48;
+    let late_reports = |seed| {
+        let setup = Setup::kestrel(seed).losing(0.0).streams(CRANES, 300);
+        let mut setup = setup.also(Direction::Forward, Priority::High);
+        setup.traffic.lengths = 300..=300;
+        let (read_us, packet_us, send_us, batch_us) = (1.7, 1.5, 5.0, 12.5);
+        let keys = ThreadKeys { read_us, packet_us, send_us, batch_us, ..ThreadKeys::default() };
+        setup.scenario.sender_thread = Some(ThreadKeys { connections: CRANES, ..keys });
+        let mut rig = setup.build();
+        rig.traffic[CRANES..].fill(Traffic { per_second: 50, lengths: 64..=64 });
+        let mut rig = rig.open();
+        rig.traffic[..CRANES].iter_mut().for_each(|video| video.per_second = 3_000);
+        rig.thread_keys(End::Sender).preempted = Some(Preempted { for_ms: 12.0, every_ms: 16.0 });
+        rig.run(SECOND);
+        assert!(rig.losses().iter().sum::<u64>() > 100_000, "it is not overloaded");
+        rig.checkers().flat_map(|it| it.verdict().offences.values()).sum::<u64>()
+    };
+    let late: u64 = (1..=4).into_par_iter().map(late_reports).sum();
+    known_bug("D3", "reported late", || assert!(late == 0, "{late} losses are reported late"));
 }
 
 /// The moment is over before a pause would be, and a pause would lose more than the receiver sheds in it.
