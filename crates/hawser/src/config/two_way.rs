@@ -3,6 +3,8 @@
 //! Their names end in `.requests` and `.replies`. So an end that has a one-way stream of the entry's
 //! name refuses them, and never takes a flow's id for part of a datagram.
 
+use std::net::IpAddr;
+
 use hawser_proto::Redundancy;
 
 use super::error::{ConfigError, Table};
@@ -28,7 +30,12 @@ impl TwoWayEntry {
                 table.error("name", format!("too long; use at most {LONGEST_NAME} letters"))
             );
         }
-        let (end, address, sends, receives) = match (self.listen, self.forward_to) {
+        // A socket names the sender of an IPv4 reply by its plain address.
+        let forward_to = self.forward_to.map(|address| match address.ip().to_canonical() {
+            ip @ IpAddr::V4(_) => (ip, address.port()).into(),
+            IpAddr::V6(_) => address,
+        });
+        let (end, address, sends, receives) = match (self.listen, forward_to) {
             (Some(address), None) => (TwoWayEnd::Clients, address, "requests", "replies"),
             (None, Some(address)) if address.port() == 0 || address.ip().is_unspecified() => {
                 let message =

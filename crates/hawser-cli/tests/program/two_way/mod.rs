@@ -253,6 +253,72 @@ fn a_reload_changes_the_entry_and_a_wrong_one_is_named() {
 }
 
 #[test]
+fn a_server_that_is_named_by_a_mapped_address_is_heard() {
+    let quickstart = prepare();
+    let [plain, mapped] = ["127.0.0.1", "[::ffff:127.0.0.1]"].map(|it| format!("_to = \"{it}"));
+    quickstart.fixture.edit("receiver.toml", &plain, &mapped);
+    let _services = quickstart.start();
+    let (server, client) = (socket(quickstart.address(SERVER)), client(&quickstart, 1));
+    server.send_to(b"reply", ask(&client, &server, b"request")).unwrap();
+    assert_eq!(next_reply(&client), b"reply");
+}
+
+#[test]
+fn a_request_to_a_broadcast_or_multicast_address_gets_its_reply() {
+    let Some(()) = crate::namespace::rerun_in_namespaces() else { return };
+    crate::namespace::run(
+        "ip link add one up type veth peer name two
+        ip link set two up
+        ip address add 10.1.0.1/24 broadcast + dev one
+        ip address add fd00::1/64 dev one nodad
+        ip -6 route add multicast ff02::1 dev one table local
+        ip route add default dev one",
+    );
+    let ipv4 = [["10.1.0.1", "10.1.0.255"], ["10.1.0.1", "224.0.0.1"]];
+    // Linux gives an IPv6 socket no IPv4 multicast unless it has joined the group.
+    let both = [ipv4[0], ["fd00::1", "ff02::1"]];
+    for (listen, cases) in [("0.0.0.0", &ipv4[..]), ("[::]", &both[..])] {
+        let quickstart = prepare();
+        quickstart.fixture.edit("sender.toml", "\"0.0.0.0", &format!("\"{listen}"));
+        let (_services, server) = (quickstart.start(), socket(quickstart.address(SERVER)));
+        for &[own, all] in cases {
+            let client = socket(SocketAddr::new(own.parse().unwrap(), 0));
+            client.set_broadcast(true).unwrap();
+            let to = SocketAddr::new(all.parse().unwrap(), quickstart.port + FRONT);
+            eventually(&format!("a request to {all} is answered at {listen}"), || {
+                client.send_to(b"who", to).ok();
+                while let Some((_, from)) = receive(&server) {
+                    server.send_to(b"me", from).unwrap();
+                }
+                receive(&client).is_some_and(|(reply, _)| reply == b"me")
+            });
+        }
+    }
+}
+
+#[test]
+fn a_reply_to_the_idlest_of_257_clients_has_a_number() {
+    let quickstart = prepare();
+    let (_relays, [_clients_end, mut servers_end]) =
+        (quickstart.start_relays(), quickstart.start_ends());
+    let server = socket(quickstart.address(SERVER));
+    server.set_read_timeout(Some(Duration::from_millis(2))).unwrap();
+    let clients = Vec::from_iter((0..257).map(|_| client(&quickstart, 1)));
+    let ask = |(index, client): (usize, _)| ask(client, &server, &index.to_be_bytes());
+    let ports = Vec::from_iter(clients.iter().enumerate().map(ask));
+    for port in [ports[0], ports[256]] {
+        server.send_to(b"reply", port).unwrap();
+    }
+    assert_eq!(next_reply(&clients[256]), b"reply");
+    servers_end.stop(rustix::process::Signal::TERM);
+    hawser_testkit::known_bug("T23", "has no number", || {
+        // The requests have more numbers, and the other stream has none.
+        let has_both = |event: &Event| matches!(event, Event::EpochEnded { next: 2, .. });
+        assert!(servers_end.last_events().iter().any(has_both), "one reply has no number");
+    });
+}
+
+#[test]
 fn dig_asks_dnsmasq() {
     let quickstart = prepare();
     let mut dnsmasq = Command::new("dnsmasq");
