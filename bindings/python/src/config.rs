@@ -6,9 +6,10 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use hawser::{PathBuilder, PeerBuilder, Role, StreamBuilder};
+use pyo3::exceptions::PyOverflowError;
 use pyo3::prelude::*;
 
-use crate::{ConfigError, seconds};
+use crate::{ConfigError, not_seconds};
 
 /// The arguments of `Endpoint.add_peer`.
 #[derive(FromPyObject)]
@@ -179,6 +180,17 @@ impl StreamConfig {
     }
 }
 
+/// A number that does not fit its field is a wrong setting, although PyO3 reports it as a wrong type.
+pub fn name_overflow(py: Python<'_>, error: PyErr) -> PyErr {
+    let mut causes = std::iter::successors(error.cause(py), |it| it.cause(py));
+    if !causes.any(|it| it.is_instance_of::<PyOverflowError>(py)) {
+        return error;
+    }
+    let message = error.value(py).to_string();
+    let field = message.rsplit('.').next().unwrap_or_default();
+    ConfigError::new_err(format!("{field}: out of range"))
+}
+
 /// No error quotes a key or a token.
 pub fn parse<T: FromStr<Err: Display>>(text: &str, name: &str) -> PyResult<T> {
     text.parse().map_err(|why| ConfigError::new_err(format!("{name}: {why}")))
@@ -193,5 +205,7 @@ fn optional<T: FromStr<Err: Display>>(
 }
 
 fn time(value: Option<f64>, name: &str) -> PyResult<impl Iterator<Item = Duration>> {
-    Ok(value.map(|value| seconds(value, name)).transpose()?.into_iter())
+    let wrong = |value| ConfigError::new_err(not_seconds(value, name));
+    let time = value.map(|value| Duration::try_from_secs_f64(value).map_err(|_| wrong(value)));
+    Ok(time.transpose()?.into_iter())
 }

@@ -18,7 +18,7 @@ use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyDict;
 
-use self::config::{PeerConfig, StreamConfig};
+use self::config::{PeerConfig, StreamConfig, name_overflow};
 use self::events::Queue;
 
 pyo3::import_exception!(hawser._errors, Error);
@@ -52,8 +52,9 @@ impl Endpoint {
         Ok(Self(Mutex::new(Some(py.detach(open).map_err(failed)?.into()))))
     }
 
-    fn add_peer(&self, py: Python<'_>, config: PeerConfig<'_>) -> PyResult<Peer> {
-        let (builder, endpoint) = (config.builder()?, self.get()?);
+    fn add_peer(&self, py: Python<'_>, config: Bound<'_, PyAny>) -> PyResult<Peer> {
+        let builder = config.extract().and_then(PeerConfig::builder);
+        let (builder, endpoint) = (builder.map_err(|it| name_overflow(py, it))?, self.get()?);
         py.detach(move || endpoint.add_peer(builder)).map(Peer).map_err(failed)
     }
 
@@ -215,9 +216,12 @@ mod _native {
 }
 
 fn seconds(seconds: f64, name: &str) -> PyResult<Duration> {
-    let wrong =
-        |_| PyValueError::new_err(format!("`{name}` is {seconds}; give seconds, from zero up"));
+    let wrong = |_| PyValueError::new_err(not_seconds(seconds, name));
     Duration::try_from_secs_f64(seconds).map_err(wrong)
+}
+
+fn not_seconds(value: f64, name: &str) -> String {
+    format!("`{name}` is {value}; give seconds, from zero up")
 }
 
 fn failed(error: hawser::Error) -> PyErr {

@@ -175,6 +175,13 @@ class Alone(unittest.TestCase):
                 (r"receive\[video\].delivery", [Receive("video", steady_latency=1)], {}),
             ]:
                 self.assertRaisesRegex(ValueError, words, add_crane, endpoint, streams, **changes)
+            for words, changes in [
+                ("id", dict(id=-1)),
+                ("mtu", dict(paths=[Path("wide", connect=ADDRESS, mtu=70_000)])),
+                ("number", dict(consoles=[hawser.Console("north", "key", 256)])),
+                ("keep_alive", dict(keep_alive=-1)),
+            ]:
+                self.assertRaisesRegex(hawser.ConfigError, words, add_crane, endpoint, [], **changes)
             self.assertRaises(TypeError, add_crane, endpoint, ["video"])
             self.assertRaisesRegex(hawser.Error, "no peer `crane`", endpoint.peer, "crane")
             with self.assertWarnsRegex(hawser.ConfigWarning, "target_miss"):
