@@ -17,7 +17,9 @@ use crate::wire::control::{
     Control, Echo, HandoverFrames, HighWaterMark, NameHash, StreamFrame, Tally,
 };
 use crate::wire::handshake::{self, ControlState, Initiation, Intent, Term};
-use crate::wire::hop::{Attach, ControlProof, Cookie, HopReport, RecodingRequest, RelayStatus};
+use crate::wire::hop::{
+    Attach, ControlProof, Cookie, HopReport, Initial, RecodingRequest, RelayStatus,
+};
 use crate::wire::packet::StreamNumber;
 use crate::wire::report::{Arrival, PathReport, Report};
 use crate::wire::symbol::{self, Label, Piece};
@@ -176,6 +178,31 @@ fn opening_a_trunk() {
     let (.., request) = open_trunk();
     assert_eq!(request.instance.to_be_bytes()[..], vector("instance"));
     assert_eq!(written(|out| request.report.write(out)), written(|out| hop_report().write(out)));
+}
+
+/// Earlier builds of this version left the observed address out.
+#[test]
+fn an_authentic_cookie_reply_that_is_too_short_is_of_another_version() {
+    let (mut config, token) = (config(Role::Initiator), token(CONNECTION, 2));
+    let pool = vec![RelayAddress { name: "relay".into(), address: CLIENT }];
+    config.paths.truncate(1);
+    config.paths[0].route = Route::Relays { pool, token: token.clone() };
+    let (mut end, outbox) = (TestEnd::new(config, [1; 32], secs(5)), &mut Outbox::default());
+    end.poll_transmit(secs(5), outbox);
+    let initial = &datagrams(outbox)[0];
+    let client_key = Initial::read(&mut Reader::after_header(initial).unwrap()).unwrap().client_key;
+    let reply = &send_initial(&mut server("pool-secret"), initial).1[0];
+    let short = &reply[..Header::LEN + 24];
+
+    let authentic = token.key.mac("cookie reply", &[&client_key, short]);
+    for (step, mac, obstacle) in
+        [(1, [0; 16], Obstacle::NoRelay), (2, authentic, Obstacle::WrongVersion)]
+    {
+        let now = secs(5) + ms(30) * step;
+        assert!(end.handle_datagram(now - ms(29), CLIENT, &[short, &mac].concat()).is_err());
+        end.poll_transmit(now, outbox);
+        assert_eq!(end.stats().paths[0].obstacle, Some(obstacle));
+    }
 }
 
 #[test]

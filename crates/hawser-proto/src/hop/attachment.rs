@@ -28,6 +28,8 @@ const STATUS_RATE_DIVISOR: u64 = 16;
 /// A status is sent this many times before it may be left out, and then again after so many reports.
 const STATUS_REPEATS: u32 = 3;
 const STATUS_REFRESH: u32 = 5;
+/// An idle client has this long to answer the wakes for a peer that does not hear it.
+const WAKE_IGNORED_AFTER: TimeDelta = TimeDelta::from_secs(1);
 
 /// A client has shown a valid token, and wants its connection in this trunk.
 pub struct Request {
@@ -68,6 +70,8 @@ pub struct Attachment {
     pub forwarded_at: Time,
     /// When a rival first asked for this attachment since the client was last heard.
     contested_at: Time,
+    /// The first and the last time that its peer sought it. They count only if it has not been heard since.
+    sought: (Time, Time),
 }
 
 impl Attachment {
@@ -92,6 +96,7 @@ impl Attachment {
             last_status: Default::default(),
             forwarded_at: Time::default(),
             contested_at: Time::default(),
+            sought: Default::default(),
         };
         let attached = match slot {
             Some(old) if old.instance == instance => {
@@ -215,6 +220,18 @@ impl Attachment {
     /// tick to spare.
     pub fn idle_allowance(&self) -> TimeDelta {
         (self.report.tick.min(*KEEP_ALIVE_RANGE.end()) - TICK) * 6
+    }
+
+    /// Notes that it is sent a wake because its peer does not hear it.
+    pub fn note_sought(&mut self, now: Time) {
+        let (first, _) = self.sought;
+        self.sought = (if first > self.heard { first } else { now }, now);
+    }
+
+    /// Whether being idle no longer explains its silence. A single wake may have been lost.
+    pub fn has_ignored_wakes(&self, now: Time) -> bool {
+        let (first, last) = self.sought;
+        first > self.heard && last > first && now - first >= WAKE_IGNORED_AFTER
     }
 
     pub fn is_idle(&self) -> bool {

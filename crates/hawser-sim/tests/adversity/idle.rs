@@ -1,6 +1,6 @@
 //! A connection with nothing to send is quiet, and is still ready for the next message.
 
-use hawser_proto::{ConnectionEvent, PathState, Policy, TimeDelta};
+use hawser_proto::{ConnectionEvent, Obstacle, PathState, Policy, TimeDelta};
 
 use crate::rig::*;
 
@@ -113,6 +113,23 @@ fn a_dead_peer_is_noticed_within_a_keep_alive_a_round_trip_and_150_ms() {
         }
         println!("keep-alive {keep_alive_ms} ms: noticed within {} ms", longest / MS);
         assert!(longest <= limit);
+    }
+}
+
+/// The service logs an obstacle that it finds twice, 1.5 s apart.
+#[test]
+fn a_console_does_not_blame_the_keys_when_its_idle_crane_dies() {
+    for keep_alive_ms in [250, 1_000, 2_000, 5_000] {
+        let mut rig = idle(Setup::one_clean_path(1), keep_alive_ms);
+        rig.run(3 * keep_alive_ms * MS);
+        rig.change_end(CRANE, Change::Kill);
+        let obstacles = Vec::from_iter((0..400).map(|_| {
+            rig.run(100 * MS);
+            rig.connection(CONSOLE).stats().paths[FIBRE].obstacle
+        }));
+        let tenths = obstacles.iter().filter(|&&it| it == Some(Obstacle::NoHandshake)).count();
+        assert!(tenths < 15, "{tenths} tenths of a second, at {keep_alive_ms} ms");
+        assert_eq!(obstacles.last(), Some(&Some(Obstacle::NoPeer)));
     }
 }
 
