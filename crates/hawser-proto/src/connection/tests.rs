@@ -36,6 +36,10 @@ fn address(end: usize, path: usize) -> SocketAddr {
 
 impl Ends {
     fn new(paths: usize, streams: usize) -> Self {
+        Self::with_deadline(paths, streams, DEADLINE)
+    }
+
+    fn with_deadline(paths: usize, streams: usize, deadline: TimeDelta) -> Self {
         let now = Time::default() + TimeDelta::from_secs(1);
         let keys = [1, 2].map(|byte| PrivateKey::from_bytes([byte; 32]));
         let mut ends = [(0, Role::Initiator), (1, Role::Responder)].map(|(end, role)| {
@@ -60,7 +64,7 @@ impl Ends {
             TestEnd::new(config, [3 + end as u8; 32], now)
         });
         let add = |number: usize| {
-            let (name, deadline) = (number.to_string(), DEADLINE);
+            let name = number.to_string();
             let (delivery, priority, redundancy) = Default::default();
             ends[1]
                 .add_receiver(now, RecvConfig { name: name.clone(), deadline, delivery })
@@ -154,6 +158,25 @@ fn control_packets_of_an_old_session_fit_the_least_mtu_and_report_every_path() {
             let states = ends.ends[0].stats().paths.into_iter().map(|path| path.send.state);
             assert_eq!(Vec::from_iter(states), vec![PathState::Active; paths]);
         }
+    }
+}
+
+#[test]
+fn a_backlog_beyond_the_window_is_shed_and_all_the_rest_arrives() {
+    // The second length needs two symbols.
+    for (count, len) in [(20_000, 200), (10_000, 600)] {
+        let mut ends = Ends::with_deadline(1, 1, TimeDelta::from_secs(10));
+        let mut accepted = 0;
+        for _ in 0..count / 40 {
+            for _ in 0..40 {
+                let sent = ends.ends[0].send(ends.now, ends.streams[0], ends.now, &vec![7; len]);
+                accepted += usize::from(!sent.unwrap().shed);
+            }
+            ends.run(1, false);
+        }
+        ends.run(11_000, false);
+        assert_eq!(ends.delivered, accepted);
+        assert!(accepted > count * 2 / 5, "{accepted}");
     }
 }
 
