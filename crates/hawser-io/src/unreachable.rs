@@ -10,7 +10,9 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::IpAddr;
+use std::os::fd::AsRawFd;
 
+use crate::Socket;
 use crate::netlink::{Body, FIXED_PART, Netlink, u16_at};
 
 /// How often the table is read while any peer is unreachable, in nanoseconds. Reading 1,000 entries
@@ -67,6 +69,54 @@ impl UnreachablePeers {
     /// Records that a datagram has come from `address`.
     pub fn heard(&mut self, address: IpAddr) {
         self.peers.remove(&address);
+    }
+}
+
+/// Whether the kernel knows the link-layer address of the host or router that a datagram goes to first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NextHop {
+    /// It does, so it has sent what waited for that.
+    Known,
+    /// It is asking, and holds the datagrams meanwhile.
+    Resolving,
+    /// It has given up, or has no entry or no route. It has dropped whatever waited.
+    Unknown,
+}
+
+impl NextHop {
+    /// Asks the kernel about the way to `address`.
+    pub fn towards(address: IpAddr) -> Self {
+        Self::read(address.to_canonical()).unwrap_or(Self::Unknown)
+    }
+
+    fn read(mut address: IpAddr) -> io::Result<Self> {
+        let (family, bits) =
+            if address.is_ipv4() { (libc::AF_INET, 32) } else { (libc::AF_INET6, 128) };
+        let mut request = Body(vec![family as u8, bits]);
+        request.0.resize(FIXED_PART, 0);
+        request.push_address(libc::RTA_DST, address);
+        Netlink::open()?.ask(libc::RTM_GETROUTE, 0, &request, |route| {
+            address = route.address(libc::RTA_GATEWAY).unwrap_or(address);
+        })?;
+        let mut found = Self::Unknown;
+        read_neighbours(|neighbour, state| match state {
+            libc::NUD_NONE | libc::NUD_FAILED => {}
+            _ if neighbour != address || found == Self::Resolving => {}
+            libc::NUD_INCOMPLETE => found = Self::Resolving,
+            _ => found = Self::Known,
+        })?;
+        Ok(found)
+    }
+}
+
+impl Socket {
+    /// Whether the kernel still has a datagram that this socket has sent. It may wait for the
+    /// [next hop](NextHop), or only for the device.
+    pub fn has_unsent(&self) -> bool {
+        let mut bytes: libc::c_int = 0;
+        // SAFETY: the call writes one integer. For a socket, `TIOCOUTQ` is `SIOCOUTQ`.
+        self.with_sender(|it| unsafe { libc::ioctl(it.as_raw_fd(), libc::TIOCOUTQ, &mut bytes) });
+        bytes > 0
     }
 }
 

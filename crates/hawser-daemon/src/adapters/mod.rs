@@ -5,6 +5,7 @@ pub(crate) mod kept;
 pub(crate) mod tunnel;
 pub(crate) mod two_way;
 pub mod udp;
+mod unsent;
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::Range;
