@@ -10,6 +10,8 @@ const MESSAGE_HEADER: usize = 16;
 const ATTRIBUTE_HEADER: usize = 4;
 /// The size of `ndmsg` and of `rtmsg`, one of which starts each message's body.
 pub(crate) const FIXED_PART: usize = 12;
+/// The kind of a request about sockets. See sock_diag(7).
+pub(crate) const SOCK_DIAG_BY_FAMILY: u16 = 20;
 
 /// A socket for requests. Those that only read need no privilege.
 pub(crate) struct Netlink {

@@ -5,9 +5,8 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use crate::netlink::{Body, Netlink, u32_at};
+use crate::netlink::{Body, Netlink, SOCK_DIAG_BY_FAMILY, u32_at};
 
-const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const TCP_LISTEN: u32 = 10;
 const UDIAG_SHOW_NAME: u32 = 0x01;
 const UDIAG_SHOW_UID: u32 = 0x40;
