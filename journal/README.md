@@ -146,6 +146,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [T21](bug-T21-waiting-for-arp.md) | Messages wait for ARP in the gateway's own socket | fixed |
 | [T20](bug-T20-bursts-overflow-the-reader.md) | A gateway's bursts overflow the reader's socket, with no `lost` line | fixed |
 | [T25](bug-T25-older-messages-cost-fresh-ones.md) | Older messages cost the fresh ones of their stream | fixed in part |
+| [T26](bug-T26-child-keeps-the-port.md) | The child of a `fork` keeps its parent's port | fixed |
 | [O1](bug-O1-no-listener-no-numbers.md) | With nothing listening at a receive gateway, no message gets a `lost` line | fixed in part |
 | [O2](bug-O2-two-way-ports-after-a-boot.md) | A two-way reply reaches another client after a boot, or with no table of ports (with H10 and X6) | fixed in part |
 | [T12](bug-T12-two-way-ports-of-two-endpoints.md) | A two-way reply reaches a client of another endpoint on the host | fixed in part |
