@@ -2,7 +2,7 @@
 //! much redundancy is sent.
 
 use super::state::{DOWN_AFTER, FAULT_MEMORY};
-use crate::connection::schedule::CLEAN_LOSS;
+use crate::connection::schedule::{CLEAN_LOSS, COVER_FAILURE};
 use crate::replay::{LossCounters, LossEstimate};
 use crate::wire::report::PathReport;
 use crate::{Time, TimeDelta};
@@ -155,6 +155,11 @@ impl LossEstimator {
     /// Whether it has lately dropped much for a moment. The loss rate would hide that.
     pub fn has_dropped(&self, now: Time) -> bool {
         now < self.drops_until
+    }
+
+    /// Whether it drops much, for a moment or steadily.
+    pub fn is_heavy(&self, now: Time) -> bool {
+        self.has_dropped(now) || self.proven() >= Some(COVER_FAILURE)
     }
 
     /// The mean time for which a burst goes on after a lost packet.

@@ -15,7 +15,10 @@ mod repeats;
 
 pub use allocate::{Allocation, allocate};
 pub use budget::Budget;
-pub use estimate::{CLEAN_LOSS, LOSSY, PathEstimate, SPARE_CAPACITY, is_overfull, relied_on};
+pub use estimate::{
+    CLEAN_LOSS, COVER_FAILURE, LOSSY, PathEstimate, SPARE_CAPACITY, Standing, is_overfull,
+    relied_on,
+};
 pub use gap::GAP_TICKS;
 pub use queue::{MAX_DENSE_DEGREE, PathQueue, Room};
 pub use ratios::{Goal, MAX_RATIO};
