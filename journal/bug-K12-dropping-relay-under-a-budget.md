@@ -28,6 +28,25 @@ Status: fixed in part
 
 Of 2,000 fresh seeds of the swarm two failed, 1934001507 and 1934001806. Both have no budget, and fail at 2b92335 too. They resume slowly over a round trip of about 100 ms, like O10.
 
+## A second attempt
+
+By the author of the fix of [K13](bug-K13-brief-loss-under-a-budget.md), with that fix in place. `open/k12-*` misses 10.4%, and its cut 5.0%. Three changes were tried, alone and together.
+
+| change | `open/k12-*`, % missed |
+| --- | --- |
+| A. A path that has dropped does not count as the best one. Otherwise its low loss rate marks the poor path too | 8.6 |
+| B. Beside a poor path too, only K13's probation forgives it | 8.6 |
+| C. The rule for a tight budget holds beside a poor path too | 8.7 |
+| A and C | 7.8 |
+| B and C | 6.2 |
+| all three | 6.3 |
+
+None reaches the cut, and none was kept. B alone fails `found/S17-the-same-*`. Of 240 random mixes, all three together made none clearly better and six clearly worse, such as 5.7% against 0.8%. A and C made one better and three worse.
+When the other path is poor, a path that drops only now and then is often the better one. By reading, the rest of the gap is the probes, which take most of the room for repairs.
+
+The mixes also showed that the bug is wider. Under a budget, 13 of 102 steady faults are clearly worse than their cut, and in another set 19 of 99. Many have a stream of 200 messages a second, or a loss of 15%, or a loss in bursts.
+The likely cause is that only the slow loss rate marks such a path. A lead is to mark it by the probation's loss rate, which needs only some tens of packets.
+
 ## A last reading
 
 By another engineer, who changed no code. All runs were in the simulator.

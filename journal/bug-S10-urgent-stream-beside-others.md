@@ -18,7 +18,8 @@ Status: fixed in part
 They are now traced, in part:
 
 - **770100762.** Duplicates overflow a queue of two packets, which never stands. So the upload sees only loss, and does not give way. Letting it give way to loss beside a *peak* of the delay mends the file.
-  But each burst on a radio then counts too: an upload that fits lost 9.4%, against 0.9%, so that was left out. It may work if only scattered losses count, which was not tried.
+  But each burst on a radio then counts too: an upload that fits lost 9.4%, against 0.9%, so that was left out. Counting only scattered losses was tried next: two or more gaps in an interval, beside a peak of over 1 ms.
+  The file then passes, but only with 3 commands missed in place of 5, and with three gaps it fails. In 60 random mixes of an upload and commands, the commands missed 14 with and without it, and the upload had 92.0% both times. So no gain was shown, and it was left out.
 - **770053175.** Only the session's first message is lost. In the first 30 ms the clock bound is 39 ms too loose, so no path seems in time for it. How the other streams bring that about was not found.
 - **770095814.** The commands have 2 ms to spare on a path of 1.9 Mbit/s, which the other streams do not use. The likely cause is their part of the control packets there. That was not proved.
 
