@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `a_release_that_a_crane_with_no_list_cannot_save_is_not_confirmed`, which failed before the fix.
 
 **Cost.** Such a crane cannot be taken back after a release while its disk fails.
+
+**A fault of the first form.** It also waited for a driver that takes no records, as the simulator's with no list, and `a_console_that_has_released_the_crane_gets_a_sixteenth` failed. Such a crane has no disk to wait for.

@@ -68,6 +68,11 @@ impl Saving {
         self.unsaved_since.is_none() && self.given == Some(record)
     }
 
+    /// Whether this record has yet to reach the disk. With no list, a driver that takes no records has none.
+    pub fn is_behind(&self, record: ControlRecord) -> bool {
+        (self.is_needed || self.given.is_some()) && !self.is_saved(record)
+    }
+
     pub fn look_at(&self) -> Option<Time> {
         self.look_at.filter(|_| self.is_needed)
     }
