@@ -5,6 +5,7 @@ mod invitations;
 mod port;
 mod share_of_the_hop;
 mod swarm;
+mod takeovers;
 
 use hawser_proto::testing::{HopPayload, TestHops};
 use hawser_proto::{ConnectionEvent, HandoverError, Outbox, TimeDelta};

@@ -1,0 +1,17 @@
+# T28. A controller that restarts just in time loses the crane
+
+Status: fixed
+
+**Who found it.** A tester, on real processes.
+
+**How it showed.** With `takeover_after = "2s"`, the controller was killed and started again after 1.95 s. The standby got the crane in 2 of 12 runs on the port's paths, and in 8 of 12 at 40 ms one way.
+
+**Cause.** Only the old session's silence counted. A takeover could come almost at once after the time, while the controller was still reaching its relay, or was in its handshake.
+
+**Fix** (`connection/responder.rs`). A takeover needs 250 ms more of silence, and 500 ms while the controller is calling. The grace is bounded, since an Initiation can be a replay.
+
+**Test.** `a_controller_that_restarts_just_within_the_time_keeps_the_crane`. Five of its cases failed before the fix.
+
+**Cost.** The quickest takeovers are up to 250 ms slower. So are all beside a controller that calls and cannot hear. A controller with a round trip of well over 80 ms can still be too slow, as in O10.
+
+**Tried.** A grace only while the controller calls. Two cases were left, in which its first Initiation had not arrived yet.
