@@ -156,6 +156,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [T18](bug-T18-two-false-obstacles.md) | Two `obstacle` lines name a false cause | fixed |
 | [T22](bug-T22-source-ends-on-an-old-epoch.md) | `end-with-sender` ends on an old epoch | fixed |
 | [T28](bug-T28-restart-races-the-takeover.md) | A controller that restarts just in time loses the crane | fixed |
+| [T29](bug-T29-overloaded-crane-is-silent.md) | An overloaded sender with one peer raises no alarm, and keeps no stream whole | fixed in part |
 | [O3](bug-O3-latency-cut-to-deadline.md) | A steady latency was cut to the sender's deadline, with no alarm | fixed |
 | [O4](bug-O4-false-diagnoses.md) | False diagnoses: `deadline_missed` for a tunnel's own drops, and the costs of only the first peer | fixed |
 | [O5](bug-O5-hostile-cranes-take-a-thread.md) | Hostile cranes get their neighbours paused, or take a thread together | fixed in part |

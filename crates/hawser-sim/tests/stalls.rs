@@ -495,3 +495,25 @@ fn a_nearly_full_sender_reports_the_losses_of_a_long_stall_in_time() {
     let report = play(Sender, &with_commands(19), (0.8, 2.5), &stalls(100, 1000)).report;
     known_bug("D3", "was not reported", || assert!(report.pass, "{:?}", report.failures));
 }
+
+/// A crane's thread has one connection, and all its video has one priority.
+fn overloaded_crane() -> Outcome {
+    let camera = |n| {
+        format!("[[streams.also]]\nname = 'c{n}'\ntraffic = 'steady'\npps = 4000\nbytes = 64\n")
+    };
+    let first = "[[streams]]\ncount = 1\ntraffic = 'steady'\npps = 4000\nbytes = 64\n".to_owned();
+    play(Sender, &(first + &String::from_iter((1..16).map(camera))), (0.5, 1.5), &stalls(10, 12))
+}
+
+#[test]
+fn an_overloaded_sender_with_one_peer_raises_the_alarm() {
+    let outcome = overloaded_crane();
+    assert!(outcome.report.on_time < 0.9 && alarms(&outcome) > 0, "{outcome}");
+}
+
+#[test]
+fn an_overloaded_sender_with_one_peer_keeps_a_stream_whole() {
+    let report = overloaded_crane().report;
+    let best = report.also.values().map(|it| it.on_time).fold(report.on_time, f64::max);
+    known_bug("T29", "none is", || assert!(best >= 0.999, "none is whole"));
+}

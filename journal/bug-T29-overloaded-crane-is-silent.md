@@ -1,0 +1,18 @@
+# T29. An overloaded sender with one peer raises no alarm, and keeps no stream whole
+
+Status: fixed in part
+
+**Who found it.** A tester, on real processes.
+
+**How it showed.** A sender with one peer and 16 streams shared its core with 15 busy programs. It missed 99 to 100%, and raised no alarm in 4 runs of 4. With a second peer the alarm took 3 to 6 s. No stream stayed whole.
+
+**Cause.** The alarm for messages that wait was off on a thread with one connection. It also counted intervals, and on a starved thread each lasts as long as a turn: 84 ms in place of 25.
+
+**Fix** (`endpoint/load.rs`). The alarm is on for any number of connections, and a long interval counts for its length.
+
+**Test.** `an_overloaded_sender_with_one_peer_raises_the_alarm`. It failed before the fix, and with only its first half.
+
+**Cost.** None was measured. It changes only when the alarm is raised.
+
+**Still open.** A thread pauses a connection's streams of one priority together, and never the last such class. So if all of a crane's load has one priority, nothing is paused and nothing stays whole.
+A fix needs pauses for single streams, also in the frame that a receiver sends. It was not tried. Expected to fail: `an_overloaded_sender_with_one_peer_keeps_a_stream_whole`.
