@@ -11,7 +11,7 @@ use super::congestion::{DELAY_NOISE, LEAST_SHARE};
 use super::delay::MIN_INTERVAL;
 use super::sent::SentPacket;
 use super::state::FAULT_MEMORY;
-use crate::{Rate, Time, TimeDelta};
+use crate::{LINK_DOWN_AFTER, Rate, Time, TimeDelta};
 
 /// A link is taken to carry [`LEAST_SHARE`] of its configured rate, and at least the first of these rates, which the
 /// control packets need. No measurement counts as less than the second.
@@ -68,6 +68,8 @@ pub struct Bottleneck {
     full_at: Option<Time>,
     /// When all that has been sent will have passed it.
     empty_at: Time,
+    /// When a report last named a new packet.
+    reported_at: Option<Time>,
     /// The sizes of the last data packet and the last control packet, and when the latter was sent.
     data_size: usize,
     control_size: usize,
@@ -84,6 +86,7 @@ impl Bottleneck {
             full_for: TimeDelta::ZERO,
             full_at: None,
             empty_at: Time::default(),
+            reported_at: None,
             data_size: 0,
             control_size: 0,
             control_sent_at: Time::default(),
@@ -124,6 +127,7 @@ impl Bottleneck {
         (newest, slack): (Passage, TimeDelta),
         later: impl Iterator<Item = SentPacket>,
     ) {
+        self.reported_at = Some(now);
         let first = *self.since.get_or_insert(newest);
         if newest.arrival - first.arrival >= MIN_INTERVAL {
             self.since = Some(newest);
@@ -181,8 +185,12 @@ impl Bottleneck {
     }
 
     /// Whether it has a queue, and may be too thin to drain that beside the packets of a handshake.
+    /// Packets leave a queue at least once in a packet's time. If reports have stopped naming any, the queue is only
+    /// predicted, and the path may lead to another process.
     pub fn is_backed_up(&self, now: Time) -> bool {
-        self.rate < THIN && self.empty_at > now
+        let longest_gap = self.time_for(self.data_size) + LINK_DOWN_AFTER;
+        let has_stopped = self.reported_at.is_some_and(|at| now - at > longest_gap);
+        self.rate < THIN && self.empty_at > now && !has_stopped
     }
 
     pub fn is_thin(&self) -> bool {
