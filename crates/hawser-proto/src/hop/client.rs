@@ -19,6 +19,8 @@ const ABANDON_AFTER: TimeDelta = TimeDelta::from_secs(1);
 const MAX_YIELDED_TICKS: u8 = 10;
 /// A refused client asks again at each tick. After so many with no answer, the server is silent and no longer refuses it.
 const REFUSAL_LASTS_TICKS: u8 = 50;
+/// After so many, two answers are missing, so packets are probably being lost.
+const REFUSAL_OVERDUE_TICKS: u8 = 3;
 /// A server sends a Status at most every 5 ms. A client takes one in each millisecond, and this many at once
 /// after a stall. It refuses the others, so that its thread takes them for a flood and not for honest load.
 const STATUS_INTERVAL: TimeDelta = TimeDelta::from_millis(1);
@@ -112,6 +114,11 @@ impl HopClient {
     /// Whether the server has said lately that another process holds this end's attachment.
     pub fn is_still_taken(&self) -> bool {
         self.taken && self.refused_ticks_ago < REFUSAL_LASTS_TICKS
+    }
+
+    /// Whether it has said so in answer to one of the last requests.
+    pub fn was_just_refused(&self) -> bool {
+        self.taken && self.refused_ticks_ago < REFUSAL_OVERDUE_TICKS
     }
 
     /// Leaves out a time in which the connection was `idle`: the server's silence becomes that much
