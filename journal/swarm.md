@@ -442,3 +442,18 @@ About one run in 6,000 still fails in another way. The 49 of the batch of 395,00
 
 **Tried for the late reports, and removed** (d78746c). A path beside a quicker one started with a window of a ninth of its rate, and the window could fall below the least rate. That halved the
 first queue, but mended only 3 of 11 seeds and broke one. The others fill the queue at the failover itself, where a small window would cost every real cut its messages.
+
+## The seeds from 1,500,000,000, traced
+674e06e6 failed 29 of these 44,000. They were played again at ceaafcab, but only the first 2,500 or so in full. Of the rest, the costliest and those with no fault were left out, which is a fifth.
+So were the second runs that compare with no faults, or with a stream alone. That found 11, with three of the five stalls and three of the five late reports. **The others, and the false alarm, were not found again.**
+
+| seeds | failure | cause |
+| --- | --- | --- |
+| 1500009371, 1500039799 | a stall | [S21](bug-S21-predicted-queue-hides-a-new-receiver.md), fixed |
+| 1500013937 | a slow resumption | [S22](bug-S22-burst-while-a-restart-is-refused.md), fixed |
+| 1500021174 | a stall | [S23](bug-S23-burst-after-a-long-outage.md), open |
+| 1500037383 | half missed after healing | [S24](bug-S24-gap-repairs-of-mixed-sizes.md), fixed |
+| 1500016748, 1500021805 | late reports | The rest of S9: the last path is a radio of about 0.1 Mbit/s, and a little data beside the control packets fills it |
+| 1500033144 | late reports | The rest of S8: the last path falls at once to a quarter of what is sent on it |
+| 1500003005 | 95% missed after healing | The rest of S7: no `rate`, a queue of 3 ms, and messages in three pieces. The trains are too light and disagree, so no limit is set |
+| 1500001298, 1500002043 | four or five more misses after healing | Not traced |
