@@ -13,3 +13,9 @@ Status: fixed
 **Test.** `new_keys_undo_no_release_of_a_crane_with_no_list`, for a reload and for a restart. It failed before the fix.
 
 **Cost.** A new peer that gets the id and the directory of a released one needs a `take`.
+
+**The first case again:** it holds.
+
+## The attack
+
+By a second tester, on real processes. The fix held in three cases, one run each.

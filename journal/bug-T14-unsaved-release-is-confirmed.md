@@ -15,3 +15,9 @@ Status: fixed
 **Cost.** Such a crane cannot be taken back after a release while its disk fails.
 
 **A fault of the first form.** It also waited for a driver that takes no records, as the simulator's with no list, and `a_console_that_has_released_the_crane_gets_a_sixteenth` failed. Such a crane has no disk to wait for.
+
+**The first case again:** it holds.
+
+## The attack
+
+By a second tester, on real processes. The fix held in two cases, one run each.

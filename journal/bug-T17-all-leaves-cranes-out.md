@@ -13,3 +13,9 @@ Status: fixed
 **Test.** `a_command_for_all_cranes_includes_those_with_no_list`, which failed before the fix.
 
 **Cost.** `take --all` now also takes such a crane back after a release.
+
+**The first case again:** it holds.
+
+## The attack
+
+By a second tester, on real processes. The fix held in one case, one run each.

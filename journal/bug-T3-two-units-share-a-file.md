@@ -15,3 +15,14 @@ Status: fixed
 **Cost.** Two such units that ran before must get different ids or directories. Two that never run at the same time are taken for one crane whose keys have changed.
 
 **Not chosen.** A directory for each unit. An upgrade would have had to move the files, and a downgrade would then have found old ones.
+
+**The first case again:** the second unit does not start, and the first keeps its controller through its restart.
+
+## The attack
+
+By a second tester, on real processes. It found two faults. Each now has a test that failed before its fix.
+
+- **The refused unit won the id when the crane restarted,** in 6 runs of 7, since systemd keeps starting it. A refusal is now recorded in a file `refused-ID-HASH`, and holds until the unit's id or directory changes, or that file is removed. The error names it.
+- **A reload that was refused for its id first ended the connection,** for 2.2 s. The ids are now taken before anything stops. Test: `a_reload_to_an_id_that_another_crane_has_changes_nothing`.
+
+Not covered: `hawser check` does not compare two units' ids, and two endpoints of one process do not refuse each other.

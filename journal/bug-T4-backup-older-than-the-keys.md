@@ -13,3 +13,9 @@ Status: fixed
 **Test.** `a_backup_from_before_a_change_of_keys_undoes_no_take`, which failed before the fix.
 
 **Cost.** If two different cranes have one id, and their consoles have one name and one state directory, a boot of one can need a `take` after a hand-over of the other.
+
+**The first case again:** it holds.
+
+## The attack
+
+By a second tester, on real processes. The fix held in four cases, one run each.

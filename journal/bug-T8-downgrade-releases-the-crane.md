@@ -13,3 +13,9 @@ Status: fixed
 **Test.** `an_earlier_version_can_read_the_line_and_write_over_it`.
 
 **Cost.** The file's form has changed. Builds between 2b92335 and this one read only its term and its controller.
+
+**The first case again:** it holds.
+
+## The attack
+
+By a second tester, on real processes. The fix held in three cases, one run each.

@@ -5,6 +5,7 @@ use std::fs;
 use hawser::PrivateKey;
 use hawser_daemon::log::Event;
 use hawser_testkit::eventually;
+use rustix::process::Signal;
 
 use crate::fixture::{Fixture, Program};
 use crate::handover::{expect_named, guides_files, next_named, start_guides};
@@ -96,11 +97,16 @@ fn another_connection_with_the_same_id_does_not_start_in_a_cranes_directory() {
     fixture.write("other.toml", &other.replace("crane.key", "other.key").replace(":7320", ":7321"));
     fixture.write("twin.toml", &other.replace(":7320", ":7322"));
     for [first, second] in [["crane", "other"], ["other", "crane"], ["twin", "other"]] {
-        let _first = fixture.start(&format!("endpoint {first}.toml"));
+        let first = fixture.start(&format!("endpoint {first}.toml"));
         let second = format!("endpoint {second}.toml");
         let mut program = Program(fixture.command(&second).spawn().unwrap());
         eventually("it gives up", || program.has_ended());
         fixture.refuses(&second, &["state_directory", "the same id"]);
+        // Its supervisor keeps trying, and it must not get the id while the first restarts.
+        drop(first);
+        let mut program = Program(fixture.command(&second).spawn().unwrap());
+        eventually("it still gives up", || program.has_ended());
+        fs::remove_dir_all(fixture.path("state")).unwrap();
     }
 
     // With one key they are one end, as when a higher generation takes over. Another id has its own file.
@@ -162,4 +168,43 @@ fn a_command_for_all_cranes_includes_those_with_no_list() {
     // The crane with a list is not running, so that part fails.
     let said = fixture.command(&format!("release --all --pid {}", north.pid())).output().unwrap();
     assert!(String::from_utf8_lossy(&said.stdout).contains("has released crane-18"), "{said:?}");
+}
+
+/// The file of another responder in the crane's directory, with the crane's key and the same name for its peer.
+fn write_twin(fixture: &Fixture) {
+    let twin = fixture.read("crane.toml").replace("id = 17", "id = 18").replace(":73", ":74");
+    fixture.write("twin.toml", &twin);
+}
+
+#[test]
+fn another_id_that_runs_beside_a_crane_or_was_only_tried_does_not_release_it() {
+    let Some(()) = in_own_network() else { return };
+    for is_beside in [true, false] {
+        let (fixture, [crane, _north, south]) = start_guides(&["takeover_after"]);
+        fixture.run(&command("take", &south));
+        write_twin(&fixture);
+        let crane = is_beside.then_some(crane);
+        drop(fixture.start("endpoint twin.toml"));
+        drop(crane);
+        assert_eq!(next_named(&fixture.start("endpoint crane.toml")).as_deref(), Some("south"));
+        assert!(fixture.read("state/controller-18").contains("released"));
+    }
+}
+
+#[test]
+fn a_reload_to_an_id_that_another_crane_has_changes_nothing() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, [crane, _north, _south]) = start_guides(&["takeover_after"]);
+    fixture.run("keygen other.key");
+    let other =
+        with_only_north(&fixture).replace("\nreceive", "\nstate_directory = 'state'\nreceive");
+    let other = other.replace("crane.key", "other.key").replace("id = 17", "id = 18");
+    fixture.write("other.toml", &other.replace(":73", ":74"));
+    let _other = fixture.start("endpoint other.toml");
+    crane.wait_for(|it| matches!(it, Event::NewEpoch { .. }));
+    fixture.edit("crane.toml", "id = 17", "id = 18");
+    crane.signal(Signal::HUP);
+    let first =
+        crane.wait_for(|it| matches!(it, Event::ReloadFailed { .. } | Event::EpochEnded { .. }));
+    assert!(matches!(first, Event::ReloadFailed { .. }), "{first:?}");
 }

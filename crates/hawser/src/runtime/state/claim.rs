@@ -35,23 +35,28 @@ pub struct Claim {
     byte: i64,
 }
 
-/// Another process holds the id with another key.
-pub struct Taken;
+/// Another process holds the id with another key, or did when this key last tried. This file records that.
+pub struct Taken(pub PathBuf);
 
 impl Claim {
     /// There is none if the directory fails, which must not keep a crane from starting.
     pub fn make(directory: &Path, config: &ConnectionConfig) -> Result<Option<Self>, Taken> {
         let key = hash(config.key.public().to_string()).cast_signed().rem_euclid(KEYS);
-        let Ok(claim) = Self::lock(directory, i64::from(config.id.0) * KEYS + key) else {
-            return Ok(None);
-        };
-        for _ in 0..LOCK_TRIES {
-            if !claim.is_contested() {
-                return Ok(Some(claim));
-            }
-            thread::sleep(RETRY_EVERY);
+        // A supervisor keeps starting a process that was refused. It must not win while the other one restarts.
+        let refusal = directory.join(format!("refused-{}-{key:08x}", config.id));
+        if refusal.exists() {
+            return Err(Taken(refusal));
         }
-        Err(Taken)
+        for tried in 0..LOCK_TRIES as u32 {
+            match Self::lock(directory, i64::from(config.id.0) * KEYS + key) {
+                Ok(claim) if claim.is_contested() => drop(claim),
+                other => return Ok(other.ok()),
+            }
+            // Two that start together must not meet again at each try.
+            thread::sleep(RETRY_EVERY + RETRY_EVERY * ((key as u32 >> tried) % 8) / 32);
+        }
+        File::create(&refusal).ok();
+        Err(Taken(refusal))
     }
 
     fn lock(directory: &Path, byte: i64) -> io::Result<Self> {

@@ -5,7 +5,7 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 
@@ -16,25 +16,33 @@ use super::file::{LOCK_TRIES, RETRY_EVERY, StateFile};
 use super::line::{List, hash};
 use crate::config::PeerSettings;
 
-/// Saves a release in `file` if the crane was last run under another id, and a command may have been given there.
-/// Returns whether it was. This waits for the disk.
+/// What the link says once two ids have run at the same time. They are then two connections, and not one that has changed.
+const SEVERAL: &str = "several";
+
+/// Saves a release in `file` if the crane was last run under another id, and a command may have been given there that
+/// `file` does not know of. Returns whether it was. This waits for the disk.
 pub fn follow(peer: &PeerSettings, list: &List, file: &Arc<StateFile>, claim: &Claim) -> bool {
     let name = hash(format!("{} {}", peer.config.key.public(), peer.name));
     let link = file.path().with_file_name(format!("peer-{name:016x}"));
-    let target = Path::new(file.path().file_name().unwrap_or_default());
-    let last = fs::read_link(&link).ok();
-    if last.as_deref() == Some(target) {
-        return false;
-    }
-    let has_stopped = |it: &PathBuf| id_of(it).is_some_and(|id| !claim.is_held_by_another(id));
-    let line =
-        last.filter(has_stopped).and_then(|it| StateFile::open(link.with_file_name(it)).line());
-    let control = line.and_then(|it| list.record(&it)?.control);
-    let commanded = control.filter(|it| it.controller.is_none() || peer.config.handover.is_some());
+    let own = Path::new(file.path().file_name().unwrap_or_default());
+    let last = match fs::read_link(&link) {
+        Ok(last) if last == own || last == Path::new(SEVERAL) => return false,
+        other => other.ok(),
+    };
+    let is_running = last.as_deref().and_then(id_of).is_some_and(|id| claim.is_held_by_another(id));
+    let control_in = |file: &StateFile| list.record(&file.line()?)?.control;
+    // The release that the other id began with has the next term, and is no command.
+    let is_news = |other: &ControlState| match control_in(file) {
+        Some(own) => !is_running && other.term.0.wrapping_sub(own.term.next().0).cast_signed() > 0,
+        None => true,
+    };
+    let commanded = last
+        .and_then(|it| control_in(&StateFile::open(link.with_file_name(it))))
+        .filter(|it| is_news(it) && (it.controller.is_none() || peer.config.handover.is_some()));
     // Until the release is saved, only the old link keeps the next start from forgetting it.
     if commanded.is_none_or(|it| save_release(list, file, it.term.next())) {
         fs::remove_file(&link).ok();
-        symlink(target, &link).ok();
+        symlink(if is_running { Path::new(SEVERAL) } else { own }, &link).ok();
     }
     commanded.is_some()
 }

@@ -71,14 +71,17 @@ pub(super) fn open_file(peer: &PeerSettings) -> Result<Option<Arc<StateFile>>, C
     Ok(Some(file))
 }
 
-fn claim_id(peer: &PeerSettings) -> Result<Option<Claim>, ConfigError> {
-    let Some(directory) = &peer.state_directory else { return Ok(None) };
-    Claim::make(directory, &peer.config).map_err(|Taken| {
-        let problem = format!(
-            "another process runs another crane with the same id from {}",
-            directory.display()
+/// Holds a responder's id in its state directory. This may wait for a process that is just ending.
+pub(super) fn claim_id(peer: &PeerSettings) -> Result<Option<Claim>, ConfigError> {
+    let directory = peer.state_directory.as_ref().filter(|_| peer.config.role == Role::Responder);
+    let Some(directory) = directory else { return Ok(None) };
+    Claim::make(directory, &peer.config).map_err(|Taken(record)| {
+        let (directory, record) = (directory.display(), record.display());
+        let message = format!(
+            "another process was found to run another crane with the same id from {directory}; give this one \
+             another directory or another id, or remove {record} if that one is gone for good"
         );
-        error(peer, problem + "; give this one another directory, or another id")
+        error(peer, message)
     })
 }
 
