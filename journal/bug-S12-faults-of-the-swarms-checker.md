@@ -64,3 +64,7 @@ Seed 402365081 still passes. The cost: a standby that dies after a relay let it 
 By another engineer, who ran nothing.
 
 **`misses_at_a_cut_count_if_a_fit_path_is_left` is as strict.** The old form was not wrong, but called a function whose rule has moved. The new one has the same two rates and outcomes, and goes through the whole judgement.
+
+## The second reader of the last fix
+
+By reading, the changed tests are stricter: the excuse only gains a condition, and the limits are unchanged. They do not reach the simulator's side of it, which only seed 402365081 covers.

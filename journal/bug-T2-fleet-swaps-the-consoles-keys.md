@@ -14,3 +14,10 @@ The files still follow from the inventory and the fleet's key alone.
 **Test.** `a_standby_that_becomes_the_host_gets_no_other_consoles_key`, which failed before the fix.
 
 **Cost.** Such an edit needs one more entry in the inventory. A run into an empty directory has nothing to compare with, so keep the output.
+
+## The attack
+
+By a second tester, on real processes. With the edit that the error asks for, the controller was kept through a roll-out of 2 s for each host, with a takeover after 1 s. It found two more cases. Each now has a test that failed before.
+
+- **An old exception gave number 0, and so the controller's key, to a standby that came back.** That is refused now. Test: `an_old_exception_gives_no_standby_the_controllers_key`.
+- **Once a standby had become the host, the next move left the crane released,** as in [T27](bug-T27-move-with-new-keys-needs-a-take.md). That is the safe outcome, and `hawser fleet` now says that a `take` is needed. Test: `a_move_that_needs_a_take_says_so`.

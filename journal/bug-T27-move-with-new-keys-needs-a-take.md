@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** The guide has the `take`, and says which files change. The program is unchanged: to give the crane to a console that it has never heard of would bring H4 back.
 
 **Test.** None is new. `an_edited_list_keeps_the_controller_by_its_key_or_its_name_and_gives_the_crane_to_no_other` demands this behaviour.
+
+`hawser fleet` now also warns of such a move: see [T2](bug-T2-fleet-swaps-the-consoles-keys.md#the-attack).

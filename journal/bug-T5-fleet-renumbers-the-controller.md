@@ -11,3 +11,7 @@ Status: fixed
 **Test.** `a_standby_that_comes_or_goes_gives_no_other_a_new_number`, which failed before the fix.
 
 **Cost.** Such an edit needs one more entry in the inventory. A run into an empty directory has nothing to compare with, so keep the output.
+
+## The attack
+
+By a second tester, on real processes. With the edit that the error asks for, the controller was kept through a roll-out of 2 s for each host, with a takeover after 1 s.

@@ -13,3 +13,9 @@ Status: fixed
 **Test.** `a_host_that_changes_its_centre_is_removed_before_it_is_added`, which failed before the fix.
 
 **Cost.** Such a host is stopped and started, and not reloaded. A standby's name and key follow from its centre, so if it was in control, the crane counts as released, as after the removal of any controller.
+
+**The first case again:** it holds.
+
+## The attack
+
+By a second tester, on real processes. All removals came first, so both hosts of a centre were stopped before either was started. Each removal now comes just before its own host is added. The test asks for that order, and failed before.

@@ -13,3 +13,10 @@ Status: fixed
 **Test.** `no_keys_are_replaced_at_a_crane_that_a_standby_may_take_over`, which failed before the fix.
 
 **Cost.** To replace such a crane's keys takes three roll-outs, and the old keys work until the second. With files that are written by hand, the operator must do the same: a controller that cannot be heard is silent, and the guide says so.
+
+## The attack
+
+By a second tester, on real processes. With the edit that the error asks for, the controller was kept through a roll-out of 2 s for each host, with a takeover after 1 s. It found two more edits of this kind, which are refused now. Each has a test that failed before.
+
+- **A move to another host, or any other removal of a console,** with `takeover_after`. Test: `no_console_leaves_a_crane_that_a_standby_may_take_over`. So these take three roll-outs too.
+- **New keys together with a crane's first standby, or the removal of its last.** The crane was released, since a console with no list has no name. Test: `keys_are_not_replaced_while_a_cranes_list_comes_or_goes`.

@@ -321,7 +321,8 @@ fn keeps_the_consoles(fixture: &Fixture, from: &str, to: &str) {
     let error = String::from_utf8(refusal.stderr).unwrap();
     let exception = &error[error.find("[[exception]]").expect(&error)..];
     fixture.write("inventory.toml", &format!("{}\n{exception}", fixture.read("inventory.toml")));
-    fixture.run(RUN);
+    // It warns if the old host has gone.
+    assert!(fixture.command(RUN).output().unwrap().status.success());
     let after = consoles(fixture);
     assert!(after.keys().any(|name| before.contains_key(name)));
     assert!(after.iter().all(|(name, it)| before.get(name).is_none_or(|old| old == it)));
@@ -374,5 +375,59 @@ fn no_keys_are_replaced_at_a_crane_that_a_standby_may_take_over() {
 fn a_host_that_changes_its_centre_is_removed_before_it_is_added() {
     let changes = change(&small_fleet(), "[centre.north.hosts]", "[centre.east.hosts]");
     let verbs = Vec::from_iter(changes.iter().map(|line| line.split_once(' ').unwrap().0));
-    assert_eq!(verbs, ["removed", "removed", "added", "added"]);
+    assert_eq!(verbs, ["removed", "added", "removed", "added"]);
+}
+
+#[test]
+fn no_console_leaves_a_crane_that_a_standby_may_take_over() {
+    let fixture = fleet_with(WITH_STANDBY);
+    fixture.write(
+        "inventory.toml",
+        &format!("takeover_after = '1s'\n{}", fixture.read("inventory.toml")),
+    );
+    fixture.run(RUN);
+    fixture.edit("inventory.toml", "a = '1-2'", "a = '2'\nz = '1'");
+    fixture.refuses(RUN, &["cranes 1 over", "takeover = false"]);
+}
+
+/// With no list a console has no name, so the crane would know its controller by nothing.
+#[test]
+fn keys_are_not_replaced_while_a_cranes_list_comes_or_goes() {
+    let alone = "[centre.north.hosts]\na = '1-2'";
+    for (from, to) in [(alone, WITH_STANDBY), (WITH_STANDBY, alone)] {
+        let fixture = fleet_with(from);
+        fixture.edit(
+            "inventory.toml",
+            from,
+            &format!("{to}\n[[exception]]\ncranes = '1'\nkey_version = 1"),
+        );
+        fixture.refuses(RUN, &["key_version", "one after the other"]);
+    }
+}
+
+#[test]
+fn an_old_exception_gives_no_standby_the_controllers_key() {
+    let hosts = "[centre.north.hosts]\nw = '1'\n[centre.south.standby]\ns = '1'";
+    let fixture = fleet_with(&format!(
+        "{hosts}\n[[exception]]\ncranes = '1'\nconsoles = ['north.a', 'south.s']"
+    ));
+    fixture.edit(
+        "inventory.toml",
+        hosts,
+        "[centre.north.standby]\na = '1'\n[centre.south.hosts]\ns = '1'",
+    );
+    fixture.refuses(RUN, &["north.a", "the key of another console"]);
+}
+
+#[test]
+fn a_move_that_needs_a_take_says_so() {
+    let fixture = fleet_with(WITH_STANDBY);
+    let warns = |from, to| {
+        fixture.edit("inventory.toml", from, to);
+        let said = fixture.command(RUN).output().unwrap();
+        assert!(said.status.success());
+        String::from_utf8_lossy(&said.stderr).contains("hawser take")
+    };
+    assert!(!warns("a = '1-2'", "b = '1-2'"));
+    assert!(warns("b = '1-2'", "c = '1-2'\n[[exception]]\ncranes = '1'\nkey_version = 1"));
 }

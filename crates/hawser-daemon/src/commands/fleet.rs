@@ -32,8 +32,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let key = FleetKey::open(&key_file, output.is_empty())?;
 
     let plan = fleet::plan(&inventory, &key).map_err(in_inventory)?;
-    output.check(&plan.files).map_err(in_inventory)?;
-    warn(&plan.warnings.into_iter().map(in_inventory).collect::<Vec<_>>());
+    let needs_take = output.check(&plan.files).map_err(in_inventory)?;
+    warn(&plan.warnings.into_iter().chain(needs_take).map(in_inventory).collect::<Vec<_>>());
     if key.keep(&key_file)? {
         let advice = "Back it up, and copy it to no host.";
         eprintln!("Every secret of the fleet comes from {}. {advice}", key_file.display());
