@@ -12,7 +12,7 @@ Status: fixed
 
 **Test.** `a_new_id_gives_the_crane_to_no_other_console_and_nor_does_the_old_one_afterwards`, which failed before the fix. Its second half failed with the first form of the fix too, because the worker still remembered the old id's controller.
 
-**Cost.** A crane with a list needs a `take` after its id has changed. Every responder now makes its state directory at its start, if it can, with one link for each peer. If the key or the name changes together with the id, it is a new crane.
+**Cost.** A crane with a list needs a `take` after its id has changed. A state directory has one link for each peer. If the key or the name changes together with the id, it is a new crane.
 
 **The first case again:** the crane obeys nobody and raises `controller_unknown`, after a take and after a release.
 
@@ -23,3 +23,5 @@ A start under a new id that failed also released the crane, and a new id that on
 
 Now a crane that has a file of its own is released only if the other id's file shows a later command. Two ids that are seen running together are two connections from then on.
 Test: `another_id_that_runs_beside_a_crane_or_was_only_tried_does_not_release_it`, which failed before. The cost: the second of two such units needs one `take` at its first start.
+
+The first form also made the directory at every start, and `a_services_whole_life_needs_nothing_that_its_unit_forbids` failed. A crane with no list now makes the link with its first file: `a_new_id_undoes_no_release_of_a_crane_with_no_list`.

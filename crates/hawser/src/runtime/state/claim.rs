@@ -5,7 +5,7 @@
 //! Processes with one key are one end, and share that byte.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::{io, thread};
@@ -39,7 +39,7 @@ pub struct Claim {
 pub struct Taken(pub PathBuf);
 
 impl Claim {
-    /// There is none if the directory fails, which must not keep a crane from starting.
+    /// There is none if the directory is missing or fails, which must not keep a crane from starting.
     pub fn make(directory: &Path, config: &ConnectionConfig) -> Result<Option<Self>, Taken> {
         let key = hash(config.key.public().to_string()).cast_signed().rem_euclid(KEYS);
         // A supervisor keeps starting a process that was refused. It must not win while the other one restarts.
@@ -60,7 +60,6 @@ impl Claim {
     }
 
     fn lock(directory: &Path, byte: i64) -> io::Result<Self> {
-        fs::create_dir_all(directory)?;
         let (directory, mut open) = (directory.canonicalize()?, OPEN.lock());
         let locks = match open.get(&directory).and_then(Weak::upgrade) {
             Some(locks) => locks,

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -34,6 +34,8 @@ struct State {
     is_unsaved: bool,
     has_thread: bool,
     are_names_synced: bool,
+    /// A link to the file, which the next write makes.
+    link: Option<PathBuf>,
 }
 
 impl StateFile {
@@ -87,6 +89,10 @@ impl StateFile {
         self.state.lock().line.clone()
     }
 
+    pub fn link_when_written(&self, link: PathBuf) {
+        self.state.lock().link = Some(link);
+    }
+
     /// Starts to save a line, in the place of any that still waits.
     pub fn save(self: &Arc<Self>, line: Line) {
         let mut state = self.state.lock();
@@ -129,6 +135,10 @@ impl StateFile {
             self.state.lock().are_names_synced = false;
         }
         write(&self.path, line)?.sync_data()?;
+        let link = self.state.lock().link.take();
+        if let Some((name, link)) = self.path.file_name().zip(link) {
+            symlink(name, link).ok();
+        }
         if !self.state.lock().are_names_synced {
             sync_names(&self.path)?;
             self.state.lock().are_names_synced = true;

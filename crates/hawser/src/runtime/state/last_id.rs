@@ -21,7 +21,12 @@ const SEVERAL: &str = "several";
 
 /// Saves a release in `file` if the crane was last run under another id, and a command may have been given there that
 /// `file` does not know of. Returns whether it was. This waits for the disk.
-pub fn follow(peer: &PeerSettings, list: &List, file: &Arc<StateFile>, claim: &Claim) -> bool {
+pub fn follow(
+    peer: &PeerSettings,
+    list: &List,
+    file: &Arc<StateFile>,
+    claim: Option<&Claim>,
+) -> bool {
     let name = hash(format!("{} {}", peer.config.key.public(), peer.name));
     let link = file.path().with_file_name(format!("peer-{name:016x}"));
     let own = Path::new(file.path().file_name().unwrap_or_default());
@@ -29,7 +34,11 @@ pub fn follow(peer: &PeerSettings, list: &List, file: &Arc<StateFile>, claim: &C
         Ok(last) if last == own || last == Path::new(SEVERAL) => return false,
         other => other.ok(),
     };
-    let is_running = last.as_deref().and_then(id_of).is_some_and(|id| claim.is_held_by_another(id));
+    let is_running = last
+        .as_deref()
+        .and_then(id_of)
+        .zip(claim)
+        .is_some_and(|(id, it)| it.is_held_by_another(id));
     let control_in = |file: &StateFile| list.record(&file.line()?)?.control;
     // The release that the other id began with has the next term, and is no command.
     let is_news = |other: &ControlState| match control_in(file) {
@@ -42,7 +51,10 @@ pub fn follow(peer: &PeerSettings, list: &List, file: &Arc<StateFile>, claim: &C
     // Until the release is saved, only the old link keeps the next start from forgetting it.
     if commanded.is_none_or(|it| save_release(list, file, it.term.next())) {
         fs::remove_file(&link).ok();
-        symlink(if is_running { Path::new(SEVERAL) } else { own }, &link).ok();
+        // With no list, the directory is made only when there is something to save.
+        if symlink(if is_running { Path::new(SEVERAL) } else { own }, &link).is_err() {
+            file.link_when_written(link);
+        }
     }
     commanded.is_some()
 }

@@ -94,8 +94,8 @@ impl CraneState {
     pub fn open(peer: &PeerSettings) -> Result<Self, ConfigError> {
         let (list, file) = (List::of(peer), open_file(peer)?);
         let claim = claim_id(peer)?;
-        let follow = |(file, claim)| last_id::follow(peer, &list, file, claim);
-        let had_another_id = file.as_ref().zip(claim.as_ref()).is_some_and(follow);
+        let follow = |file| last_id::follow(peer, &list, file, claim.as_ref());
+        let had_another_id = file.as_ref().is_some_and(follow);
         let copy = match file.as_ref().filter(|_| peer.config.handover.is_some()) {
             Some(file) => BootCopy::open(&peer.config, file.path()),
             None => {
