@@ -16,7 +16,7 @@ Two other designs were dropped before they were built. To report that the source
 A plain queue inside the element would give a slow application old buffers in silence.
 
 **Tests.** `a_sink_that_waits_for_the_clock_costs_no_buffers` failed before, with 1 of 20 shown. `what_waits_for_a_slow_pipeline_is_lost_and_not_late` passed before too, and guards the other side.
-The sink in the test of the README's example now synchronises. No test covers the hand-over while the source reads ahead.
+The test of the README's example now plays it with a sink that synchronises, and with one that does not. No test covers the hand-over while the source reads ahead.
 
 **The first case.** `gst_readme.py`: none is lost, twice with `autovideosink` and once with `fakevideosink`. There was no real screen.
 
@@ -25,4 +25,13 @@ Before other sinks, the source looks for each buffer whether one has begun to sy
 
 ## The attack
 
-Nobody else has tried to break it yet.
+A tester attacked it, on real processes. These held: the first script; a take, a release and a restart while the source reads ahead; and `rtpbin`, `rtpjitterbuffer` and `multiqueue`. These did not, and are fixed:
+
+- **A regression.** Before an `input-selector` that had chosen another pad, the source panicked and ended the pipeline. A release build would have had undefined behaviour. GStreamer gives null for such a pad's links,
+  and the binding of `iterate_internal_links` does not check. The search for sinks now uses `forward`, which does. Test: `a_source_outlasts_a_time_in_which_a_selector_has_chosen_another`.
+- **A regression,** found by reading. The search never ended in a pipeline with a loop. It now visits each pad once. Test: `a_source_runs_in_a_pipeline_with_a_loop`.
+- A sink's `ts-offset` of 50 ms still cost a third of the packets, since it is in no latency event. The source now reads it from each sink. A negative one counts as zero. Test: `a_sink_with_an_offset_costs_no_buffers`.
+
+All three tests failed before. Nobody else has attacked these three fixes. A `clocksync` before a sink that does not synchronise still costs most of a burst, as numbered losses, like any slow element. The guide now asks for a `queue` there.
+
+As second reader, the tester found no changed test weaker, but asked for both kinds of sink in the README's test, and noted that the new test accepted 11 of 20. That one now also demands all of 4 buffers that are 500 ms apart.

@@ -18,4 +18,4 @@ timestamps never go back, so all later buffers got its stamp.
 
 ## The attack
 
-Nobody else has tried to break it yet.
+A tester attacked it together with [T10](bug-T10-gstreamer-sink-holds-the-source.md), on real processes. The first script held, and nothing was found against this fix.

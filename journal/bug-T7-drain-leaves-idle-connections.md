@@ -19,4 +19,5 @@ needs a longer `drain` than 5 s. That was not run.
 
 ## The attack
 
-Nobody else has tried to break it yet.
+A tester attacked it, on real processes, and found nothing. The first script held, and so did four idle drains and a rolling upgrade with 40 idle cranes.
+The tester noted that the test's lossy case checks only that the connection moves in time, and no message after it. That is still so.
