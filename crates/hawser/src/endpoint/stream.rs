@@ -109,7 +109,12 @@ impl Stream {
 
     /// [Closes](Self::close) the stream, and starts it again with the same settings. The other end sees a
     /// clean end and a new epoch. This handle stays closed, so use the one that it returns.
+    /// It fails if the stream is closed already.
     pub fn restart(&self) -> Result<Self, Error> {
+        if !self.is_open() {
+            let (peer, stream) = (self.peer().name().into(), self.name().into());
+            return Err(Error::NoStream { peer, stream });
+        }
         self.close();
         self.peer().start_stream(self.0.settings.clone())
     }
