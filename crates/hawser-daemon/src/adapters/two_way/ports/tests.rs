@@ -211,6 +211,26 @@ fn a_port_stays_bound_through_its_quarantine_and_no_longer() {
     hawser_testkit::eventually("it is free", || std::net::UdpSocket::bind(address).is_ok());
 }
 
+/// Each that is held takes a descriptor from the other peers, a port from the host, and time from the worker.
+#[test]
+fn of_many_clients_that_are_forgotten_at_once_only_the_first_512_are_held() {
+    let _host = Host::new();
+    let (held, start) = (HeldSockets::new(), now());
+    let forget_at = |at, port: u16| {
+        let socket = Socket::bind(([127, 0, 0, 1], port).into(), &Options::default()).unwrap();
+        held.hold(at, &socket);
+        socket.local_addr()
+    };
+    let is_free = |address: &SocketAddr| std::net::UdpSocket::bind(address).is_ok();
+    let burst = Vec::from_iter((2_100..2_700).map(|port| forget_at(start, port)));
+    // The child of another test may have a copy of a socket for a moment.
+    hawser_testkit::eventually("the last are free", || burst[512..].iter().all(is_free));
+    assert!(!burst[..512].iter().any(is_free));
+    let later = forget_at(start + TimeDelta::from_secs(1), 2_700);
+    hawser_testkit::eventually("the oldest gives way", || is_free(&burst[0]));
+    assert!(!is_free(&later) && !is_free(&burst[1]));
+}
+
 /// The two run at once, as in two containers on the host's network. Each takes over half of the ports.
 #[test]
 fn an_endpoint_with_another_table_uses_no_port_of_one_that_has_stopped() {
