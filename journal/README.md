@@ -102,9 +102,11 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [C3](bug-C3-empty-message-zero-target.md) | One empty message leaves the target rate at zero | fixed |
 | [C4](bug-C4-fragment-shares-its-symbol.md) | An unordered stream delivers wrong bytes if a long message shares a symbol | fixed |
 | [C5](bug-C5-stale-recoding-buffer.md) | After 12 idle days a relay cannot recode a stream | fixed |
+| [T33](bug-T33-recode-all-looks-like-loss.md) | A relay that recodes everything makes its path seem lossy | open |
 | [R1](bug-R1-send-at-overload.md) | `send_at` made an idle endpoint shed a whole stream | fixed |
 | [R2](bug-R2-reload-mixes-epochs.md) | A reload that replaces a peer mixes the old epoch with the new | fixed |
 | [R3](bug-R3-closing-receiver-drops-messages.md) | A reload of a receive stream drops messages and gives them no number | fixed |
+| [T30](bug-T30-unclean-end-leaves-no-number.md) | Messages get no number if an end leaves while its peer cannot be reached | open |
 | [R4](bug-R4-stop-drops-backlog.md) | A stop drops what waits in the gateway, and calls that clean | fixed |
 | [R5](bug-R5-gstreamer-pause.md) | `hawsersrc` handed over a message seconds late after a pause | fixed |
 | [T11](bug-T11-gstreamer-stamps-after-a-pause.md) | After a pause, `hawsersrc` had buffers shown seconds late | fixed |

@@ -717,3 +717,10 @@ That rule needs timely paths. In the first two, the findings that were read came
 
 **The rule for a refused take is now as strict as the documents.** It allows 100 ms and the longest round trip, 180 ms in all, from the instant at which the crane named another console. A take by the holder opens no such time.
 A console that has been told, or has been refused once, has no excuse. No step or seed of the older cases has changed, and all eight `takes-` cases held under it. Of six made-up records it judged each rightly. No second engineer has read this change yet.
+
+## 2027-01-06, at ceaafcab: a tester's leads
+
+A developer followed up what a tester had suspected on real processes. The bugs are [T30](bug-T30-unclean-end-leaves-no-number.md) and [T33](bug-T33-recode-all-looks-like-loss.md).
+
+**No bug: a sender's clean end beside a receiver's unclean one.** The sender's `clean` promises only that it sent no more. In all four runs one end left while the other could not be reached, and the receiver said that its end was not clean.
+The messages with no number are T30.
