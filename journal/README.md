@@ -137,6 +137,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [N15](bug-N15-report-outgrows-the-mtu.md) | A report outgrows the least MTU | fixed |
 | [N16](bug-N16-false-claims.md) | A false `min_delay` or `clock_error` can make messages silently late | fixed in part |
 | [N17](bug-N17-false-late.md) | Messages that were on time were reported as `late` | fixed in part |
+| [T31](bug-T31-held-link-looks-like-a-pause.md) | After a held link, a steady latency released messages early | fixed |
 | [X1](bug-X1-narrow-path-multiplies-packets.md) | Dropping long datagrams on one path triples the packets on every path | fixed in part |
 | [X2](bug-X2-forged-icmp.md) | One forged ICMP message makes a centre fragment a path for ten minutes | fixed in part |
 | [X3](bug-X3-local-user-blocks-take.md) | Any local user can stop `take`, `release` and `drain` (with H14 and A8) | fixed |

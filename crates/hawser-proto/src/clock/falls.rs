@@ -22,6 +22,8 @@ pub const WINDOW: TimeDelta = TimeDelta::from_secs(1);
 const PACKETS_IN_WINDOW: u32 = 25;
 /// So is one of this many packets in a row, if they differ by under a quarter of the rise. A longer route does that.
 const PACKETS_IN_STEP: u32 = 8;
+/// Packets that arrive over so many times as fast as they were sent are a queue that drains, and no longer route.
+const DRAIN_SPEED: u64 = 4;
 /// A fall is answered by the watched path's next echo, or by that of any report from this long after it.
 const PROMPT: TimeDelta = TimeDelta::from_millis(100);
 /// A path is no longer heard when its next control packet is this late.
@@ -69,6 +71,7 @@ struct Level {
 /// The latest ceilings, if they are close together and far above the level.
 #[derive(Clone, Copy, Debug)]
 struct Step {
+    first: Limit,
     least: Limit,
     most: Offset,
     packets: u32,
@@ -262,8 +265,9 @@ impl Level {
 
     fn follow_step(&mut self, ceiling: Limit) {
         let Some(level) = self.lowest(ceiling.at) else { return };
-        let alone = Step { least: ceiling, most: ceiling.offset, packets: 1 };
+        let alone = Step { first: ceiling, least: ceiling, most: ceiling.offset, packets: 1 };
         let longer = self.step.map(|step| Step {
+            first: step.first,
             least: ceiling.or_lower(Some(step.least)),
             most: step.most.max(ceiling.offset),
             packets: step.packets + 1,
@@ -271,7 +275,10 @@ impl Level {
         self.step = longer.into_iter().chain([alone]).find(|step| {
             step.least.offset - level > SUDDEN.max(4 * (step.most - step.least.offset))
         });
-        if let Some(step) = self.step.take_if(|step| step.packets == PACKETS_IN_STEP) {
+        let whole = self.step.take_if(|step| step.packets == PACKETS_IN_STEP);
+        let drains =
+            |first: Limit| (ceiling.at - first.at) * DRAIN_SPEED < ceiling.stamp() - first.stamp();
+        if let Some(step) = whole.filter(|step| !drains(step.first)) {
             (self.usual, self.least) = (Some(step.least), Some(step.least));
         }
     }

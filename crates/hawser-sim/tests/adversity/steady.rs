@@ -1,6 +1,7 @@
 //! A steady latency hides which path brought each message.
 
 use hawser_proto::{ConnectionEvent, Delivery, TimeDelta};
+use hawser_sim::scenario::{Action, CutDirection, Fault, Hop};
 
 use crate::rig::*;
 
@@ -76,6 +77,30 @@ fn a_radios_jitter_neither_moves_a_steady_latency_nor_makes_a_message_be_named_a
         assert!(held.iter().all(|&it| it < 2 * MS), "seed {seed}: {held:?}");
         assert!(!rig.history().messages.iter().any(|it| it.is_named_late), "seed {seed}");
     }
+}
+
+/// The control packets that come first after a hold are all late by much the same time, as on a longer route.
+#[test]
+fn a_link_that_is_held_and_then_drains_releases_no_message_early() {
+    let mut earliest = Vec::new();
+    for (paths, hold_s) in [(1, 0.25), (1, 0.5), (1, 1.0), (3, 0.25), (3, 0.5), (3, 1.0)] {
+        let mut setup = Setup::kestrel(1).losing(0.0).streams(1, 200);
+        setup.scenario.deadline_ms = 2_000.0;
+        setup.scenario.paths.truncate(paths);
+        for path in setup.scenario.paths.iter().map(|path| path.name.clone()) {
+            let (hop, direction) = (Hop::Far, CutDirection::Both);
+            let action = Action::Hold { path, hop, direction, hold_s, release_ms: 0.02 };
+            let for_s = Some(hold_s + 0.1);
+            setup.scenario.faults.push(Fault { action, at_s: 6.0, for_s, every_s: None });
+        }
+        let mut rig = setup.build();
+        rig.ends[CRANE].set_delivery(Delivery::Steady(TimeDelta::from_millis(1_900)));
+        let mut rig = rig.open();
+        rig.run(7 * SECOND);
+        let messages = rig.history().messages.iter().filter(|it| it.at > OPENED);
+        earliest.push(messages.filter_map(|it| Some(it.delivered_at? - it.at)).min().unwrap() / MS);
+    }
+    assert!(earliest.iter().all(|&ms| ms >= 1_890), "the least latencies are {earliest:?} ms");
 }
 
 /// One clean path, with a deadline of 10 s and a steady latency of 8 s.

@@ -1,0 +1,22 @@
+# T31. After a held link, a steady latency released messages early
+
+Status: fixed
+
+**How it showed.** A tester found it, on real processes. After a link had held its datagrams for 0.2 or 0.5 s, messages with a steady latency of 2 s left up to 0.67 s early.
+
+**The cause.** Eight control packets in a row that are all late by much the same time become a path's new level, since a longer route does that. So do the first eight of a long queue that drains at once.
+The rest of the queue then fell below that level, which looks like a hidden pause. The floor was lowered by nearly the whole hold, and it never rises again for messages that are already stamped.
+
+**The fix.** The eight packets make no level if they have arrived over four times as fast as they were sent. A longer route keeps their spacing.
+
+**Test,** which failed before: `a_link_that_is_held_and_then_drains_releases_no_message_early`. Of a latency of 1,900 ms, as little as 927 ms was left.
+
+**The first case.** On real processes, three paths were held for 0.48, 0.22 and 0.8 s. Before the fix 300 messages left over 100 ms early, one by 0.7 s, and 101 were lost. With it none was lost, and none left over 2 ms early.
+A third run of the tester's had messages about 0.1 s early, after a take with no hold and no claim about clocks. Its record is gone, and one more run of it on the old build had no early message. It is not explained.
+
+**Cost.** If a route grows and a hidden pause begins within the next two control packets, the pause is found later, by the echoes, if at all (reasoned). That is close to a case that [no fix can mend](bug-N11-hidden-pause.md#what-no-fix-can-mend).
+A queue that drains more slowly, or stands for over a second, can still look like a pause: see [N17](bug-N17-false-late.md).
+
+## The attack
+
+Nobody else has tried to break it yet.
