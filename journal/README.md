@@ -179,6 +179,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [D5](bug-D5-paused-streams-never-resume.md) | Paused streams never resume | fixed |
 | [D6](bug-D6-overloaded-receiver-keeps-nothing-whole.md) | An overloaded receiver keeps no stream whole | fixed |
 | [D7](bug-D7-sender-just-over-capacity-has-no-alarm.md) | A sender just over its capacity loses messages with no alarm | fixed |
+| [T32](bug-T32-starved-receiver-has-no-alarm.md) | A starved receiver with one peer missed nearly everything, with no alarm | fixed in part |
 | [D8](bug-D8-slow-streams-are-paused.md) | Slow streams are paused, in both directions | fixed |
 | [D9](bug-D9-relay-bars-an-honest-urgent-stream.md) | An overloaded relay bars an honest urgent stream | fixed |
 | [D10](bug-D10-idle-peers-keep-a-thread-overloaded.md) | Idle peers wake together and keep a thread overloaded | fixed in part |

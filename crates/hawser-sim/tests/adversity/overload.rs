@@ -55,6 +55,30 @@ fn a_thread_that_was_very_slow_for_two_seconds_resumes_every_stream() {
     }
 }
 
+/// With one peer it has nothing to pause, and its wait falls whenever it has shed enough.
+#[test]
+fn a_starved_receiver_with_one_peer_raises_the_alarm_within_a_second() {
+    let is_silent = |&(for_ms, every_ms): &(f64, f64)| {
+        let mut setup = Setup::one_clean_path(1).streams(1, 1_500);
+        setup = (1..16).fold(setup, |it, _| it.also(Direction::Forward, Priority::Normal));
+        setup.traffic.lengths = 100..=100;
+        setup.scenario.paths[FIBRE].rate_mbit = 1_000.0;
+        setup.scenario.receiver_thread = Some(ThreadKeys::default());
+        let mut rig = setup.open();
+        assert_eq!(rig.alarms(CRANE), []);
+        rig.thread_keys(End::Receiver).preempted = Some(Preempted { for_ms, every_ms });
+        rig.run(SECOND);
+        let is_silent = !rig.alarms(CRANE).contains(&Alarm::Overloaded);
+        let (missed, sent) = rig.missed(OPENED..OPENED + 800 * MS);
+        println!("{for_ms} of {every_ms} ms: {missed} of {sent} missed, silent: {is_silent}");
+        is_silent && missed > sent / 20
+    };
+    let shares = [(28.0, 32.0), (30.0, 32.0), (60.0, 64.0), (85.0, 100.0), (97.0, 100.0)];
+    assert_eq!(Vec::from_iter(shares.into_iter().filter(is_silent)), []);
+    let is_silent = is_silent(&(70.0, 100.0));
+    known_bug("T32", "no alarm", || assert!(!is_silent, "no alarm"));
+}
+
 /// On a host with other busy programs, a thread often gets too little of its core for a moment.
 #[test]
 fn a_thread_that_waits_for_its_core_for_a_moment_pauses_nothing() {
