@@ -228,7 +228,12 @@ fn the_last_stream_is_never_paused() {
     let mut scenario = port(End::Sender, 1, "", "");
     scenario.sender_thread.as_mut().unwrap().message_us = 1_000.0;
     let outcome = hawser_sim::run(&scenario);
-    assert!(outcome.report.breaches == 0 && alarms(&outcome, "this host") == 0, "{outcome}");
+    assert!(outcome.report.breaches == 0 && outcome.diagnostics.paused == 0, "{outcome}");
+    assert!(alarms(&outcome, "this host is overloaded") > 0, "{outcome}");
+
+    // Beside a second one, the count does show a pause.
+    scenario.streams[0].count = 2;
+    assert!(hawser_sim::run(&scenario).diagnostics.paused > 0);
 }
 
 #[test]

@@ -16,6 +16,8 @@ use crate::time::as_seconds;
 pub struct Diagnostics {
     /// Messages that a sender numbered, but put on no path.
     pub shed: u64,
+    /// Messages that a sender numbered while it had paused their stream.
+    pub paused: u64,
     /// Symbols that no path brought in time, and that FEC recovered.
     pub repaired: u64,
     /// How often a sender was woken by its timer.
@@ -60,6 +62,7 @@ pub struct PathDiagnostics {
 impl Diagnostics {
     pub(super) fn add_connection(&mut self, stats: &ConnectionStats) {
         self.shed += stats.senders.iter().map(|sender| sender.shed).sum::<u64>();
+        self.paused += stats.senders.iter().map(|sender| sender.paused).sum::<u64>();
         self.repaired += stats.receivers.iter().map(|receiver| receiver.repaired).sum::<u64>();
         self.over_budget += stats.over_budget;
         for (index, theirs) in stats.paths.iter().enumerate() {
