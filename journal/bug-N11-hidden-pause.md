@@ -261,3 +261,6 @@ Each of these cases has the same samples as a history with no pause, in which th
 
 - **Jitter covers a part of the pause,** up to the jitter's range. The samples are those of a lucky heartbeat, and of a way back that has as much more queue.
 - By reading: a pause that a grown delay masks needs 1.5 s of echoes. A blackout, an epoch's end or a pause of the sender in that time hides it, as in cases 1 and 3.
+
+**The report at once, and an overloaded relay.** The queue of such a relay makes falls, and each report added to its load. `cranes_gain_nothing_by_calling_their_video_urgent` then failed: the lying half gained 10.1%, against 8.1% before and a limit of 10.
+No such report is now sent through a relay that says that it is overloaded, as no filler is, and that test has its old figures. On such a path the window of 60 ms is back.
