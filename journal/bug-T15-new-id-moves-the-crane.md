@@ -25,3 +25,6 @@ Now a crane that has a file of its own is released only if the other id's file s
 Test: `another_id_that_runs_beside_a_crane_or_was_only_tried_does_not_release_it`, which failed before. The cost: the second of two such units needs one `take` at its first start.
 
 The first form also made the directory at every start, and `a_services_whole_life_needs_nothing_that_its_unit_forbids` failed. A crane with no list now makes the link with its first file: `a_new_id_undoes_no_release_of_a_crane_with_no_list`.
+
+A third tester found that a third id was a new crane again, once two had run together. It now starts as released, and the test above demands that.
+A crane whose id is put back, with no command in between, obeys its last controller again. That is intended. Once two ids have run together, each keeps its own controller, since nothing tells them from two connections.

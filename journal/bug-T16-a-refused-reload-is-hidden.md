@@ -14,3 +14,7 @@ Status: fixed
 **Tests.** `the_units_reload_fails_whenever_the_service_refuses_its_file`, and a last step in `the_operations_guide_does_what_it_says`. Both failed before the fix. They run the unit's commands; systemd itself was not run.
 
 **Cost.** One more command. `systemctl reload` now takes as long as the reload. A process from before an upgrade cannot answer, so it gets the signal, and the command only warns. `hawser fleet` still does not say beforehand which hosts need a restart.
+
+## The attack
+
+By another tester, on real processes. The fix held in 60 edits with racing reloads, and with paused, older and unprivileged services.

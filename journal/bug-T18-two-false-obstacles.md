@@ -19,3 +19,7 @@ The test is `a_console_does_not_blame_the_keys_when_its_idle_crane_dies`, which 
 
 A reply that has a valid MAC but cannot be read now gives `wrong_version`. Only the end says so, since the older relay cannot know.
 The test is `an_authentic_cookie_reply_that_is_too_short_is_of_another_version`, which failed before the fix. A short reply now costs one MAC, as a whole one does.
+
+## The attack
+
+By another tester, on real processes. The fix held in a dead idle crane, a paused crane and an older relay.

@@ -21,3 +21,6 @@ By a second tester, on real processes. With the edit that the error asks for, th
 
 - **An old exception gave number 0, and so the controller's key, to a standby that came back.** That is refused now. Test: `an_old_exception_gives_no_standby_the_controllers_key`.
 - **Once a standby had become the host, the next move left the crane released,** as in [T27](bug-T27-move-with-new-keys-needs-a-take.md). That is the safe outcome, and `hawser fleet` now says that a `take` is needed. Test: `a_move_that_needs_a_take_says_so`.
+
+A third tester played all those cases again, and followed each error's remedy. They held. It found that `keeps_the_consoles` had become weaker, since it allowed any warning; it now allows only that of a `take`, where the old host has gone.
+There is no warning when a standby that is in control is removed or renamed, because the inventory does not know who is. The crane then counts as released, as the guide says.

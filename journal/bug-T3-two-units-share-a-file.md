@@ -26,3 +26,8 @@ By a second tester, on real processes. It found two faults. Each now has a test 
 - **A reload that was refused for its id first ended the connection,** for 2.2 s. The ids are now taken before anything stops. Test: `a_reload_to_an_id_that_another_crane_has_changes_nothing`.
 
 Not covered: `hawser check` does not compare two units' ids, and two endpoints of one process do not refuse each other.
+
+## The second attack
+
+A third tester found that both of those faults are mended. **But the fix had come undone for a crane with no list whose directory did not exist yet,** when [T15](bug-T15-new-id-moves-the-crane.md) stopped making it. The test had been given the directory, which hid that.
+The test is as it was again, and the directory is made, unless its name ends in `.state`: such a one belongs to one file. Two units that name the same missing `NAME.state` are not kept apart at their first start.

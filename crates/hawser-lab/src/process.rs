@@ -54,7 +54,8 @@ impl Process {
         let mut command = guarded(program, clock_ahead_s);
         command.args([service, "/dev/stdin"]).stdin(file);
         // Such a file has no directory beside it, and one that is inherited would be shared with other labs.
-        let state = env::temp_dir().join(format!("hawser-lab-{:016x}", fastrand::u64(..)));
+        // With that ending, it is made only if there is something to save.
+        let state = env::temp_dir().join(format!("hawser-lab-{:016x}.state", fastrand::u64(..)));
         command.env("STATE_DIRECTORY", &state);
         Ok(Self { name, command, child: None, earlier: Reading::default(), state: Some(state) })
     }

@@ -321,9 +321,12 @@ fn keeps_the_consoles(fixture: &Fixture, from: &str, to: &str) {
     let error = String::from_utf8(refusal.stderr).unwrap();
     let exception = &error[error.find("[[exception]]").expect(&error)..];
     fixture.write("inventory.toml", &format!("{}\n{exception}", fixture.read("inventory.toml")));
-    // It warns if the old host has gone.
-    assert!(fixture.command(RUN).output().unwrap().status.success());
-    let after = consoles(fixture);
+    let said = fixture.command(RUN).output().unwrap();
+    let (errors, after) = (String::from_utf8(said.stderr).unwrap(), consoles(fixture));
+    // The only warning is that of a `take`, when the old host has gone.
+    let warnings = usize::from(!after.contains_key("north.a"));
+    assert!(said.status.success(), "{errors}");
+    assert_eq!(["warning", "hawser take"].map(|it| errors.matches(it).count()), [warnings; 2]);
     assert!(after.keys().any(|name| before.contains_key(name)));
     assert!(after.iter().all(|(name, it)| before.get(name).is_none_or(|old| old == it)));
 }

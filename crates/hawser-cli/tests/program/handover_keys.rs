@@ -97,7 +97,6 @@ fn another_connection_with_the_same_id_does_not_start_in_a_cranes_directory() {
     fixture.write("other.toml", &other.replace("crane.key", "other.key").replace(":7320", ":7321"));
     fixture.write("twin.toml", &other.replace(":7320", ":7322"));
     for [first, second] in [["crane", "other"], ["other", "crane"], ["twin", "other"]] {
-        fs::create_dir(fixture.path("state")).unwrap();
         let first = fixture.start(&format!("endpoint {first}.toml"));
         let second = format!("endpoint {second}.toml");
         let mut program = Program(fixture.command(&second).spawn().unwrap());
@@ -111,7 +110,6 @@ fn another_connection_with_the_same_id_does_not_start_in_a_cranes_directory() {
     }
 
     // With one key they are one end, as when a higher generation takes over. Another id has its own file.
-    fs::create_dir(fixture.path("state")).unwrap();
     let _twin = fixture.start("endpoint twin.toml");
     fixture.write("rival.toml", &other);
     let _rival = fixture.start("endpoint rival.toml");
@@ -190,6 +188,11 @@ fn another_id_that_runs_beside_a_crane_or_was_only_tried_does_not_release_it() {
         drop(crane);
         assert_eq!(next_named(&fixture.start("endpoint crane.toml")).as_deref(), Some("south"));
         assert!(fixture.read("state/controller-18").contains("released"));
+
+        // Nor is a third id a new crane.
+        fixture.edit("twin.toml", "id = 18", "id = 19");
+        drop(fixture.start("endpoint twin.toml"));
+        assert!(fixture.read("state/controller-19").contains("released"));
     }
 }
 
@@ -216,10 +219,11 @@ fn a_reload_to_an_id_that_another_crane_has_changes_nothing() {
 fn a_new_id_undoes_no_release_of_a_crane_with_no_list() {
     let Some(()) = in_own_network() else { return };
     let fixture = files_with_no_list();
+    fixture.edit("crane.toml", "state_directory", "#");
     let [crane, north] = ["crane", "north"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
     crane.wait_for(|it| matches!(it, Event::NewEpoch { .. }));
     fixture.run(&command("release", &north));
     fixture.edit("crane.toml", "id = 17", "id = 18");
     crane.reload().unwrap();
-    assert!(fixture.read("state/controller-18").contains("released"));
+    assert!(fixture.read("crane.state/controller-18").contains("released"));
 }

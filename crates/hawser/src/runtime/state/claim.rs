@@ -5,7 +5,7 @@
 //! Processes with one key are one end, and share that byte.
 
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::{io, thread};
@@ -46,6 +46,10 @@ impl Claim {
         let refusal = directory.join(format!("refused-{}-{key:08x}", config.id));
         if refusal.exists() {
             return Err(Taken(refusal));
+        }
+        // `NAME.state` belongs to one file, and is made only when there is something to save.
+        if directory.extension().is_none_or(|it| it != "state") {
+            fs::create_dir_all(directory).ok();
         }
         for tried in 0..LOCK_TRIES as u32 {
             match Self::lock(directory, i64::from(config.id.0) * KEYS + key) {

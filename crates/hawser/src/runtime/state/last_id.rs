@@ -31,15 +31,24 @@ pub fn follow(
     let link = file.path().with_file_name(format!("peer-{name:016x}"));
     let own = Path::new(file.path().file_name().unwrap_or_default());
     let last = match fs::read_link(&link) {
-        Ok(last) if last == own || last == Path::new(SEVERAL) => return false,
+        Ok(last) if last == own => return false,
         other => other.ok(),
     };
+    let control_in = |file: &StateFile| list.record(&file.line()?)?.control;
+    let is_binding = |it: &ControlState| it.controller.is_none() || peer.config.handover.is_some();
+    if last.as_deref() == Some(Path::new(SEVERAL)) {
+        // A new id may follow any of them.
+        let names = fs::read_dir(link.with_file_name("")).into_iter().flatten().flatten();
+        let others = names.map(|it| it.path()).filter(|it| id_of(it).is_some());
+        let mut controls = others.filter_map(|it| control_in(&StateFile::open(it)));
+        let commanded = control_in(file).is_none().then(|| controls.find(is_binding)).flatten();
+        return commanded.map(|it| save_release(list, file, it.term.next())).is_some();
+    }
     let is_running = last
         .as_deref()
         .and_then(id_of)
         .zip(claim)
         .is_some_and(|(id, it)| it.is_held_by_another(id));
-    let control_in = |file: &StateFile| list.record(&file.line()?)?.control;
     // The release that the other id began with has the next term, and is no command.
     let is_news = |other: &ControlState| match control_in(file) {
         Some(own) => !is_running && other.term.0.wrapping_sub(own.term.next().0).cast_signed() > 0,
@@ -47,7 +56,7 @@ pub fn follow(
     };
     let commanded = last
         .and_then(|it| control_in(&StateFile::open(link.with_file_name(it))))
-        .filter(|it| is_news(it) && (it.controller.is_none() || peer.config.handover.is_some()));
+        .filter(|it| is_news(it) && is_binding(it));
     // Until the release is saved, only the old link keeps the next start from forgetting it.
     if commanded.is_none_or(|it| save_release(list, file, it.term.next())) {
         fs::remove_file(&link).ok();
@@ -69,5 +78,5 @@ fn save_release(list: &List, file: &Arc<StateFile>, term: Term) -> bool {
 }
 
 fn id_of(file: &Path) -> Option<u32> {
-    file.to_str()?.rsplit_once('-')?.1.parse().ok()
+    file.file_name()?.to_str()?.strip_prefix("controller-")?.parse().ok()
 }
