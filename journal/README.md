@@ -59,6 +59,7 @@ Figures are of the commit that each entry names, or of the time that it was writ
 | [review-of-0.2](review-of-0.2.md) | An attack on the endpoint, trunks, overload and the controller: seven findings, and a second reading of the changed tests. |
 | [handover](handover.md) | The crane decides who controls it, and a model checker runs the rules. H1 and H2 changed what it does with its disk. |
 | [bars-of-0.2](bars-of-0.2.md) | What 0.2 had reached in speed and scale, before the work on its bugs. |
+| [mixed-builds](mixed-builds.md) | Relays first, then the consoles, then the crane: which mixes of builds were tried. |
 
 ## The bugs
 
@@ -97,6 +98,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [T15](bug-T15-new-id-moves-the-crane.md) | A new id gives the crane to its first console | fixed |
 | [T17](bug-T17-all-leaves-cranes-out.md) | `release --all` leaves out the cranes that have no standby | fixed |
 | [T27](bug-T27-move-with-new-keys-needs-a-take.md) | The guide leaves out a take after a move with new keys | fixed |
+| [T28](bug-T28-restart-races-the-takeover.md) | A controller that restarts just in time loses the crane | fixed |
 | [C1](bug-C1-sender-paused.md) | After the sender's clock stood still, old messages were delivered as fresh | fixed |
 | [C2](bug-C2-unordered-message-twice.md) | An unordered stream can deliver a message twice | fixed |
 | [C3](bug-C3-empty-message-zero-target.md) | One empty message leaves the target rate at zero | fixed |
@@ -158,8 +160,6 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [T23](bug-T23-two-way-replies-never-come.md) | Three ways in which two-way replies never come | fixed in part |
 | [T18](bug-T18-two-false-obstacles.md) | Two `obstacle` lines name a false cause | fixed |
 | [T22](bug-T22-source-ends-on-an-old-epoch.md) | `end-with-sender` ends on an old epoch | fixed |
-| [T28](bug-T28-restart-races-the-takeover.md) | A controller that restarts just in time loses the crane | fixed |
-| [T29](bug-T29-overloaded-crane-is-silent.md) | An overloaded sender with one peer raises no alarm, and keeps no stream whole | fixed in part |
 | [O3](bug-O3-latency-cut-to-deadline.md) | A steady latency was cut to the sender's deadline, with no alarm | fixed |
 | [O4](bug-O4-false-diagnoses.md) | False diagnoses: `deadline_missed` for a tunnel's own drops, and the costs of only the first peer | fixed |
 | [O5](bug-O5-hostile-cranes-take-a-thread.md) | Hostile cranes get their neighbours paused, or take a thread together | fixed in part |
@@ -180,6 +180,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [D6](bug-D6-overloaded-receiver-keeps-nothing-whole.md) | An overloaded receiver keeps no stream whole | fixed |
 | [D7](bug-D7-sender-just-over-capacity-has-no-alarm.md) | A sender just over its capacity loses messages with no alarm | fixed |
 | [T32](bug-T32-starved-receiver-has-no-alarm.md) | A starved receiver with one peer missed nearly everything, with no alarm | fixed in part |
+| [T29](bug-T29-overloaded-crane-is-silent.md) | An overloaded sender with one peer raises no alarm, and keeps no stream whole | fixed in part |
 | [D8](bug-D8-slow-streams-are-paused.md) | Slow streams are paused, in both directions | fixed |
 | [D9](bug-D9-relay-bars-an-honest-urgent-stream.md) | An overloaded relay bars an honest urgent stream | fixed |
 | [D10](bug-D10-idle-peers-keep-a-thread-overloaded.md) | Idle peers wake together and keep a thread overloaded | fixed in part |
