@@ -58,6 +58,9 @@ With no stall the mean is the simulator's. P8 was broken even then, by one video
 `slow-alone` missed 0.08 to 0.12% in the second run (51 stalls), and 2.7 to 3.0% against 2.4 to 2.7% in the pair (15 and 14 stalls). With the last change of K1 and 7 stalls it held, at 0.010% or less.
 P9 is broken only for the streams with no claim about delays, which is [U3](bug-U3-long-cut-with-no-claim.md).
 
+At ceaafcab a tester cut the fibre for 45 s, with 2,000 messages a second and radios that were out for 5% of the time, in fades of a fixed length. Those of 10, 20, 40 and 100 ms cost 0.023, 0.128, 0.144 and 0.508%, in one run each.
+So the 99.9% in fades of 20 ms is shown only in the simulator.
+
 ## The attack
 
 Only read, with nothing found: the added repairs stop for an overload and for 30 s after congestion. [K1](bug-K1-slow-stream-misses-in-bursts.md#the-attack) has the rest.
