@@ -120,10 +120,10 @@ impl ObjectImpl for Sink {
         static PROPERTIES: LazyLock<Vec<ParamSpec>> = LazyLock::new(|| {
             let figure =
                 |name, blurb| glib::ParamSpecUInt64::builder(name).blurb(blurb).read_only().build();
-            // With an encoder named, 99.7% of the frames were whole on two radios of 4 Mbit/s, at
-            // 1.6 Mbit/s of video. It is off by default, because the sink cannot know which element
-            // it may steer. Name one wherever the paths can carry less than the video. See
-            // journal/target-rate.md.
+            // In the simulator, with video that followed the rate as a named encoder does, 99.7% of
+            // the frames were whole on two radios of 4 Mbit/s, at 1.6 Mbit/s of video. It is off by
+            // default, because the sink cannot know which element it may steer. Name one wherever
+            // the paths can carry less than the video. See journal/target-rate.md.
             let encoder = glib::ParamSpecString::builder("encoder")
                 .blurb("The name of an encoder whose `bitrate` is to follow the target rate, up to its own value")
                 .mutable_ready();

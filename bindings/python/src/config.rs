@@ -65,6 +65,8 @@ struct PathConfig {
     // Off by default: `PathEntry::shared_interface` says why, and when to turn it on. See
     // journal/modems.md.
     shared_interface: bool,
+    // Off by default: `PathEntry::dscp` says why, and when to turn it on. No journal entry is about
+    // it.
     dscp: Option<u8>,
     ecn: bool,
 }

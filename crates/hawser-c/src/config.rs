@@ -106,6 +106,8 @@ pub struct hawser_path_config {
     /// The same from responder to initiator; by default `min_delay_us`.
     pub min_delay_back_us: u32,
     /// The DSCP to mark datagrams with, below 64.
+    // Off by default: `PathEntry::dscp` says why, and when to turn it on. No journal entry is about
+    // it.
     pub dscp: u8,
     /// The path is meant to leave by the same interface as others that say so.
     // Off by default: `PathEntry::shared_interface` says why, and when to turn it on. See
@@ -115,7 +117,7 @@ pub struct hawser_path_config {
     // On, a path works through a network that drops ECN-capable datagrams. The gain was not
     // measured. It is off by default, so that a full router can mark datagrams and need not drop
     // them. Turn it on only for such a network, at both ends and in the relays. See
-    // journal/bug-F4-ecn-test-marks-nothing.md.
+    // journal/worse-than-copies.md.
     pub no_ecn: bool,
     /// The local IP address to send from.
     pub bind: *const c_char,

@@ -37,6 +37,8 @@ pub struct ConnectionConfig {
     pub generation: u32,
     /// The operator's claim that this host's wall clock is within this much of true time. It is
     /// used only if both ends make it.
+    // Off by default: `PeerEntry::clock_error` says why, and when to turn it on. See
+    // journal/clock-claims.md.
     pub clock_error: Option<TimeDelta>,
     /// The time between control packets while there is nothing to send, within [`KEEP_ALIVE_RANGE`].
     pub keep_alive: TimeDelta,
@@ -63,8 +65,12 @@ impl From<PublicKey> for PeerKey {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Handover {
     /// At a console: it starts as a standby, and so does not ask for control until it is commanded to.
+    // Off by default: `PeerEntry::standby` says why, and when to turn it on. See
+    // journal/handover.md.
     pub standby: bool,
     /// At the responder: a standby gets control by itself once the controller has been silent for this long.
+    // Off by default: `PeerEntry::takeover_after` says why, and when to turn it on. See
+    // journal/handover.md.
     pub takeover_after: Option<TimeDelta>,
 }
 
@@ -118,9 +124,10 @@ pub enum Delivery {
     Unordered,
     /// In order, and not before the message has this age by the clock bound: a jitter buffer. A
     /// message that arrives later is still delivered until its deadline.
-    // Through a cut of the fibre, the latency then varied by 0.16 ms at p99, against 33 to 34 ms in
-    // order. It is off by default, because every message waits that long. Choose it for an
-    // application that needs even spacing and has no buffer of its own. See journal/library.md.
+    // Through a cut of the fibre, the latency then varied by 0.16 ms at p99 in the simulator, or by
+    // 0.5 to 0.9 with no `min_delay`, against 33 to 34 ms in order. It is off by default, because
+    // every message waits that long. Choose it for an application that needs even spacing and has
+    // no buffer of its own. See journal/library.md.
     Steady(TimeDelta),
 }
 
@@ -186,6 +193,8 @@ pub struct PathConfig {
     pub mtu: u16,
     /// The operator's claim of the minimum one-way delay from initiator to responder. Zero means no
     /// claim.
+    // Off by default: `PathEntry::min_delay` says why, and when to turn it on. See
+    // journal/clock-claims.md.
     pub min_delay: TimeDelta,
     /// The same from responder to initiator.
     pub min_delay_back: TimeDelta,
@@ -235,8 +244,12 @@ pub struct Redundancy {
     /// The scheduling policy. By default it [follows the deadline](Policy::for_deadline).
     pub policy: Option<Policy>,
     /// The fraction of messages that may miss the deadline with one path cut.
+    // Off by default: `SendEntry::target_miss` says why, and when to turn it on. See
+    // journal/redundancy-that-sets-itself.md.
     pub target_miss: Option<f64>,
     /// The overhead budget: the most bytes on the wire for each byte of messages.
+    // Off by default: `SendEntry::budget` says why, and when to turn it on. See
+    // journal/redundancy-that-sets-itself.md.
     pub budget: Option<f64>,
 }
 
@@ -246,8 +259,15 @@ pub enum Policy {
     /// Sources and repairs, spread over the paths in proportion to their rates.
     Proportional,
     /// A copy of every source on every path, with no FEC. It is the baseline for comparisons.
+    // It needs no decoding, and misses less on a few networks. It is off by default, because it
+    // mostly misses far more for as many bytes. Turn it on to compare, or where `hawser sim` shows
+    // that it does better. See journal/worse-than-copies.md.
     Copies,
     /// As little as possible on the slower paths while the fastest path is healthy.
+    // With all paths up, it sent 1.21 bytes for each byte in the simulator, against 2.81. It is off
+    // by default under a deadline of 250 ms, because a cut must then be noticed and made good in
+    // time: ten cuts cost 0.012%, against 0.009%. Turn it on where bytes on the slower paths are
+    // dear. See journal/redundancy-that-sets-itself.md.
     Lean,
 }
 
@@ -312,12 +332,17 @@ pub enum Recode {
     #[default]
     Fitted,
     /// Nothing: the relay only forwards.
+    // It saves the relay's time for recoding; the gain is not recorded. It is not the default,
+    // because behind a thin first hop 106 to 130 messages of 960,000 were then missed, against 0 to
+    // 21. Choose it to compare, or if every sender's own hop has room. See
+    // journal/code-variants.md.
     Off,
     /// Replaces each source or repair by a new combination of the last `window` packets. This is
     /// the heaviest load for a relay, and is meant for capacity planning.
     // It gains a stream nothing that was measured. It is off by default, because it takes 2 to 18
     // cores for 500,000 packets a second, and leaves the receiver nothing to check before decoding.
-    // Turn it on only to size a relay. See journal/code-variants.md.
+    // It also makes its path seem lossy. Turn it on only to size a relay. See
+    // journal/code-variants.md and journal/bug-T33-recode-all-looks-like-loss.md.
     All {
         /// The number of packets in each combination.
         window: u16,

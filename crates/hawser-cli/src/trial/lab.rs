@@ -146,6 +146,9 @@ struct Options {
     #[arg(long, value_name = "N")]
     relays: Option<usize>,
     /// Give every shared hop this MTU, such as 9000 for jumbo frames
+    // With jumbo frames, a run took 2% less processor time. It is off by default, because few
+    // networks carry them from end to end. Turn it on to size hosts on one that does. See
+    // journal/endpoint-speed.md.
     #[arg(long, value_name = "N")]
     shared_mtu: Option<u16>,
     /// Cut the streams and every pool into this many blocks, each with only its own relays

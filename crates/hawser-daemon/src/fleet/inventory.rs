@@ -63,8 +63,12 @@ pub struct Pool {
     pub rate: Rate,
     pub mtu: Option<u16>,
     /// In either direction.
+    // Off by default: `PathEntry::min_delay` says why, and when to turn it on. See
+    // journal/clock-claims.md.
     #[serde(default, with = "text::optional")]
     pub min_delay: Option<TimeDelta>,
+    // Off by default: `PathEntry::dscp` says why, and when to turn it on. No journal entry is about
+    // it.
     pub dscp: Option<u8>,
     pub ecn: Option<bool>,
     pub centre_interface: Option<String>,
@@ -72,6 +76,8 @@ pub struct Pool {
     /// These three are for each relay.
     pub threads: Option<NonZeroUsize>,
     pub max_connections: Option<NonZeroUsize>,
+    // Off by default: `RelayFile::max_rate` says why, and when to turn it on. No journal entry is
+    // about it.
     #[serde(default, with = "text::optional")]
     pub max_rate: Option<Rate>,
     /// Tokens are issued under this version of the pool's secret.
@@ -125,6 +131,8 @@ pub struct Stream {
     // journal/target-rate.md.
     #[serde(default)]
     pub feedback: bool,
+    // The other modes are off by default: `Delivery` says why, and when to choose each. See
+    // journal/library.md.
     #[serde(default, with = "text::optional")]
     pub delivery: Option<Delivery>,
 }
@@ -147,6 +155,8 @@ pub struct TwoWay {
     pub priority: Option<Priority>,
     #[serde(default, with = "text::optional")]
     pub policy: Option<Policy>,
+    // The other modes are off by default: `Delivery` says why, and when to choose each. See
+    // journal/library.md.
     #[serde(default, with = "text::optional")]
     pub delivery: Option<Delivery>,
 }

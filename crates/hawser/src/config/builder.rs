@@ -246,6 +246,8 @@ impl PathBuilder {
     }
 
     /// The DSCP to mark datagrams with, 0 to 63.
+    // Off by default: `PathEntry::dscp` says why, and when to turn it on. No journal entry is about
+    // it.
     pub fn dscp(mut self, dscp: u8) -> Self {
         self.entry.dscp = Some(dscp);
         self

@@ -91,10 +91,11 @@ pub struct PeerEntry {
     // journal/handover.md.
     pub standby: Option<bool>,
     /// At the responder: a standby takes over once the controller has been silent for this long.
-    // On, a crane whose console has died gets a standby 0.3 to 0.6 s after this time, with no
-    // command. It is off by default, because the crane then changes hands with no person deciding
-    // it. Turn it on only if every standby is ready to drive at any moment. See
-    // journal/handover.md, and docs/handover.md for the figure.
+    // On, a crane whose console has died gets a standby about 0.3 to 0.6 s after this time, with no
+    // command, or up to a `keep_alive` later if it was idle. It is off by default, because the
+    // crane then changes hands with no person deciding it. Turn it on only if every standby is
+    // ready to drive at any moment. See journal/handover.md and
+    // journal/bug-T28-restart-races-the-takeover.md.
     #[serde(default, with = "text::optional")]
     pub takeover_after: Option<TimeDelta>,
     /// Where a responder saves who is in control, and a console its term. By default systemd's `StateDirectory`, or else
