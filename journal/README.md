@@ -222,7 +222,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [K10](bug-K10-video-misses-in-fades-of-15-ms.md) | The main case misses 0.13 to 0.17% in fades of 15 and 20 ms | fixed in part |
 | [K11](bug-K11-silent-stream-costs-the-video.md) | A silent stream with a short deadline costs the video 0.3% | fixed |
 | [K12](bug-K12-dropping-relay-under-a-budget.md) | Under a budget, a relay that drops data is worse than its cut | fixed in part |
-| [K13](bug-K13-brief-loss-under-a-budget.md) | Under a budget, a brief loss on the best path costs messages for 10 s | fixed |
+| [K13](bug-K13-brief-loss-under-a-budget.md) | Under a budget, a brief loss on the best path costs messages for 10 s | fixed in part |
 | [F1](bug-F1-x264-test-races-the-next-shower.md) | The GStreamer test raced the example's next shower | fixed |
 | [F2](bug-F2-short-stall-makes-a-relay-refuse.md) | A stall of 30 ms made a relay refuse honest connections | fixed |
 | [F3](bug-F3-low-rate-is-tried-again-quickly.md) | On a slow path, a rate that had failed twice was approached quickly | fixed |

@@ -1,6 +1,6 @@
 # K13. Under a budget, a brief loss on the best path costs messages for 10 s
 
-Status: fixed
+Status: fixed in part
 
 **How it showed.** The second reader of K12's fix found it, in the simulator. With a `budget` of 1.3, the fibre loses 30% for half a second. Afterwards about 3.7% of the messages miss, on a radio that loses 5% in bursts. With a cut in place of the loss, next to none does. So this breaks P27.
 It came with the fix of [K2](README.md#the-bugs): 2b92335 misses 6 of 64,000, and 05bc39f0 2,527. With no budget, none is missed. The file of K12 has the other figures.
@@ -32,3 +32,21 @@ These are 240 random mixes that were drawn after the fix was written. They have 
 
 **Tried.** To forgive the mark once the short-term loss is low. The file then missed 1.2%, and `found/k12-*` failed: a relay that goes on dropping looks healed as soon as it gets no data.
 To keep the mark wherever the forecast says that the other path is enough. That changed nothing in 240 mixes.
+
+## The attack
+
+A tester attacked it, on real processes. With four losses of half a second, 14 or 18 s apart, the fourth cost 2.2 to 5.3%, as before the fix.
+A relapse was counted from the end of the mark, which lasts 10 s although the path has passed. So any fault within 20 s made the wait longer.
+
+**Fix.** A fault is a relapse only within 10 s of the last time that the path had not passed. Nothing changes in the first 10 s after a path's first mark, or with no budget.
+
+**Test.** `found/k13-losses-14-s-apart` missed 4.8% before, and none now. Three more seeds missed 3.0 to 6.0%, and now as much as with cuts: at most one message.
+
+**The first case.** The tester's script ran three times, and the second, third and fourth faults cost nothing. In one run the first fault cost 106 of 6,880, because the fibre stayed out for 7 s.
+That was not traced. It was on a busy machine, and too early for this change to act.
+
+**Cost.** A relay that behaves for 10 s after each pass begins again with no wait. Of 90 random mixes of 50 s under a budget, 55 with pulses 9 to 17 s apart, four are clearly better and none clearly worse.
+Nobody else has attacked this change.
+
+**Still open** (`open/k13-*`). Faults within 10 s of the path's return are still relapses. At one every 7 s, the fourth costs 0.4 to 4.9% on four seeds, and a cut at most 0.05%.
+The sender cannot tell them from a relay that passes only the probes. No remedy was built. A lead is to let time in use with no loss shorten the wait.

@@ -24,6 +24,8 @@ pub struct Probation {
     /// When the path was last taken to drop much.
     marked_at: Option<Time>,
     was_marked: bool,
+    /// When it was last marked and had not passed. A new fault long after that is no relapse.
+    out_at: Time,
     data_loss: f64,
     has_passed: bool,
     hold_down: TimeDelta,
@@ -44,13 +46,18 @@ impl Probation {
         let (sent, lost) = (data_packets as f64, lost.min(data_packets) as f64);
         self.data_loss = ((self.data_loss * MEMORY + lost) / (MEMORY + sent)).min(FIRST_LOSS);
         if !was_marked || (self.has_passed && self.data_loss >= RELAPSE_LOSS) {
-            self.begin(now, (self.hold_down * HOLD_DOWN_GROWTH).clamp(MIN_HOLD_DOWN, FAULT_MEMORY));
+            let longer = (self.hold_down * HOLD_DOWN_GROWTH).clamp(MIN_HOLD_DOWN, FAULT_MEMORY);
+            let is_relapse = now - self.out_at <= FAULT_MEMORY;
+            self.begin(now, if is_relapse { longer } else { TimeDelta::ZERO });
+        }
+        if !self.has_passed {
+            self.out_at = now;
         }
         self.has_passed |= now >= self.held_until && self.data_loss < PASSING_LOSS;
     }
 
     fn begin(&mut self, now: Time, hold_down: TimeDelta) {
-        (self.data_loss, self.has_passed) = (FIRST_LOSS, false);
+        (self.data_loss, self.has_passed, self.out_at) = (FIRST_LOSS, false, now);
         (self.hold_down, self.held_until) = (hold_down, now + hold_down);
     }
 
