@@ -159,6 +159,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [T19](bug-T19-a-new-class-restarts-the-others.md) | A new tunnel class restarts every class behind it | fixed |
 | [T23](bug-T23-two-way-replies-never-come.md) | Three ways in which two-way replies never come | fixed in part |
 | [T18](bug-T18-two-false-obstacles.md) | Two `obstacle` lines name a false cause | fixed |
+| [T34](bug-T34-wrong-key-blames-a-rival.md) | A console that is restarted with a wrong key blames a rival | fixed |
 | [T22](bug-T22-source-ends-on-an-old-epoch.md) | `end-with-sender` ends on an old epoch | fixed |
 | [O3](bug-O3-latency-cut-to-deadline.md) | A steady latency was cut to the sender's deadline, with no alarm | fixed |
 | [O4](bug-O4-false-diagnoses.md) | False diagnoses: `deadline_missed` for a tunnel's own drops, and the costs of only the first peer | fixed |

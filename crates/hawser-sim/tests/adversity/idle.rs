@@ -133,6 +133,21 @@ fn a_console_does_not_blame_the_keys_when_its_idle_crane_dies() {
     }
 }
 
+/// Its relay refuses it for a moment, in favour of its last process.
+#[test]
+fn a_console_that_restarts_with_a_wrong_key_blames_no_rival() {
+    for keep_alive_ms in [250, 1_000, 5_000] {
+        let mut rig = idle(Setup::one_clean_path(1), keep_alive_ms);
+        let config = &mut rig.ends[CONSOLE].config;
+        config.peers[0].key = config.key.public();
+        rig.start(CONSOLE);
+        rig.run(1_500 * MS);
+        let obstacle = rig.connection(CONSOLE).stats().paths[FIBRE].obstacle;
+        assert_eq!(obstacle, Some(Obstacle::NoHandshake), "at {keep_alive_ms} ms");
+        assert_eq!(rig.alarms(CONSOLE), []);
+    }
+}
+
 #[test]
 fn the_first_message_after_a_silence_is_on_time_though_any_one_path_was_just_cut() {
     for policy in [None, Some(Policy::Lean)] {
