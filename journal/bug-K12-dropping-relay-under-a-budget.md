@@ -47,6 +47,14 @@ When the other path is poor, a path that drops only now and then is often the be
 The mixes also showed that the bug is wider. Under a budget, 13 of 102 steady faults are clearly worse than their cut, and in another set 19 of 99. Many have a stream of 200 messages a second, or a loss of 15%, or a loss in bursts.
 The likely cause is that only the slow loss rate marks such a path. A lead is to mark it by the probation's loss rate, which needs only some tens of packets.
 
+Each of those three cases has an expected failure in `open/`, beside a radio that loses 5% at random. Its limit is what the cut misses on its seed. These are the % missed on seeds 1 to 3.
+
+| file | the fault | its cut |
+| --- | --- | --- |
+| `k12-relay-drops-15-percent` | 3.2 to 3.5 | 0.06 to 1.06 |
+| `k12-path-drops-in-bursts`, also 15% | 3.0 to 3.3 | 0.06 to 1.06 |
+| `k12-relay-drops-from-a-slow-stream` | 3.7 to 4.1 | 2.2 to 2.4 |
+
 ## A last reading
 
 By another engineer, who changed no code. All runs were in the simulator.
