@@ -207,7 +207,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [S18](bug-S18-short-queue-blames-a-relay.md) | A short queue makes `stream_dropped` blame an honest relay | fixed |
 | [S19](bug-S19-pause-taken-for-fades.md) | After a receiver's pause, short bursts of loss are taken for long fades | fixed in part |
 | [S20](bug-S20-console-at-a-new-port-is-not-heard.md) | A console that has moved to a new port is not heard by its relay | fixed |
-| [S21](bug-S21-predicted-queue-hides-a-new-receiver.md) | A predicted queue keeps a sender from finding a new receiver | fixed |
+| [S21](bug-S21-predicted-queue-hides-a-new-receiver.md) | A predicted queue keeps a sender from finding a new receiver | fixed in part |
 | [S22](bug-S22-burst-while-a-restart-is-refused.md) | A burst of 20 makes a quick restart take 0.7 s | fixed |
 | [S23](bug-S23-burst-after-a-long-outage.md) | After a long outage, a burst of 20 delays the return by 1.2 s | open |
 | [S24](bug-S24-gap-repairs-of-mixed-sizes.md) | An urgent stream's repairs for a gap starve the video | fixed |
