@@ -35,3 +35,7 @@ A tester attacked it, on real processes. These held: the first script; a take, a
 All three tests failed before. Nobody else has attacked these three fixes. A `clocksync` before a sink that does not synchronise still costs most of a burst, as numbered losses, like any slow element. The guide now asks for a `queue` there.
 
 As second reader, the tester found no changed test weaker, but asked for both kinds of sink in the README's test, and noted that the new test accepted 11 of 20. That one now also demands all of 4 buffers that are 500 ms apart.
+
+**A second reader** of those two changes, by reading: both tests are stricter. The README's test plays its old case and one more, with the same limits.
+The other keeps its 20 buffers, their spacing and its limit. They begin only when the first four have been shown and none is lost, so those do not count for them.
+One risk: the four have about 500 ms to spare, so a longer stall of the machine can fail that test with no fault in the source.

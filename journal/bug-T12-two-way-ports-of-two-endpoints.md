@@ -36,4 +36,5 @@ Nobody else has attacked the bound.
 
 With the bound, the first case again has 1,000 right and none wrong. The neighbour's 20 clients arrive at both limits, and the reload works. An unrelated endpoint starts beside the three busy ones.
 **The stall is shorter, but not gone.** In turns on a machine with a load of about 150, it was 44 to 55 ms with no loss in six stops, against 13 to 18 lost with the first form. Under more load, 2 of 3 other stops lost 5 and 12.
-A release build from before T12 stalls for 33 to 39 ms, and lost 54 in one stop of six. The others were dev builds. By reading, most of it is the closing of 3,072 sockets in one turn. No test shows that yet.
+A release build from before T12 stalls for 33 to 39 ms, and lost 54 in one stop of six. The others were dev builds. By reading, most of it is the closing of 3,072 sockets in one turn. It is in the README's known issues.
+No test shows it: virtual time has no sockets, and on real processes the loss depends on the machine's load, so an expected failure would sometimes pass.

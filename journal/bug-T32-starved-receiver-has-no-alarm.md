@@ -22,6 +22,10 @@ One interval counts for at most 150 ms, so one stall is not enough.
 **Cost.** None in format or speed, and no stream is paused that was not before. So such a receiver still keeps no stream whole, as in [D6](bug-D6-overloaded-receiver-keeps-nothing-whole.md).
 A thread that is too late for less than half of the time gets no alarm from this rule.
 
+**Second reader,** of the sixth case. The test came with this fix, so no older test was made weaker. That case has the same steps, load and limit as the other five, and only its last assertion is excused.
+It shows a real fault, and the status and the README say so. So it is sound as an open bug, and does not count as fixed. The two older tests that the first rule failed are unchanged.
+Any case passes with no alarm if under 5% miss. None does so now: the five miss 34 to 100%, and raise it.
+
 ## The attack
 
 Nobody else has tried to break it yet.
