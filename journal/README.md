@@ -211,6 +211,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [S22](bug-S22-burst-while-a-restart-is-refused.md) | A burst of 20 makes a quick restart take 0.7 s | fixed |
 | [S23](bug-S23-burst-after-a-long-outage.md) | After a long outage, a burst of 20 delays the return by 1.2 s | open |
 | [S24](bug-S24-gap-repairs-of-mixed-sizes.md) | An urgent stream's repairs for a gap starve the video | fixed |
+| [S25](bug-S25-no-rate-slows-a-restart.md) | With no rate, a receiver that was dead for a second resumes slowly | open |
 | [K1](bug-K1-slow-stream-misses-in-bursts.md) | A stream of under 600 messages a second misses 0.1 to 0.27% | fixed in part |
 | [K2](bug-K2-dropping-relay-worse-than-its-cut.md) | On two paths, a relay that drops data is worse than its cut | fixed |
 | [K3](bug-K3-relay-drops-one-light-stream.md) | A relay that drops one light stream is worse than its cut | fixed |
