@@ -148,7 +148,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [X6](bug-X6-file-lease.md) | A local user stops a worker thread with a file lease | fixed |
 | [X7](bug-X7-replayed-initials.md) | Replayed Initials make a relay refuse its honest connections | fixed |
 | [T24](bug-T24-backlog-dropped-unsent.md) | A long backlog is dropped unsent, and the sender is not told | fixed |
-| [T21](bug-T21-waiting-for-arp.md) | Messages wait for ARP in the gateway's own socket | fixed |
+| [T21](bug-T21-waiting-for-arp.md) | Messages wait for ARP in the gateway's own socket | fixed in part |
 | [T20](bug-T20-bursts-overflow-the-reader.md) | A gateway's bursts overflow the reader's socket, with no `lost` line | fixed |
 | [T25](bug-T25-older-messages-cost-fresh-ones.md) | Older messages cost the fresh ones of their stream | fixed in part |
 | [T26](bug-T26-child-keeps-the-port.md) | The child of a `fork` keeps its parent's port | fixed |

@@ -1,6 +1,6 @@
 # T21. Messages wait for ARP in the gateway's own socket
 
-Status: fixed
+Status: fixed in part
 
 **Who found it.** A tester, on real processes.
 
@@ -9,10 +9,29 @@ Status: fixed
 **Cause.** A send that succeeded was taken for the hand-over. But the kernel holds a datagram for up to 3 s while it asks for the next hop's address.
 
 **Fix** (`adapters/unsent.rs`). If a socket has had unsent bytes for 10 ms, the kernel is asked for the route and the neighbour's state. While it is resolving, nothing more is sent, and each message is a numbered loss.
-When the wait ends, the messages that were held are named: as lost if the kernel dropped them, and as late if their deadline has passed. This covers gateways, and both ends of a two-way entry.
+When the wait ends, the messages that were held are named: as lost if the kernel has given up on their neighbour, and as late if their deadline has passed or their fate is in doubt. This covers gateways, and both ends of a two-way entry.
 
 **Tests.** `no_message_waits_for_a_gateways_host_in_silence` and `no_request_waits_for_a_servers_host_in_silence`, which failed before the fix. No test has a router, IPv6, frames or a client on another host.
 
 **Cost.** One more system call for each batch to another host. A stream with a deadline of seconds now loses messages in such an outage that the kernel would have delivered in time. Held messages are named only when the wait ends, up to 3 s later.
 
 **Limits.** Nothing can take a datagram back from the kernel, so the first message or 10 ms of a wait can still arrive late, with a `late` line. A wait that ends before the next message or maintenance (50 ms) is not seen, like a delay of the network behind the gateway. A two-way flow that is forgotten during its wait, because 256 others are newer, names nothing.
+
+## What the attack found
+
+A tester attacked the fix on real processes. The first two faults were new with it.
+
+1. **Messages were both delivered and reported lost**, up to 329 of 7,200, if a dead router on another interface had the address of the live one. Neighbours were matched by address alone, so bytes that waited for the device counted as held.
+   Now one neighbour is asked for, on the route's interface, and the route is asked for with the source address and the scope. A held message is lost only if that same neighbour is seen to have failed. No entry, no route, no answer and a new round of questions are all doubts, and give `late`.
+   Tests: `a_dead_neighbour_with_the_same_address_on_another_link_costs_no_message` failed before. `a_held_message_is_lost_only_if_its_own_neighbour_has_failed` fails with the old verdict put back. No test has a rule by source, or a scope.
+2. **The thread spun in netlink** while the server of 200 two-way clients was absent: 45 to 60% of a core, and another peer's urgent stream missed up to 11%. Each held flow read the whole neighbour table every 10 ms.
+   Now the held flows of an entry together ask about 1,000 times a second at most, for one neighbour. While one of them still has unsent bytes, the others look at their sockets only every 10 ms.
+   Test: `many_held_flows_ask_the_kernel_little_and_are_all_named_at_once`, which fails with the old interval put back. No answer is shared between flows: an old "resolving" beside a socket that has just emptied would give a wrong verdict.
+3. **A two-way end that stopped during a wait named nothing**, and its requests arrived 2 s late. It now names what is held as late before it closes its sockets. Test: `a_two_way_end_that_stops_names_the_request_that_still_waits`, which failed before.
+
+**Cost.** The question for one neighbour needs Linux 5.0. On an older kernel no wait is seen. A message that the kernel drops when its queue overflows, or when an interface goes down, is named as late and never arrives.
+With 256 held flows, a flow can stay held for 256 ms after a change of route, or after its client is back while another is not.
+
+**Still open.** The kernel can give up, and another socket can make it ask again with success before the next look, as with two streams to one host. The dropped message is then taken for sent: it is named as late if its deadline has passed, and otherwise not at all.
+Test: `a_message_that_was_dropped_just_before_its_host_came_back_is_named`. The socket's `EHOSTUNREACH` would tell. That was not tried, because the error queue also serves the check for a listener.
+The route is asked for without ports, so a route with several next hops, or a rule by port, can give the wrong neighbour. This is by reading.

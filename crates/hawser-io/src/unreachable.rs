@@ -9,7 +9,7 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
 
 use crate::Socket;
@@ -78,34 +78,65 @@ pub enum NextHop {
     /// It does, so it has sent what waited for that.
     Known,
     /// It is asking, and holds the datagrams meanwhile.
-    Resolving,
-    /// It has given up, or has no entry or no route. It has dropped whatever waited.
+    Resolving(Neighbour),
+    /// It has given up, and has dropped whatever waited for this neighbour.
+    Failed(Neighbour),
+    /// It has no entry or no route, or could not be asked. That says nothing about what waited.
     Unknown,
 }
 
+/// An address names a neighbour only together with its interface: many routers are `fe80::1`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Neighbour {
+    /// The interface's index.
+    pub interface: u32,
+    /// The address on that link.
+    pub address: IpAddr,
+}
+
 impl NextHop {
-    /// Asks the kernel about the way to `address`.
-    pub fn towards(address: IpAddr) -> Self {
-        Self::read(address.to_canonical()).unwrap_or(Self::Unknown)
+    /// Asks the kernel about the way to `to`, from the address `from` of this host. It needs Linux 5.0.
+    pub fn towards(to: SocketAddr, from: Option<IpAddr>) -> Self {
+        Self::read(to, from).unwrap_or(Self::Unknown)
     }
 
-    fn read(mut address: IpAddr) -> io::Result<Self> {
+    fn read(to: SocketAddr, from: Option<IpAddr>) -> Option<Self> {
+        let address = to.ip().to_canonical();
+        let from = from.map(|it| it.to_canonical()).filter(|it| !it.is_unspecified());
         let (family, bits) =
             if address.is_ipv4() { (libc::AF_INET, 32) } else { (libc::AF_INET6, 128) };
-        let mut request = Body(vec![family as u8, bits]);
+        let mut request = Body(vec![family as u8, bits, from.map_or(0, |_| bits)]);
         request.0.resize(FIXED_PART, 0);
         request.push_address(libc::RTA_DST, address);
-        Netlink::open()?.ask(libc::RTM_GETROUTE, 0, &request, |route| {
-            address = route.address(libc::RTA_GATEWAY).unwrap_or(address);
-        })?;
-        let mut found = Self::Unknown;
-        read_neighbours(|neighbour, state| match state {
-            libc::NUD_NONE | libc::NUD_FAILED => {}
-            _ if neighbour != address || found == Self::Resolving => {}
-            libc::NUD_INCOMPLETE => found = Self::Resolving,
-            _ => found = Self::Known,
-        })?;
-        Ok(found)
+        from.into_iter().for_each(|from| request.push_address(libc::RTA_SRC, from));
+        if let SocketAddr::V6(to) = to
+            && to.ip().is_unicast_link_local()
+        {
+            request.push(libc::RTA_OIF, &to.scope_id().to_ne_bytes());
+        }
+        let (mut netlink, mut neighbour, mut state) = (Netlink::open().ok()?, None, None);
+        let read_route = |route: Body<&[u8]>| {
+            let address = route.address(libc::RTA_GATEWAY).unwrap_or(address);
+            neighbour =
+                route.number(libc::RTA_OIF).map(|interface| Neighbour { interface, address });
+        };
+        netlink.ask(libc::RTM_GETROUTE, 0, &request, read_route).ok()?;
+        let neighbour = neighbour?;
+
+        // `ndmsg`: the family, padding, the interface, and fields that a question leaves empty.
+        let mut request = Body(vec![family as u8, 0, 0, 0]);
+        request.0.extend(neighbour.interface.to_ne_bytes());
+        request.0.resize(FIXED_PART, 0);
+        request.push_address(libc::NDA_DST, neighbour.address);
+        netlink
+            .ask(libc::RTM_GETNEIGH, 0, &request, |it| state = u16_at(it.0, STATE_OFFSET))
+            .ok()?;
+        Some(match state? {
+            libc::NUD_NONE => Self::Unknown,
+            libc::NUD_INCOMPLETE => Self::Resolving(neighbour),
+            libc::NUD_FAILED => Self::Failed(neighbour),
+            _ => Self::Known,
+        })
     }
 }
 

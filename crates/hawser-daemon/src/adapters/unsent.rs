@@ -2,19 +2,36 @@
 //!
 //! While that host or its router does not answer ARP or neighbour discovery, a send succeeds all the same. The
 //! kernel holds the datagram for up to three seconds, and then sends it or drops it. Nothing can take it back. So
-//! such a message is named as late or as lost once its fate is known, and no more are sent behind it.
+//! such a message is named as late or as lost when the wait ends, and no more are sent behind it. It is lost only if
+//! the kernel is seen to have given up. In doubt it is late.
 
 use std::net::IpAddr;
 
 use hawser::now;
 use hawser::runtime::backlog::{StreamEvent, only};
 use hawser::stats::Failures;
-use hawser_io::{NextHop, Socket};
+use hawser_io::{Neighbour, NextHop};
 use hawser_proto::{Seq, Time, TimeDelta};
 
 /// How long a socket has unsent datagrams before the kernel is asked why, and between two such questions. A
 /// neighbour that is there answers sooner.
 const ASK_AFTER: TimeDelta = TimeDelta::from_millis(10);
+/// Where many are held, each asks less often, so that together they ask once in this time.
+const ASK_SPACING: TimeDelta = TimeDelta::from_millis(1);
+
+/// One look at each of several [`Unsent`] that share a socket or a destination.
+pub(super) struct Round {
+    ask_after: TimeDelta,
+    /// When a held one was found to have unsent datagrams still. The others' wait has then not ended either.
+    waited_at: Option<Time>,
+}
+
+impl Round {
+    /// `held` is how many of them are held.
+    pub fn new(held: usize) -> Self {
+        Self { ask_after: ASK_AFTER.max(ASK_SPACING * held as u64), waited_at: None }
+    }
+}
 
 /// What one socket has sent to one address, since it last had nothing waiting.
 #[derive(Default)]
@@ -22,13 +39,14 @@ pub(super) struct Unsent {
     /// Each with its `valid_until`.
     messages: Vec<(Seq, Time)>,
     ask_at: Time,
-    is_held: bool,
+    looked_at: Time,
+    held_for: Option<Neighbour>,
 }
 
 impl Unsent {
     /// Whether the kernel was waiting for the next hop at the last [`look`](Self::look). Send nothing then.
     pub fn is_held(&self) -> bool {
-        self.is_held
+        self.held_for.is_some()
     }
 
     /// Takes note of a message that the kernel has taken, and that has not been reported.
@@ -44,30 +62,45 @@ impl Unsent {
 
     /// Call it before each send, and periodically. If a wait has ended, it returns the messages that the kernel has
     /// dropped, or may have sent late.
-    pub fn look(&mut self, socket: &Socket, to: IpAddr) -> Vec<StreamEvent> {
-        if self.messages.is_empty() && !self.is_held {
+    ///
+    /// The two functions ask the kernel about the socket, and about the way to the destination.
+    pub fn look(
+        &mut self,
+        round: &mut Round,
+        has_unsent: impl FnOnce() -> bool,
+        next_hop: impl FnOnce() -> NextHop,
+    ) -> Vec<StreamEvent> {
+        let is_recent = round.waited_at.is_some_and(|at| at - self.looked_at < ASK_AFTER);
+        let can_skip = if self.is_held() { is_recent } else { self.messages.is_empty() };
+        if can_skip {
             return Vec::new();
         }
-        let has_unsent = socket.has_unsent();
-        if has_unsent && now() < self.ask_at {
+        let has_unsent = has_unsent();
+        self.looked_at = now();
+        if has_unsent && self.is_held() {
+            round.waited_at = Some(self.looked_at);
+        }
+        if has_unsent && self.looked_at < self.ask_at {
             return Vec::new();
         }
-        let hop = if has_unsent || self.is_held { NextHop::towards(to) } else { NextHop::Known };
-        if has_unsent && hop == NextHop::Resolving {
-            (self.is_held, self.ask_at) = (true, now() + ASK_AFTER);
+        let hop = if has_unsent || self.is_held() { next_hop() } else { NextHop::Known };
+        if has_unsent && let NextHop::Resolving(neighbour) = hop {
+            self.held_for.get_or_insert(neighbour);
+            self.ask_at = now() + round.ask_after;
             return Vec::new();
         }
-        let (was_held, now) = (std::mem::take(&mut self.is_held), now());
+        let (held_for, now) = (self.held_for.take(), now());
         let event = |(seq, valid_until)| match hop {
             NextHop::Known => (now > valid_until).then(|| StreamEvent::Late(only(seq))),
-            NextHop::Resolving | NextHop::Unknown => Some(StreamEvent::lost(only(seq))),
+            NextHop::Failed(it) if Some(it) == held_for => Some(StreamEvent::lost(only(seq))),
+            _ => Some(StreamEvent::Late(only(seq))),
         };
-        self.messages.drain(..).filter(|_| was_held).filter_map(event).collect()
+        self.messages.drain(..).filter(|_| held_for.is_some()).filter_map(event).collect()
     }
 
     /// Nothing can be named once its epoch has ended. So this names all that is held as late, which it may be.
     pub fn end_epoch(&mut self) -> Vec<StreamEvent> {
-        let held = self.messages.drain(..).filter(|_| self.is_held);
+        let held = self.messages.drain(..).filter(|_| self.held_for.is_some());
         held.map(|(seq, _)| StreamEvent::Late(only(seq))).collect()
     }
 }
@@ -77,5 +110,76 @@ pub(super) fn count(event: &StreamEvent, failures: &mut Failures) {
     match event {
         StreamEvent::Late(_) => failures.late += 1,
         _ => failures.lost += 1,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use super::*;
+
+    const ROUTER: Neighbour =
+        Neighbour { interface: 2, address: IpAddr::V4(Ipv4Addr::new(10, 9, 0, 2)) };
+
+    /// It holds one message, whose deadline is far off.
+    fn held() -> Unsent {
+        let mut unsent = Unsent::default();
+        unsent.note(ROUTER.address, Seq(0), now() + TimeDelta::from_secs(100));
+        unsent.ask_at = now();
+        unsent.look(&mut Round::new(0), || true, || NextHop::Resolving(ROUTER));
+        assert!(unsent.is_held());
+        unsent
+    }
+
+    fn verdict(hop: NextHop) -> Vec<StreamEvent> {
+        held().look(&mut Round::new(1), || false, || hop)
+    }
+
+    #[test]
+    fn a_held_message_is_lost_only_if_its_own_neighbour_has_failed() {
+        assert_eq!(verdict(NextHop::Failed(ROUTER)), [StreamEvent::lost(only(Seq(0)))]);
+        let twin = Neighbour { interface: 3, ..ROUTER };
+        for doubt in [NextHop::Unknown, NextHop::Resolving(ROUTER), NextHop::Failed(twin)] {
+            assert_eq!(verdict(doubt), [StreamEvent::Late(only(Seq(0)))], "{doubt:?}");
+        }
+    }
+
+    /// The bounds grow with the time that has passed, so a slow machine cannot exceed them.
+    #[test]
+    fn many_held_flows_ask_the_kernel_little_and_are_all_named_at_once() {
+        const FLOWS: usize = 256;
+        let mut flows = Vec::from_iter((0..FLOWS).map(|_| held()));
+        let (start, mut rounds, mut looks, mut questions) = (now(), 0, 0, 0);
+        while now() - start < TimeDelta::from_millis(300) {
+            let mut round = Round::new(FLOWS);
+            for flow in &mut flows {
+                let has_unsent = || {
+                    looks += 1;
+                    true
+                };
+                let next_hop = || {
+                    questions += 1;
+                    NextHop::Resolving(ROUTER)
+                };
+                assert!(flow.look(&mut round, has_unsent, next_hop).is_empty());
+            }
+            rounds += 1;
+        }
+        let millis = (now() - start).as_nanos() as usize / 1_000_000 + 1;
+        assert!(questions <= FLOWS + millis, "{questions} questions in {millis} ms");
+        assert!(looks <= rounds + FLOWS * (millis / 10 + 2), "{looks} looks in {rounds} rounds");
+
+        let mut round = Round::new(FLOWS);
+        for flow in &mut flows {
+            assert_eq!(flow.look(&mut round, || false, || NextHop::Failed(ROUTER)).len(), 1);
+        }
+    }
+
+    /// The kernel has given up, and another socket has made it ask again, with success, before the next look.
+    #[test]
+    fn a_message_that_was_dropped_just_before_its_host_came_back_is_named() {
+        let events = verdict(NextHop::Known);
+        hawser_testkit::known_bug("T21", "no line", || assert!(!events.is_empty(), "no line"));
     }
 }
