@@ -14,7 +14,7 @@ use hawser_io::{Neighbour, NextHop};
 use hawser_proto::{Seq, Time, TimeDelta};
 
 /// How long a socket has unsent datagrams before the kernel is asked why, and between two such questions. A
-/// neighbour that is there answers sooner.
+/// neighbour on a cable answers sooner. Whatever is sent in this time may arrive seconds late.
 const ASK_AFTER: TimeDelta = TimeDelta::from_millis(10);
 /// Where many are held, each asks less often, so that together they ask once in this time.
 const ASK_SPACING: TimeDelta = TimeDelta::from_millis(1);
@@ -174,6 +174,12 @@ mod tests {
         for flow in &mut flows {
             assert_eq!(flow.look(&mut round, || false, || NextHop::Failed(ROUTER)).len(), 1);
         }
+    }
+
+    #[test]
+    fn a_host_that_is_slow_to_answer_costs_no_message_that_has_time_left() {
+        let is_held = held().is_held();
+        hawser_testkit::known_bug("T21", "refused", || assert!(!is_held, "the next is refused"));
     }
 
     /// The kernel has given up, and another socket has made it ask again, with success, before the next look.
