@@ -200,4 +200,8 @@ Not tried: stalls together with an overload on real processes, and the new tests
 **Real processes** were too noisy to prove it. In six pairs, fewer commands missed with the rule in four (0.1 to 4.1% against 2.3 to 7.1%), and more in two (9.5 and 60% against 2.1 and 4.8%). The checker was starved in the last pair.
 In seconds with turns of 32 to 39 ms, about 40 of 2,400 commands missed in builds with the rule, and 116 without. But more of their seconds had turns of over 40 ms: 20 of 96 against 8 of 90. It is not shown that the host alone did that.
 
-**Cost.** A late turn reads some sockets that are empty, and takes commands in smaller batches. A stream with less than one command in a turn gains little. Nobody has attacked this fix.
+**Cost.** A late turn reads some sockets that are empty, and takes commands in smaller batches. A stream with less than one command in a turn gains little. At first nobody had attacked this fix.
+
+## The attack on real processes
+
+By a tester, at 68912aa6. With the late turn's look at urgent streams, safety held in overloads with reloads. The timing was too noisy to judge more.

@@ -62,3 +62,7 @@ The others are expected failures now.
 | The report comes behind the message | The message is in the application's socket before the suspension, and nothing can overtake it there | `a_frame_that_waited_through_a_suspension_is_named_before_it_is_read` |
 | It also names what was used in time | A gateway gets nothing back, so a used message and one that is still held look the same | `a_frame_that_was_used_before_a_suspension_is_not_named` |
 | The first `send_at` after waking may lose its message | Between two readings of the clocks, nothing says when the host slept. So the time may be from before that | `a_time_from_just_after_a_suspension_is_not_made_older_by_it` |
+
+## The attack on real processes
+
+By a tester, at 68912aa6. With a long deadline, all 5,347 messages that a suspension had outdated were named. The build before left out 505 of 1,600.

@@ -264,3 +264,8 @@ Each of these cases has the same samples as a history with no pause, in which th
 
 **The report at once, and an overloaded relay.** The queue of such a relay makes falls, and each report added to its load. `cranes_gain_nothing_by_calling_their_video_urgent` then failed: the lying half gained 10.1%, against 8.1% before and a limit of 10.
 No such report is now sent through a relay that says that it is overloaded, as no filler is, and that test has its old figures. On such a path the window of 60 ms is back.
+
+## The attack on real processes
+
+By a tester, at 68912aa6. 176 pairs of close pauses made nothing silently late. The build before passed them too, so that does not confirm the report at once. Eleven runs with mixed builds broke no rule of safety.
+As second reader, it found the changed tests stricter: `random_pauses.rs` excuses 20 ms where it excused 60, with the same seeds.

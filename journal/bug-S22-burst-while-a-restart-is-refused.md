@@ -17,3 +17,7 @@ That refusal counted until the next answer. So a burst that began just after it 
 Now 9 take 511 to 631 ms. The one whose packets were read had two bursts. If the receiver is behind that hop, one of 200 takes 530 ms, as before.
 
 Source files are under `crates/hawser-proto/src/`, and scenario files under `crates/hawser-sim/tests/`. All figures are from the simulator.
+
+## The attack on real processes
+
+By a tester, at 68912aa6. 79 of 80 restarts resumed within 500 ms. One took 1.07 s, and was not traced. The build before had one of 0.77 s.

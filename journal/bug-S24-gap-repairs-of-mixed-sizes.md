@@ -17,3 +17,7 @@ and a dense repair is as long as its longest symbol. Here that is about four tim
 **Not changed.** The usual dense repairs are also counted in packets. No failure was traced to that, and the port's video depends on their number.
 
 Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. All figures are from the simulator.
+
+## The attack on real processes
+
+By a tester, at 68912aa6. Five runs missed at most 0.01%.

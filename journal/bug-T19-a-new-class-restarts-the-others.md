@@ -14,3 +14,7 @@ Status: fixed
 **Test.** `a_class_is_added_and_removed_and_the_others_keep_their_streams`, which failed before the fix.
 
 **Cost.** None that was measured. The new class's own packets are still refused until both ends have it.
+
+## The attack on real processes
+
+By a tester, at 68912aa6. In 67 reloads, the classes that did not change lost nothing.

@@ -25,3 +25,7 @@ The server's end stops reading a forgotten client's socket, so the kernel discar
 - A numbered loss for each client that is forgotten would be false whenever the server had nothing more to say.
 
 The page now says what happens. `a_reply_to_the_idlest_of_257_clients_has_a_number` is an expected failure.
+
+## The attack on real processes
+
+By a tester, at 68912aa6. All 24 cases of addresses held.

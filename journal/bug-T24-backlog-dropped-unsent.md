@@ -13,3 +13,7 @@ Status: fixed
 **Test.** `a_backlog_beyond_the_window_is_shed_and_all_the_rest_arrives`, which failed before the fix.
 
 **Cost.** Nothing changes until the window is full. The backlog is still bounded, and the bound is now in `docs/runtime.md`. At that bound a symbol leaves the window soon after it is sent, so it gets few repairs, as before.
+
+## The attack on real processes
+
+By a tester, at 68912aa6. In 11 runs every message was accounted for.

@@ -17,3 +17,7 @@ Status: fixed in part
 **What is left: ordered streams.** The fresh message arrives after the deadline of the older one behind it. In order, only one of the two can be delivered, whatever the receiver does.
 To wait would give up messages that are there and in time, all those of 20 ms for each gap, for one that may never come or may be old itself. That moves the loss and multiplies it, so it was not built.
 `an_older_message_does_not_end_the_wait_for_a_fresh_one_on_an_ordered_stream` is the expected failure.
+
+## The attack on real processes
+
+By a tester, at 68912aa6. Of 12,082 fresh messages, 2 were lost, and no loss was reported late.

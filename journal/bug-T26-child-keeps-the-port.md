@@ -15,3 +15,7 @@ Status: fixed
 **Cost.** One system call in the child for each socket.
 
 **Limits.** The child holds the ports until it first runs, so a reload in that instant can still fail. It keeps other descriptors, such as those of state files.
+
+## The attack on real processes
+
+By a tester, at 68912aa6. 12 reloads beside forked children worked, through the C library.

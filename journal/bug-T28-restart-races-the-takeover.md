@@ -15,3 +15,8 @@ Status: fixed
 **Cost.** The quickest takeovers are up to 250 ms slower. So are all beside a controller that calls and cannot hear. A controller with a round trip of well over 80 ms can still be too slow, as in O10.
 
 **Tried.** A grace only while the controller calls. Two cases were left, in which its first Initiation had not arrived yet.
+
+## The attack on real processes
+
+By a tester, at 68912aa6. The crane moved in none of 72 restarts. All 80 takeovers came within 0.59 s after the time.
+A lead: a controller whose session still sends, but which cannot hear, kept the crane for at least 12 s. It is not silent, so no takeover is promised; it needs a `take`.

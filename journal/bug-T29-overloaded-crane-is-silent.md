@@ -19,3 +19,7 @@ A fix needs pauses for single streams, also in the frame that a receiver sends. 
 
 **A test was replaced.** `the_last_stream_is_never_paused` took the absence of the alarm as its sign that nothing was paused. So it demanded silence from an end that missed everything, which is this bug.
 It now counts the paused messages themselves, demands the alarm, and shows with a second stream that the count can rise. Its workload and seed are unchanged.
+
+## The attack on real processes
+
+By a tester, at 68912aa6. In the first case the alarm came after 0.78 to 0.84 s, in three runs, and not in the control. **A sender under a CPU quota, which stands still for most of each 100 ms, still missed 54% with no alarm.** That is the open case of [T32](bug-T32-starved-receiver-has-no-alarm.md), at the other end.

@@ -19,4 +19,5 @@ A queue that drains more slowly, or stands for over a second, can still look lik
 
 ## The attack
 
-Nobody else has tried to break it yet.
+Another tester, on a build without this fix, found that one plain stall of the receiver does the same: after 1.2 s, 18 to 28 messages were lost, and a steady latency of 1.9 s fell to 0.78.
+With the fix, its script lost nothing in 18 stalls of 0.1 to 1.2 s, and the latency stayed at 1.9 s.

@@ -566,7 +566,7 @@ Seven falsified records of `takes-plain`, `-removed`, `-new-port` and `pauses-re
 **S20 is old.** Some hundred trial rounds narrowed it to a cut of the last path towards the crane for over 2 s. After 3 s on the microwave, commands needed at least 4.7 s at 2b92335, 99ec7fc5, 05bc39f0 and 674e06e6.
 
 **One new rule was wrong, and was replaced after its first run.** It demanded that every take succeed. But a take just after another's [is refused](../docs/handover.md#the-commands), and all 22 refusals came within 80 ms of one.
-Now such a refusal is allowed for 0.2 s, and must have no effect. The steps and the seed are the same. No second engineer has read this change yet.
+Now such a refusal is allowed for 0.2 s, and must have no effect. The steps and the seed are the same. A second engineer has read it, and found it at least as strict.
 
 ## 2027-01-05, at d2bd95a2: after the third set of fixes
 
