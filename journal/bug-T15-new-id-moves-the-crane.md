@@ -28,3 +28,6 @@ The first form also made the directory at every start, and `a_services_whole_lif
 
 A third tester found that a third id was a new crane again, once two had run together. It now starts as released, and the test above demands that.
 A crane whose id is put back, with no command in between, obeys its last controller again. That is intended. Once two ids have run together, each keeps its own controller, since nothing tells them from two connections.
+
+A fourth tester found a fault in that: with no list a crane has no file until it is released, so such a twin looked new at every start, and took over any release in the directory.
+The link now lists the ids that have run. Test: `a_twins_release_does_not_release_a_crane_with_no_list_at_its_restart`, which failed before.

@@ -19,3 +19,4 @@ Status: fixed
 ## The attack
 
 By a second tester, on real processes. All removals came first, so both hosts of a centre were stopped before either was started. Each removal now comes just before its own host is added. The test asks for that order, and failed before.
+A later reader found that the test named only the verbs. It now demands each whole line.

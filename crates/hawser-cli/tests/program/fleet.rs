@@ -377,8 +377,10 @@ fn no_keys_are_replaced_at_a_crane_that_a_standby_may_take_over() {
 #[test]
 fn a_host_that_changes_its_centre_is_removed_before_it_is_added() {
     let changes = change(&small_fleet(), "[centre.north.hosts]", "[centre.east.hosts]");
-    let verbs = Vec::from_iter(changes.iter().map(|line| line.split_once(' ').unwrap().0));
-    assert_eq!(verbs, ["removed", "added", "removed", "added"]);
+    let pair = |host| {
+        [format!("removed centres/north/{host}.toml"), format!("added centres/east/{host}.toml")]
+    };
+    assert_eq!(changes, ["a", "b"].map(pair).concat());
 }
 
 #[test]

@@ -227,3 +227,18 @@ fn a_new_id_undoes_no_release_of_a_crane_with_no_list() {
     crane.reload().unwrap();
     assert!(fixture.read("crane.state/controller-18").contains("released"));
 }
+
+/// Such a crane has no file until it is released itself, so a missing file does not show that its id is new.
+#[test]
+fn a_twins_release_does_not_release_a_crane_with_no_list_at_its_restart() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = files_with_no_list();
+    write_twin(&fixture);
+    let [crane, twin, north] =
+        ["crane", "twin", "north"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
+    crane.wait_for(|it| matches!(it, Event::NewEpoch { .. }));
+    fixture.run(&command("release", &north));
+    drop(twin);
+    let _twin = fixture.start("endpoint twin.toml");
+    assert!(!fixture.path("state/controller-18").exists(), "the twin is released too");
+}
