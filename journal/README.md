@@ -139,7 +139,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [N15](bug-N15-report-outgrows-the-mtu.md) | A report outgrows the least MTU | fixed |
 | [N16](bug-N16-false-claims.md) | A false `min_delay` or `clock_error` can make messages silently late | fixed in part |
 | [N17](bug-N17-false-late.md) | Messages that were on time were reported as `late` | fixed in part |
-| [T31](bug-T31-held-link-looks-like-a-pause.md) | After a held link, a steady latency released messages early | fixed |
+| [T31](bug-T31-held-link-looks-like-a-pause.md) | After a held link, a steady latency released messages early | fixed in part |
 | [X1](bug-X1-narrow-path-multiplies-packets.md) | Dropping long datagrams on one path triples the packets on every path | fixed in part |
 | [X2](bug-X2-forged-icmp.md) | One forged ICMP message makes a centre fragment a path for ten minutes | fixed in part |
 | [X3](bug-X3-local-user-blocks-take.md) | Any local user can stop `take`, `release` and `drain` (with H14 and A8) | fixed |
@@ -159,7 +159,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [T19](bug-T19-a-new-class-restarts-the-others.md) | A new tunnel class restarts every class behind it | fixed |
 | [T23](bug-T23-two-way-replies-never-come.md) | Three ways in which two-way replies never come | fixed in part |
 | [T18](bug-T18-two-false-obstacles.md) | Two `obstacle` lines name a false cause | fixed |
-| [T34](bug-T34-wrong-key-blames-a-rival.md) | A console that is restarted with a wrong key blames a rival | fixed |
+| [T34](bug-T34-wrong-key-blames-a-rival.md) | A console that is restarted with a wrong key blames a rival | fixed in part |
 | [T22](bug-T22-source-ends-on-an-old-epoch.md) | `end-with-sender` ends on an old epoch | fixed |
 | [O3](bug-O3-latency-cut-to-deadline.md) | A steady latency was cut to the sender's deadline, with no alarm | fixed |
 | [O4](bug-O4-false-diagnoses.md) | False diagnoses: `deadline_missed` for a tunnel's own drops, and the costs of only the first peer | fixed |

@@ -46,7 +46,7 @@ A relapse was counted from the end of the mark, which lasts 10 s although the pa
 That was not traced. It was on a busy machine, and too early for this change to act.
 
 **Cost.** A relay that behaves for 10 s after each pass begins again with no wait. Of 90 random mixes of 50 s under a budget, 55 with pulses 9 to 17 s apart, four are clearly better and none clearly worse.
-Nobody else has attacked this change.
+A tester then attacked this change, on real processes: 34 of 36 faults cost nothing afterwards. The other two kept the fibre out for 3 s, which was not traced.
 
 **Still open** (`open/k13-*`). Faults within 10 s of the path's return are still relapses. At one every 7 s, the fourth costs 0.4 to 4.9% on four seeds, and a cut at most 0.05%.
 The sender cannot tell them from a relay that passes only the probes. No remedy was built. A lead is to let time in use with no loss shorten the wait.

@@ -32,7 +32,7 @@ A tester attacked it, on real processes. These held: the first script; a take, a
 - **A regression,** found by reading. The search never ended in a pipeline with a loop. It now visits each pad once. Test: `a_source_runs_in_a_pipeline_with_a_loop`.
 - A sink's `ts-offset` of 50 ms still cost a third of the packets, since it is in no latency event. The source now reads it from each sink. A negative one counts as zero. Test: `a_sink_with_an_offset_costs_no_buffers`.
 
-All three tests failed before. Nobody else has attacked these three fixes. A `clocksync` before a sink that does not synchronise still costs most of a burst, as numbered losses, like any slow element. The guide now asks for a `queue` there.
+All three tests failed before. A tester then attacked these three fixes, and 17 runs on the release build of the plugin held. A `clocksync` before a sink that does not synchronise still costs most of a burst, as numbered losses, like any slow element. The guide now asks for a `queue` there.
 
 As second reader, the tester found no changed test weaker, but asked for both kinds of sink in the README's test, and noted that the new test accepted 11 of 20. That one now also demands all of 4 buffers that are 500 ms apart.
 

@@ -32,7 +32,7 @@ A tester attacked it, on real processes. The first script held. But the first fo
 
 Now a process holds at most 512, or an eighth of its limit if that is less. The oldest gives way, but only after a second, so one turn attaches at most 512 filters. The bound also covers the ports that an entry's share
 forgets at a reload. Test, which failed before: `of_many_clients_that_are_forgotten_at_once_only_the_first_512_are_held`. The price is that more forgotten clients than that are guarded only by the table, as before the fix.
-Nobody else has attacked the bound.
+A tester then attacked the bound, on real processes. All 1,000 replies were right, and it held at the limit on open files.
 
 With the bound, the first case again has 1,000 right and none wrong. The neighbour's 20 clients arrive at both limits, and the reload works. An unrelated endpoint starts beside the three busy ones.
 **The stall is shorter, but not gone.** In turns on a machine with a load of about 150, it was 44 to 55 ms with no loss in six stops, against 13 to 18 lost with the first form. Under more load, 2 of 3 other stops lost 5 and 12.

@@ -20,3 +20,4 @@ a file's stream again, so it has `Stream::restart` now. A reload would have done
 A tester attacked it, on real processes. The first script held, and so did 60 stops and starts of a sink beside another.
 By reading, the tester found that `Stream::restart` on an old handle brought back a stream that had been removed. It now fails if the stream is closed already.
 Test, which failed before: `an_old_handle_cannot_restart_a_stream_that_has_been_removed`. A removal by another thread during the call can still be undone by it, as by an `add_stream`.
+A tester then attacked that change, and 60 stops and starts held.

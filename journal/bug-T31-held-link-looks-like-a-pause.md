@@ -1,6 +1,6 @@
 # T31. After a held link, a steady latency released messages early
 
-Status: fixed
+Status: fixed in part
 
 **How it showed.** A tester found it, on real processes. After a link had held its datagrams for 0.2 or 0.5 s, messages with a steady latency of 2 s left up to 0.67 s early.
 
@@ -15,9 +15,21 @@ The rest of the queue then fell below that level, which looks like a hidden paus
 A third run of the tester's had messages about 0.1 s early, after a take with no hold and no claim about clocks. Its record is gone, and one more run of it on the old build had no early message. It is not explained.
 
 **Cost.** If a route grows and a hidden pause begins within the next two control packets, the pause is found later, by the echoes, if at all (reasoned). That is close to a case that [no fix can mend](bug-N11-hidden-pause.md#what-no-fix-can-mend).
-A queue that drains more slowly, or stands for over a second, can still look like a pause: see [N17](bug-N17-false-late.md).
+A queue that stands for over a second can still look like a pause: see [N17](bug-N17-false-late.md). So does one that drains more slowly: see [what is left](#what-is-left).
 
 ## The attack
 
 Another tester, on a build without this fix, found that one plain stall of the receiver does the same: after 1.2 s, 18 to 28 messages were lost, and a steady latency of 1.9 s fell to 0.78.
 With the fix, its script lost nothing in 18 stalls of 0.1 to 1.2 s, and the latency stayed at 1.9 s.
+A tester then attacked the fix, on real processes. It held in 42 holds that drain at once, and in 12 stalls of the receiver.
+
+## What is left
+
+That tester found that the fix works only on a link that is nearly idle (at b9b5232e). No fix was tried, for lack of time.
+
+A real link drains at its own rate. With a stream of 2 Mbit/s on 10 Mbit/s or less, holds of 0.25 to 1.2 s made messages leave early, in 7 of 7 runs. Of a latency of 1.9 s, as little as 0.72 s was left, and up to 28 messages were lost.
+Nothing was silently late. It did not happen on 20 Mbit/s or more, or in one run with `clock_error`. It is not new with the fix.
+
+By reading, such a queue does not arrive four times as fast as it was sent (`DRAIN_SPEED`), so eight of its packets still become the level. A lead is to refuse a step whose ceilings fall steadily by more than the jitter.
+
+Test, expected to fail: `a_held_link_that_drains_at_its_own_rate_releases_no_message_early`. Of 1,900 ms, as little as 1,017 ms is left.

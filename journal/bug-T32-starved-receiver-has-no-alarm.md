@@ -17,7 +17,7 @@ One interval counts for at most 150 ms, so one stall is not enough.
 
 **Tried first.** To count every interval that is behind failed two tests: `the_last_stream_is_never_paused` and `frequent_stalls_pause_nothing_on_a_thread_that_is_all_but_full`. So the rule was narrowed.
 
-**The first case.** With that first rule, on real processes, the alarm came after 0.65 and 0.72 s beside seven busy programs, and after 0.69 s with 15 ms of each 100. The control raised none. Each was run once. The narrower rule has run only in virtual time.
+**The first case.** With that first rule, on real processes, the alarm came after 0.65 and 0.72 s beside seven busy programs, and after 0.69 s with 15 ms of each 100. The control raised none. Each was run once. For the narrower rule, see [the attack](#the-attack).
 
 **Cost.** None in format or speed, and no stream is paused that was not before. So such a receiver still keeps no stream whole, as in [D6](bug-D6-overloaded-receiver-keeps-nothing-whole.md).
 A thread that is too late for less than half of the time gets no alarm from this rule.
@@ -28,4 +28,14 @@ Any case passes with no alarm if under 5% miss. None does so now: the five miss 
 
 ## The attack
 
-Nobody else has tried to break it yet.
+A tester ran the first script on the narrower rule, on real processes (at b9b5232e). Beside 4, 5, 7 and 15 busy programs the alarm came after 0.5 to 1.7 s, and two controls raised none.
+With 35, 30, 20, 15 and 3 ms of each 100, it came after 3.83, 1.87, 1.36, 1.01 and 0.61 s. Every miss had its number, and none was silently late.
+
+**Still open.** The tester found that what is left is wider than a quota, and than one peer. Beside three busy programs, the receiver missed 24 to 55% in a fault of 8 s, and raised no alarm at all, in 4 of 4 runs. With a second peer that was absent, it missed 63%.
+It is not new with the fix. No fix was tried, for lack of time.
+
+By reading, `is_too_late` needs shedding and a long wait in the same interval, and every other interval is taken away in full. With turns of a few milliseconds on the core, too few count.
+A lead is a rule on the outcome: the share that the thread has shed or dropped in the last second.
+
+No test shows this case. In virtual time, a receiver had a quarter of its core in turns of 3 to 6 ms, with work that cost 1 to 8 times the usual. Each of the 24 cases either missed under 0.2% or raised the alarm.
+On real processes the outcome depends on the speed of the core, so a test there would not be certain.

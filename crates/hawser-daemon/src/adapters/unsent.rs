@@ -188,4 +188,31 @@ mod tests {
         let events = verdict(NextHop::Known);
         hawser_testkit::known_bug("T21", "no line", || assert!(!events.is_empty(), "no line"));
     }
+
+    /// The host is absent, and the epoch ends before the first question to the kernel is due.
+    #[test]
+    fn a_message_that_begins_to_wait_just_before_its_epoch_ends_is_named() {
+        let mut unsent = Unsent::default();
+        unsent.note(ROUTER.address, Seq(0), now() + TimeDelta::from_millis(60));
+        // However slow this machine is, it is not due yet.
+        unsent.ask_at = now() + TimeDelta::from_secs(100);
+        let mut events = unsent.look(&mut Round::new(0), || true, || NextHop::Resolving(ROUTER));
+        events.extend(unsent.end_epoch());
+        hawser_testkit::known_bug("T21", "no line", || assert!(!events.is_empty(), "no line"));
+    }
+
+    /// The kernel's queue for a neighbour has 212,992 bytes by default, and drops its oldest.
+    #[test]
+    fn what_overflows_the_kernels_queue_is_named_though_the_host_answers_in_time() {
+        // A key frame of 200 messages of 1,200 bytes, which is more than that.
+        let mut unsent = Unsent::default();
+        for seq in 0..200 {
+            unsent.note(ROUTER.address, Seq(seq), now() + TimeDelta::from_secs(100));
+        }
+        unsent.ask_at = now();
+        let mut events = unsent.look(&mut Round::new(0), || true, || NextHop::Resolving(ROUTER));
+        assert!(unsent.is_held());
+        events.extend(unsent.look(&mut Round::new(1), || false, || NextHop::Known));
+        hawser_testkit::known_bug("T21", "no line", || assert!(!events.is_empty(), "no line"));
+    }
 }

@@ -1,6 +1,7 @@
 //! A connection with nothing to send is quiet, and is still ready for the next message.
 
 use hawser_proto::{ConnectionEvent, Obstacle, PathState, Policy, TimeDelta};
+use hawser_testkit::known_bug;
 
 use crate::rig::*;
 
@@ -146,6 +147,22 @@ fn a_console_that_restarts_with_a_wrong_key_blames_no_rival() {
         assert_eq!(obstacle, Some(Obstacle::NoHandshake), "at {keep_alive_ms} ms");
         assert_eq!(rig.alarms(CONSOLE), []);
     }
+}
+
+#[test]
+fn a_rival_that_has_gone_is_not_blamed_while_the_crane_is_away() {
+    let setup = Setup::one_clean_path(1).all_via(Via::Direct { listener: End::Receiver });
+    let mut rig = setup.open();
+    let second = rig.add_twin(CONSOLE);
+    rig.start(second);
+    let obstacle = |rig: &mut Rig| rig.connection(second).stats().paths[FIBRE].obstacle;
+    rig.run(4 * SECOND);
+    assert_eq!(obstacle(&mut rig), Some(Obstacle::Taken));
+    rig.change_end(CRANE, Change::Kill);
+    rig.change_end(CONSOLE, Change::Kill);
+    rig.run(40 * SECOND);
+    let is_blamed = obstacle(&mut rig) == Some(Obstacle::Taken);
+    known_bug("T34", "still blamed", || assert!(!is_blamed, "the rival is still blamed"));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use hawser_proto::{ConnectionEvent, Delivery, TimeDelta};
 use hawser_sim::scenario::{Action, CutDirection, Fault, Hop};
+use hawser_testkit::known_bug;
 
 use crate::rig::*;
 
@@ -101,6 +102,35 @@ fn a_link_that_is_held_and_then_drains_releases_no_message_early() {
         earliest.push(messages.filter_map(|it| Some(it.delivered_at? - it.at)).min().unwrap() / MS);
     }
     assert!(earliest.iter().all(|&ms| ms >= 1_890), "the least latencies are {earliest:?} ms");
+}
+
+/// The link drains 500 datagrams a second, under three times the stream's rate, and loses what comes meanwhile.
+#[test]
+fn a_held_link_that_drains_at_its_own_rate_releases_no_message_early() {
+    let least_latency_ms = |hold_s, release_ms| {
+        let mut setup = Setup::one_clean_path(1).streams(1, 200);
+        setup.scenario.deadline_ms = 2_000.0;
+        let path = setup.scenario.paths[FIBRE].name.clone();
+        let (hop, direction) = (Hop::Far, CutDirection::Both);
+        let action = Action::Hold { path, hop, direction, hold_s, release_ms };
+        setup.scenario.faults.push(Fault {
+            action,
+            at_s: 6.0,
+            for_s: Some(hold_s * 2.0),
+            every_s: None,
+        });
+        let mut rig = setup.build();
+        rig.ends[CRANE].set_delivery(Delivery::Steady(TimeDelta::from_millis(1_900)));
+        let mut rig = rig.open();
+        rig.run(10 * SECOND);
+        let messages = rig.history().messages.iter().filter(|it| it.at > OPENED);
+        messages.filter_map(|it| Some(it.delivered_at? - it.at)).min().unwrap() / MS
+    };
+    assert!(least_latency_ms(0.5, 0.02) >= 1_890, "if it drains at once");
+    let earliest = [0.25, 0.5, 1.0].map(|hold_s| least_latency_ms(hold_s, 2.0));
+    known_bug("T31", "the least latencies", || {
+        assert!(earliest.iter().all(|&ms| ms >= 1_890), "the least latencies are {earliest:?} ms");
+    });
 }
 
 /// One clean path, with a deadline of 10 s and a steady latency of 8 s.
