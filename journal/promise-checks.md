@@ -7,7 +7,7 @@ Every run is here, the bad ones too. No run was repeated to get a pass.
 | --- | --- |
 | the stream check | 35 cases of cuts, bursts, restarts, relays, stalls and overloads, with 8 to 48 cranes |
 | the hand-over check | 42 fixed cases of hand-over, the tunnel and two-way UDP, and five seeds of random faults |
-| the fault cases | 21 random cases: a crane's disk and reboots, reloads and orderly stops, clocks, and the consoles' saved terms. The last three were added for the final check. Later came 15 timed cases of overloads, stalls and narrow paths, and 15 of takes, boots, paused gateways, pauses in turn and budgets |
+| the fault cases | 21 random cases: a crane's disk and reboots, reloads and orderly stops, clocks, and the consoles' saved terms. The last three were added for the final check. Later came 15 timed cases of overloads, stalls and narrow paths, and 21 of takes, takeovers, releases, boots, paused gateways, pauses in turn and budgets |
 
 *Spoiled* means that a rate or a time was missed only near a stall of the checker or the machine, which shows nothing either way. Safety is never spoiled.
 
@@ -724,3 +724,84 @@ A developer followed up what a tester had suspected on real processes. The bugs 
 
 **No bug: a sender's clean end beside a receiver's unclean one.** The sender's `clean` promises only that it sent no more. In all four runs one end left while the other could not be reached, and the receiver said that its end was not clean.
 The messages with no number are T30.
+
+## 2027-01-06, at 437369a4: the last check
+
+A release build, checked by an engineer who wrote none of the code. **No message was wrong, repeated, out of order, silently late or from the wrong console.**
+Later commits, from 068133d9 on, were not part of it.
+The machine was the same. The stream check had ten cores, which were kept awake. The others were not idle: the load fell from 84 to 34. The first run of each case is its verdict.
+
+### The stream check
+
+Of 35 cases, 21 held, **ten were broken,** and four were only spoiled. Timing was spoiled in 22, so keeping the cores awake was not enough. The self-test caught all 25 false records.
+
+| broken | case | here | timing | ceaafcab |
+| --- | --- | --- | --- | --- |
+| P7 | `slow-alone` | 0.14 to 0.18% at 100 and 20 a second (K1) | spoiled | held, with up to 0.084% |
+| P8 | `fades-10ms` | video up to 0.24%, and status 0.125% (K10) | good | 0.37% |
+| P8 | `fades-40ms` | video up to 0.96%, and status 0.34% (K10) | good | spoiled |
+| P9 | `long-cut-fleet`, with no claim | 1.8% (U3) | spoiled | spoiled, at 2.2% |
+| P10 | `transfer-heavy` | one of four videos, 0.131%, with a mean of 0.062% (K5) | good | held, with 0.099 and 0.070% |
+| P26, P34 | `stalls-receiving` | 20% of the video, 0.11% of the commands, 282 alarms, and 5.8 s to resume (D1) | spoiled | 37% |
+| P26, P34 | `stalls-busy` | 46% of the video, 412 alarms, and 10 s to resume (D1) | good | spoiled, at 56% |
+| P14 | `overload-crowded`, `-collapse`, `-deep` | reports after up to 177, 142 and 360 ms (D3) | good | 192, 164 and 109 ms |
+| P32 | the same three | 6.3, 5.4 and 23% of the commands, and seconds with no whole video | good | 4.9, 2.1 and 3.7% |
+| P33 | `overload-crowded` | afterwards 0.24% of the uploads | good | 7.3% |
+
+These were only spoiled, and show nothing: P4 (`relay-faults`, 0.27%), P8 (`random-bursts`, 0.16%), P14 (`long-cut-init`), and P26 and P34 in `stalls-sending`, which missed 32% of the video.
+`upload-at-cut` and `blackouts` held this time.
+
+### The builds in turns
+
+These runs compare the builds, and replace no verdict. Each ran once on the same ten cores, in the order ceaafcab, 2b92335, 437369a4. The load was 29 to 48, and timing was good only in the two newer builds' `overload-crowded`.
+
+| case | 2b92335 | ceaafcab | 437369a4 |
+| --- | --- | --- | --- |
+| `stalls-receiving`: video missed; time to resume | 59%; 9.2 s. P14, P26, P34 | 49%; 6.5 s. P26, P34 | 49%; 9.1 s. P26, P34 |
+| `overload-crowded`: commands missed; slowest report | 97%; 2.3 s. P14, P31, P32 | 36%; 345 ms. P14, P32 | 23%; 262 ms. P14, P32, P33 (uploads 3.3%) |
+| `overload-deep`: the same; uploads afterwards | not played | 42%; 254 ms; 48%. P14, P32, P33 | 54%; 226 ms; 44%. P14, P32, P33 |
+| `transfer-heavy`: mean; worst video | not played | 0.073; 0.106%. Spoiled | 0.072; 0.100%. Held |
+
+So on this machine the stalls and overloads break every build, and the newer two are alike. One build differs more between its own runs.
+
+**`slow-alone` may have become worse. That is not settled.** It broke P7 in all ten runs below. The first pair ran in turns. The others ran side by side on five cores each, which were swapped each time, at a load of 70 to 90.
+The figures are misses of 204,853 messages. Those in brackets were not near a stall of the checker or the machine.
+
+| pair | ceaafcab | 437369a4 |
+| --- | --- | --- |
+| in turns, with 65 and 81 stalls | 689 (228) | 2,049 (799) |
+| 1 | 154 (131) | 460 (171) |
+| 2 | 211 (169) | 349 (189) |
+| 3 | 335 (142) | 329 (137) |
+| 4 | 155 (137) | 297 (133) |
+
+Side by side, the builds are alike away from stalls. Near them the newer one missed more in three pairs of four. In pair 1, most of that came in the second of one stall of 38 ms. The cause was not looked for.
+These runs, and the verdict's, carried 2.1 to 2.5 million datagrams, against 3.9 million when the case held at ceaafcab. So both builds were probably short of filler, as in [K1](bug-K1-slow-stream-misses-in-bursts.md#on-a-busy-host).
+
+### The hand-over check and the fault cases
+
+All 42 cases of the hand-over check and its five seeds held, and all ten false records were caught. **All 36 untimed fault cases held,** on six cores that builds shared, with proxies up to 108 ms late.
+That includes `budget-brief-loss` (K13), and the three that broke `ends-agree` at ceaafcab. Their proxies were up to a second late then, so this does not show that a fix mended those three.
+
+The 15 timed cases had the ten cores, at a load of 48 to 71. Nine held, with all six overloads. `overload-none` (0.17% of the commands) and `narrow-short-queues` (0.37%) were only spoiled.
+
+| broken | case | here | ceaafcab, two minutes later |
+| --- | --- | --- | --- |
+| P14, P26 | `stalls-idle-peers` | 1.3 s to resume, reports after up to 0.9 s, and up to 3.7% missed afterwards (D10) | 1.2 s; 1.0 s; 2.0% |
+| P6, P14, P26 | `stalls-idle-crowded` | 2.3 s; 1.4 s; 49%. **Even before the stall,** 58 to 84% missed (D10) | 2.2 s; 5.2 s; 66%. Before it, 97 to 100% |
+| P14 | `narrow-last-trickle` | 17 reports, after up to 143 ms (S9) | not played |
+| P6 | `narrow-frames` | 11% of the video (S7) | not played |
+
+In `stalls-idle-peers` the centre wrote 813 lines of alarms, and none at ceaafcab. That was not traced.
+
+**Six cases are new.** Five of them fail before the fixes, and the sixth is their control.
+
+| case | 437369a4 | ceaafcab |
+| --- | --- | --- |
+| `takeovers-near`, `takeovers-far` (T28) | held | **broken:** a standby got the crane after 4 of 7 restarts that were in time |
+| `releases-new-keys` (T1) | held | **broken:** 7 of 14 confirmed releases were undone |
+| `releases-bad-disk` (T14) | held. Only 2 of 10 releases were confirmed | **broken:** 11 of 14 |
+| `releases-both` | held | **broken:** 13 of 14 |
+| `releases-sound` | held | held |
+
+The machine was so busy that only 7 of the 24 restarts in `takeovers-` were ready in time. So both cases were played again with 437369a4. Then 16 were, and both held again.
