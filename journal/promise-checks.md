@@ -805,3 +805,5 @@ In `stalls-idle-peers` the centre wrote 813 lines of alarms, and none at ceaafca
 | `releases-sound` | held | held |
 
 The machine was so busy that only 7 of the 24 restarts in `takeovers-` were ready in time. So both cases were played again with 437369a4. Then 16 were, and both held again.
+
+**On a later build,** made just after 068133d9 changed a crane's state directory, the twelve `releases-`, `boots-` and `disks-` cases ran once, and all held. Its exact commit was not confirmed.
