@@ -58,6 +58,7 @@ Figures are of the commit that each entry names, or of the time that it was writ
 | [version-3-attack](version-3-attack.md) | An attack on the draft of version 3, and what was done about each finding. |
 | [review-of-0.2](review-of-0.2.md) | An attack on the endpoint, trunks, overload and the controller: seven findings, and a second reading of the changed tests. |
 | [handover](handover.md) | The crane decides who controls it, and a model checker runs the rules. H1 and H2 changed what it does with its disk. |
+| [testers](testers.md) | Fresh testers on real processes: 34 bugs, many of them in plain use of the operator's tools. |
 | [bars-of-0.2](bars-of-0.2.md) | What 0.2 had reached in speed and scale, before the work on its bugs. |
 | [mixed-builds](mixed-builds.md) | Relays first, then the consoles, then the crane: which mixes of builds were tried. |
 

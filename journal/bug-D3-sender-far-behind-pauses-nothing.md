@@ -205,3 +205,6 @@ In seconds with turns of 32 to 39 ms, about 40 of 2,400 commands missed in build
 ## The attack on real processes
 
 By a tester, at 68912aa6. With the late turn's look at urgent streams, safety held in overloads with reloads. The timing was too noisy to judge more.
+
+**Is that look worse on real processes?** The last check missed more commands in `overload-deep` than the one before it. So the final build and one without the look were played in eight pairs, four runs at a time.
+That overloaded the host: all were spoiled, and missed 40 to 100% of the commands. The look was better in five pairs and worse in three. It is kept, on the evidence of virtual time alone.
