@@ -96,7 +96,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [T8](bug-T8-downgrade-releases-the-crane.md) | A downgrade releases a crane that lists its consoles | fixed |
 | [T9](bug-T9-new-keys-cause-a-takeover.md) | A roll-out of new keys gives the crane to its standby | fixed |
 | [T14](bug-T14-unsaved-release-is-confirmed.md) | A crane with no list confirms a release that it cannot save | fixed |
-| [T15](bug-T15-new-id-moves-the-crane.md) | A new id gives the crane to its first console | fixed |
+| [T15](bug-T15-new-id-moves-the-crane.md) | A new id gives the crane to its first console | fixed in part |
 | [T17](bug-T17-all-leaves-cranes-out.md) | `release --all` leaves out the cranes that have no standby | fixed |
 | [T27](bug-T27-move-with-new-keys-needs-a-take.md) | The guide leaves out a take after a move with new keys | fixed |
 | [T28](bug-T28-restart-races-the-takeover.md) | A controller that restarts just in time loses the crane | fixed |

@@ -1,6 +1,6 @@
 # T15. A new id gives the crane to its first console
 
-Status: fixed
+Status: fixed in part
 
 **Who found it.** A tester, on real processes. It repeated in 3 runs of 3, and not without the trigger.
 
@@ -30,4 +30,12 @@ A third tester found that a third id was a new crane again, once two had run tog
 A crane whose id is put back, with no command in between, obeys its last controller again. That is intended. Once two ids have run together, each keeps its own controller, since nothing tells them from two connections.
 
 A fourth tester found a fault in that: with no list a crane has no file until it is released, so such a twin looked new at every start, and took over any release in the directory.
-The link now lists the ids that have run. Test: `a_twins_release_does_not_release_a_crane_with_no_list_at_its_restart`, which failed before.
+
+**A fix of that was undone.** It made the link list the ids that had run. A fifth tester showed that a return to a listed id then undid a release, which is worse than a release that nobody gave.
+
+## Still open
+
+Both need two responders with one key, one name for their peers and one state directory, which have once run at the same time. Nothing in that directory says which unit a file belongs to. The name of the unit's file could, and was not tried.
+
+- A return to an earlier id gives the crane to that id's last controller, and so undoes a take. Expected to fail: `an_earlier_id_undoes_no_take_although_a_twin_has_run`.
+- With no list, such a crane is released at its restart if any other in the directory is. Expected to fail: `a_twins_release_does_not_release_a_crane_with_no_list_at_its_restart`.

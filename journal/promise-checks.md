@@ -807,3 +807,24 @@ In `stalls-idle-peers` the centre wrote 813 lines of alarms, and none at ceaafca
 The machine was so busy that only 7 of the 24 restarts in `takeovers-` were ready in time. So both cases were played again with 437369a4. Then 16 were, and both held again.
 
 **On a later build,** made just after 068133d9 changed a crane's state directory, the twelve `releases-`, `boots-` and `disks-` cases ran once, and all held. Its exact commit was not confirmed.
+
+## 2027-01-06, at 068133d9
+
+Another engineer ran both checks once more, after a last change to a crane's state directory. **That change was then undone** ([T15](bug-T15-new-id-moves-the-crane.md)), so the final programs are those of 437369a4.
+
+**Safety held in all 35 cases.** 22 held in all, and 13 were broken. Timing was good in 16. The load was 33 to 131, since builds and the swarm ran on the other cores. All 42 cases of the hand-over check and its five seeds held.
+
+| broken | case | here |
+| --- | --- | --- |
+| P7 | `slow-alone` | 0.12 to 0.23% |
+| P8 | `fades-10ms`, `random-bursts`, `fades-40ms` | the video missed 0.117, 0.101 and 0.24% |
+| P9 | `long-cut-fleet` | 1.65% with no claim |
+| P14 | `overload-receiving`, `-crowded`, `-collapse`, `-deep` | reports after up to 132, 289, 268 and 202 ms |
+| P32 | the last three | nearly all video, and 8, 39 and 39% of the commands |
+| P33 | those three, and `overload-sending` | afterwards 24 to 52% of the upload |
+| P26, P34 | `stalls-sending`, `-receiving`, `-busy` | 25, 48 and 58% of the video, with alarms. Up to 16 s to resume |
+
+In virtual time, two of K1's files of slow streams miss exactly as much as at ceaafcab, on three fresh seeds each. So a change behind `slow-alone`, if there is one, needs a stall or the real runtime.
+
+**200 cranes in the lab failed.** All three runs of `scripts/lab-200-cranes` missed about 85%, on ten cores beside that load. In `centre-killed`, 140 losses were reported late. Played again in turns, that run missed 84% both with ceaafcab and with this build.
+So these cores could not carry 200 cranes at that time, and the runs say nothing about their faults.

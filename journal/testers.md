@@ -15,7 +15,7 @@ Nobody ran the units under systemd itself.
 ## The attacks on the fixes
 
 New testers then attacked the fixes, and then the fixes of what they had found. **Every one of them found something.** T34 came from there, and each bug's file has the rest.
-The first fixes of T3, T6, T10, T12, T15 and T21 had faults of their own. That of T15 needed four forms.
+The first fixes of T3, T6, T10, T12, T15 and T21 had faults of their own. That of T15 had five forms, and the last was undone.
 
 ## What we got wrong
 

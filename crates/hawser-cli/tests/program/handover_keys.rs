@@ -4,7 +4,7 @@ use std::fs;
 
 use hawser::PrivateKey;
 use hawser_daemon::log::Event;
-use hawser_testkit::eventually;
+use hawser_testkit::{eventually, known_bug};
 use rustix::process::Signal;
 
 use crate::fixture::{Fixture, Program};
@@ -240,5 +240,27 @@ fn a_twins_release_does_not_release_a_crane_with_no_list_at_its_restart() {
     fixture.run(&command("release", &north));
     drop(twin);
     let _twin = fixture.start("endpoint twin.toml");
-    assert!(!fixture.path("state/controller-18").exists(), "the twin is released too");
+    let is_released = fixture.path("state/controller-18").exists();
+    known_bug("T15", "released too", || assert!(!is_released, "the twin is released too"));
+}
+
+/// An id that has run beside another is taken for a connection of its own, whose file is still right.
+#[test]
+fn an_earlier_id_undoes_no_take_although_a_twin_has_run() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, services) = start_guides(&["takeover_after"]);
+    wait_until_saved(&fixture, FILE, &fixture.read("north.public"));
+    write_twin(&fixture);
+    drop(fixture.start("endpoint twin.toml"));
+    let change_id = |from, to| {
+        for (file, service) in ["crane", "north", "south"].into_iter().zip(&services) {
+            fixture.edit(&format!("{file}.toml"), from, to);
+            service.reload().unwrap();
+        }
+    };
+    change_id("id = 17", "id = 19");
+    fixture.run(&command("take", &services[2]));
+    change_id("id = 19", "id = 17");
+    let is_norths = fixture.read(FILE).contains(fixture.read("north.public").trim());
+    known_bug("T15", "north has", || assert!(!is_norths, "north has the crane again"));
 }

@@ -16,8 +16,8 @@ use super::file::{LOCK_TRIES, RETRY_EVERY, StateFile};
 use super::line::{List, hash};
 use crate::config::PeerSettings;
 
-/// Once two ids have run at the same time, the link says this and lists the ids. They are then connections of their own.
-const SEVERAL: &str = "several ";
+/// What the link says once two ids have run at the same time. They are then two connections, and not one that has changed.
+const SEVERAL: &str = "several";
 
 /// Saves a release in `file` if the crane was last run under another id, and a command may have been given there that
 /// `file` does not know of. Returns whether it was. This waits for the disk.
@@ -36,27 +36,22 @@ pub fn follow(
     };
     let control_in = |file: &StateFile| list.record(&file.line()?)?.control;
     let is_binding = |it: &ControlState| it.controller.is_none() || peer.config.handover.is_some();
-    let id = peer.config.id.to_string();
-    if let Some(ids) = last.as_deref().and_then(|it| it.to_str()?.strip_prefix(SEVERAL)) {
-        if ids.split(' ').any(|it| it == id) {
-            return false;
-        }
+    if last.as_deref() == Some(Path::new(SEVERAL)) {
         // A new id may follow any of them.
-        let file_of = |id| StateFile::open(link.with_file_name(format!("controller-{id}")));
-        let commanded = ids.split(' ').filter_map(|id| control_in(&file_of(id))).find(is_binding);
-        if commanded.is_none_or(|it| save_release(list, file, it.term.next())) {
-            fs::remove_file(&link).ok();
-            symlink(format!("{SEVERAL}{ids} {id}"), &link).ok();
-        }
-        return commanded.is_some();
+        let names = fs::read_dir(link.with_file_name("")).into_iter().flatten().flatten();
+        let others = names.map(|it| it.path()).filter(|it| id_of(it).is_some());
+        let mut controls = others.filter_map(|it| control_in(&StateFile::open(it)));
+        let commanded = control_in(file).is_none().then(|| controls.find(is_binding)).flatten();
+        return commanded.map(|it| save_release(list, file, it.term.next())).is_some();
     }
-    let running = last.as_deref().and_then(id_of);
-    let running = running.filter(|&id| claim.is_some_and(|it| it.is_held_by_another(id)));
+    let is_running = last
+        .as_deref()
+        .and_then(id_of)
+        .zip(claim)
+        .is_some_and(|(id, it)| it.is_held_by_another(id));
     // The release that the other id began with has the next term, and is no command.
     let is_news = |other: &ControlState| match control_in(file) {
-        Some(own) => {
-            running.is_none() && other.term.0.wrapping_sub(own.term.next().0).cast_signed() > 0
-        }
+        Some(own) => !is_running && other.term.0.wrapping_sub(own.term.next().0).cast_signed() > 0,
         None => true,
     };
     let commanded = last
@@ -65,10 +60,8 @@ pub fn follow(
     // Until the release is saved, only the old link keeps the next start from forgetting it.
     if commanded.is_none_or(|it| save_release(list, file, it.term.next())) {
         fs::remove_file(&link).ok();
-        let target =
-            running.map_or(own.to_owned(), |other| format!("{SEVERAL}{other} {id}").into());
         // With no list, the directory is made only when there is something to save.
-        if symlink(target, &link).is_err() {
+        if symlink(if is_running { Path::new(SEVERAL) } else { own }, &link).is_err() {
             file.link_when_written(link);
         }
     }
