@@ -233,6 +233,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [F5](bug-F5-safety-rules-with-no-test.md) | Nine safety rules could be removed, and no test noticed | fixed |
 | [F6](bug-F6-tests-share-ports-without-root.md) | Without root, tests shared fixed ports, and some skips could not be seen | fixed |
 | [F7](bug-F7-idle-test-counts-real-datagrams.md) | The test of an idle connection failed when the machine stalled | fixed |
+| [F8](bug-F8-tunnel-test-waits-for-no-drop.md) | The test of a tunnel's drops waits for drops that never come | fixed |
 | [U1](bug-U1-long-fades.md) | No sender keeps the 99.9% in fades of over 60 ms | open |
 | [U2](bug-U2-shared-fades-or-one-radio.md) | No sender keeps the 99.9% in shared fades of over 9 ms | open |
 | [U3](bug-U3-long-cut-with-no-claim.md) | With no claim about delays, a long cut breaks the 99.9% | open |

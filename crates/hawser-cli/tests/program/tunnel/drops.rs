@@ -102,15 +102,19 @@ fn stream(host: &str, name: &str) -> StreamStatus {
     endpoint(host).streams().find(|stream| stream.name == name).unwrap().clone()
 }
 
-/// Sends to the centre over TCP with this DSCP, as fast as it can, until the test ends.
-fn upload(dscp: u32) {
+/// Sends to the centre in so many TCP flows with this DSCP, as fast as it can, until the test ends.
+fn upload(dscp: u32, flows: usize) {
     let server = within("centre", || TcpListener::bind("10.88.0.1:0").unwrap());
-    let mut client = within("crane", || TcpStream::connect(server.local_addr().unwrap()).unwrap());
-    socket2::SockRef::from(&client).set_tos_v4(dscp << 2).unwrap();
-    // Every kernel has this one, and it slows down only for a drop.
-    socket2::SockRef::from(&client).set_tcp_congestion(b"reno").unwrap();
-    thread::spawn(move || io::copy(&mut server.accept().unwrap().0, &mut io::sink()));
-    thread::spawn(move || while client.write_all(&[0; 1 << 16]).is_ok() {});
+    let connect = |_| within("crane", || TcpStream::connect(server.local_addr().unwrap()).unwrap());
+    // All connect first, since an urgent flow leaves no room for another's handshake.
+    for mut client in Vec::from_iter((0..flows).map(connect)) {
+        socket2::SockRef::from(&client).set_tos_v4(dscp << 2).unwrap();
+        // Every kernel has this one, and a queue alone does not slow it down.
+        socket2::SockRef::from(&client).set_tcp_congestion(b"reno").unwrap();
+        let server = server.try_clone().unwrap();
+        thread::spawn(move || io::copy(&mut server.accept().unwrap().0, &mut io::sink()));
+        thread::spawn(move || while client.write_all(&[0; 1 << 16]).is_ok() {});
+    }
 }
 
 #[test]
@@ -129,7 +133,8 @@ fn the_drops_that_slow_tcp_down_raise_an_alarm_only_in_a_class_of_high_priority(
     for (dscp, name, is_raised) in
         [(8, "tunnel.bulk.back", false), (46, "tunnel.urgent.back", true)]
     {
-        upload(dscp);
+        // TCP also slows down when the paths reorder its packets, so one flow may never fill the queue.
+        upload(dscp, 4);
         for host in ["crane", "centre"] {
             eventually(&format!("{name} misses at the {host}, with the alarm {is_raised}"), || {
                 let StreamStatus { miss_ratio, troubles, .. } = stream(host, name);
@@ -157,7 +162,7 @@ fn a_path_that_loses_a_downloads_packets_raises_the_alarm() {
     tunnel.fixture.edit("crane.toml", centre, "127.0.0.1:7000");
     thread::spawn(move || drop_some_long_datagrams(&near, &far));
     let _ends = tunnel.start();
-    upload(8);
+    upload(8, 1);
     eventually("the centre raises the alarm", || {
         let StreamStatus { messages, troubles, .. } = stream("centre", "tunnel.bulk.back");
         messages.received > 500 && troubles.contains(&Fault::DeadlineMissed)
