@@ -1,60 +1,54 @@
 # Status
 
-The work is on correctness alone, and began at 2b92335. The last change of behaviour is the fix of S20. **Hawser is not ready for a port.**
-Of 130 bugs, 85 are fixed, 35 are fixed in part and 10 are open. [The index](README.md#the-bugs) has each, and the README's [known issues](../README.md#known-issues) have all that is left.
-[The bars of 0.2](bars-of-0.2.md) has the older figures of speed and scale.
+The work on correctness began at 2b92335, and has ended with version 0.2.0. The final programs are those of 437369a4. **Hawser is not ready for a port.**
+Of 170 bugs, 112 are fixed, 45 are fixed in part and 13 are open. [The index](README.md#the-bugs) has each, and the README's [known issues](../README.md#known-issues) have what is left.
 
-**The overloads and stalls that seemed worse at e49cb26a were mostly the host.** This machine's cores change their speed by a factor of two within minutes, so one pair of runs on different cores shows nothing.
-The traces did show real faults that made a slow core costly. They are mended in D2, D3 and O9. Compare builds in turns on the same cores, and note the centre's share of its core.
+**The search has not ended.** [Fresh testers](testers.md) found 34 bugs on the last day, several of which gave a crane to the wrong console in plain use. Every attack on their fixes found more.
 
 ## What is left to try
 
-1. **Wrong answers** (issue 28).
-   - N11: a sender's pause in the 60 ms after a report. Its fix sends more packets, and `busy-host` and `jitter-spells` then fail. They fail on about half of other seeds without it too, and nobody knows why. Find that first.
-   - N17: kernel arrival times on an overloaded host are untried.
-   - H1, H2, N1, N16, O1 and O2: two readers see no fix left. Their files have the proofs and the attempts.
+1. **Wrong answers and missing numbers.**
+   - T15: an earlier `id` can undo a take, once two responders have shared a key and a directory. The name of the unit's file is untried.
+   - T21: a command that waits for ARP at a gateway on another host can still be late or lost with no line, in four ways. Three have a known cause and no attempt.
+   - T30 (numbers at an unclean end), T23 (a forgotten client's replies) and T12 (ports after a stop) each have an untried idea.
+   - N17: the kernel's arrival times halve the false reports, but fail four tests of stalls, for a reason that is not known.
+   - N11: 11 of 200 runs with pauses of both ends are still silently late, all with the fibre cut, and are not traced. H1, H2, N1, N16, O1 and O2 have proofs or failed attempts.
 2. **What fixes have made worse.** Each is kept, since the old bug was worse.
-   - K13, from K2: under a `budget`, a brief loss costs about 4% for 10 s. One attempt failed; its file has the next.
-   - K5: transfers that do not fit beside two copies of the video lose more, on lossy paths.
-   - S8: with the fibre cut and a radio that dips each second, 7% more video and a third more commands miss. `k9-network-901043` and S7's open file are worse too.
-   - H2: a crane that boots beside a console with no saved term waits for a `take`. That includes a joint upgrade from 2b92335.
-3. **Overload and stalls** (issue 30). S15 (a slow start for low priority), S7, S8, S9, S19, O10's long round trips, S13, D10's crowded threads, D12, O9 and D1.
-4. **The 99.9%** (issue 31). S10 has a lead in its file. K8 and K9 had one attempt, and are the four files of `known/run` that fail. K10 and K1 have none left.
-5. **Security** (issue 29). X1, X2, X4 and O8's snapshot each have one idea left. X5, O5 and O6 have none. Several cells of the first table in `docs/security.md` are not wholly true.
-6. **The release** (issue 32). The version is still 0.1.0. The README's figures name older commits. The softened promises are not all restored; strict priority cannot be (K4).
-   The 200,000 seeds, the 2,000 port days, 200 cranes in the lab, the fuzzers and five runs of CI are still to do on the final code.
+   - S21 and S25: two slow resumptions that 2b92335 does not have. K13: repeated losses under a `budget`. K5 and S8: see their files.
+   - T21: a host that is slow to answer ARP costs numbered losses. T12: a stop of a peer with thousands of two-way clients stalls its thread.
+   - H2, T3, T9 and T15 ask more of the operator. The changelog has the steps.
+   - Perhaps: near a stall of the machine, `slow-alone` missed more than at ceaafcab in four pairs of five. It is the same in virtual time, and was not traced.
+3. **Overload and stalls.** They break their promises on real processes: see below, and [slow cores](slow-cores.md). Also T29, T32, S7 to S9, S15, S23, O10, D10 and D12.
+4. **The 99.9%.** K8 and K9 are the four reproductions that still fail. K1, K5, K10, K12, S10 and T25 are fixed in part.
+5. **Security.** X1, X2, X4 and O8's snapshot each have one untried idea. X5, O5 and O6 have none.
 
 ## The last checks
 
-[The record](promise-checks.md) has every run, the bad ones too.
+[The record](promise-checks.md) has every run, the bad ones too. The machine was never idle, and its cores change their speed by a factor of two.
 
 | check | result |
 | --- | --- |
-| the stream check, at d2bd95a2 | Safety holds, and so do all `stalls-` cases. 30 of 35 cases hold. **P8, P9, P14 and P32 are broken.** Timing was spoiled in 23 |
-| the same, with the first fix of S20, partly beside CI | Safety holds. 27 hold, and one is spoiled. The same four promises are broken; the latest report took 148 ms |
-| the hand-over check, at both and on the final code | all cases hold |
-| the 15 timed cases of `tests/faults`, at d2bd95a2 | 9 hold. Two overloads lost 0.7 and 0.9% of an urgent stream. The two with idle peers (D10) and two narrow ones break too |
-| its ten new cases | eight held. Two found S20, and hold now |
-| 200 cranes in the lab | not run since fdb36bb2 |
-
-**The swarm is not better overall.** On the same 26,000 seeds, 05bc39f0 fails 11 and 1522a3a4 fails 14. Of 44,000 others from 1,500,000,000, 674e06e6 fails 29; 05bc39f0 fails 18 of those 29 too.
-None breaks safety. Of the 29, five have a stall, five a late report, one a slow resumption and one a false alarm. Most others miss a little more after healing. Nobody has traced them.
-Several sets of 600 to 1,000 port days missed as little as 05bc39f0 (0.0005 to 0.0006%), each on one author's build. Six of the seven fuzzers ran for four core-minutes each, before the last fixes.
+| the stream check | **Safety holds. P7 to P10, P14, P26 and P32 to P34 are broken.** 21 of 35 cases hold, 10 are broken and 4 are spoiled. Stalls cost up to 46% of the video, and overloads up to 23% of the commands |
+| the same, with a change that was then undone | Safety holds. 22 hold and 13 are broken, with worse figures in stalls and overloads |
+| the hand-over check, at both | all cases hold |
+| `tests/faults` | all 42 untimed cases hold. Of 15 timed ones 9 hold, 4 are broken and 2 are spoiled |
+| the first list's reproductions | all pass, but for K8, K9, and one case of N11 whose set-up failed |
+| 200 cranes in the lab | **failed:** about 85% missed, with no breach of safety. ceaafcab did the same on those cores |
+| 2,000 fresh port days, at b9b5232e | 0.0006% missed, as 2b92335 does. The wire ratio is 3.09 against 3.05 |
+| 26,000 fresh seeds of the swarm, from 3,100,000,000 | 9 fail, and none breaks safety: [the list](swarm.md#the-last-run). The aim was 200,000 with none |
+| the seven fuzzers | no failure, in only one core-minute each |
 
 ## What has had too little review
 
-- The landed part of N11, and the last fix of N1, were only read. Nobody has attacked the second fix of S20, and the stream check ran before it.
-- The rule for a refused take in `tests/faults/takes.py` follows the documents, but is a little looser than they are: see the record.
-- Many new unit tests were never seen to fail without their rule. Their bugs' files say which.
-- D11, O11 to O13, and the costs of S8 and O9 above have no expected failure. Nor have some findings in the files of D2, D10, N1 and S17.
-- The simulator's ends never move their own ports. S20 hid there.
-- No real loss of power or suspension was tried. Builds were mixed only with 05bc39f0.
-- `senders.rs`, `receivers.rs`, `path/mod.rs` and `handover/model.rs` have passed 600 lines.
+- D11, O11 to O13, the wider case of T32, the stall of T12, one miss of P10 and the README's five weakened promises have no expected failure.
+- The look for urgent streams in a late turn (D3) and N11's report at once are shown only in virtual time. Nobody has played S21's fix on real processes.
+- Many unit tests were never seen to fail without their rule. Their bugs' files say which.
+- No real loss of power, suspension or systemd was tried. [Mixed builds](mixed-builds.md) were tried only through relays.
+- `path/mod.rs`, `handover/model.rs` and `hawser/tests/connections.rs` have over 600 lines.
 
 ## Tests to watch
 
-- **Any change to the sender can tip these:** `busy-host`, `jitter-spells`, seed 294 of `a_swarm_passes` (S7), `found/k10-*`, `found/k12-*` and `stalls_do_not_pause_more_and_more_at_a_sender_that_is_just_full`.
-  The causes of the four lucky tests of N17, X1 and O10 are mended.
-- `dead_cranes_do_not_stop_a_neighbour_at_a_centre` failed once, at a load of over 120, when the centre ran for 7% of the time. Its case then passed 22 times, also beside 20 busy programs on two cores. The cause is not known.
-- `many_peers` (D10), `wide_repairs_do_not_stop_a_neighbour_at_a_centre` (D12) and `endpoints_hold_many_peers…` failed at such a load before. They did not fail since, and are not known to be cured.
-- On a busy machine, the test of an idle connection on real processes cannot judge a rare false wake-up (F7). Ends with no claim about clocks are held to exact `late` reports only in virtual time (N17).
+- **Any change to the sender can tip these:** `busy-host`, `jitter-spells`, `a_swarm_passes`, `found/k10-*`, `found/k12-*`, `cranes_gain_nothing_by_calling_their_video_urgent` and several of `stalls.rs`.
+- **These have timed out at a load of over 100, and the cause is not known:** `endpoints_hold_many_peers…`, `ping_ssh_modbus…` and GStreamer's `elements_share_a_connection…`, which failed 2 of 8 runs in a build that was not optimised.
+  `dead_cranes_do_not_stop_a_neighbour_at_a_centre`, `many_peers` and `wide_repairs_do_not_stop_a_neighbour_at_a_centre` did so earlier.
+- CI has not passed five times in a row on the final code.

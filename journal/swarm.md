@@ -457,3 +457,14 @@ So were the second runs that compare with no faults, or with a stream alone. Tha
 | 1500033144 | late reports | The rest of S8: the last path falls at once to a quarter of what is sent on it |
 | 1500003005 | 95% missed after healing | The rest of S7: no `rate`, a queue of 3 ms, and messages in three pieces. The trains are too light and disagree, so no limit is set |
 | 1500001298, 1500002043 | four or five more misses after healing | Not traced |
+
+## The last run
+
+At 068133d9, whose protocol is the final one, 9 of 26,000 seeds from 3,100,000,000 fail. None breaks safety, and none was traced. All but 3100009149 fail at ceaafcab too.
+
+| failure | seeds |
+| --- | --- |
+| a stall of over 500 ms | 3100000154 (2.4 s), 3100005364, 3100009149, 3100010967, 3100025568 |
+| a late report | 3100011772 |
+| a false alarm | 3100014398, 3100014639 |
+| commands lose their share to other streams | 3100003672 |
