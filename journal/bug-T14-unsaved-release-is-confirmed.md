@@ -21,3 +21,9 @@ Status: fixed
 ## The attack
 
 By a second tester, on real processes. The fix held in two cases, one run each.
+
+## A release before the first session
+
+CI found this on a busy machine: `new_keys_undo_no_release_of_a_crane_with_no_list` had a confirmed release that was never saved. A crane with no list that had had no session yet answered a release, and did not note it.
+It now notes it as a crane with a list does (`connection/responder.rs`). Test: `a_crane_with_no_list_saves_a_release_that_comes_before_its_first_session`.
+The cost, by reading: a replayed release can release such a crane just after its start, if it has no saved file. It then needs a `take`. Nobody else has attacked this, and the stream check ran before it.

@@ -460,7 +460,7 @@ So were the second runs that compare with no faults, or with a stream alone. Tha
 
 ## The last run
 
-At 068133d9, whose protocol is the final one, 9 of 26,000 seeds from 3,100,000,000 fail. None breaks safety, and none was traced. All but 3100009149 fail at ceaafcab too.
+At 068133d9, 9 of 26,000 seeds from 3,100,000,000 fail. None breaks safety, and none was traced. All but 3100009149 fail at ceaafcab too.
 
 | failure | seeds |
 | --- | --- |

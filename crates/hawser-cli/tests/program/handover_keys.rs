@@ -264,3 +264,14 @@ fn an_earlier_id_undoes_no_take_although_a_twin_has_run() {
     let is_norths = fixture.read(FILE).contains(fixture.read("north.public").trim());
     known_bug("T15", "north has", || assert!(!is_norths, "north has the crane again"));
 }
+
+/// The console repeats its release until the crane answers, and that answer confirms it.
+#[test]
+fn a_crane_with_no_list_saves_a_release_that_comes_before_its_first_session() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = files_with_no_list();
+    let north = fixture.start("endpoint north.toml");
+    fixture.refuses(&command("release", &north), &["not confirmed"]);
+    let _crane = fixture.start("endpoint crane.toml");
+    wait_until_saved(&fixture, FILE, "released");
+}
