@@ -1,9 +1,9 @@
 # Status
 
-The work on correctness began at 2b92335, and has ended with version 0.2.0. The checks below ran on 437369a4. One condition has changed since, for [a release before the first session](bug-T14-unsaved-release-is-confirmed.md#a-release-before-the-first-session). **Hawser is not ready for a port.**
+The work on correctness began at 2b92335, and has ended with version 0.2.0. The checks below ran on 437369a4. One condition has changed since, for [a release before the first session](bugs/fixed/T14-unsaved-release-is-confirmed.md#a-release-before-the-first-session). **Hawser is not ready for a port.**
 Of 170 bugs, 112 are fixed, 45 are fixed in part and 13 are open. [The index](README.md#the-bugs) has each, and the README's [known issues](../README.md#known-issues) have what is left.
 
-**The search has not ended.** [Fresh testers](testers.md) found 34 bugs on the last day, several of which gave a crane to the wrong console in plain use. Every attack on their fixes found more.
+**The search has not ended.** [Fresh testers](reviews/testers.md) found 34 bugs on the last day, several of which gave a crane to the wrong console in plain use. Every attack on their fixes found more.
 
 ## What is left to try
 
@@ -18,13 +18,13 @@ Of 170 bugs, 112 are fixed, 45 are fixed in part and 13 are open. [The index](RE
    - T21: a host that is slow to answer ARP costs numbered losses. T12: a stop of a peer with thousands of two-way clients stalls its thread.
    - H2, T3, T9 and T15 ask more of the operator. The changelog has the steps.
    - Perhaps: near a stall of the machine, `slow-alone` missed more than at ceaafcab in four pairs of five. It is the same in virtual time, and was not traced.
-3. **Overload and stalls.** They break their promises on real processes: see below, and [slow cores](slow-cores.md). Also T29, T32, S7 to S9, S15, S23, O10, D10 and D12.
+3. **Overload and stalls.** They break their promises on real processes: see below, and [slow cores](runs/slow-cores.md). Also T29, T32, S7 to S9, S15, S23, O10, D10 and D12.
 4. **The 99.9%.** K8 and K9 are the four reproductions that still fail. K1, K5, K10, K12, S10 and T25 are fixed in part.
 5. **Security.** X1, X2, X4 and O8's snapshot each have one untried idea. X5, O5 and O6 have none.
 
 ## The last checks
 
-[The record](promise-checks.md) has every run, the bad ones too. The machine was never idle, and its cores change their speed by a factor of two.
+[The record](runs/promise-checks.md) has every run, the bad ones too. The machine was never idle, and its cores change their speed by a factor of two.
 
 | check | result |
 | --- | --- |
@@ -35,7 +35,7 @@ Of 170 bugs, 112 are fixed, 45 are fixed in part and 13 are open. [The index](RE
 | the first list's reproductions | all pass, but for K8, K9, and one case of N11 whose set-up failed |
 | 200 cranes in the lab | **failed:** about 85% missed, with no breach of safety. ceaafcab did the same on those cores |
 | 2,000 fresh port days, at b9b5232e | 0.0006% missed, as 2b92335 does. The wire ratio is 3.09 against 3.05 |
-| 26,000 fresh seeds of the swarm, from 3,100,000,000 | 9 fail, and none breaks safety: [the list](swarm.md#the-last-run). The aim was 200,000 with none |
+| 26,000 fresh seeds of the swarm, from 3,100,000,000 | 9 fail, and none breaks safety: [the list](runs/swarm.md#the-last-run). The aim was 200,000 with none |
 | the seven fuzzers | no failure, in only one core-minute each |
 
 ## What has had too little review
@@ -43,7 +43,7 @@ Of 170 bugs, 112 are fixed, 45 are fixed in part and 13 are open. [The index](RE
 - D11, O11 to O13, the wider case of T32, the stall of T12, one miss of P10 and the README's five weakened promises have no expected failure.
 - The look for urgent streams in a late turn (D3) and N11's report at once are shown only in virtual time. Nobody has played S21's fix on real processes.
 - Many unit tests were never seen to fail without their rule. Their bugs' files say which.
-- No real loss of power, suspension or systemd was tried. [Mixed builds](mixed-builds.md) were tried only through relays.
+- No real loss of power, suspension or systemd was tried. [Mixed builds](runs/mixed-builds.md) were tried only through relays.
 - `path/mod.rs`, `handover/model.rs` and `hawser/tests/connections.rs` have over 600 lines.
 
 ## Tests to watch

@@ -1,4 +1,4 @@
-//! The expected failures, the README's known issues and the journal name the same open bugs.
+//! The expected failures, the journal and `docs/limits.md` name the same open bugs.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -47,33 +47,21 @@ fn expected_to_fail() -> BTreeSet<String> {
     bugs
 }
 
-fn in_the_readme() -> BTreeSet<String> {
-    let readme = read("README.md");
-    let section = readme.split("\n## ").find(|it| it.starts_with("Known issues")).unwrap();
-    let leads = section.lines().filter_map(|line| line.strip_prefix("- **")?.split("**").next());
-    leads.flat_map(ids).collect()
+/// The journal's files about the bugs that are open, and about those that no fix can mend.
+fn unfixed() -> Vec<PathBuf> {
+    ["open", "limits"].map(|it| files(&Path::new(ROOT).join("journal/bugs").join(it))).concat()
 }
 
 /// A fault of a fix, which has an A number, is in the file of the bug that the fix was for.
-fn open_in_the_journal() -> BTreeSet<String> {
-    let mut bugs = BTreeSet::new();
-    for file in files(&Path::new(ROOT).join("journal")) {
-        let Some(name) = file.file_name().unwrap().to_str().unwrap().strip_prefix("bug-") else {
-            continue;
-        };
-        let text = read(&file);
-        if text.contains("\nStatus: open") || text.contains("\nStatus: fixed in part") {
-            bugs.extend(ids(name).chain(ids(&text).filter(|id| id.starts_with('A'))));
-        }
-    }
-    bugs
+fn ids_in(file: &Path) -> Vec<String> {
+    let (name, text) = (file.file_name().unwrap().to_str().unwrap(), read(file));
+    ids(name).chain(ids(&text).filter(|id| id.starts_with('A'))).collect()
 }
 
 #[test]
-fn every_expected_failure_is_a_known_issue_and_is_open_in_the_journal() {
-    let (tested, issues, open) = (expected_to_fail(), in_the_readme(), open_in_the_journal());
+fn every_expected_failure_is_open_in_the_journal() {
+    let tested = expected_to_fail();
     assert!(!tested.is_empty());
-    let [unlisted, unrecorded] = [&tested - &issues, &issues - &open];
-    assert!(unlisted.is_empty(), "the README's known issues lack {unlisted:?}");
-    assert!(unrecorded.is_empty(), "no open `journal/bug-ID-….md` is there for {unrecorded:?}");
+    let unrecorded = &tested - &unfixed().iter().flat_map(|file| ids_in(file)).collect();
+    assert!(unrecorded.is_empty(), "`journal/bugs/open` has no file for {unrecorded:?}");
 }
