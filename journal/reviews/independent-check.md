@@ -65,7 +65,7 @@ The tests doctor a real record in 28 ways, from a shortened message to a take-ov
 
 ## The check repeated on the final code
 
-A second reviewer, who wrote neither the program nor the checker, repeated it with 100 cranes, each at 2,000 messages a second, on 32
+A separate review, made apart from both the program and the checker, repeated it with 100 cranes, each at 2,000 messages a second, on 32
 cores: `--cranes 100 --seconds 200 --seed S --strict`. The seeds were fixed beforehand. **Both runs of the final code pass, with no
 breach and every rate and time met.** *Held* is as in the next table.
 
@@ -138,7 +138,7 @@ when compilers filled the cores. The run itself took 3.5 cores, so 100 busy cran
 - **`docs/configuration.md` gave one thread for 32 streams.** It is one for 8. Corrected.
 - **`recode = { all = N }` breaks promise 9, and no document said so** (below). Now one does.
 
-## Five tests that their author replaced
+## Five tests that were replaced along with the code
 
 | test | verdict | now |
 | --- | --- | --- |
@@ -153,7 +153,7 @@ Behind a gateway it is the application's own socket that overflows, which the do
 
 ## A second outside check, of connections
 
-Another engineer wrote a new harness from the brief and the documents alone. At 9e46716 it played 15 scenarios on real processes, with 3.6 million messages, 475 epochs
+A new harness was written from the brief and the documents alone. At 9e46716 it played 15 scenarios on real processes, with 3.6 million messages, 475 epochs
 and 130 random faults under load. **No safety promise was broken.** With one path cut, the worst stream had 99.957%. Restarts took at most 355 ms, and hand-overs 473 ms.
 Reloads cost the other streams nothing. That harness is not in this repository.
 
@@ -170,7 +170,7 @@ is not checked, because the consoles stop first.
 
 ## A third outside check, of 0.2
 
-A reviewer who had read only the brief and the documents wrote another harness, for what is new in 0.2. It is not in this repository.
+Another harness was written from only the brief and the documents, for what is new in 0.2. It is not in this repository.
 **At d274698, the last change of the code, `hawser take` can report success and do nothing, and the overload run fails.** No run gave wrong bytes,
 a repeat, a wrong order or a silently late message on a stream.
 
@@ -240,7 +240,7 @@ The page did not say how to give a token in Rust, and now does. The counter `rep
 
 ## Repeated after the last fix
 
-The same scripts were run once more on the code of 75f839d, by the author of the last fixes. The runs with faults, with an overload, with consoles and with many two-way clients kept every promise that they check.
+The same scripts were run once more on the code of 75f839d, as part of the last fixes. The runs with faults, with an overload, with consoles and with many two-way clients kept every promise that they check.
 The overload run had failed at d274698, and nothing has changed there since, so that fault stands. The other five runs were stopped or not begun.
 
 ## Version 3, a second time

@@ -1,6 +1,6 @@
 # The promises
 
-What the brief and the documents promised at 2b92335, listed by an engineer who wrote none of the code. Each row is one statement that a record of a run can confirm or refute.
+What the brief and the documents promised at 2b92335, listed from those texts alone. Each row is one statement that a record of a run can confirm or refute.
 Figures of speed and cost are left out. *The brief* and *design.md* are the customer's request and our first design notes, which are not in this repository. The other sources are `README.md` and `docs/`, as they were at that commit.
 
 A *record* is every send, every frame that a client got, every JSON line, and the time of every fault. *On time* means delivered within the stream's deadline.

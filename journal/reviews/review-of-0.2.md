@@ -1,6 +1,6 @@
 # An attack on the work for 0.2
 
-A reader who had not written the code attacked the changes since e54722b: the endpoint, trunks, relay repairs, overload and the new controller. A finding counted only with a test or a
+A separate review attacked the changes since e54722b: the endpoint, trunks, relay repairs, overload and the new controller. A finding counted only with a test or a
 scenario that failed. All figures are from the simulator. No attack gave a wrong, repeated, reordered or silently late message, or a panic.
 
 ## Found, and fixed

@@ -55,14 +55,14 @@ Findings 4, 8, 9, 10 and 12, the false `wrong_token` and the marks that took tur
 ### The swarm and the tests
 
 - The tests play `congestion/` and `crane/`. `crates/hawser-sim/tests/known-failures.txt` lists what fails.
-- A second reader found the [halved limit](swarm.md#a-limit-that-was-halved) sound: the old one was impossible.
+- A second reading found the [halved limit](swarm.md#a-limit-that-was-halved) sound: the old one was impossible.
 - The swarm draws [unlike streams](swarm.md#unlike-streams). Its new demand fails 15 of 1,000 runs at e54722b.
 - **The bar is not met.** [200,000 fresh runs](swarm.md#the-count-after-those-fixes) at 3ef2b06 have no safety breach, but **6 fail the new demand**. Another batch at 85f1639 had 4. At c12671f it was 49.
   Seven of those ten have a `target_miss`. A rule that mends six of them is built but left out, because it made two other streams stall. The worst run gets 83%, and is not diagnosed.
 - **The release's million clean runs are not in reach.** 29 more of those 200,000 [fail in another way](swarm.md#what-is-left): 12 stall, 10 miss more after healing, and 7 report a loss late.
 - Left: no demand catches a bug that strikes a stream alone after a silence (finding 2).
 
-### A second reader's verdicts on changed tests
+### A second reading's verdicts on changed tests
 
 | change | verdict |
 | --- | --- |

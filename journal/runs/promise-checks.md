@@ -1,6 +1,6 @@
 # Every check of the promises
 
-An engineer who wrote none of the code runs each node as its own process, records what clients send and get back while nodes fail under load, and holds the record to [the promises](../reviews/promises.md).
+An outside check runs each node as its own process, records what clients send and get back while nodes fail under load, and holds the record to [the promises](../reviews/promises.md).
 Every run is here, the bad ones too. No run was repeated to get a pass.
 
 | checker | what it plays |
@@ -78,7 +78,7 @@ The fault cases ran on builds of the fixes while those were being written, to se
 
 ## 2027-01-05, stalls and overloads at 6e9d903
 
-A second engineer played the `overload-` and `stalls-` cases with release builds of 6e9d903, its parent and 2b92335, by turns. Cases were repeated to compare the builds, and all 59 runs are below. **No safety promise was broken.**
+A separate review played the `overload-` and `stalls-` cases with release builds of 6e9d903, its parent and 2b92335, by turns. Cases were repeated to compare the builds, and all 59 runs are below. **No safety promise was broken.**
 
 **These runs are noisy.** They had five cores, where the baseline had ten, so the cranes and relays shared two and were often overloaded before the centre. The other cores had a load of about 90, and timing was spoiled in 52 runs.
 A star marks a run that began while another program was on one of the five cores. Others may have come later.
@@ -290,7 +290,7 @@ Each ran once, up to three at a time on eight other cores, which builds and test
 | the sound cases of operations: P16, P22, P28, P38 and P64 to P67 | all 22 passed | |
 
 **The `terms-` cases are new.** They kill the crane and all its consoles just after a command, and spoil all disks but one that knows of it. With 2b92335 the control held, and the crane obeyed a wrong console 8 and 9 times in the other two.
-All three held with 3a4afe7, and again here. The only change to an older case is that `disks.judge` takes its judge's class as an argument. No second engineer has read the new cases.
+All three held with 3a4afe7, and again here. The only change to an older case is that `disks.judge` takes its judge's class as an argument. No second review has read the new cases.
 
 **Not played:** the open parts of H1, H2, N1, N11, O1 and O2, false claims about clocks (N16), and a relay that lies. The README's known issues name their expected failures.
 
@@ -330,7 +330,7 @@ In the stream check **timing was spoiled in 32 of 35 cases,** by stalls of up to
 
 While the rig was written, twelve runs were played on busy cores. They give no verdict. Five held, and one was spoiled. `overload-restart` and `overload-hand-over` missed up to 8% of the commands, `overload-reload` reported after 114 ms, and `stalls-in-a-cut` missed 0.7%.
 With 400 idle peers the centre delivered nothing even before its stall, and in a second run it did not connect them all (D10).
-After those runs the cranes were started ten at a time, the idle cases got a rule for the 2 s before their stall, the losses of an epoch with no delivery were counted, and *spoiled* was made narrower. No seed or limit was changed. No second engineer has read these cases.
+After those runs the cranes were started ten at a time, the idle cases got a rule for the 2 s before their stall, the losses of an epoch with no delivery were counted, and *spoiled* was made narrower. No seed or limit was changed. No second review has read these cases.
 
 ### 200 cranes in the lab
 
@@ -346,7 +346,7 @@ The last run was meant to pause a centre, and took the wrong process. It was kep
 
 ### A second reading of the timed cases
 
-By an engineer who did not write them, by reading only. Each constant in `timed.py` is its promise's: P14, P23, P26, P31 to P34, P40 and P65. The cases can fail: four of the 15 did, and one run of the lab. A share with nothing to judge is an error, and *spoiled* is not a pass.
+By a separate review, by reading only. Each constant in `timed.py` is its promise's: P14, P23, P26, P31 to P34, P40 and P65. The cases can fail: four of the 15 did, and one run of the lab. A share with nothing to judge is an error, and *spoiled* is not a pass.
 No false record was fed to this judge. These rules are looser than their promises, so *held* says less there:
 
 - `reported-in-time` adds 45 ms, the slowest path's delay, after a pause of the centre. P14 names no such time.
@@ -537,7 +537,7 @@ With the later fixes of X1, X2, X4, X5, X7 and O8, and the other changes up to e
 
 ## 2027-01-05, at 5725db5d: the six starred cases again
 
-A release build, played once each by an engineer who did not write it. These runs replace no verdict of 05bc39f0. The ten cores had no other work, but the machine's load was 95 to 130, and the timing was spoiled in all six.
+A release build, played once each by the outside check. These runs replace no verdict of 05bc39f0. The ten cores had no other work, but the machine's load was 95 to 130, and the timing was spoiled in all six.
 **Every promise held, and no end raised `overloaded`.** That fits the guess that the builds had taken the ends' cores. It does not prove it, since the build is newer too.
 
 | case | here | stalls of the checker | 05bc39f0 |
@@ -551,7 +551,7 @@ A release build, played once each by an engineer who did not write it. These run
 
 ## 2027-01-05: ten new fault cases, and S20
 
-By an engineer who wrote none of the code. The cases are `takes-`, `boots-` and `pauses-` in [tests/faults](../../tests/faults/README.md). These runs were on busy cores, with release builds.
+By an outside check. The cases are `takes-`, `boots-` and `pauses-` in [tests/faults](../../tests/faults/README.md). These runs were on busy cores, with release builds.
 
 | build | runs | result |
 | --- | --- | --- |
@@ -566,7 +566,7 @@ Seven falsified records of `takes-plain`, `-removed`, `-new-port` and `pauses-re
 **S20 is old.** Some hundred trial rounds narrowed it to a cut of the last path towards the crane for over 2 s. After 3 s on the microwave, commands needed at least 4.7 s at 2b92335, 99ec7fc5, 05bc39f0 and 674e06e6.
 
 **One new rule was wrong, and was replaced after its first run.** It demanded that every take succeed. But a take just after another's [is refused](../../docs/handover.md#the-commands), and all 22 refusals came within 80 ms of one.
-Now such a refusal is allowed for 0.2 s, and must have no effect. The steps and the seed are the same. A second engineer has read it, and found it at least as strict.
+Now such a refusal is allowed for 0.2 s, and must have no effect. The steps and the seed are the same. A separate review has read it, and found it at least as strict.
 
 ## 2027-01-05, at d2bd95a2: after the third set of fixes
 
@@ -605,7 +605,7 @@ The 21 cases of disks, reloads, clocks and terms, and the lab, were not played.
 
 ## 2027-01-05, with the fix of S20 (b0eac605)
 
-A release build, played once by an engineer who did not write it. **No message was wrong, repeated, out of order, silently late or from the wrong console.**
+A release build, played once by the outside check. **No message was wrong, repeated, out of order, silently late or from the wrong console.**
 The stream check had ten cores of its own. The full CI ran on twelve others meanwhile. The last ten had the other two checks and the short runs of [the attack on S20](../bugs/fixed/S20-console-at-a-new-port-is-not-heard.md#the-attack). The machine's load was 7 to 59.
 
 **The stream check.** Of 35 cases, 27 held, seven were broken, and one was only spoiled (P34 in `stalls-receiving`). Timing was spoiled in 18. The self-test caught all 25 false records.
@@ -641,9 +641,9 @@ It counts its 0.2 s from the command's return, a take by the holder opens it too
 
 **The hand-over check, with the second fix of S20,** held in all cases. A first call had a wrong argument, and played nothing.
 
-## At 4f76a782: a stream check by the author of the last fix
+## At 4f76a782: a stream check made with the last fix
 
-**It was not run by an independent engineer.** It is recorded late, its folder is lost, and these are its only figures. Safety held, and 25 of the 35 cases held. Timing was spoiled in 23.
+**It was not an independent check.** It is recorded late, its folder is lost, and these are its only figures. Safety held, and 25 of the 35 cases held. Timing was spoiled in 23.
 
 | broken | case | here |
 | --- | --- | --- |
@@ -654,7 +654,7 @@ It counts its 0.2 s from the command's return, a take by the holder opens it too
 
 ## 2027-01-06, at ceaafcab: before the last set of fixes
 
-A release build, checked once by an engineer who wrote none of the code. **No message was wrong, repeated, out of order, silently late or from the wrong console.**
+A release build, checked once by the outside check. **No message was wrong, repeated, out of order, silently late or from the wrong console.**
 The machine was a virtual one with 32 cores of an AMD EPYC. The stream check and then the hand-over check had ten of them. The others were full, at a load of 20 to 100.
 
 ### The stream check
@@ -716,18 +716,18 @@ That rule needs timely paths. In the first two, the findings that were read came
 | `takes-again` | held: 17 takes were refused, and each second try worked | not played |
 
 **The rule for a refused take is now as strict as the documents.** It allows 100 ms and the longest round trip, 180 ms in all, from the instant at which the crane named another console. A take by the holder opens no such time.
-A console that has been told, or has been refused once, has no excuse. No step or seed of the older cases has changed, and all eight `takes-` cases held under it. Of six made-up records it judged each rightly. No second engineer has read this change yet.
+A console that has been told, or has been refused once, has no excuse. No step or seed of the older cases has changed, and all eight `takes-` cases held under it. Of six made-up records it judged each rightly. No second review has read this change yet.
 
-## 2027-01-06, at ceaafcab: a tester's leads
+## 2027-01-06, at ceaafcab: a black-box test's leads
 
-A developer followed up what a tester had suspected on real processes. The bugs are [T30](../bugs/open/T30-unclean-end-leaves-no-number.md), [T31](../bugs/open/T31-held-link-looks-like-a-pause.md), [T32](../bugs/open/T32-starved-receiver-has-no-alarm.md) and [T33](../bugs/open/T33-recode-all-looks-like-loss.md).
+A developer followed up what a black-box test had suspected on real processes. The bugs are [T30](../bugs/open/T30-unclean-end-leaves-no-number.md), [T31](../bugs/open/T31-held-link-looks-like-a-pause.md), [T32](../bugs/open/T32-starved-receiver-has-no-alarm.md) and [T33](../bugs/open/T33-recode-all-looks-like-loss.md).
 
 **No bug: a sender's clean end beside a receiver's unclean one.** The sender's `clean` promises only that it sent no more. In all four runs one end left while the other could not be reached, and the receiver said that its end was not clean.
 The messages with no number are T30.
 
 ## 2027-01-06, at 437369a4: the last check
 
-A release build, checked by an engineer who wrote none of the code. **No message was wrong, repeated, out of order, silently late or from the wrong console.**
+A release build, checked by the outside check. **No message was wrong, repeated, out of order, silently late or from the wrong console.**
 Later commits, from 068133d9 on, were not part of it.
 The machine was the same. The stream check had ten cores, which were kept awake. The others were not idle: the load fell from 84 to 34. The first run of each case is its verdict.
 
@@ -810,7 +810,7 @@ The machine was so busy that only 7 of the 24 restarts in `takeovers-` were read
 
 ## 2027-01-06, at 068133d9
 
-Another engineer ran both checks once more, after a last change to a crane's state directory. **That change was then undone** ([T15](../bugs/open/T15-new-id-moves-the-crane.md)), which left the programs as they were at 437369a4.
+A separate review ran both checks once more, after a last change to a crane's state directory. **That change was then undone** ([T15](../bugs/open/T15-new-id-moves-the-crane.md)), which left the programs as they were at 437369a4.
 
 **Safety held in all 35 cases.** 22 held in all, and 13 were broken. Timing was good in 16. The load was 33 to 131, since builds and the swarm ran on the other cores. All 42 cases of the hand-over check and its five seeds held.
 

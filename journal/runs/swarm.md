@@ -154,7 +154,7 @@ planted in 2cdfece, which passes the same 3,000 runs (`--swarm 3000 --seed 50000
 - **A paused receiver's last reports** counted as mixed epochs, if the sender had restarted before a rival appeared.
 
 ## Where we excused too much
-A second reader checked each excuse above, and two more that we had added.
+A second reading checked each excuse above, and two more that we had added.
 
 - **The hand-over's allowance** applied to every stall in a run with any rival. Only a hand-over to a receiver needs it, and only that has it now.
 - **`resume_ms` was not demanded in runs with rivals.** No run needed that excuse, and it is gone.
@@ -218,7 +218,7 @@ that was measured during a fault, and outlived it.
 
 **Five failures went away by a change of the link model, not of the protocol** (`slow-queue-and-a-*`). The model gave each datagram
 the rate of its arrival, so 59 kB that were queued at 0.35 Mbit/s blocked a hop for 1.4 s after it was back at 5.4. Now they leave at the
-present rate, and the checker allows 90 ms for that in place of 1,394. A second reader checked this. But the five had failed even with
+present rate, and the checker allows 90 ms for that in place of 1,394. A second reading checked this. But the five had failed even with
 the old allowance, and **the cause of that extra delay is open**. We think that it is the sender's own queue: with no reports it keeps
 sending, as it must when only the feedback is cut. A hop that is really blocked for seconds, such as a stalled radio with a deep buffer,
 would then drain late. We have not traced that.
@@ -314,7 +314,7 @@ start, before any report: `bulk-locks-out-commands` loses 2% of its commands in 
 A run is also listed under each of its reasons now. Before, a late report on the main stream could hide a breach on another.
 
 ## A limit that was halved
-75cde8c moved a failing case to `found/draining-queue-taken-for-a-route.toml`, and lowered its `on_time` from 0.1 to 0.05, without saying so. A second reader, who did not
+75cde8c moved a failing case to `found/draining-queue-taken-for-a-route.toml`, and lowered its `on_time` from 0.1 to 0.05, without saying so. A second reading, which did not
 write that commit, has checked it. **The old limit was impossible, and the new one is sound.**
 
 - The link carries 2 Mbit/s, and the stream offers 2,000 messages of 1,200 bytes a second. A message takes 1,289 bytes on the wire. So at most 194 a second fit, which is 9.7%, with no control

@@ -19,5 +19,5 @@ It is back at 80% with the first long ones, and grows as usual from there.
 
 ## The attack
 
-A second engineer looked for an overshoot, in virtual time, on paths of 45 and of 5 Mbit/s. After 20 s of messages of 1 or 50 bytes, an application changed to long ones and followed the target every 100 ms.
+A separate review looked for an overshoot, in virtual time, on paths of 45 and of 5 Mbit/s. After 20 s of messages of 1 or 50 bytes, an application changed to long ones and followed the target every 100 ms.
 The target, read every 0.8 s, never passed that of a stream with long messages throughout, and no message missed.

@@ -14,4 +14,4 @@ Status: fixed
 
 ## The attack
 
-A second engineer read the change, ran nothing new, and found no fault. Ten minutes are far less than 2³¹ symbols at any rate.
+A separate review covered the change, ran nothing new, and found no fault. Ten minutes are far less than 2³¹ symbols at any rate.

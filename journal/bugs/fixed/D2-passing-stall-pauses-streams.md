@@ -94,7 +94,7 @@ What a nearly full thread still misses after a stall is [D1](../open/D1-deferred
 
 ## The attack on the recovery
 
-By a second engineer, in virtual time only. Receivers with 14 to 24 cranes had stalls of 12 to 100 ms, every 60 to 1,000 ms.
+By a separate review, in virtual time only. Receivers with 14 to 24 cranes had stalls of 12 to 100 ms, every 60 to 1,000 ms.
 
 **Found: stalls could hide an overload for good.** A thread that sheds enough catches up just before each stall, so each one began a new recovery.
 With 17 cranes and 45 ms in every 200, it missed 20% of the video and 11% of the commands, and raised no alarm. With the recovery switched off it paused, and missed 2.5% of the commands.
@@ -109,4 +109,4 @@ Stalls of 60 or 100 ms that cost about their own time raise no alarm, although t
 
 **Tried.** To refuse the excuse to a thread that is behind in most intervals. One that misses only 3% is that too, and it paused.
 
-**Second reader** of the debt that ends the excuse for frequent stalls: no fault, by reading only.
+**Second reading** of the debt that ends the excuse for frequent stalls: no fault, by reading only.

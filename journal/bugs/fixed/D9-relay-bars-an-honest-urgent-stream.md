@@ -17,4 +17,4 @@ Source files are under `crates/hawser-proto/src/`.
 
 ## The attack
 
-A second engineer read the fix, and found no fault. Sudden bursts were not played. The first case's test lost only its `known_bug` wrapper, and is as strict as before.
+A separate review covered the fix, and found no fault. Sudden bursts were not played. The first case's test lost only its `known_bug` wrapper, and is as strict as before.

@@ -14,5 +14,5 @@ The test was not seen to fail, but a real run needs 9.2 s. In virtual time the r
 
 ## The attack
 
-**Second reader.** The limits and the assertions are the same, and the first shower is unchanged. The old test could also pass in the gap after a second shower, so it never held the 10 s that the virtual test now
+**Second reading.** The limits and the assertions are the same, and the first shower is unchanged. The old test could also pass in the gap after a second shower, so it never held the 10 s that the virtual test now
 asserts. It is as strict. Neither test was run for this.

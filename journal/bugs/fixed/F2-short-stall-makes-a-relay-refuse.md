@@ -15,4 +15,4 @@ Status: fixed
 ## The attack
 
 By reading only. The flag needs real drops at the socket, is set once for each stall, and the stall is forgotten when the thread has caught up. A flood can set it only while it makes the socket overflow, and a
-longer stall could do that before. Nothing was found. **Second reader:** the older tests are unchanged, but for one field that keeps its old value.
+longer stall could do that before. Nothing was found. **Second reading:** the older tests are unchanged, but for one field that keeps its old value.

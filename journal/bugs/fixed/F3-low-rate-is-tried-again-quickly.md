@@ -29,4 +29,4 @@ lowest delivery rate of the congestion, with 0.0204%.
 ## The attack
 
 By reading only. A rate of zero gives an empty range, and sources that outgrow the limit still end the back-off. After a second congestion, a path that has really healed needs about 4 s more to pass its old rate with
-repairs; that is the rule's purpose. Nothing was found. **Second reader:** the test keeps both limits and its old rate, and adds five. It is stricter.
+repairs; that is the rule's purpose. Nothing was found. **Second reading:** the test keeps both limits and its old rate, and adds five. It is stricter.

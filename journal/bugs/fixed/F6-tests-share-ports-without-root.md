@@ -16,6 +16,6 @@ Every skip goes through `hawser_testkit::skip`, also from a test that runs again
 
 ## The attack
 
-**Second reader.** No assertion, limit or workload changed. With root, the tests of hand-over run as before. A test that runs again in a namespace must now also exit with success. It is as strict, but for the skip that is stated above.
+**Second reading.** No assertion, limit or workload changed. With root, the tests of hand-over run as before. A test that runs again in a namespace must now also exit with success. It is as strict, but for the skip that is stated above.
 
 `folders.rs` lets a known failure list two reasons. Every failure must still match one, a file that passes still fails the test, and no older line was widened. It is as strict.

@@ -9,5 +9,5 @@ TCP takes the paths' reordering for loss, and stays at a window that fits the qu
 
 **Fix.** The test has four flows. Its limits and its assertions are unchanged. It then passed 240 runs of 240, 48 at a time.
 
-**Second reader:** the old test was probably wrong, though only one failure was traced. The assertions are as strict. More drops make the bulk class's silence harder, and the urgent class's alarm easier; neither form pins that threshold.
+**Second reading:** the old test was probably wrong, though only one failure was traced. The assertions are as strict. More drops make the bulk class's silence harder, and the urgent class's alarm easier; neither form pins that threshold.
 It also notes that the tunnel's reordering can hold a single TCP flow below the paths' rate, which four flows do not show.

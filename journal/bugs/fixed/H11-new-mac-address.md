@@ -23,4 +23,4 @@ By reading: ends with no address and no peer all got the same one. They now keep
 Two devices with the same name and the same addresses still share a MAC address. On one network their IP addresses would clash too, and a console and its standby gain by it. The guide says so.
 With no addresses, it changes when the first peer or the key does. `cases.py H11` passes.
 
-**A third engineer** read the new hash, and found no fault. The test only gained a case.
+**A third review** read the new hash, and found no fault. The test only gained a case.

@@ -31,4 +31,4 @@ and that time does not move while a backlog is read. The new `no_packet_that_has
 
 By reading only: if an operator shortens the queue to under 500 packets after the start, its drops are not counted. Not tried: a full queue between two workers.
 
-**A third engineer** read the further turns and the change to the workers' loop, and found no fault. A call that comes meanwhile wakes the worker again. The test with `pause` is as strict as before.
+**A third review** read the further turns and the change to the workers' loop, and found no fault. A call that comes meanwhile wakes the worker again. The test with `pause` is as strict as before.

@@ -16,4 +16,4 @@ Status: fixed
 
 ## The attack
 
-A second engineer read the fix and its tests, and ran those again, but played no new case. It showed no fault.
+A separate review covered the fix and its tests, and ran those again, but played no new case. It showed no fault.

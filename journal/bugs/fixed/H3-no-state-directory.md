@@ -21,10 +21,10 @@ Each of a lab's services now has a temporary directory of its own, which is remo
 
 ## The attack
 
-A second engineer read the fix and its tests, and ran those again, but played no new case. The C and Python tests only gained a state directory, and are as strict as before. A second process with the same directory is in [H2](../open/H2-old-or-empty-disk.md#the-attack).
+A separate review covered the fix and its tests, and ran those again, but played no new case. The C and Python tests only gained a state directory, and are as strict as before. A second process with the same directory is in [H2](../open/H2-old-or-empty-disk.md#the-attack).
 
-**A third engineer** found that only the lab was mended. A user's crane still took `/dev/stdin.state`, and `state_directory = "state"` meant `/dev/state`. Now a file has a directory beside it only if it is a regular file,
+**A third review** found that only the lab was mended. A user's crane still took `/dev/stdin.state`, and `state_directory = "state"` meant `/dev/state`. Now a file has a directory beside it only if it is a regular file,
 and is not named through `/dev` or `/proc`, since `/dev/stdin` may lead to a regular file. With such a name, relative names start from the working directory. This is decided when the file is read, so a file that is removed later changes nothing.
 Test: `a_crane_whose_file_is_a_pipe_or_a_descriptor_has_no_directory_beside_it`, which failed before. The cost: such a crane with several consoles does not start without a `state_directory`, and any other such end saves nothing without one. The lab's changed test only gained an assertion.
 
-**A fourth engineer** read that change and its test, and found no fault. A file in `/dev/shm` keeps its directory. A link of the user's own to `/dev/stdin` counts as a file if a regular file is behind it, and then has its state beside the link. Nothing was run.
+**A fourth review** read that change and its test, and found no fault. A file in `/dev/shm` keeps its directory. A link of the user's own to `/dev/stdin` counts as a file if a regular file is behind it, and then has its state beside the link. Nothing was run.

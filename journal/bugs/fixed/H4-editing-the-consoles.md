@@ -17,4 +17,4 @@ A crane has one copy in memory, whatever its directory, so a file that it left i
 
 ## The attack
 
-A second engineer read the fix and its tests, and ran those again, but played no new case. The mapping of an edited list showed no fault.
+A separate review covered the fix and its tests, and ran those again, but played no new case. The mapping of an edited list showed no fault.

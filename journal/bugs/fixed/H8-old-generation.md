@@ -16,5 +16,5 @@ Status: fixed
 
 ## The attack
 
-A second engineer mended the other direction: an initiator forgot its responder's generation at a restart or a reload. It now saves one that is above 0, and nothing waits for that write. One that fails is repeated, with no alarm.
+A separate review mended the other direction: an initiator forgot its responder's generation at a restart or a reload. It now saves one that is above 0, and nothing waits for that write. One that fails is repeated, with no alarm.
 The test is `a_console_that_restarts_does_not_serve_a_crane_that_a_higher_generation_has_replaced`. A program that has no state directory still forgets at a restart.

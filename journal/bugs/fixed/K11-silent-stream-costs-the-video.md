@@ -20,6 +20,6 @@ So a silent emergency stop still counts on every path that can serve it. One of 
 
 ## The attack
 
-A second engineer only read the fix, and found nothing. The moved test is the same, less `known_bug`. The helper in `deadlines.rs` passes no deadline states, so its tests are as strict as before.
+A separate review only covered the fix, and found nothing. The moved test is the same, less `known_bug`. The helper in `deadlines.rs` passes no deadline states, so its tests are as strict as before.
 
 Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. Figures are from the simulator, unless they say otherwise.

@@ -30,7 +30,7 @@ A first test for pulses counted only bursts, and took an honest 5G with jitter f
 
 ## The attack
 
-A second engineer ran the sweep on a fresh seed, with the fixes of K1 and O11. One liar of 194 was worse than its cut: 95% of the fibre's data, with 0.048% against 0.009%.
+A separate review ran the sweep on a fresh seed, with the fixes of K1 and O11. One liar of 194 was worse than its cut: 95% of the fibre's data, with 0.048% against 0.009%.
 That was chance: over four more seeds of 30 s it cost 0.025%, and the cut 0.038%.
 
 The first cases were run once each on real processes. Stalls of the host, of up to 22 ms, spoiled the timing of both. Every promise held.

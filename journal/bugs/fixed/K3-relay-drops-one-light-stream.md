@@ -26,7 +26,7 @@ Source files are under `crates/hawser-proto/src/`.
 
 ## The attack
 
-A second engineer found four faults, and mended them.
+A separate review found four faults, and mended them.
 
 - **A receiver that was behind got a sound relay blamed.** What it sheds counts as arrived for the path (D1), but did not for the stream. Now it does, and a stream is never charged with more losses than the path has had,
   which covers a socket's overflow. Tests: `a_receiver_that_is_behind_gets_no_relay_blamed`, which failed before, and two in `singled_out.rs`.
@@ -39,6 +39,6 @@ Not tried: a delay of one stream that is too short to count as a loss but too lo
 
 ## A last reading
 
-By another engineer, who ran nothing.
+By a separate review, which ran nothing.
 
 The rules for what a receiver sheds show no fault. A peer's counts wrap or saturate, and cannot make a limit negative or not a number.

@@ -23,7 +23,7 @@ Since the attack, their symbols are also repeated in the room that is kept for t
 
 ## The attack
 
-A second engineer read the fix, and played streams whose frames only just fit. **It broke strict priority.** On one clean path, four light streams of low priority cost video of high priority 0.40%, and of normal priority 0.28%. Before the fix they cost nothing.
+A separate review covered the fix, and played streams whose frames only just fit. **It broke strict priority.** On one clean path, four light streams of low priority cost video of high priority 0.40%, and of normal priority 0.28%. Before the fix they cost nothing.
 Now no lower priority passes a packet of high priority. Nor does it pass a source of normal priority, unless that has a long deadline and twice its own. Tests: `reported/light-streams-beside-*`.
 A first form stopped the overtaking only when the frame had no time left. That changed nothing.
 
@@ -55,7 +55,7 @@ The two promises contradict each other there, and the brief's wins. What still h
 
 ## A last reading
 
-By another engineer, who ran nothing.
+By a separate review, which ran nothing.
 
 The rules for light streams and their repeats show no fault. They change only the order and the number of packets, and a stream that waits for an idle path has a wake-up in the future.
 
@@ -63,5 +63,5 @@ Source files are under `crates/hawser-proto/src/connection/`, and scenario files
 
 ## The attack on the share of overfull paths
 
-A second engineer played 150 fresh mixes of streams, with one path cut. No light stream of high priority missed a message, and video of high priority missed as much as at 05bc39f0.
+A separate review played 150 fresh mixes of streams, with one path cut. No light stream of high priority missed a message, and video of high priority missed as much as at 05bc39f0.
 Video of normal priority missed 0.010% where all streams fit (0.008% before), 0.060% where it alone fits (the same), and 1.39% where it does not fit (1.37%). Nothing was changed.

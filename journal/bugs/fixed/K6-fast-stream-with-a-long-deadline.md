@@ -25,7 +25,7 @@ A first form took a tally that had not grown for 50 ms for a gap. Tallies come e
 
 ## The attack
 
-A second engineer read the fix. A receiver could name the first message of one burst until its deadline, which may be a minute. It then drew hundreds of repairs for each symbol, held only by the path's rate.
+A separate review covered the fix. A receiver could name the first message of one burst until its deadline, which may be a minute. It then drew hundreds of repairs for each symbol, held only by the path's rate.
 Now a path sends at most one such repair for each symbol. Test: `a_receiver_that_always_waits_gets_one_repair_for_each_symbol`. No hostile receiver was played from end to end.
 
 The brief says that the window closes on a deadline and not on feedback. That still holds, and a deadline of up to 100 ms uses no such feedback. But a tally now says *where* repairs go, which it did not before.

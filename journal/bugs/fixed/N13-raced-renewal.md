@@ -19,7 +19,7 @@ A new end cannot read an older server's reply, so relays and listening ends must
 
 ## The attack
 
-**The failed roll-out.** A second engineer played its twelve steps in virtual time, with 16 connections on shared trunks, uneven reloads and three delays of the hops.
+**The failed roll-out.** A separate review played its twelve steps in virtual time, with 16 connections on shared trunks, uneven reloads and three delays of the hops.
 
 | network | seeds | missed |
 | --- | --- | --- |

@@ -14,4 +14,4 @@ Status: fixed
 
 ## The attack
 
-A second engineer read the comparisons of terms, and found no fault. The test fails when terms stop at their greatest value again.
+A separate review covered the comparisons of terms, and found no fault. The test fails when terms stop at their greatest value again.

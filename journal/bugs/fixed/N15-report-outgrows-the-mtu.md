@@ -16,7 +16,7 @@ It stands for the first case, which built one whole report by hand, and so canno
 
 ## The attack
 
-A second engineer found two faults, both only with a report in parts. Both were shown by a failing test, and are mended.
+A separate review found two faults, both only with a report in parts. Both were shown by a failing test, and are mended.
 
 - **One path could take the others down.** A part was ignored if any newer control packet had come. So if the quickest path dropped only the first part, the copies on paths 25 ms slower never counted, and four of them went down.
   Now each path takes its own newest entry, from any part in any order: `a_quick_path_that_drops_one_part_of_each_report_takes_no_other_path_down`.
@@ -24,4 +24,4 @@ A second engineer found two faults, both only with a report in parts. Both were 
 
 Not tried: a report in parts on real processes. The two fixtures that gained `first_path: 0` are as strict as before, and the test with two real ends is stricter than the first case.
 
-**A third engineer** read how an overtaken report is used, and found no fault: each path takes only an entry that is newer than its last. The changes to `Ends` weaken no assertion.
+**A third review** read how an overtaken report is used, and found no fault: each path takes only an entry that is newer than its last. The changes to `Ends` weaken no assertion.

@@ -16,4 +16,4 @@ Status: fixed
 
 ## The attack
 
-A second engineer read the change, ran nothing new, and found no fault. Two names for one address could still give two members, but the configuration leaves the second out, with a warning.
+A separate review covered the change, ran nothing new, and found no fault. Two names for one address could still give two members, but the configuration leaves the second out, with a warning.

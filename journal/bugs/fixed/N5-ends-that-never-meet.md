@@ -20,7 +20,7 @@ reaches few relays. If both must search and are out of step, it takes a number o
 
 ## The attack
 
-A second engineer measured a centre with 1,000 absent cranes and one live one, on real processes on loopback, for 15 s each. The live crane missed none of 3,000 messages in any run.
+A separate review measured a centre with 1,000 absent cranes and one live one, on real processes on loopback, for 15 s each. The live crane missed none of 3,000 messages in any run.
 The table has the traffic of the centre and all relays together in Mbit/s, before and after the fix.
 
 | the centre is | 4 relays | 8 relays | 32 relays |

@@ -17,4 +17,4 @@ One with the relay's address forged counted as that relay's answer.
 
 ## The attack
 
-A second engineer read the change, ran nothing new, and found no fault. A replayed datagram does not count as an answer, and a flow is named by the address that is called, so a scope or a second address does no harm.
+A separate review covered the change, ran nothing new, and found no fault. A replayed datagram does not count as an answer, and a flow is named by the address that is called, so a scope or a second address does no harm.

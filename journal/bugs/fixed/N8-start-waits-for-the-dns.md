@@ -16,4 +16,4 @@ Status: fixed
 
 ## The attack
 
-A second engineer read the change, ran nothing new, and found no fault. Only the names of relays and peers get the 200 ms, and a missing one is a warning, so a slow name cannot fail a start.
+A separate review covered the change, ran nothing new, and found no fault. Only the names of relays and peers get the 200 ms, and a missing one is a warning, so a slow name cannot fail a start.

@@ -16,4 +16,4 @@ Status: fixed
 
 ## The attack
 
-A second engineer read the change, ran nothing new, and found no fault. A shared trunk with a scope still has no test.
+A separate review covered the change, ran nothing new, and found no fault. A shared trunk with a scope still has no test.

@@ -16,7 +16,7 @@ Source files are under `crates/hawser-proto/src/`.
 
 ## The attack
 
-A second engineer found that `hawser init`, `hawser fleet` and the guides give each path its own pool and token, so none of their files loses rate. Two things were wrong for a file that does share one.
+A separate review found that `hawser init`, `hawser fleet` and the guides give each path its own pool and token, so none of their files loses rate. Two things were wrong for a file that does share one.
 
 - **A burst on one path cost the other its packets,** even with a token for the sum of their rates: 1,059 of 3,000 arrived. That was a new bug, and let an attacker on one path harm another.
   A relay now also holds each path of a shared token to the rate in its own hop report. `a_burst_on_one_path_of_a_token_costs_its_other_path_nothing` failed first.
@@ -27,5 +27,5 @@ A second engineer found that `hawser init`, `hawser fleet` and the guides give e
 
 **Second reading.** `isolation.rs` is stricter than before: it allows one work budget in place of eight.
 
-A third engineer read the limit for each path and the warning, and found no fault. The rate in a hop report is the path's configured one, and the token's limit still follows it, so a false report gains nothing.
-That engineer also read the changed tests. `a_crane_with_six_streams_…` has the same lines and assertions, with other addresses. `World::new` in `relay_shares` builds the same world as before. Both are as strict.
+A third review covered the limit for each path and the warning, and found no fault. The rate in a hop report is the path's configured one, and the token's limit still follows it, so a false report gains nothing.
+That review also read the changed tests. `a_crane_with_six_streams_…` has the same lines and assertions, with other addresses. `World::new` in `relay_shares` builds the same world as before. Both are as strict.

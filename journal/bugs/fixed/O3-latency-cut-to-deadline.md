@@ -17,5 +17,5 @@ cause for as long as it lasts. The sender goes on asking, so a reload of either 
 By reading only. A receiver's own file cannot cause the refusal, since its latency is checked against its own deadline. A refusal uses up no stream number and ends no epoch, so the sender's next Open can succeed. An unknown reason reads as none.
 **Not tried:** real processes of two versions.
 
-It also read one small fault, which a third engineer proved and mended. If the sender removed the refused stream, the receiver still showed it as `unmatched`. It now forgets the refusal at the sender's closing Mark,
+It also read one small fault, which a third review proved and mended. If the sender removed the refused stream, the receiver still showed it as `unmatched`. It now forgets the refusal at the sender's closing Mark,
 and counts that number as used, so that a late Open does not bring it back. `a_receiver_forgets_its_refusal_when_the_sender_removes_the_stream` failed before. It does not play the late Open.

@@ -32,4 +32,4 @@ The rule is now in `monitor/history/misses.rs`.
 Tests: `a_path_that_loses_a_downloads_packets_raises_the_alarm`, which failed before, `what_is_missing_or_late_is_counted_as_given_up_and_what_was_shed_is_not`, and the two `a_download_…` of the history.
 The test of the false alarm is unchanged, and passed 38 of 38 runs on two busy cores. Not tried: a download on a lossy radio, or one with BBR. The part about `check` was only read.
 
-**A third engineer** read which misses are excused, and found no fault. The factor of ten is still not measured.
+**A third review** read which misses are excused, and found no fault. The factor of ten is still not measured.

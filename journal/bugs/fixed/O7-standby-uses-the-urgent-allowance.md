@@ -17,22 +17,22 @@ Source files are under `crates/hawser-proto/src/`.
 
 ## The attack
 
-A second engineer added the missing test, `a_standbys_list_makes_no_stream_urgent`. Without that rule the relay forwards half of the standby's sources.
+A separate review added the missing test, `a_standbys_list_makes_no_stream_urgent`. Without that rule the relay forwards half of the standby's sources.
 For it, `commands_beside_a_standby` takes a list and also returns the refusals. The first test's workload and limit are unchanged.
 
-A controller that was barred and then lost the crane left the rest of its 5 to 10 s to its successor at that relay. A third engineer proved it: the successor delivered 0 of 50 urgent sources, and now all.
+A controller that was barred and then lost the crane left the rest of its 5 to 10 s to its successor at that relay. A third review proved it: the successor delivered 0 of 50 urgent sources, and now all.
 A console's bar counts only while that console is in control, and holds again if it takes the crane back. `a_console_that_takes_the_crane_does_not_inherit_the_bar_of_the_one_before` fails without that.
 
-**Second reading** of `commands_beside_a_standby`, by the third engineer. With an empty list it sends the same bytes as before, and the first test asserts the same. It is as strict.
+**Second reading** of `commands_beside_a_standby`, by the third review. With an empty list it sends the same bytes as before, and the first test asserts the same. It is as strict.
 Its set-up then moved, unchanged, into two functions that the new test shares.
 
-**Second reading** of that move and of the fix for the inherited bar, by a fourth engineer. `overloaded` and `config_of(victim, 0, 1)` give the same world, victim, token and seed as before.
+**Second reading** of that move and of the fix for the inherited bar, by a fourth review. `overloaded` and `config_of(victim, 0, 1)` give the same world, victim, token and seed as before.
 The workload and both tests' assertions are unchanged, so they are as strict. The reading found no fault in the fix. A barred console that loses control gets only what any standby gets, and two hand-overs do not end its bar.
 The crane's own bar still holds for every console.
 
 ## A take during a bar
 
-A fifth engineer proved what had only been read: while the controller was barred, 0 of a standby's 50 Initiations reached the crane. So with no other path, nobody could take the crane from a console that floods.
+A fifth review proved what had only been read: while the controller was barred, 0 of a standby's 50 Initiations reached the crane. So with no other path, nobody could take the crane from a console that floods.
 
 **Fix.** While the controller is barred, a standby's Initiations and Control packets pass within its own allowance, and its Status says *only urgent*. With the first part alone the test still failed, since a refused end holds its Control packets back.
 The crane then names the new console in its hop report, which ends the bar.
@@ -41,4 +41,4 @@ The crane then names the new console in its hop report, which ends the bar.
 
 **Cost.** The relay checks the tag of a barred console's Control packets, if the connection has a standby there.
 
-**A second engineer** read this, and ran nothing. A standby gains only Initiations and Control packets, within its own allowance. The older test in `urgent.rs` has the same steps and assertions.
+**A separate review** read this, and ran nothing. A standby gains only Initiations and Control packets, within its own allowance. The older test in `urgent.rs` has the same steps and assertions.

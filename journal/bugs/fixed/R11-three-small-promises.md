@@ -23,4 +23,4 @@ A new rate now discards the initiation. Test: `a_rate_that_changes_during_a_hand
 
 The ports and `hawser check` were only read. In a running session, a lower rate limits only what this end sends; the peer learns it in the next handshake.
 
-**A third engineer** read the discarding of an initiation, and found no fault. A reload that leaves the rate as it is discards nothing.
+**A third review** read the discarding of an initiation, and found no fault. A reload that leaves the rate as it is discards nothing.

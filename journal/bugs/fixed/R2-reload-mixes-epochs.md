@@ -36,11 +36,11 @@ A stream that keeps a shared gateway, and so does not wait for other peers, now 
 **Read, and left.** A hand-over ends the session, and so every closing stream, before the new console is heard; that was not run.
 Two addresses of one *other* host cannot be known to be one.
 
-**A third engineer** read the rule for the addresses of this host, and found no fault. Where any address can be bound, it only makes a successor wait that need not.
+**A third review** read the rule for the addresses of this host, and found no fault. Where any address can be bound, it only makes a successor wait that need not.
 
 ## A `close` that races `add_peer`
 
-In the library, one thread could add a peer while another still waited in `close` for one of the same name, and the new peer ran before the old epoch had ended. A fourth engineer proved it.
+In the library, one thread could add a peer while another still waited in `close` for one of the same name, and the new peer ran before the old epoch had ended. A fourth review proved it.
 By reading, the same held for streams and for `set_peers`. And a handle checked that it still had its name and then used that name, so a second `close` could close the successor.
 
 **Fix.** `endpoint/changing.rs`. A change waits for the earlier ones that concern the same peer or stream, and a reload for all. Other names do not wait.
@@ -49,4 +49,4 @@ By reading, the same held for streams and for `set_peers`. And a handle checked 
 
 **Cost.** Such a call waits as long as the `close` does.
 
-**A second engineer** read this for deadlocks. Each change waits only for earlier ones, and `origin` is never locked inside one. No fault was found, and nothing was run.
+**A separate review** read this for deadlocks. Each change waits only for earlier ones, and `origin` is never locked inside one. No fault was found, and nothing was run.

@@ -47,6 +47,6 @@ Close and Pause now have a vector, `closing-frames`. The dissector cannot read f
 **Read, with nothing found:** an idle sender with a long keep-alive, a Close before the Accept, both ends closing at once, a receiver that sends Close again and again, and systemd's watchdog during a long reload.
 The library's `close_receiver` still has no test of its own.
 
-**Second reader.** The fuzzer's hostile peer still gives its three old answers, and the same by default. It is as strict, but an input of the corpus may now choose another answer.
+**Second reading.** The fuzzer's hostile peer still gives its three old answers, and the same by default. It is as strict, but an input of the corpus may now choose another answer.
 
-**A third engineer** read the rule of one deadline, and found no fault: a message that it turns into a loss is reported once, also in an unordered stream. `the_responders_frames` only gained a vector.
+**A third review** read the rule of one deadline, and found no fault: a message that it turns into a loss is reported once, also in an unordered stream. `the_responders_frames` only gained a vector.

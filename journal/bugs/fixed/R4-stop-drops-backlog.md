@@ -27,4 +27,4 @@ That socket is now kept, as a gateway's is. Test: `the_clients_port_stays_open_w
 
 The tunnel's turns and the server's side of `read_to_end` were only read, and still have no test that fails without them.
 
-**A third engineer** read how a two-way socket is kept across a reload, and found no fault.
+**A third review** read how a two-way socket is kept across a reload, and found no fault.

@@ -21,4 +21,4 @@ An input at `0.0.0.0` or `[::]` matches any address. An output to loopback match
 That is refused now, unless both are framed with different ids. A standby's copy of a stream is no clash. Test: `two_hosts_deliver_no_two_streams_to_one_port_of_an_application`, which failed before.
 The rest was only read.
 
-**A third engineer** read the check of shared outputs, and found no fault.
+**A third review** read the check of shared outputs, and found no fault.

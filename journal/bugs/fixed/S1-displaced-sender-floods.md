@@ -16,7 +16,7 @@ Source files are under `crates/hawser-proto/src/`.
 
 ## The attack
 
-A second engineer proved the stale *taken*, which was a new bug. A relay refuses a waiting sender and dies, and that sender later takes over. If the path was then cut in one direction, it carried 0 of 500 messages, however long ago the refusal was.
+A separate review proved the stale *taken*, which was a new bug. A relay refuses a waiting sender and dies, and that sender later takes over. If the path was then cut in one direction, it carried 0 of 500 messages, however long ago the refusal was.
 A refusal now holds data back only for 50 ticks, and a live relay repeats it sooner. `the_refusal_of_a_relay_that_has_died_does_not_stop_a_path` failed first. The two scenarios were moved with no change.
 
-A third engineer read that change, and found no fault. It changed no existing test.
+A third review covered that change, and found no fault. It changed no existing test.

@@ -37,7 +37,7 @@ Files are under `crates/hawser-sim/`.
 
 ## The attack
 
-By a second engineer, who was also the second reader of the changed tests.
+By a separate review, which also covered the changed tests.
 
 **The draws are as strict.** `draw_with_room` makes the same choices as the old `draw`, and demands at least as much. Each of seeds 0 to 599 is still played in that form, by one of the two tests.
 The smaller rate, the cap of 200 ms, the replayed fades and `resume_ms` only add demands.
@@ -61,10 +61,10 @@ Seed 402365081 still passes. The cost: a standby that dies after a relay let it 
 
 ## A last reading
 
-By another engineer, who ran nothing.
+By a separate review, which ran nothing.
 
 **`misses_at_a_cut_count_if_a_fit_path_is_left` is as strict.** The old form was not wrong, but called a function whose rule has moved. The new one has the same two rates and outcomes, and goes through the whole judgement.
 
-## The second reader of the last fix
+## The second reading of the last fix
 
 By reading, the changed tests are stricter: the excuse only gains a condition, and the limits are unchanged. They do not reach the simulator's side of it, which only seed 402365081 covers.

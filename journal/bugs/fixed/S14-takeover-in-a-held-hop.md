@@ -21,7 +21,7 @@ Source files are under `crates/hawser-proto/src/`. `found/` is in `crates/hawser
 
 ## The attack
 
-By a second engineer, by reading only. No fault was found.
+By a separate review, by reading only. No fault was found.
 
 - The doubt only holds back Initiations, so it changes no rule about who may have a session. A responder never doubts a relay.
 - The return to the old relay cannot put that one in doubt too, since it leaves a relay that brought no report.

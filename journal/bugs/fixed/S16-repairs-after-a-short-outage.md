@@ -19,5 +19,5 @@ Source files are under `crates/hawser-proto/src/connection/`, and scenario files
 
 ## The attack
 
-A second engineer compared urgent streams of 50 and 1,000 messages a second before and after this group of fixes, on one and two paths, with deadlines of 60 and 300 ms.
+A separate review compared urgent streams of 50 and 1,000 messages a second before and after this group of fixes, on one and two paths, with deadlines of 60 and 300 ms.
 At 5% loss, in bursts of 20 or fades of 30 ms, the misses were the same in all 16 cases. At 20% loss they rose by at most an eighth.

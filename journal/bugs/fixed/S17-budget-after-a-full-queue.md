@@ -25,7 +25,7 @@ Source files are under `crates/hawser-proto/src/connection/`, and scenario files
 
 ## The attack
 
-A second engineer measured that cost, with a relay that drops 30 or 45% beside seven kinds of radio, and budgets of 1.3 and 2. The fix is mostly no worse than 05bc39f0, and often far better.
+A separate review measured that cost, with a relay that drops 30 or 45% beside seven kinds of radio, and budgets of 1.3 and 2. The fix is mostly no worse than 05bc39f0, and often far better.
 Beside a radio that loses 2% it missed 1.8% against 1.6%. But both builds were worse than the relay's cut: see [K12](../open/K12-dropping-relay-under-a-budget.md). A relay that drops in pulses was not tried.
 
-**Second reader** of the unit test's fixture: it is sound. One path is poor by lateness and one by loss, neither is marked, and each condition is checked both ways.
+**Second reading** of the unit test's fixture: it is sound. One path is poor by lateness and one by loss, neither is marked, and each condition is checked both ways.

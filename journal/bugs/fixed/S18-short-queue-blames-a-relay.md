@@ -18,4 +18,4 @@ Source files are under `crates/hawser-proto/src/connection/`, and scenario files
 
 ## The attack
 
-A second engineer read the fix and found no fault. It changes only the alarm. No case of it was run.
+A separate review covered the fix and found no fault. It changes only the alarm. No case of it was run.

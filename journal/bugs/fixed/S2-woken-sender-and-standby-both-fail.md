@@ -17,4 +17,4 @@ Source files are under `crates/hawser-proto/src/`.
 
 ## The attack
 
-A second engineer read the fix, and found no fault. No new case was played. The two scenarios were moved with no change.
+A separate review covered the fix, and found no fault. No new case was played. The two scenarios were moved with no change.

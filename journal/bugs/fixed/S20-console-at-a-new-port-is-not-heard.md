@@ -21,7 +21,7 @@ The controller still heard the relay at its old port, and so it opened no new tr
 
 ## The attack
 
-By a second engineer, who read the change and ran release builds on real processes. **The fix holds against a standby. The same mistake is left between two processes with one token.**
+By a separate review, which read the change and ran release builds on real processes. **The fix holds against a standby. The same mistake is left between two processes with one token.**
 
 In these runs a crane had three consoles and one path left, through a relay. A proxy gave the controller a new port, and still passed the relay's datagrams to the old one. After 8 s it closed the old one.
 

@@ -20,4 +20,4 @@ Source files are under `crates/hawser-proto/src/`, and scenario files under `cra
 
 ## The attack on real processes
 
-By a tester, at 68912aa6. 79 of 80 restarts resumed within 500 ms. One took 1.07 s, and was not traced. The build before had one of 0.77 s.
+By a black-box test, at 68912aa6. 79 of 80 restarts resumed within 500 ms. One took 1.07 s, and was not traced. The build before had one of 0.77 s.

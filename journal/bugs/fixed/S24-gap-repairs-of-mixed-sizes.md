@@ -20,4 +20,4 @@ Source files are under `crates/hawser-proto/src/connection/`, and scenario files
 
 ## The attack on real processes
 
-By a tester, at 68912aa6. Five runs missed at most 0.01%.
+By a black-box test, at 68912aa6. Five runs missed at most 0.01%.

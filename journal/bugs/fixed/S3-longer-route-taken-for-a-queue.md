@@ -22,7 +22,7 @@ The first figures are of 2b92335. Source files are under `crates/hawser-proto/sr
 
 ## The attack
 
-A second engineer attacked the first fix, and then wrote the two later rules. A third only read those, and ran the simulator's suites.
+A separate review attacked the first fix, and then wrote the two later rules. A third only read those, and ran the simulator's suites.
 
 - **Jitter broke it.** In 80 variations of the file with jitter (0 to 6 ms of it, faults of 0.5 to 9 Mbit/s, three depths of queue), 14 failed. With the new rules 2 did, both with 6 ms of jitter.
 - **A queue of its own that is level** should be taken for a route, and restart the path at its full rate. That did no harm: 30 steady streams of 0.8 to 1.3 times a slow link's rate have 91.4% on time with and without the first fix.

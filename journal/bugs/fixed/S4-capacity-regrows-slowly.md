@@ -18,6 +18,6 @@ The first figures are of 2b92335. Source files are under `crates/hawser-proto/sr
 
 ## The attack
 
-A second engineer played 60 falls from 30 Mbit/s to between 0.5 and 4, for 0.2 to 4 s, with two priorities and 0 to 4 ms of jitter. None stalled for 500 ms, with or without the fix, so these runs cannot show its gain.
+A separate review played 60 falls from 30 Mbit/s to between 0.5 and 4, for 0.2 to 4 s, with two priorities and 0 to 4 ms of jitter. None stalled for 500 ms, with or without the fix, so these runs cannot show its gain.
 They do show its limit. With jitter, the stream of lower priority had 65.0% on time in the short falls, against 64.6% at 2b92335. With S3's rule for trains it has 69.5%. Without jitter all three have 69.3 to 69.6%.
 Seed 770098500 still stalled for 502 ms before that rule. No run showed that the quick growth does harm.

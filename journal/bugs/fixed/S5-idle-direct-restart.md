@@ -16,7 +16,7 @@ The first figures are of 2b92335. Source files are under `crates/hawser-proto/sr
 
 ## The attack
 
-A second engineer found two faults.
+A separate review found two faults.
 
 - **A reload ended epochs that it had kept before.** A path that changed from relays to `connect`, or back, changed the default `keep_alive`, and so restarted the connection. The interval now changes in the running connection.
   `reload::a_path_that_leaves_its_relays_for_a_direct_address_and_returns_ends_no_epoch` failed first. It does not measure the new interval.
@@ -27,4 +27,4 @@ A second engineer found two faults.
 
 **Not tried.** These tests on a host that is made to stall.
 
-One more engineer read 101ac8f4 and found no fault. The modem tests state the 250 ms that they ran with before S5, so they are as strict as they were.
+One more review covered 101ac8f4 and found no fault. The modem tests state the 250 ms that they ran with before S5, so they are as strict as they were.

@@ -18,7 +18,7 @@ The first figures are of 2b92335. Source files are under `crates/hawser-proto/sr
 
 ## The attack
 
-A second engineer played mass restarts in virtual time: 400 senders, or 400 receivers, at one relay. They resume in 185 and 205 ms, as at 2b92335.
+A separate review played mass restarts in virtual time: 400 senders, or 400 receivers, at one relay. They resume in 185 and 205 ms, as at 2b92335.
 With the relay's answers cut for their first 450 ms they take 625 and 645 ms, against 685 and 645.
 
 By reading, the repeats are twice as fast as the limit of X7 (`hop/replays.rs`). After about 40 answered copies a server takes the Initial for a replay. It still answers it, but last. That did no harm in these runs, so only the comments changed.

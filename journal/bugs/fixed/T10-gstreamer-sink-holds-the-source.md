@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**How it showed.** A tester found it, on real processes. The README's two pipelines, over one loopback path, lost 3,639 to 3,989 of about 8,000 packets. A `queue` after `hawsersrc` hid it.
+**How it showed.** A black-box test found it, on real processes. The README's two pipelines, over one loopback path, lost 3,639 to 3,989 of about 8,000 packets. A `queue` after `hawsersrc` hid it.
 So did the project's test, which put a `fakesink` in the place of the screen. That sink does not synchronise by default.
 
 **Cause.** The source told the pipeline that it buffers without limit, so the sink added its `processing-deadline` to the latency. The sink then held the source's only thread until after
@@ -25,17 +25,17 @@ Before other sinks, the source looks for each buffer whether one has begun to sy
 
 ## The attack
 
-A tester attacked it, on real processes. These held: the first script; a take, a release and a restart while the source reads ahead; and `rtpbin`, `rtpjitterbuffer` and `multiqueue`. These did not, and are fixed:
+A black-box test attacked it, on real processes. These held: the first script; a take, a release and a restart while the source reads ahead; and `rtpbin`, `rtpjitterbuffer` and `multiqueue`. These did not, and are fixed:
 
 - **A regression.** Before an `input-selector` that had chosen another pad, the source panicked and ended the pipeline. A release build would have had undefined behaviour. GStreamer gives null for such a pad's links,
   and the binding of `iterate_internal_links` does not check. The search for sinks now uses `forward`, which does. Test: `a_source_outlasts_a_time_in_which_a_selector_has_chosen_another`.
 - **A regression,** found by reading. The search never ended in a pipeline with a loop. It now visits each pad once. Test: `a_source_runs_in_a_pipeline_with_a_loop`.
 - A sink's `ts-offset` of 50 ms still cost a third of the packets, since it is in no latency event. The source now reads it from each sink. A negative one counts as zero. Test: `a_sink_with_an_offset_costs_no_buffers`.
 
-All three tests failed before. A tester then attacked these three fixes, and 17 runs on the release build of the plugin held. A `clocksync` before a sink that does not synchronise still costs most of a burst, as numbered losses, like any slow element. The guide now asks for a `queue` there.
+All three tests failed before. A black-box test then attacked these three fixes, and 17 runs on the release build of the plugin held. A `clocksync` before a sink that does not synchronise still costs most of a burst, as numbered losses, like any slow element. The guide now asks for a `queue` there.
 
-As second reader, the tester found no changed test weaker, but asked for both kinds of sink in the README's test, and noted that the new test accepted 11 of 20. That one now also demands all of 4 buffers that are 500 ms apart.
+As a second reading, the black-box test found no changed test weaker, but asked for both kinds of sink in the README's test, and noted that the new test accepted 11 of 20. That one now also demands all of 4 buffers that are 500 ms apart.
 
-**A second reader** of those two changes, by reading: both tests are stricter. The README's test plays its old case and one more, with the same limits.
+**A second reading** of those two changes, by reading: both tests are stricter. The README's test plays its old case and one more, with the same limits.
 The other keeps its 20 buffers, their spacing and its limit. They begin only when the first four have been shown and none is lost, so those do not count for them.
 One risk: the four have about 500 ms to spare, so a longer stall of the machine can fail that test with no fault in the source.

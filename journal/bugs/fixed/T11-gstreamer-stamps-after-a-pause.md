@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**How it showed.** A tester found it, on real processes. `hawsersrc ! queue ! fakesink sync=true` was paused for 3.2 s, and the stream was silent for the first 2.5 s of that.
+**How it showed.** A black-box test found it, on real processes. `hawsersrc ! queue ! fakesink sync=true` was paused for 3.2 s, and the stream was silent for the first 2.5 s of that.
 Then 122 of 200 fresh buffers were shown over 120 ms old, the oldest at 2,580 ms, with no `hawser-late`.
 
 **Cause.** `create` stamped the buffer, and it can return during a pause. The running time then still counts the time paused. [R5](R5-gstreamer-pause.md) dropped that buffer, but
@@ -18,4 +18,4 @@ timestamps never go back, so all later buffers got its stamp.
 
 ## The attack
 
-A tester attacked it together with [T10](T10-gstreamer-sink-holds-the-source.md), on real processes. The first script held, and nothing was found against this fix.
+A black-box test attacked it together with [T10](T10-gstreamer-sink-holds-the-source.md), on real processes. The first script held, and nothing was found against this fix.

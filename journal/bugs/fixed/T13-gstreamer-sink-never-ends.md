@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**How it showed.** A tester found it, on real processes. A process had one pipeline that received and one that sent. The second ended, and the far `hawsersrc end-with-sender=true` never did.
+**How it showed.** A black-box test found it, on real processes. A process had one pipeline that received and one that sent. The second ended, and the far `hawsersrc end-with-sender=true` never did.
 
 **Cause.** A sink that stopped only gave up its share of the endpoint. Its epoch ended with the last share.
 
@@ -17,7 +17,7 @@ a file's stream again, so it has `Stream::restart` now. A reload would have done
 
 ## The attack
 
-A tester attacked it, on real processes. The first script held, and so did 60 stops and starts of a sink beside another.
-By reading, the tester found that `Stream::restart` on an old handle brought back a stream that had been removed. It now fails if the stream is closed already.
+A black-box test attacked it, on real processes. The first script held, and so did 60 stops and starts of a sink beside another.
+By reading, the black-box test found that `Stream::restart` on an old handle brought back a stream that had been removed. It now fails if the stream is closed already.
 Test, which failed before: `an_old_handle_cannot_restart_a_stream_that_has_been_removed`. A removal by another thread during the call can still be undone by it, as by an `add_stream`.
-A tester then attacked that change, and 60 stops and starts held.
+A black-box test then attacked that change, and 60 stops and starts held.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Who found it.** A tester, on real processes. It repeated in 3 runs of 3, and not without the trigger.
+**Who found it.** A black-box test, on real processes. It repeated in 3 runs of 3, and not without the trigger.
 
 **How it showed.** The disk of a crane with one console was full, or read-only. `hawser release` succeeded. After a restart of both ends, the crane obeyed its console again.
 
@@ -20,7 +20,7 @@ Status: fixed
 
 ## The attack
 
-By a second tester, on real processes. The fix held in two cases, one run each.
+By a second black-box test, on real processes. The fix held in two cases, one run each.
 
 ## A release before the first session
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A black-box test, on real processes.
 
 
 **How it showed.** A pool got `dscp = 46`. Its relays refused that reload and every later one, but each `systemctl reload` succeeded. After a rotation of the secret they had only the old one, and a crane that restarted was cut off. A stream with no `gateway` was hidden in the same way.
@@ -17,4 +17,4 @@ Status: fixed
 
 ## The attack
 
-By another tester, on real processes. The fix held in 60 edits with racing reloads, and with paused, older and unprivileged services.
+By another black-box test, on real processes. The fix held in 60 edits with racing reloads, and with paused, older and unprivileged services.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Who found it.** A tester, on real processes. It repeated in 3 runs of 3, and not without the trigger.
+**Who found it.** A black-box test, on real processes. It repeated in 3 runs of 3, and not without the trigger.
 
 **How it showed.** A host had two cranes, and one had a standby. `hawser release --all` released that one, did not mention the other, and succeeded.
 
@@ -18,4 +18,4 @@ Status: fixed
 
 ## The attack
 
-By a second tester, on real processes. The fix held in one case, one run each.
+By a second black-box test, on real processes. The fix held in one case, one run each.

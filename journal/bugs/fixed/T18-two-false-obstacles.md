@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A black-box test, on real processes.
 
 
 ## A dead idle crane was taken for wrong keys
@@ -22,4 +22,4 @@ The test is `an_authentic_cookie_reply_that_is_too_short_is_of_another_version`,
 
 ## The attack
 
-By another tester, on real processes. The fix held in a dead idle crane, a paused crane and an older relay.
+By another black-box test, on real processes. The fix held in a dead idle crane, a paused crane and an older relay.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A black-box test, on real processes.
 
 
 **How it showed.** A reload put a class in front of three others. All of them ended their epochs, and 230 of 3,000 urgent packets were refused.
@@ -17,4 +17,4 @@ Status: fixed
 
 ## The attack on real processes
 
-By a tester, at 68912aa6. In 67 reloads, the classes that did not change lost nothing.
+By a black-box test, at 68912aa6. In 67 reloads, the classes that did not change lost nothing.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Who found it.** A tester, on real processes. It repeated in 3 runs of 3, and not without the trigger.
+**Who found it.** A black-box test, on real processes. It repeated in 3 runs of 3, and not without the trigger.
 
 **How it showed.** The inventory made a standby the crane's host, and the host its standby. If the old host was in control, the crane then obeyed the other with no `take`, and for a moment under the old one's name. If the standby was, the crane was released.
 
@@ -17,10 +17,10 @@ The files still follow from the inventory and the fleet's key alone.
 
 ## The attack
 
-By a second tester, on real processes. With the edit that the error asks for, the controller was kept through a roll-out of 2 s for each host, with a takeover after 1 s. It found two more cases. Each now has a test that failed before.
+By a second black-box test, on real processes. With the edit that the error asks for, the controller was kept through a roll-out of 2 s for each host, with a takeover after 1 s. It found two more cases. Each now has a test that failed before.
 
 - **An old exception gave number 0, and so the controller's key, to a standby that came back.** That is refused now. Test: `an_old_exception_gives_no_standby_the_controllers_key`.
 - **Once a standby had become the host, the next move left the crane released,** as in [T27](T27-move-with-new-keys-needs-a-take.md). That is the safe outcome, and `hawser fleet` now says that a `take` is needed. Test: `a_move_that_needs_a_take_says_so`.
 
-A third tester played all those cases again, and followed each error's remedy. They held. It found that `keeps_the_consoles` had become weaker, since it allowed any warning; it now allows only that of a `take`, where the old host has gone.
+A third black-box test played all those cases again, and followed each error's remedy. They held. It found that `keeps_the_consoles` had become weaker, since it allowed any warning; it now allows only that of a `take`, where the old host has gone.
 There is no warning when a standby that is in control is removed or renamed, because the inventory does not know who is. The crane then counts as released, as the guide says.

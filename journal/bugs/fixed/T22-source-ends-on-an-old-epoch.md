@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A black-box test, on real processes.
 
 **How it showed.** Another element kept the file open while the sender restarted. A `hawsersrc end-with-sender=true` that started later ended at once, and showed none of 100 buffers.
 

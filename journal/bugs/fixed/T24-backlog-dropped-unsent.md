@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A black-box test, on real processes.
 
 **How it showed.** 20,000 messages of 200 bytes were sent in 0.6 s, with a deadline of 10 s, over a perfect path of 20 Mbit/s. About 7,000 were lost, with no `Shed`. What followed the first loss was held until its deadline.
 
@@ -16,4 +16,4 @@ Status: fixed
 
 ## The attack on real processes
 
-By a tester, at 68912aa6. In 11 runs every message was accounted for.
+By a black-box test, at 68912aa6. In 11 runs every message was accounted for.

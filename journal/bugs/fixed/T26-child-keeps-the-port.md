@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A black-box test, on real processes.
 
 **How it showed.** A Python program with a `multiprocessing` worker reloaded a peer that listens. That raised "Address already in use", and left no connection.
 
@@ -18,4 +18,4 @@ Status: fixed
 
 ## The attack on real processes
 
-By a tester, at 68912aa6. 12 reloads beside forked children worked, through the C library.
+By a black-box test, at 68912aa6. 12 reloads beside forked children worked, through the C library.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Who found it.** A tester, on real processes. It repeated in 3 runs of 3, and not without the trigger.
+**Who found it.** A black-box test, on real processes. It repeated in 3 runs of 3, and not without the trigger.
 
 **How it showed.** One roll-out moved a crane with a standby to a new host, and gave it new keys, as the guide says for a host that is not trusted. The crane then obeyed nobody.
 

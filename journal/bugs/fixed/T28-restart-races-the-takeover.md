@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A black-box test, on real processes.
 
 **How it showed.** With `takeover_after = "2s"`, the controller was killed and started again after 1.95 s. The standby got the crane in 2 of 12 runs on the port's paths, and in 8 of 12 at 40 ms one way.
 
@@ -18,5 +18,5 @@ Status: fixed
 
 ## The attack on real processes
 
-By a tester, at 68912aa6. The crane moved in none of 72 restarts. All 80 takeovers came within 0.59 s after the time.
+By a black-box test, at 68912aa6. The crane moved in none of 72 restarts. All 80 takeovers came within 0.59 s after the time.
 A lead: a controller whose session still sends, but which cannot hear, kept the crane for at least 12 s. It is not silent, so no takeover is promised; it needs a `take`.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Who found it.** A tester, on real processes. It repeated in 3 runs of 3, and not without the trigger.
+**Who found it.** A black-box test, on real processes. It repeated in 3 runs of 3, and not without the trigger.
 
 **How it showed.** Two of the package's units ran on one host, with different keys and the same `id`. The second started as released, and wrote that over the first one's file. At its next restart the first had lost a confirmed take.
 
@@ -20,7 +20,7 @@ Status: fixed
 
 ## The attack
 
-By a second tester, on real processes. It found two faults. Each now has a test that failed before its fix.
+By a second black-box test, on real processes. It found two faults. Each now has a test that failed before its fix.
 
 - **The refused unit won the id when the crane restarted,** in 6 runs of 7, since systemd keeps starting it. A refusal is now recorded in a file `refused-ID-HASH`, and holds until the unit's id or directory changes, or that file is removed. The error names it.
 - **A reload that was refused for its id first ended the connection,** for 2.2 s. The ids are now taken before anything stops. Test: `a_reload_to_an_id_that_another_crane_has_changes_nothing`.
@@ -29,5 +29,5 @@ Not covered: `hawser check` does not compare two units' ids, and two endpoints o
 
 ## The second attack
 
-A third tester found that both of those faults are mended. **But the fix had come undone for a crane with no list whose directory did not exist yet,** when [T15](../open/T15-new-id-moves-the-crane.md) stopped making it. The test had been given the directory, which hid that.
+A third black-box test found that both of those faults are mended. **But the fix had come undone for a crane with no list whose directory did not exist yet,** when [T15](../open/T15-new-id-moves-the-crane.md) stopped making it. The test had been given the directory, which hid that.
 The test is as it was again, and the directory is made, unless its name ends in `.state`: such a one belongs to one file. Two units that name the same missing `NAME.state` are not kept apart at their first start.

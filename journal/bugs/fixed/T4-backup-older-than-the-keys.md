@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Who found it.** A tester, on real processes. It repeated in 3 runs of 3, and not without the trigger.
+**Who found it.** A black-box test, on real processes. It repeated in 3 runs of 3, and not without the trigger.
 
 **How it showed.** A crane got new keys, and south took it. It was then restored from a backup with its old keys, and the consoles were restarted with those. The crane obeyed north, although both consoles had the later term on their disks.
 
@@ -18,4 +18,4 @@ Status: fixed
 
 ## The attack
 
-By a second tester, on real processes. The fix held in four cases, one run each.
+By a second black-box test, on real processes. The fix held in four cases, one run each.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Who found it.** A tester, on real processes. It repeated in 3 runs of 3, and not without the trigger.
+**Who found it.** A black-box test, on real processes. It repeated in 3 runs of 3, and not without the trigger.
 
 **How it showed.** A standby had taken the crane, and another was added whose name sorts before it. No command arrived from the controller's reload until the crane's. With `takeover_after`, the crane went to a third console.
 
@@ -14,4 +14,4 @@ Status: fixed
 
 ## The attack
 
-By a second tester, on real processes. With the edit that the error asks for, the controller was kept through a roll-out of 2 s for each host, with a takeover after 1 s.
+By a second black-box test, on real processes. With the edit that the error asks for, the controller was kept through a roll-out of 2 s for each host, with a takeover after 1 s.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Who found it.** A tester, on real processes. It repeated in 3 runs of 3, and not without the trigger.
+**Who found it.** A black-box test, on real processes. It repeated in 3 runs of 3, and not without the trigger.
 
 **How it showed.** A centre was renamed. `hawser fleet` listed each of its hosts as `added`, and last as `removed`. The guide's loop then disabled their services.
 
@@ -18,5 +18,5 @@ Status: fixed
 
 ## The attack
 
-By a second tester, on real processes. All removals came first, so both hosts of a centre were stopped before either was started. Each removal now comes just before its own host is added. The test asks for that order, and failed before.
+By a second black-box test, on real processes. All removals came first, so both hosts of a centre were stopped before either was started. Each removal now comes just before its own host is added. The test asks for that order, and failed before.
 A later reader found that the test named only the verbs. It now demands each whole line.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**How it showed.** A tester found it, on real processes. With a `keep_alive` of 1 s or more, a relay that got SIGTERM stopped after its 5 s with an idle connection still on it. The next 7 commands were lost.
+**How it showed.** A black-box test found it, on real processes. With a `keep_alive` of 1 s or more, a relay that got SIGTERM stopped after its 5 s with an idle connection still on it. The next 7 commands were lost.
 
 **Cause.** A drain only set a flag. An idle initiator learned of it from the answer to its next hop report, which comes once in five keep-alives. After it had moved, its reservation lasted for six more.
 
@@ -19,5 +19,5 @@ needs a longer `drain` than 5 s. That was not run.
 
 ## The attack
 
-A tester attacked it, on real processes, and found nothing. The first script held, and so did four idle drains and a rolling upgrade with 40 idle cranes.
-The tester noted that the test's lossy case checks only that the connection moves in time, and no message after it. That is still so.
+A black-box test attacked it, on real processes, and found nothing. The first script held, and so did four idle drains and a rolling upgrade with 40 idle cranes.
+The black-box test noted that the test's lossy case checks only that the connection moves in time, and no message after it. That is still so.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Who found it.** A tester, on real processes. It repeated in 3 runs of 3, and not without the trigger.
+**Who found it.** A black-box test, on real processes. It repeated in 3 runs of 3, and not without the trigger.
 
 **How it showed.** A crane was stopped, and started with 2b92335. It obeyed nobody until a `take`.
 
@@ -18,4 +18,4 @@ Status: fixed
 
 ## The attack
 
-By a second tester, on real processes. The fix held in three cases, one run each.
+By a second black-box test, on real processes. The fix held in three cases, one run each.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Who found it.** A tester, on real processes. It repeated in 3 runs of 3, and not without the trigger.
+**Who found it.** A black-box test, on real processes. It repeated in 3 runs of 3, and not without the trigger.
 
 **How it showed.** With `takeover_after = "1s"`, new keys were rolled out with 3 s for each host. The standby took the crane over, and kept it.
 
@@ -16,7 +16,7 @@ Status: fixed
 
 ## The attack
 
-By a second tester, on real processes. With the edit that the error asks for, the controller was kept through a roll-out of 2 s for each host, with a takeover after 1 s. It found two more edits of this kind, which are refused now. Each has a test that failed before.
+By a second black-box test, on real processes. With the edit that the error asks for, the controller was kept through a roll-out of 2 s for each host, with a takeover after 1 s. It found two more edits of this kind, which are refused now. Each has a test that failed before.
 
 - **A move to another host, or any other removal of a console,** with `takeover_after`. Test: `no_console_leaves_a_crane_that_a_standby_may_take_over`. So these take three roll-outs too.
 - **New keys together with a crane's first standby, or the removal of its last.** The crane was released, since a console with no list has no name. Test: `keys_are_not_replaced_while_a_cranes_list_comes_or_goes`.

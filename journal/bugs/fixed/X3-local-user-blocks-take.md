@@ -28,4 +28,4 @@ The tests' own steps, limits and assertions are unchanged.
 Eight lists are joined now, and 680 of 680 takes worked. That is a matter of chance and no proof: all eight must miss the socket. Test: `a_name_is_listed_while_others_beside_it_come_and_go`, which failed 6 of 6 runs before.
 Not tried: a kernel with no `sock_diag`.
 
-**A third engineer** read the joined lists, and found no fault. The tests of `strangers.rs` are as strict as before: their standby ends before any assertion.
+**A third review** read the joined lists, and found no fault. The tests of `strangers.rs` are as strict as before: their standby ends before any assertion.

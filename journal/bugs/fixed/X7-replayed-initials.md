@@ -23,7 +23,7 @@ Source files are under `crates/hawser-proto/src/`.
 
 ## The attack
 
-A second engineer ran three cases, and each showed a fault.
+A separate review ran three cases, and each showed a fault.
 
 - **An end that listens** had X7 too. With the first case's flood it lost 5,577 and 6,175 of 6,400 messages in two runs, and none with a wrong MAC. Its valid Initials cost five hashes each, even when it had no reply left to send.
   The simulator does not count hashes, and showed no loss.
@@ -37,7 +37,7 @@ The same flood now costs an end that listens 0 of 6,400 messages, and the first 
 **Tests.** `an_end_that_listens_checks_few_of_a_flood_of_replayed_initials`, `a_restart_during_a_flood_of_replayed_initials_resumes_within_500_ms` and `a_connection_whose_initial_is_replayed_returns_to_a_relay_that_has_restarted`. Each failed first.
 The fix first failed `a_flood_from_a_hundred_thousand_addresses_makes_nothing_grow`, because the relay kept its empty queue's 416 bytes. It now frees them.
 
-**Many recordings.** A third engineer replayed many different recordings of one connection to an end that listens, each 80 times a second. With 400, a restarted crane was back within 500 ms in four runs of four.
+**Many recordings.** A third review replayed many different recordings of one connection to an end that listens, each 80 times a second. With 400, a restarted crane was back within 500 ms in four runs of four.
 With 2,000 it was in none, and it returned once the flood ended.
 
 An Initial for an end that listens now has a date: the client's wall clock when it made its key. The end remembers the latest date of each console. An older Initial is checked and answered only from what the newest leave, and still before the replays.
@@ -46,17 +46,17 @@ One true Initial is enough to outdate every recording, also after the end that l
 It costs 8 bytes. A client whose clock has gone back behind its recordings, or an older one, has only the earlier defence.
 A relay does not limit its answers, so its Initials have no date. Recordings there can only fill the thread, as any flood can. That was not played with many recordings.
 
-That engineer also read `hop/replays.rs` and its callers, and found no other fault. Only a valid Initial takes a slot, and the table cannot grow.
+That review also read `hop/replays.rs` and its callers, and found no other fault. Only a valid Initial takes a slot, and the table cannot grow.
 
 **Second reading.** `relay_overload/main.rs` only gained hooks, and is as strict as before. The table of `docs/security.md` left out the answer that a replay costs, and now has it.
 
 ## The attack on the dates
 
-A second engineer found that the date could keep an honest end out. Its clock has gone back, and somebody repeats its newest recording 95 times a second, which is too slow for a replay.
+A separate review found that the date could keep an honest end out. Its clock has gone back, and somebody repeats its newest recording 95 times a second, which is too slow for a replay.
 On a path under about 550 kbit/s, that took every answer, for as long as it went on. In `a_crane_whose_clock_has_gone_back_resumes_during_slow_replays_on_a_thin_path` the crane was back within a second in none of six runs, and without dates in all six.
 
 Now the newest Initials go first with at most half of the answers, and all compete for the others. That test passes, and so does the one with 2,000 recordings, which fails without dates.
 By reading: a date is noted only after the MAC is checked, so none can be forged. One in the future leaves its own console outdated, which costs nothing while there are answers to spare.
 Ends of 05bc39f0 and of this build connected on direct paths, either way round. The test that lost its `known_bug` asserts the same as before.
 
-**Second reader** of the rule that leaves half of the answers to older dates: no fault, by reading only.
+**Second reading** of the rule that leaves half of the answers to older dates: no fault, by reading only.

@@ -65,7 +65,7 @@ The first case now passes, and so do 1,000 runs of the swarm from seed 991,500,0
 
 **Left.** A report that also names a new packet can still show a short false backlog: [S13](S13-false-backlog-delays-a-failover.md).
 
-Another engineer read f9645b3a and found no fault in it. Nobody has attacked it by running.
+Another review covered f9645b3a and found no fault in it. Nobody has attacked it by running.
 
 ## The second fix
 
@@ -127,7 +127,7 @@ To wait for proof would delay every true failover, so that was not tried. Expect
 
 ## The attack on the second fix
 
-A second engineer read it, and found two new bugs. Both are mended in `connection/path/shed.rs`.
+A separate review covered it, and found two new bugs. Both are mended in `connection/path/shed.rs`.
 
 **A relay could hide all its losses, for as long as it liked.** It drops the data, sends an old source under each packet's number, and keeps the receiver short of time with more of those.
 The path stayed *active*, and 68 of 8,000 messages were lost, against none with the path cut. Copies of a true packet, and packets that were held back, also excused other losses.
@@ -170,7 +170,7 @@ So the last five rows show only that a machine so loaded breaks both builds. **P
 
 ## A last reading
 
-By another engineer, who ran nothing.
+By a separate review, which ran nothing.
 
 The checks of shed packets show no fault. A packet that is only believed never enters the replay window, one that is checked takes the usual steps, and the list of believed numbers is bounded.
 `shed_packets_excuse_only_as_many_losses_and_only_for_a_short_time` moved with the same figures, and is as strict.

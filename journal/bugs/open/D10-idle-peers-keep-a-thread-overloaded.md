@@ -58,7 +58,7 @@ Now each control packet decides whether its sender is excused (`Liveness::excuse
 
 ## A last reading
 
-By another engineer, who ran nothing.
+By a separate review, which ran nothing.
 
 The excuse for a full thread's peer shows no fault. It can only lengthen the silence before a takeover, so it lets no standby replace a live end. It ends with the next new control packet.
 
@@ -76,7 +76,7 @@ Tests: `a_swamped_thread_is_full_although_its_time_for_missing_peers_counts_as_s
 
 ## A last reading
 
-By reading only, a second engineer found no wrong data, lost number, panic or hang in e49cb26a, and a fast stream cannot stay sparse, since its sources are counted before they are shed. But many sparse streams with long deadlines can now be neither paused nor shed early, so other streams' commands and marks can wait behind them, and a swamped thread's own messages wait for up to 32 batches of each socket.
+By reading only, a separate review found no wrong data, lost number, panic or hang in e49cb26a, and a fast stream cannot stay sparse, since its sources are counted before they are shed. But many sparse streams with long deadlines can now be neither paused nor shed early, so other streams' commands and marks can wait behind them, and a swamped thread's own messages wait for up to 32 batches of each socket.
 
 ## With the default keep-alive
 
@@ -119,7 +119,7 @@ A lead, not tried: to drop unread the Initials and hop reports that have waited 
 
 ## The attack on that fix
 
-By a second engineer, in virtual time only. A trial build made one end of each unused connection say *high*, *full*, or *full* and *light* in turns.
+By a separate review, in virtual time only. A trial build made one end of each unused connection say *high*, *full*, or *full* and *light* in turns.
 It played `idle.rs`, and with *full* also `consoles`, `pools.rs`, `rivals.rs` and `closing.rs`. Takes and takeovers held.
 In silences on lossy paths, one first message of about 38,000 was missed. A dead relay cost at most 110 ms of messages, as on a light thread.
 
@@ -138,4 +138,4 @@ The draft's text was not kept, so it was written again from those figures. It fa
 
 **By reading, not mended.** A relay learns of the slower tick only with the next hop report. Until then one lost keep-alive can make it say that the peer is absent.
 
-**Second reader** of the rule for crowded threads, and of the calls on a last path: no fault, by reading only.
+**Second reading** of the rule for crowded threads, and of the calls on a last path: no fault, by reading only.

@@ -33,7 +33,7 @@ the queue, or to count the queueing in a turn's time for reading.
 
 ## A last reading
 
-By reading only, a second engineer found no wrong data, lost number, panic or hang in 770c6a08. But the 1,024 repairs are counted for each connection and not for each path, so a hostile relay's flood can now cost that connection its other paths' repairs; recoded packets are not counted; and `owed` has no upper limit, so one hostile connection lengthens the slice of another.
+By reading only, a separate review found no wrong data, lost number, panic or hang in 770c6a08. But the 1,024 repairs are counted for each connection and not for each path, so a hostile relay's flood can now cost that connection its other paths' repairs; recoded packets are not counted; and `owed` has no upper limit, so one hostile connection lengthens the slice of another.
 
 Each path now has 128 repairs beyond the 1,024, so a relay's flood leaves the others theirs: `a_flood_of_repairs_on_one_path_leaves_the_others_theirs`. A peer that floods on all its paths gets under twice the old limit. The first case was not timed again.
 

@@ -116,7 +116,7 @@ The draft held P34 in its one run of `stalls-sending`, with 0.005% missed and no
 
 ## A last reading
 
-By another engineer, who ran nothing.
+By a separate review, which ran nothing.
 
 The second look at a starved stream, the late flush, and the pause that is left out after a stall show no fault. A stream is kept for one more look only once, so no turn can spin, and what is shed still gets its numbers.
 
@@ -185,7 +185,7 @@ With the first seed, 40 cranes kept 7 videos whole against 13 in one pattern. Wi
 
 Not tried: stalls together with an overload on real processes, and the new tests in virtual time with each rule taken out.
 
-**Second reader** of the fix for a pause that ends on a full batch: no fault, by reading only.
+**Second reading** of the fix for a pause that ends on a full batch: no fault, by reading only.
 
 ## A command waited for two turns
 
@@ -204,7 +204,7 @@ In seconds with turns of 32 to 39 ms, about 40 of 2,400 commands missed in build
 
 ## The attack on real processes
 
-By a tester, at 68912aa6. With the late turn's look at urgent streams, safety held in overloads with reloads. The timing was too noisy to judge more.
+By a black-box test, at 68912aa6. With the late turn's look at urgent streams, safety held in overloads with reloads. The timing was too noisy to judge more.
 
 **Is that look worse on real processes?** The last check missed more commands in `overload-deep` than the one before it. So the final build and one without the look were played in eight pairs, four runs at a time.
 That overloaded the host: all were spoiled, and missed 40 to 100% of the commands. The look was better in five pairs and worse in three. It is kept, on the evidence of virtual time alone.

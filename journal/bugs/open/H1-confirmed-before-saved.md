@@ -24,7 +24,7 @@ The file's format is new; the old one is still read.
 
 ## The attack
 
-A second engineer found three faults by reading. Each has a test that failed before its fix.
+A separate review found three faults by reading. Each has a test that failed before its fix.
 
 - **A confirmed take was lost** if the crane lost power before its second write, and the console restarted. `a_command_is_confirmed_only_when_a_loss_of_power_cannot_undo_it` expected just that, against its own name. It now expects the console.
   The crane sends an Unsaved frame until its disk names the controller, and the command waits for that. The streams move as soon as before, and the command returns one write and up to a tick later. The model has a property and a planted bug for it.
@@ -39,7 +39,7 @@ A real loss of power was not tried.
 
 ## The consoles save their terms
 
-A third engineer built that: see [H2](H2-old-or-empty-disk.md#the-consoles-save-their-terms). A console that restarts now still knows an earlier term than the reserved one, so the reservation is void and the old controller keeps the crane.
+A third review built that: see [H2](H2-old-or-empty-disk.md#the-consoles-save-their-terms). A console that restarts now still knows an earlier term than the reserved one, so the reservation is void and the old controller keeps the crane.
 `a_take_that_has_failed_does_not_release_a_crane_if_a_console_restarts_too` was the expected failure. With saved terms it is a plain test, for a restart of either console.
 
 **The cost.** Suppose the crane loses power before its second write, and the new controller dies before its own write. The crane then goes back to the old controller, where it used to count as released. No command was confirmed in that case.

@@ -27,7 +27,7 @@ The handshake has a new reply, Wait. An older console cannot answer its challeng
 
 ## The attack
 
-A second engineer found three faults by reading, and mended them. Each has a test that failed before its fix.
+A separate review found three faults by reading, and mended them. Each has a test that failed before its fix.
 
 - **A term was used twice.** The model had found this, and had then been made to assume it away. It needs no coincidence: while the clock is behind, terms only count up, so the first take after a lost disk repeats one.
   A take then displaced a controller that its console did not know of. A Response to a take now names whom it would displace, and the console checks that. The model plays the case again, and finds it as a planted bug.
@@ -50,7 +50,7 @@ and `an_old_term_never_beats_...` had lost its second start with no disk. The re
 
 ## The consoles save their terms
 
-By a third engineer, who also read the attack's fixes.
+By a third review, which also read the attack's fixes.
 
 **An old disk, and consoles that restart.** A console of a list saves its last term, and whether it had control. All its cranes share one file and one thread, and each write takes all changes so far. So no worker waits, and a start writes only if a term has changed.
 A command is confirmed when that write is synced, and otherwise fails with `NotSavedAtConsole`. A console may now have a `state_directory`.
@@ -78,7 +78,7 @@ One weakness stays: each saved *generation* has its own file and thread, so a ce
 
 ## The attack on the saved terms
 
-By a fourth engineer. Two faults were shown by tests, which failed first, and are mended.
+By a fourth review. Two faults were shown by tests, which failed first, and are mended.
 
 - **A standby got a crane that it had never taken.** A line of `terms` named its crane only by the id. So a new crane with an old id went to the console that had taken the old one. A line now has the crane's key too.
   One with another key keeps its term but never asks for control, since it may also be this crane before a change of key. The cost is one `take` for a crane with a new key and an empty disk. The test is `a_saved_term_gives_a_standby_no_crane_with_another_key`.
@@ -96,11 +96,11 @@ The Rust tests that give commands to listed consoles have their files in memory.
 A loss of a number that the sender never used still fails, and the test now shows that. The two renamed expected failures have the same steps. The twin's test and the judge are stricter, and the swarms' old seeds play the same steps.
 The replay test that was removed had passed without its rule; the one in `responder.rs` takes its place.
 
-One more engineer read 6ea4882c and its two changed tests, and ran nothing. The tests are as strict as before. `TermFile::recall` takes the greatest number among the lines of other keys, although terms wrap; such a line never asks for control.
+One more review covered 6ea4882c and its two changed tests, and ran nothing. The tests are as strict as before. `TermFile::recall` takes the greatest number among the lines of other keys, although terms wrap; such a line never asks for control.
 
 ## A console that has forgotten
 
-By a fifth engineer, who read the proofs again. Two of the three open cases could be mended.
+By a fifth review, which read the proofs again. Two of the three open cases could be mended.
 
 **An old disk, and consoles with no disks.** The crane cannot tell whether its disk is old. But it can tell that a console knows no term, and so may have forgotten a command. Such a console no longer counts as heard, unless nobody at all knows of a term.
 The crane goes on waiting, `controller_unknown` names that console, and a take ends the wait. `an_old_disk_undoes_no_take_if_consoles_with_no_disks_restart` was the expected failure.
@@ -146,7 +146,7 @@ The hand-over check holds on this code, with its five seeds. Of 500 fresh seeds 
 In the last three the crane sees just what it would after a take that its disk and a console have forgotten, so the wait stays. The changelog and the guide now give these steps.
 The alarm told the operator to bring into reach a console that was in reach. It now says that a new one needs a take. A fleet's files and the library were only read.
 
-**Second reader.**
+**Second reading.**
 
 - The swarm with no saved terms let a run end in the wait if *any* named console had no term, by an alarm of *any* process. Now the present process must have raised it, and *every* console that it names must have no term. All three swarms pass 400 fresh seeds.
 - `a_command_is_confirmed_only_when_...` is stricter: old terms speak against the command, where no terms said nothing. `no_timer_ends_the_wait_...` is as strict.

@@ -105,7 +105,7 @@ on cores that compilers shared: filler stops for a high load and comes back slow
 
 ## A last reading
 
-By another engineer, who ran nothing.
+By a separate review, which ran nothing.
 
 The slow start of filler shows no fault: its share stays between 0 and 1, and the times that a tiny share gives saturate.
 The unit test's old demand, all filler at once under a light load, was the fault itself. The new one is as exact, but no longer covers which load stops filler; only the tests in `overload.rs` do.
@@ -114,9 +114,9 @@ Source files are under `crates/hawser-proto/src/connection/`. `found/` is in `cr
 
 The fuzz target `liar` parsed each repair that it recoded, and so stopped at filler, on its saved corpus. It now passes over filler, as a relay does. What it asserts of the ends is unchanged.
 
-By reading only, a second engineer found `liar` as strict as before fdb36bb2. It passes over only empty content, which `is_filler` also does for a repair; any other repair that does not parse still stops it, and no assertion changed.
+By reading only, a separate review found `liar` as strict as before fdb36bb2. It passes over only empty content, which `is_filler` also does for a repair; any other repair that does not parse still stops it, and no assertion changed.
 
 ## The attack on filler for thin radios
 
-A second engineer played 24 cuts with four or eight light streams on shared radios of 1 to 8 Mbit/s. In most, each stream was told the whole radio's rate. 10 missed over 0.1%, against 15 at 05bc39f0.
+A separate review played 24 cuts with four or eight light streams on shared radios of 1 to 8 Mbit/s. In most, each stream was told the whole radio's rate. 10 missed over 0.1%, against 15 at 05bc39f0.
 Five missed more than before, by up to 15 of 6,400 messages. The largest loss had eight streams that were each told 1 Mbit/s of a radio of 4. Nothing was changed.

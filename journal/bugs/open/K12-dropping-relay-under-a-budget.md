@@ -30,7 +30,7 @@ Of 2,000 fresh seeds of the swarm two failed, 1934001507 and 1934001806. Both ha
 
 ## A second attempt
 
-By the author of the fix of [K13](K13-brief-loss-under-a-budget.md), with that fix in place. `open/k12-*` misses 10.4%, and its cut 5.0%. Three changes were tried, alone and together.
+Found during the fix of [K13](K13-brief-loss-under-a-budget.md), with that fix in place. `open/k12-*` misses 10.4%, and its cut 5.0%. Three changes were tried, alone and together.
 
 | change | `open/k12-*`, % missed |
 | --- | --- |
@@ -57,7 +57,7 @@ Each of those three cases has an expected failure in `open/`, beside a radio tha
 
 ## A last reading
 
-By another engineer, who changed no code. All runs were in the simulator.
+By a separate review, which changed no code. All runs were in the simulator.
 
 **The limit of `found/k12-*` is sound.** With the fibre cut in place of the lie, that seed misses 169 of 16,000 (98.944%), with and without the fix. The limit allows 168. The fix misses 136, and the build before it 700.
 So the test holds P27 strictly on its seed. The guess of 99.7% asked for more than the promise. But the limit is a fixed number, and will not follow if the cut improves.

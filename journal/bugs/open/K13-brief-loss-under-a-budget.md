@@ -2,7 +2,7 @@
 
 Status: fixed in part
 
-**How it showed.** The second reader of K12's fix found it, in the simulator. With a `budget` of 1.3, the fibre loses 30% for half a second. Afterwards about 3.7% of the messages miss, on a radio that loses 5% in bursts. With a cut in place of the loss, next to none does. So this breaks P27.
+**How it showed.** The second reading of K12's fix found it, in the simulator. With a `budget` of 1.3, the fibre loses 30% for half a second. Afterwards about 3.7% of the messages miss, on a radio that loses 5% in bursts. With a cut in place of the loss, next to none does. So this breaks P27.
 It came with the fix of [K2](../../README.md#the-bugs): 2b92335 misses 6 of 64,000, and 05bc39f0 2,527. With no budget, none is missed. The file of K12 has the other figures.
 
 **Cause.** A path that has dropped much is marked for 10 s. A budget allows only one plan, so the marked path got no share while another seemed able to carry the stream. With no data, it could not show that it had healed.
@@ -35,18 +35,18 @@ To keep the mark wherever the forecast says that the other path is enough. That 
 
 ## The attack
 
-A tester attacked it, on real processes. With four losses of half a second, 14 or 18 s apart, the fourth cost 2.2 to 5.3%, as before the fix.
+A black-box test attacked it, on real processes. With four losses of half a second, 14 or 18 s apart, the fourth cost 2.2 to 5.3%, as before the fix.
 A relapse was counted from the end of the mark, which lasts 10 s although the path has passed. So any fault within 20 s made the wait longer.
 
 **Fix.** A fault is a relapse only within 10 s of the last time that the path had not passed. Nothing changes in the first 10 s after a path's first mark, or with no budget.
 
 **Test.** `found/k13-losses-14-s-apart` missed 4.8% before, and none now. Three more seeds missed 3.0 to 6.0%, and now as much as with cuts: at most one message.
 
-**The first case.** The tester's script ran three times, and the second, third and fourth faults cost nothing. In one run the first fault cost 106 of 6,880, because the fibre stayed out for 7 s.
+**The first case.** The black-box test's script ran three times, and the second, third and fourth faults cost nothing. In one run the first fault cost 106 of 6,880, because the fibre stayed out for 7 s.
 That was not traced. It was on a busy machine, and too early for this change to act.
 
 **Cost.** A relay that behaves for 10 s after each pass begins again with no wait. Of 90 random mixes of 50 s under a budget, 55 with pulses 9 to 17 s apart, four are clearly better and none clearly worse.
-A tester then attacked this change, on real processes: 34 of 36 faults cost nothing afterwards. The other two kept the fibre out for 3 s, which was not traced.
+A black-box test then attacked this change, on real processes: 34 of 36 faults cost nothing afterwards. The other two kept the fibre out for 3 s, which was not traced.
 
 **Still open** (`open/k13-*`). Faults within 10 s of the path's return are still relapses. At one every 7 s, the fourth costs 0.4 to 4.9% on four seeds, and a cut at most 0.05%.
 The sender cannot tell them from a relay that passes only the probes. No remedy was built. A lead is to let time in use with no loss shorten the wait.

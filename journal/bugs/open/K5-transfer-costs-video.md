@@ -41,7 +41,7 @@ A fixed need of 1.2 copies cost a transfer with a deadline of 300 ms 2%.
 
 ## The attack
 
-A second engineer traced the transfers with 300 ms, which the fix had made worse, and played transfers that send in bursts.
+A separate review traced the transfers with 300 ms, which the fix had made worse, and played transfers that send in bursts.
 
 | what was wrong | now | test |
 | --- | --- | --- |
@@ -92,7 +92,7 @@ Two copies, and the transfer with its least repairs, take more than the radios c
 
 ## A last reading
 
-By another engineer, who ran nothing.
+By a separate review, which ran nothing.
 
 The changes to the tiers and to the limit on gap repairs (K6) show no panic or hang. The window's end never goes back, and the sorts use a total order. The test in `gap.rs` keeps its values.
 

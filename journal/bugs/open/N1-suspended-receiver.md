@@ -32,7 +32,7 @@ C's event has one more field, at its end. Test: `an_expiry_that_is_kept_through_
 **No fix for a kept number on `CLOCK_MONOTONIC`.** The application compares two numbers and calls nothing. Both are the same with and without the suspension. That leaves a gateway's frames, whose readers would break on another clock.
 Such an application can see a suspension itself, as [the guide](../../../docs/clocks.md#from-where-to-where) says.
 
-One more engineer read this, and found no fault. The library allocates C's event, so older programs are not affected by its new field; a new program can check `size`. No real host was suspended.
+One more review covered this, and found no fault. The library allocates C's event, so older programs are not affected by its new field; a new program can check `size`. No real host was suspended.
 
 ## The third attempt
 
@@ -43,7 +43,7 @@ The proof for a kept number was read again, and holds. No fix is left to try.
 
 ## The attack on the third attempt
 
-By a second engineer. With the check taken out, the test on a real process fails, so it holds the fix.
+By a separate review. With the check taken out, the test on a real process fails, so it holds the fix.
 
 One fault was found: if a new epoch began before the first upkeep after waking, the old epoch's messages were not named in their own epoch. The gateway now also looks before each event of the connection.
 Test: `what_a_suspension_has_made_late_is_named_before_the_next_epoch`, which failed before.
@@ -53,7 +53,7 @@ By reading: a gateway remembers 6.4 s of a busy stream, so with a longer deadlin
 ## The findings that had no test
 
 **Long deadlines are mended.** With a deadline of 10 s, the frames of 3.6 s were still valid and not named. A run of messages now lasts long enough for the 128 runs to cover the most time that any message had left.
-Test: `a_message_is_remembered_for_as_long_as_it_is_valid`, which failed before. **Cost:** with a deadline of over 6.4 s, a report names runs of more than 50 ms. No second engineer has attacked this.
+Test: `a_message_is_remembered_for_as_long_as_it_is_valid`, which failed before. **Cost:** with a deadline of over 6.4 s, a report names runs of more than 50 ms. No second review has attacked this.
 
 The others are expected failures now.
 
@@ -65,4 +65,4 @@ The others are expected failures now.
 
 ## The attack on real processes
 
-By a tester, at 68912aa6. With a long deadline, all 5,347 messages that a suspension had outdated were named. The build before left out 505 of 1,600.
+By a black-box test, at 68912aa6. With a long deadline, all 5,347 messages that a suspension had outdated were named. The build before left out 505 of 1,600.

@@ -65,12 +65,12 @@ By reading: a pause and then a new session is the case of the blackout, since a 
 
 **Not tried:** two ends' pauses on several paths in virtual time, a hostile peer's timestamps, and the C, Python and GStreamer bindings.
 
-**A third engineer** read those fixes, and found one fault that they had caused. A stream with no epoch got no correction. So if a short cut hid a pause until the epoch had ended, its last messages were silently late: 5 in the first run.
+**A third review** read those fixes, and found one fault that they had caused. A stream with no epoch got no correction. So if a short cut hid a pause until the epoch had ended, its last messages were silently late: 5 in the first run.
 Such a stream gets corrections again. Test: `a_pause_that_shows_only_after_the_epoch_has_ended_makes_nothing_silently_late`, which failed before. The cost: an ended epoch can get one doubt more than once, and then more
-of its messages are named than need be. The lab took a `late` after its epoch's end for mixed epochs. It now passes over one that comes before the next epoch, and takes no excuse from it. That change has not had a second reader.
+of its messages are named than need be. The lab took a `late` after its epoch's end for mixed epochs. It now passes over one that comes before the next epoch, and takes no excuse from it. That change has not had a second reading.
 No other fault was found by reading. The five unit tests that gained `until`, and the changed test of [N1](N1-suspended-receiver.md), are as strict as before; the last is stricter.
 
-One more engineer read c763fad6 and 41fb7a53. The loopback tests have their exact assertions again. The lab now passes over a `late` frame only for the epoch that has just ended, and only until the next begins. That mixes no epochs, and it excuses no late message.
+One more review covered c763fad6 and 41fb7a53. The loopback tests have their exact assertions again. The lab now passes over a `late` frame only for the epoch that has just ended, and only until the next begins. That mixes no epochs, and it excuses no late message.
 
 **A cost that a larger run showed.** On 2,800 fresh port days, f9645b3a missed 0.00097%, against 0.00070% for 2b92335. The difference is 0.00028 ± 0.00005, and no day missed over 0.1%.
 Nearly all of it is on the days on which a route gets longer: 0.003% more on average, and 0.048% at worst (seeds 996002522 and 996000256). On four of the worst days, a build with the first fixes of the clocks
@@ -141,7 +141,7 @@ The README now names the rest: a cut of the only path, and an error that lasts. 
 
 ## A last reading
 
-By another engineer, who ran nothing.
+By a separate review, which ran nothing.
 
 **The new excuses of `random_pauses.rs` are stricter.** The old ones were too wide. Each new one lies within an old one (at most 104 ms beside a fibre that is well, against 110), and the seeds and days are the same.
 
@@ -163,7 +163,7 @@ More unit tests in `clock/tests.rs` hold the lesser rules. In `random_pauses.rs`
 
 ### The attack on the third attempt
 
-By a second engineer. As first built, the fix also asked for echoes after a burst, and sent a report at once after a fall of over 2 ms. `congestion/busy-host` and `jitter-spells` then failed, so both were traced.
+By a separate review. As first built, the fix also asked for echoes after a burst, and sent a report at once after a fall of over 2 ms. `congestion/busy-host` and `jitter-spells` then failed, so both were traced.
 
 | ten other seeds: messages lost, of about 960,000 | without it | as first built | the limit |
 | --- | --- | --- | --- |
@@ -198,7 +198,7 @@ So the parts that change what is sent without a pause were left out. A masked fa
 
 ## The fourth attempt
 
-It took up a sender that pauses up to 60 ms after a report could have reached it. The author of the second attempt found that case.
+It took up a sender that pauses up to 60 ms after a report could have reached it. The second attempt found that case.
 
 **Cause.** The first report after the pause waited for a tick. Then the sender kept only its quickest report, and after its own pause a later one looked quicker. So the one sample that showed the pause never came back.
 
@@ -236,7 +236,7 @@ In one, eight heartbeats were by chance slow by the same amount, and passed for 
 So they come from the time that is left for repairs. Beyond about three copies the sender aims only for 0.06% (`schedule/ratios.rs`), and the file's limit of 0.02% is near the mean of what that gives.
 In spells, a quarter of the repairs also come late, against none on steady slow paths. Neither was changed, since more repairs cost every connection. `jitter-spells` was not traced.
 
-**Not tried:** an attack by a second engineer, and real processes with pauses this close.
+**Not tried:** an attack by a separate review, and real processes with pauses this close.
 
 ## What is left
 
@@ -267,5 +267,5 @@ No such report is now sent through a relay that says that it is overloaded, as n
 
 ## The attack on real processes
 
-By a tester, at 68912aa6. 176 pairs of close pauses made nothing silently late. The build before passed them too, so that does not confirm the report at once. Eleven runs with mixed builds broke no rule of safety.
-As second reader, it found the changed tests stricter: `random_pauses.rs` excuses 20 ms where it excused 60, with the same seeds.
+By a black-box test, at 68912aa6. 176 pairs of close pauses made nothing silently late. The build before passed them too, so that does not confirm the report at once. Eleven runs with mixed builds broke no rule of safety.
+As a second reading, it found the changed tests stricter: `random_pauses.rs` excuses 20 ms where it excused 60, with the same seeds.

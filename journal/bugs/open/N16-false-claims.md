@@ -24,4 +24,4 @@ The fix of C1 excused four conflicts a minute. So a false `min_delay` that only 
   so the claim is dropped and what it may have made late is named. The former expected failure is the test, and failed before. A pause of the sender, and one of the receiver within a second, can now cost a true claim, with its alarm.
 - **What is left** is a round trip that is quick both ways at once, under five times a minute, where neither half conflicts with another sample. That is what one pause of the receiver looks like with a true claim, so the proof above covers it.
 
-One more engineer read `clock/excuses.rs` and the last proof, and found no fault. True claims raised no alarm on 1,000 random days with no hidden pause.
+One more review covered `clock/excuses.rs` and the last proof, and found no fault. True claims raised no alarm on 1,000 random days with no hidden pause.

@@ -21,7 +21,7 @@ A tolerance above 2 ms was not taken, since it would leave more messages silentl
 So `endpoints_hold_many_peers…` now runs twice, with the same load. With `same_host` it demands just what it did. Without, as in the other loopback tests, a report must name only numbers that the
 application has already got. It then passed 18 of 18 runs, shared as above. That no stall causes a report is asserted in virtual time.
 
-**Second reader: it was weaker,** in every loopback test but one run. They now all have `same_host` and their old, exact assertions, also the test of a shutdown. Only the run of `endpoints_hold_many_peers…` with no claim, which is an added run, allows
+**Second reading: it was weaker,** in every loopback test but one run. They now all have `same_host` and their old, exact assertions, also the test of a shutdown. Only the run of `endpoints_hold_many_peers…` with no claim, which is an added run, allows
 earlier numbers. So ends with no claim are judged exactly only in virtual time. Four copies of the whole suite shared two cores of a busy machine, and 12 of 12 runs passed.
 
 The other tests of real processes were read for a false `late`, which names only messages with less time left than the fall. Those that forbid one have deadlines of 1.5 s or more: the library's `connections`, C, Python, `reload` and `modems`.
@@ -43,7 +43,7 @@ On 1,000 fresh random days with jitter, route changes, cuts and only visible sta
 
 ## A last reading
 
-By another engineer, who ran nothing.
+By a separate review, which ran nothing.
 
 **`a_small_fall_of_the_delay_does_not_cut_short_the_check_of_a_great_one` is stricter.** It was not wrong, keeps all its old times and its limit, and has eight more times. Two further times that were tried are left out, and no test holds the one that failed (8,100 ms).
 
@@ -80,7 +80,7 @@ The false corrections that are left name only a message with under 1 ms left. Th
 
 ## The attack on that fix
 
-A second engineer found that "any path's echo counts" **made about 3,000 messages silently late** after a real pause, where the earlier rule made none: the fibre was cut, and a queue on microwave's way back drained.
+A separate review found that "any path's echo counts" **made about 3,000 messages silently late** after a real pause, where the earlier rule made none: the fibre was cut, and a queue on microwave's way back drained.
 [It is mended](N11-hidden-pause.md#the-attack-on-the-third-attempt), with no more false corrections in 100 runs. The other four rules were only read, and showed no fault beyond the costs above.
 
 ## What is left

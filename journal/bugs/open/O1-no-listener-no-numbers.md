@@ -29,17 +29,17 @@ Test: `an_error_that_came_late_is_not_counted_against_later_messages`. An applic
 **Found and fixed in part: the same bug in two-way UDP.** Requests to a server that was not running got no `lost` line. A socket towards a server on loopback is now connected, so the kernel tells at once.
 Test: `each_request_to_a_server_that_is_not_running_is_a_numbered_loss`. For another host the proof above holds, and to connect would also fix the source address for the flow's life.
 
-**Second reader.** The video test is as strict: it has the same traffic, fault and 120 checksums, and still allows no loss. Only ffmpeg's exit status is no longer looked at.
+**Second reading.** The video test is as strict: it has the same traffic, fault and 120 checksums, and still allows no loss. Only ffmpeg's exit status is no longer looked at.
 
-**A third engineer** read the changes for stale errors and for two-way servers on loopback, and found no fault beyond the known issue.
+**A third review** read the changes for stale errors and for two-way servers on loopback, and found no fault beyond the known issue.
 Its test `each_request_to_a_server_that_is_not_running_is_a_numbered_loss` failed once on a busy machine, and in 3 of 6 runs in which each `exec` was delayed. A process that another test is starting holds a copy of the server's socket,
 so the server was not gone yet. The test now waits until that port is closed, with the same assertions, and passed 18 such runs.
 
-**Second reader** of that wait: it is as strict. The requests and assertions are the same, and the probe goes from its own socket straight to the server's port, so the gateway sees none of it.
+**Second reading** of that wait: it is as strict. The requests and assertions are the same, and the probe goes from its own socket straight to the server's port, so the gateway sees none of it.
 
 ## A two-way server on another host
 
-A fourth engineer read the proof again. It holds for the messages that draw no error. But a two-way server on another host gave no `lost` line and no alarm at all, although its errors can be had without connecting.
+A fourth review covered the proof again. It holds for the messages that draw no error. But a two-way server on another host gave no `lost` line and no alarm at all, although its errors can be had without connecting.
 
 **Fix.** Such a flow's socket queues its ICMP errors. A "port unreachable" counts against the flow's last request, which gets a `lost` line within 50 ms, and raises `no_listener`. The alarm ends two seconds after a request that draws none.
 

@@ -67,7 +67,7 @@ Source files are under `crates/hawser-proto/src/`. `found/` and `open/` are in `
 
 ## The attack
 
-By a second engineer, by reading only, on the repeated Response. No fault was found.
+By a separate review, by reading only, on the repeated Response. No fault was found.
 
 - **Amplification.** One Initiation can now bring 100 Responses. But it must be an authentic take that the arbiter grants, and they go only to the hop that it came from. They spend the budget that Responses had before: an eighth of the path's rate, shared among the consoles.
 - **Replays.** The same take does not prolong the repeats while its offer stands. A relay that alternates two takes that would still be granted can keep them going: 500 more a second, beside the 100 that it could cause before. They stay on its own path and within that budget. No test plays this.
@@ -77,7 +77,7 @@ By a second engineer, by reading only, on the repeated Response. No fault was fo
 
 The microwave test has the same 24 phases, seeds and limit as before. The renamed file has the same content and the same expected words.
 
-A form of the test of a fade that left the application's wait out, with a limit of 296 ms, was once taken back: its second reader showed that it passes takes of up to 304 ms.
+A form of the test of a fade that left the application's wait out, with a limit of 296 ms, was once taken back: its second reading showed that it passes takes of up to 304 ms.
 
 ## The attack on the Invite
 
@@ -99,7 +99,7 @@ A form of the test of a fade that left the application's wait out, with a limit 
 **By reading, no fault.** An Invite is under the session's keys and replay window, and counts only after the crane has put that console in control, so no other console's or older epoch's message can come of it.
 A repeated one finds the stream open, and an overtaken one is ignored. The Open carries the smaller deadline, and the receiver never goes above it. The dissector cannot see control frames. Not tried: a take with many streams, or on real processes with a reload in it.
 
-**Second reader** of the checker's change: it is as strict as it can be. It needs a list of consoles, competing receivers, and an epoch that its sender has already left. That epoch is then judged just like one that began a moment before the sender left.
+**Second reading** of the checker's change: it is as strict as it can be. It needs a list of consoles, competing receivers, and an epoch that its sender has already left. That epoch is then judged just like one that began a moment before the sender left.
 
-**Second reader** of these fixes, by reading. A close cannot hang: it keeps the tick fast, its wait has the same bound as any other, and the end of that wait or of the session withdraws the invitation.
+**Second reading** of these fixes, by reading. A close cannot hang: it keeps the tick fast, its wait has the same bound as any other, and the end of that wait or of the session withdraws the invitation.
 The moved test keeps its assertions, and the diskless swarm's excuse is narrower than before.

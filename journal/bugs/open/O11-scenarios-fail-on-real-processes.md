@@ -21,4 +21,4 @@ The figures are of 2b92335.
 
 ## The attack
 
-A second engineer ran the liar's case again, on four fresh seeds of 30 s. It cost 0.001%, and the cut 0.038%.
+A separate review ran the liar's case again, on four fresh seeds of 30 s. It cost 0.001%, and the cut 0.038%.

@@ -25,4 +25,4 @@ The kernel's `schedstat` gave the time for which each process waited for a core,
 Each of the six needs 10 to 70 ms of a core to empty its sockets. So in the case itself the centre stands still for about as long as the losses last, and no fault of the centre's was found.
 With a draft of [D1's second fix](D1-deferred-connection-never-catches-up.md#the-second-fix), the unchanged case lost nothing there in four runs of four. That is too few to call it fixed.
 
-A second engineer found no way to an expected failure, by reading. Simulated processes do not compete for cores, and a stall of 79 ms that is put in by hand must cost messages with a deadline of 60.
+A separate review found no way to an expected failure, by reading. Simulated processes do not compete for cores, and a stall of 79 ms that is put in by hand must cost messages with a deadline of 60.

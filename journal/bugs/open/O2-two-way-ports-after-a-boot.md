@@ -51,7 +51,7 @@ Any other program of the host can get such a port, and so can a gateway that a f
 **The second reading.** `no_port_is_used_again_soon_even_after_a_restart` had become weaker: it allowed 100 more held ports, and a quarantine of 130 s. It is exact again, at 120 s.
 It counts the ports that it found busy, of which a test in its own network has none. `a_request_that_has_run_out_…` and `peers_with_ever_new_clients_…` are as strict as before.
 
-**A third engineer** ran the tests in a time namespace that had just booted. `init_writes_a_pair_that_carries_a_reply` did not wait for the two minutes, and timed out. It waits now, with the same assertions.
+**A third review** ran the tests in a time namespace that had just booted. `init_writes_a_pair_that_carries_a_reply` did not wait for the two minutes, and timed out. It waits now, with the same assertions.
 Each wait comes before the test's first time-out begins. `no_port_is_used_again_soon_even_after_a_restart` is exact, as said.
 
-**Second reader** of that wait: it is as strict. It only adds the wait before the test starts. So no test shows the files of `init --two-way` in a boot's first two minutes.
+**Second reading** of that wait: it is as strict. It only adds the wait before the test starts. So no test shows the files of `init --two-way` in a boot's first two minutes.

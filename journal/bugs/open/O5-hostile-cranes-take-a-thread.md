@@ -53,6 +53,6 @@ Not tried: hostile cranes on real processes, and cranes that change their rate t
 - **The stream of low priority.** No rule can mend this. Twenty honest cranes with video of high priority send exactly what the hostile ones of that test do, and for them the promise of priority demands that the upload is paused.
   Only the receiver's own configuration could tell the two apart.
 
-## A second reader
+## A second reading
 
-e94edd5d was read by another engineer, who found no fault. It weakens no existing test. The quarter is of all that is offered, with the paused streams, so in a deep overload false claims can take more than a quarter of what the thread carries. That was not played.
+e94edd5d was read by a separate review, which found no fault. It weakens no existing test. The quarter is of all that is offered, with the paused streams, so in a deep overload false claims can take more than a quarter of what the thread carries. That was not played.

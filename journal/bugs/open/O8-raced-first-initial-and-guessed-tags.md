@@ -40,7 +40,7 @@ They end what a success teaches, and a success there harms only that path.
 
 ## The attack
 
-A second engineer asked what an outsider can do now that it could not do before. All runs were in virtual time. A racer whose copy comes *second* had gained three ways onto the path.
+A separate review asked what an outsider can do now that it could not do before. All runs were in virtual time. A racer whose copy comes *second* had gained three ways onto the path.
 
 - **A NAT changes its port.** The racer's address was a known rival, and so came before the true new one. With one address it took the path, and 667 messages missed. With seven it filled the list, and the true address never had a turn.
   Now the rivals come first only for 5 s after a change, and the addresses that have answered come before those that have not. Within those 5 s the racer still gets its turns, of half a second each.
@@ -58,7 +58,7 @@ Two more ways showed in the runs, by rules that are older than the fix. A burst 
 
 **The changed test.** `a_relay_statuss_unknown_bytes_are_ignored` is as strict as before: it sets every bit that has no meaning, and adds a further byte.
 
-**A third engineer** gave the two older ways their expected failures. In `a_burst_that_takes_the_true_answers_does_not_give_the_path_to_a_racer`, a cut of 100 ms at a renewal gives the racer the path.
+**A third review** gave the two older ways their expected failures. In `a_burst_that_takes_the_true_answers_does_not_give_the_path_to_a_racer`, a cut of 100 ms at a renewal gives the racer the path.
 In `statuses_that_an_outsider_passes_on_do_not_keep_an_end_from_its_new_port`, the path is still cut after 3 s. No fix was tried for either. Reading the attack's changes found no fault, and `Racer`'s new filter weakens no assertion.
 
 ## Checking the address
@@ -84,6 +84,6 @@ An end with no NAT could compare the observed address with its own. That was not
 
 ## The attack on the checks
 
-A second engineer changed a crane's port three times, 0.3 and 2 s apart, with the checks and without them. There were one and eight connections, 0 to 60% of loss, and 0.25 and 45 Mbit/s, with ten seeds each.
+A separate review changed a crane's port three times, 0.3 and 2 s apart, with the checks and without them. There were one and eight connections, 0 to 60% of loss, and 0.25 and 45 Mbit/s, with ten seeds each.
 The checks cost no message and no epoch, and opened no more trunks, beyond chance. `an_address_that_was_left_is_preferred_once_and_not_for_long` fails without either of its two rules.
 The two tests whose set-up moved into helpers are as strict as before. A NAT that changes between two ports for each datagram was not tried.

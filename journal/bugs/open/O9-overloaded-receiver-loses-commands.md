@@ -109,7 +109,7 @@ So it is better, and not cured. One earlier run with neither rule had no whole v
 
 ### The attack on that fix
 
-By a second engineer, in virtual time, with 24 cranes on one thread.
+By a separate review, in virtual time, with 24 cranes on one thread.
 
 **Found and fixed: the reserve kept streams paused after the load had gone (P33).** It ended only when nothing was paused, and it could be the only reason for a pause. It now holds only in a deep overload (`DEEP_SHARE`).
 `a_busy_receiver_that_has_fallen_behind_twice_resumes_every_stream` fails without that. The runs on real processes above were not repeated.
@@ -127,5 +127,5 @@ The last two columns are close to the thread's capacity, and it resumes streams 
 
 ## A last reading
 
-Another engineer read `DEEP_SHARE`, ran nothing, and found no fault. Once the caution has passed, a thread with the reserve runs at 83%, so only a load that does not fit can keep over a fifth paused.
+Another review covered `DEEP_SHARE`, ran nothing, and found no fault. Once the caution has passed, a thread with the reserve runs at 83%, so only a load that does not fit can keep over a fifth paused.
 The changed fixture keeps its three assertions. A relapse with less than a fifth paused now has no reserve, which has not been played on real processes.

@@ -29,6 +29,6 @@ They are now traced, in part:
 
 ## The attack
 
-A second engineer only read the fix for thin paths, and found nothing. The moved files are unchanged. The seeds that are left were not traced.
+A separate review only covered the fix for thin paths, and found nothing. The moved files are unchanged. The seeds that are left were not traced.
 
 Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. Figures are from the simulator, unless they say otherwise.

@@ -26,8 +26,8 @@ and the run judges from 2.8 s on. Only a handshake without the cookie could be t
 
 ## The attack
 
-A second engineer only read the fix for the repair limit, and found nothing. The moved files are unchanged. The seeds that are left were not traced.
+A separate review only covered the fix for the repair limit, and found nothing. The moved files are unchanged. The seeds that are left were not traced.
 
 Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. Figures are from the simulator, unless they say otherwise.
 
-A second engineer attacked the choice of the only copy with 30 runs: budgets of 1.05 to 1.15, three lossy paths and a cut. They missed 1.08%, against 1.07% at 05bc39f0. Nothing was changed.
+A separate review attacked the choice of the only copy with 30 runs: budgets of 1.05 to 1.15, three lossy paths and a cut. They missed 1.08%, against 1.07% at 05bc39f0. Nothing was changed.

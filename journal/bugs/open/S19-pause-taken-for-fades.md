@@ -25,4 +25,4 @@ Source files are under `crates/hawser-proto/src/connection/`, and scenario files
 
 ## The attack
 
-A second engineer read the fix and found no fault. No case of it was run.
+A separate review covered the fix and found no fault. No case of it was run.

@@ -22,7 +22,7 @@ The first figures are of 2b92335. Source files are under `crates/hawser-proto/sr
 
 ## The attack
 
-**Video is not mended.** A second engineer played one camera on a link of 15 Mbit/s with a queue of 3 ms, configured at 100. At 600 packets a second, three seeds miss 4.8 to 10.5%, and 23 to 25% with the limit turned off.
+**Video is not mended.** A separate review played one camera on a link of 15 Mbit/s with a queue of 3 ms, configured at 100. At 600 packets a second, three seeds miss 4.8 to 10.5%, and 23 to 25% with the limit turned off.
 At 1,000 they miss 52% either way. With the true rate, one seed misses nothing at either. The limit is set and lifted again, or is never set: it must be above 1.5 times the delivery and under a quarter of the configured rate, and here that leaves little room.
 A second fix failed: see below. Expected to fail: `open/S7-video-overflows-a-short-queue.toml`.
 
@@ -67,7 +67,7 @@ A base delay from short packets would mend that. A train whose middle was droppe
 
 ## The attack on the third fix
 
-A second engineer found that **the limit outlasted its fault** in two ways. Both are mended.
+A separate review found that **the limit outlasted its fault** in two ways. Both are mended.
 
 - **A radio that dips.** A dip of 0.12 s on a radio with a queue of 10 ms set a limit of 7 Mbit/s. The radio's usual losses and jitter then kept it from growing for seconds.
   Now a link that has carried over 1.5 times the measured rate gets no limit. Test: `found/S7-limit-outlasts-a-dip.toml`.
@@ -89,5 +89,5 @@ The rest of the second row comes from [S8's limit on the queue](S8-late-reports-
 
 ## A last reading
 
-Another engineer read both mends, and found no fault. With the fibre cut and a dip on each radio, eight seeds miss 76 messages, as at 05bc39f0. Before the mends they missed 1,613.
+Another review covered both mends, and found no fault. With the fibre cut and a dip on each radio, eight seeds miss 76 messages, as at 05bc39f0. Before the mends they missed 1,613.
 `best_rate` is never forgotten, so a path whose link falls for good gets no limit for as long as that path lives. Three such links missed within 1.4% of 05bc39f0, or one message more. That is the cost named above.

@@ -54,7 +54,7 @@ To ignore waits of up to half the slack left 17 of the slow radios late.
 
 ## The attack
 
-A second engineer only read the first fix. The checker lost its excuse for `copies`, so it is stricter than before.
+A separate review only covered the first fix. The checker lost its excuse for `copies`, so it is stricter than before.
 The figures for `copies` in `docs/performance.md` were not measured again. They are of 0789c85, or of d8b6d78 for the recorded radios, and the page now says that they are older than this fix. Those of K8 and K9 are of 2b92335.
 
 ## The attack on the second fix
@@ -90,7 +90,7 @@ No promise was broken. The checker's timing was spoiled in all of these runs but
 
 ## A last reading
 
-Another engineer read the room for the highest priority, and played 16 seeds of 5 s for each case. The wait saturates at zero, so an empty queue still takes a lower priority. No loss was reported late.
+Another review covered the room for the highest priority, and played 16 seeds of 5 s for each case. The wait saturates at zero, so an empty queue still takes a lower priority. No loss was reported late.
 
 **It has a cost at a session's start on a single path.** Video that shares its direction with a stream of high priority, however light, misses 5 to 9 more messages. In the two cases checked, none missed after the first second.
 

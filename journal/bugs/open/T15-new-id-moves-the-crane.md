@@ -2,7 +2,7 @@
 
 Status: fixed in part
 
-**Who found it.** A tester, on real processes. It repeated in 3 runs of 3, and not without the trigger.
+**Who found it.** A black-box test, on real processes. It repeated in 3 runs of 3, and not without the trigger.
 
 **How it showed.** South took a crane, or released it. All three files then got another `id`, and were reloaded. The crane obeyed north, with no command.
 
@@ -18,7 +18,7 @@ Status: fixed in part
 
 ## The attack
 
-By a second tester, on real processes. **The first form had a fault of its own.** Two units with one key and one name for their peers shared the link, and released each other at each restart.
+By a second black-box test, on real processes. **The first form had a fault of its own.** Two units with one key and one name for their peers shared the link, and released each other at each restart.
 A start under a new id that failed also released the crane, and a new id that once ran beside the old one still went to its first console.
 
 Now a crane that has a file of its own is released only if the other id's file shows a later command. Two ids that are seen running together are two connections from then on.
@@ -26,12 +26,12 @@ Test: `another_id_that_runs_beside_a_crane_or_was_only_tried_does_not_release_it
 
 The first form also made the directory at every start, and `a_services_whole_life_needs_nothing_that_its_unit_forbids` failed. A crane with no list now makes the link with its first file: `a_new_id_undoes_no_release_of_a_crane_with_no_list`.
 
-A third tester found that a third id was a new crane again, once two had run together. It now starts as released, and the test above demands that.
+A third black-box test found that a third id was a new crane again, once two had run together. It now starts as released, and the test above demands that.
 A crane whose id is put back, with no command in between, obeys its last controller again. That is intended. Once two ids have run together, each keeps its own controller, since nothing tells them from two connections.
 
-A fourth tester found a fault in that: with no list a crane has no file until it is released, so such a twin looked new at every start, and took over any release in the directory.
+A fourth black-box test found a fault in that: with no list a crane has no file until it is released, so such a twin looked new at every start, and took over any release in the directory.
 
-**A fix of that was undone.** It made the link list the ids that had run. A fifth tester showed that a return to a listed id then undid a release, which is worse than a release that nobody gave.
+**A fix of that was undone.** It made the link list the ids that had run. A fifth black-box test showed that a return to a listed id then undid a release, which is worse than a release that nobody gave.
 
 ## Still open
 

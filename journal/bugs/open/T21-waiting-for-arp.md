@@ -2,7 +2,7 @@
 
 Status: fixed in part
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A black-box test, on real processes.
 
 **How it showed.** A PLC's link was down for 2.5 s. It then got about 97 commands at once, up to 2 s old, with no `late` line. If the kernel gave up first, 152 vanished with no `lost` line.
 
@@ -19,7 +19,7 @@ When the wait ends, the messages that were held are named: as lost if the kernel
 
 ## What the attack found
 
-A tester attacked the fix on real processes. The first two faults, and the last one under "Still open", were new with it.
+A black-box test attacked the fix on real processes. The first two faults, and the last one under "Still open", were new with it.
 
 1. **Messages were both delivered and reported lost**, up to 329 of 7,200, if a dead router on another interface had the address of the live one. Neighbours were matched by address alone, so bytes that waited for the device counted as held.
    Now one neighbour is asked for, on the route's interface, and the route is asked for with the source address and the scope. A held message is lost only if that same neighbour is seen to have failed. No entry, no route, no answer and a new round of questions are all doubts, and give `late`.
@@ -29,7 +29,7 @@ A tester attacked the fix on real processes. The first two faults, and the last 
    Test: `many_held_flows_ask_the_kernel_little_and_are_all_named_at_once`, which fails with the old interval put back. No answer is shared between flows: an old "resolving" beside a socket that has just emptied would give a wrong verdict.
 3. **A two-way end that stopped during a wait named nothing**, and its requests arrived 2 s late. It now names what is held as late before it closes its sockets. Test: `a_two_way_end_that_stops_names_the_request_that_still_waits`, which failed before.
 
-The tester's scripts were then run again. 1: none of 7,200 was reported lost, over IPv4 and IPv6. 2: none of 3,000 missed, with 15% of a core against 12% before the outage, also with 500 other neighbours. 3: each late request and reply had its line. A tester then attacked these changes: 14 runs with IPv6, routers and rules by source held, and [three cases](#what-the-last-attack-found) did not.
+The black-box test's scripts were then run again. 1: none of 7,200 was reported lost, over IPv4 and IPv6. 2: none of 3,000 missed, with 15% of a core against 12% before the outage, also with 500 other neighbours. 3: each late request and reply had its line. A black-box test then attacked these changes: 14 runs with IPv6, routers and rules by source held, and [three cases](#what-the-last-attack-found) did not.
 
 **Cost.** The question for one neighbour needs Linux 5.0. On an older kernel no wait is seen. A message that the kernel drops when its queue overflows, or when an interface goes down, never arrives. It is named as late, but not at all if the host answers before its deadline.
 With 256 held flows, a flow can stay held for 256 ms after a change of route, or after its client is back while another is not.
@@ -39,11 +39,11 @@ Test: `a_message_that_was_dropped_just_before_its_host_came_back_is_named`. The 
 The route is asked for without ports, so a route with several next hops, or a rule by port, can give the wrong neighbour. This is by reading.
 
 A host that needs 30 ms to answer ARP, as over Wi-Fi, costs about 15 numbered losses for each resolution at 1,000 messages a second. Before the fix they arrived in time. Test: `a_host_that_is_slow_to_answer_costs_no_message_that_has_time_left`.
-The tester proposed to send on until the oldest waiting message runs out. That was not built: a slow host and an absent one look alike until then, so a whole deadline's worth of commands could arrive seconds late, and the kernel's queue could overflow with no line. The fix stays, because silently late commands were worse than these numbered losses.
+The black-box test proposed to send on until the oldest waiting message runs out. That was not built: a slow host and an absent one look alike until then, so a whole deadline's worth of commands could arrive seconds late, and the kernel's queue could overflow with no line. The fix stays, because silently late commands were worse than these numbered losses.
 
 ## What the last attack found
 
-A tester found three more cases, on real processes, at 437369a4. All are open: no fix was tried, for lack of time. None is new with the fix.
+A black-box test found three more cases, on real processes, at 437369a4. All are open: no fix was tried, for lack of time. None is new with the fix.
 
 1. **An epoch ends within the first 10 ms of a wait,** as when a sender sends one command and exits. The command arrived 2.03 to 2.06 s old with no line, in 7 of 8 runs. The receiver can log a clean end.
    `end_epoch` names messages only if they are known to be held, and `look` does not ask the kernel that early. A lead is to ask at once when an epoch ends.

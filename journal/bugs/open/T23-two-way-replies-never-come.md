@@ -2,7 +2,7 @@
 
 Status: fixed in part
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A black-box test, on real processes.
 
 
 ## A mapped address: fixed
@@ -28,4 +28,4 @@ The page now says what happens. `a_reply_to_the_idlest_of_257_clients_has_a_numb
 
 ## The attack on real processes
 
-By a tester, at 68912aa6. All 24 cases of addresses held.
+By a black-box test, at 68912aa6. All 24 cases of addresses held.

@@ -2,7 +2,7 @@
 
 Status: fixed in part
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A black-box test, on real processes.
 
 **How it showed.** The fibre was cut, and every second message was sent with an age of 20 ms. 0.9% of the fresh ones were lost, on an ordered and on an unordered stream.
 
@@ -20,4 +20,4 @@ To wait would give up messages that are there and in time, all those of 20 ms fo
 
 ## The attack on real processes
 
-By a tester, at 68912aa6. Of 12,082 fresh messages, 2 were lost, and no loss was reported late.
+By a black-box test, at 68912aa6. Of 12,082 fresh messages, 2 were lost, and no loss was reported late.

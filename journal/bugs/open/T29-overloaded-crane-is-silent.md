@@ -2,7 +2,7 @@
 
 Status: fixed in part
 
-**Who found it.** A tester, on real processes.
+**Who found it.** A black-box test, on real processes.
 
 **How it showed.** A sender with one peer and 16 streams shared its core with 15 busy programs. It missed 99 to 100%, and raised no alarm in 4 runs of 4. With a second peer the alarm took 3 to 6 s. No stream stayed whole.
 
@@ -22,5 +22,5 @@ It now counts the paused messages themselves, demands the alarm, and shows with 
 
 ## The attack on real processes
 
-By a tester, at 68912aa6. In the first case the alarm came after 0.78 to 0.84 s, in three runs, and not in the control. **A sender under a CPU quota, which stands still for most of each 100 ms, still missed 54% with no alarm.** That is the open case of [T32](T32-starved-receiver-has-no-alarm.md), at the other end.
-A second reader agrees that the old test was wrong, and that the new one is as strict.
+By a black-box test, at 68912aa6. In the first case the alarm came after 0.78 to 0.84 s, in three runs, and not in the control. **A sender under a CPU quota, which stands still for most of each 100 ms, still missed 54% with no alarm.** That is the open case of [T32](T32-starved-receiver-has-no-alarm.md), at the other end.
+A second reading agrees that the old test was wrong, and that the new one is as strict.

@@ -2,7 +2,7 @@
 
 Status: open
 
-**How it showed.** A tester found it, on real processes. A sender was killed in a blackout, and 282 sends were neither delivered nor numbered, some of them because no process took them.
+**How it showed.** A black-box test found it, on real processes. A sender was killed in a blackout, and 282 sends were neither delivered nor numbered, some of them because no process took them.
 In four harsh runs the sender also logged `"clean":true` for an epoch that the receiver ended short, and not cleanly:
 
 | what happened | sender's `next` | receiver's |

@@ -2,7 +2,7 @@
 
 Status: fixed in part
 
-**How it showed.** A tester found it, on real processes. A receiver of 16 streams from one peer shared its core with seven busy programs. It missed 95 to 97%, and raised no alarm in 2 of 3 runs.
+**How it showed.** A black-box test found it, on real processes. A receiver of 16 streams from one peer shared its core with seven busy programs. It missed 95 to 97%, and raised no alarm in 2 of 3 runs.
 One that was stopped for 70 to 97 ms of each 100, as under a CPU quota, raised none either.
 
 **The cause.** A receiver raised the alarm when it paused streams, when a connection was deferred for a second without a break, or when it refused to excuse a stall. With one peer and one priority it has nothing to pause.
@@ -22,16 +22,16 @@ One interval counts for at most 150 ms, so one stall is not enough.
 **Cost.** None in format or speed, and no stream is paused that was not before. So such a receiver still keeps no stream whole, as in [D6](../fixed/D6-overloaded-receiver-keeps-nothing-whole.md).
 A thread that is too late for less than half of the time gets no alarm from this rule.
 
-**Second reader,** of the sixth case. The test came with this fix, so no older test was made weaker. That case has the same steps, load and limit as the other five, and only its last assertion is excused.
+**Second reading,** of the sixth case. The test came with this fix, so no older test was made weaker. That case has the same steps, load and limit as the other five, and only its last assertion is excused.
 It shows a real fault, and the status and the README say so. So it is sound as an open bug, and does not count as fixed. The two older tests that the first rule failed are unchanged.
 Any case passes with no alarm if under 5% miss. None does so now: the five miss 34 to 100%, and raise it.
 
 ## The attack
 
-A tester ran the first script on the narrower rule, on real processes (at b9b5232e). Beside 4, 5, 7 and 15 busy programs the alarm came after 0.5 to 1.7 s, and two controls raised none.
+A black-box test ran the first script on the narrower rule, on real processes (at b9b5232e). Beside 4, 5, 7 and 15 busy programs the alarm came after 0.5 to 1.7 s, and two controls raised none.
 With 35, 30, 20, 15 and 3 ms of each 100, it came after 3.83, 1.87, 1.36, 1.01 and 0.61 s. Every miss had its number, and none was silently late.
 
-**Still open.** The tester found that what is left is wider than a quota, and than one peer. Beside three busy programs, the receiver missed 24 to 55% in a fault of 8 s, and raised no alarm at all, in 4 of 4 runs. With a second peer that was absent, it missed 63%.
+**Still open.** The black-box test found that what is left is wider than a quota, and than one peer. Beside three busy programs, the receiver missed 24 to 55% in a fault of 8 s, and raised no alarm at all, in 4 of 4 runs. With a second peer that was absent, it missed 63%.
 It is not new with the fix. No fix was tried, for lack of time.
 
 By reading, `is_too_late` needs shedding and a long wait in the same interval, and every other interval is taken away in full. With turns of a few milliseconds on the core, too few count.

@@ -2,7 +2,7 @@
 
 Status: open
 
-**How it showed.** A tester found it, on real processes. Paths through relays with `recode = { all = 64 }` showed a loss of 66 to 92%. That run had 20 streams and eight paths, and missed 17%. One without that setting, and with no
+**How it showed.** A black-box test found it, on real processes. Paths through relays with `recode = { all = 64 }` showed a loss of 66 to 92%. That run had 20 streams and eight paths, and missed 17%. One without that setting, and with no
 loss or jitter, missed 0.2%. The number of streams is not the cause: in virtual time, one stream of 400 messages a second shows 83% on a path that loses 5%.
 
 **The cause.** A path's loss is counted by gaps in the sender's packet numbers. That relay replaces each data packet by a recoded one, which has no such number. So the sender's figures for the path are wrong, and it can give the path up.

@@ -30,7 +30,7 @@ The attack can still double the packets at the other paths' relays, whose load t
 
 ## The attack
 
-A second engineer attacked the fix, and changed its rule of 90%.
+A separate review attacked the fix, and changed its rule of 90%.
 
 **Found: the fix broke the 99.9% with no attacker.** A thread can be over 90% busy and keep up, and one that batches is always so. An honest 5G with an MTU of 1,280 was then left out, and a cut of the fibre cost:
 
@@ -53,7 +53,7 @@ The first version of that test was never committed, so I could not compare with 
 
 *By reading,* a hostile peer's flags change only its own connection, and this end's own load still counts. I did not try real threads under load.
 
-**A third engineer** put the last row into the project. With its own seed it now misses 0.096%, after other changes, and so just passes: `reported/narrow-path-at-a-thread-that-batches-more.toml`. **That is no fix.** Of seeds 1 to 8, seed 3 misses 0.11% and seed 4 0.16%,
+**A third review** put the last row into the project. With its own seed it now misses 0.096%, after other changes, and so just passes: `reported/narrow-path-at-a-thread-that-batches-more.toml`. **That is no fix.** Of seeds 1 to 8, seed 3 misses 0.11% and seed 4 0.16%,
 where the build before the fix misses at most 0.03% with any. Seed 4 is `found/X1-cut-before-a-narrow-path-is-used.toml`. By reading, the new load and its timer have no fault. The fuzzer's flag 7 means what 5 did, but it never picks a *high* load.
 
 ## A cut during the wait
@@ -101,6 +101,6 @@ The cost is a probe now and then on a path that loses a repair and then two sour
 
 ## A last reading
 
-By reading only, a second engineer found no wrong data, lost number, panic or hang in a5c33086. Somebody who narrows one path to under 1,000 bytes now needs only a failure of 50 ms on another to have the symbols cut, which is the cost named above.
+By reading only, a separate review found no wrong data, lost number, panic or hang in a5c33086. Somebody who narrows one path to under 1,000 bytes now needs only a failure of 50 ms on another to have the symbols cut, which is the cost named above.
 
-A second engineer read the five rules under "Why that test passed by luck", and found no fault. The search starts again only with a shorter size, so it cannot do so for ever. Nothing was run.
+A separate review covered the five rules under "Why that test passed by luck", and found no fault. The search starts again only with a shorter size, so it cannot do so for ever. Nothing was run.

@@ -27,7 +27,7 @@ So no fix can give both no fragment and no loss, and the expected failure stays.
 
 ## The attack
 
-A second engineer attacked the fix.
+A separate review attacked the fix.
 
 - **Found: forged ICMPv6 messages made the socket drop its own datagrams.** Each message that waits makes one call fail, and a send gave up after four tries. A burst of 5,000, with no true quote, cost the next datagram.
   Nor did anything limit the time to read them. Now a socket reads 1,000 in a second, and is then deaf to them until the next. Test: `a_flood_of_messages_costs_no_datagram_and_a_router_is_heard_after_it`, which failed before.
@@ -40,7 +40,7 @@ A second engineer attacked the fix.
 
 I did not try a lasting flood against whole endpoints, fragments on a lossy link, or a cure for what is left.
 
-**A third engineer** read the limit on ICMP messages, and found no fault. The two IPv6 tests are as strict as before: they start afresh only after a measured stall, and before they judge the route.
+**A third review** read the limit on ICMP messages, and found no fault. The two IPv6 tests are as strict as before: they start afresh only after a measured stall, and before they judge the route.
 
 ## A bound on fragments
 
@@ -59,5 +59,5 @@ A first version did not ask whether the thread was busy, and so lost messages fo
 **The cost.** A busy thread that sends so much through honest narrow IPv6 routers loses that path's long datagrams until the search has ended, once in each session. The second row shows how many.
 Every narrow destination that is sent to in the rest of that second is refused too. **What is left:** a thread that shares its core never counts as busy, and fragments as before.
 
-A second engineer read the bound, and found no fault: a refusal always lets the batch go on. The unit tests fail without the rule of the busy thread, if a refusal is forgotten, and if it never ends.
+A separate review covered the bound, and found no fault: a refusal always lets the batch go on. The unit tests fail without the rule of the busy thread, if a refusal is forgotten, and if it never ends.
 The test of somebody on the path is as strict as before. The honest narrow router was not played again.

@@ -22,7 +22,7 @@ Source files are under `crates/hawser-proto/src/`.
 
 ## The attack
 
-A second engineer played a restart, a boot, a take, a take after a release, and a take during an inquiry, on one path of 128 kbit/s to 45 Mbit/s, with six seeds each.
+A separate review played a restart, a boot, a take, a take after a release, and a take during an inquiry, on one path of 128 kbit/s to 45 Mbit/s, with six seeds each.
 From 250 kbit/s, restarts took under 500 ms and takes under 300 ms. At 128 kbit/s both can take over a second, with and without the limit on the first console.
 
 **Found.** At 250 kbit/s, four of six takes during an inquiry failed with no answer. The waiting console's Initiations had filled its sixteenth to two MTUs, and its confirmation was allowed only one.
@@ -65,7 +65,7 @@ With (a), the control packets of each tick still take 45% of the path. What is l
 
 ## The attack on the proof of control
 
-A second engineer found no fault. By reading: a proof names its console, the crane's process and the count of changes, under a key that no console has. A crane ends the session whenever it has no controller, so it makes no proof for a console that has released it.
+A separate review found no fault. By reading: a proof names its console, the crane's process and the count of changes, under a key that no console has. A crane ends the session whenever it has no controller, so it makes no proof for a console that has released it.
 An old controller's proof counts only until the relay hears of a later change. The unit test in `hop/attachment.rs` fails without the check of the MAC, and without that of the count. The test of the one-way cut asserts the same as before.
 
 **A mix of builds.** 05bc39f0 and this build were played as crane, consoles and relays, in all eight combinations, and both ways on direct paths. Each run had two paths, 200 commands a second, a take, and a restart of the crane and of a console.

@@ -40,7 +40,7 @@ A relay can also flood the thread with records that are dropped, as anyone can w
 
 ## The attack
 
-A second engineer attacked the fix.
+A separate review attacked the fix.
 
 - **Found, by reading and then with a test: an honest relay could be quarantined.** Since this fix, a long report is sent in parts. The proof compared the first entry of a part with the packets of the
   first path, whichever path it was about. So an old mark could pass for a new one. It now uses each entry's own path. Test: `a_part_of_a_report_answers_only_for_its_own_paths`, which failed before.
@@ -51,7 +51,7 @@ A second engineer attacked the fix.
 
 I did not try a flood of tiny records, real processes, or a cure for what is left.
 
-**A third engineer** read how a part of a report answers the question, and found no fault.
+**A third review** read how a part of a report answers the question, and found no fault.
 
 ## A relay that keeps asking for too much
 
@@ -72,6 +72,6 @@ Leaving that path would not stop them either. A true equation proves no lie, so 
 
 ## The attack on that rule
 
-A second engineer played 32 honest connections on a thread that was 75 to 93% busy, with 10 to 30% of loss, on three, two and one path. In ten such runs no relay was ever taken to ask for too much.
+A separate review played 32 honest connections on a thread that was 75 to 93% busy, with 10 to 30% of loss, on three, two and one path. In ten such runs no relay was ever taken to ask for too much.
 Then every relay was treated so, as costly cranes could bring about. Of 256,000 messages, three runs lost 85, 11 and 527, in place of 87, 6 and 403.
 The unit test fails if no relay is treated so, and if every one is. Threads with more connections were not tried.
