@@ -16,8 +16,9 @@ use std::{env, fs, thread};
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
 use hawser::config::{EndpointSettings, RelaySettings};
-use hawser_proto::testing::{TestEnd, kind};
+use hawser_proto::testing::kind;
 use hawser_proto::{Outbox, Received, Role, Time};
+use hawser_worker::testing::TestEnd;
 
 /// Long enough for the lab to start, and for the victim's memory to have settled.
 const WARM_UP: Duration = Duration::from_secs(5);

@@ -7,7 +7,7 @@ share=$ROOT/usr/share
 test -z "$(dpkg --verify hawser | grep -v /usr/share/)"
 
 # The program has the services and no test code. The whole program shows that the search can succeed.
-test_code='hawser_lab|hawser_sim|hawser_proto::testing'
+test_code='hawser_lab|hawser_sim|hawser_(proto|worker)::testing|hawser_trunk::load_generator'
 nm --demangle "$HAWSER_BUILD/hawser" | grep -Eq "$test_code"
 # The compiler merges equal destructors, and keeps the names of all their types.
 nm --demangle "$HAWSER_BUILD/hawser-service" | grep -v drop_in_place >symbols

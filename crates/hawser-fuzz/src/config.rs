@@ -4,8 +4,8 @@ use hawser::config::{
     Direction, EndpointFile, Isolated, PeerSettings, RelayFile, Settings, StreamSettings,
     from_toml, to_toml,
 };
-use hawser_proto::testing::TestEnd;
 use hawser_proto::{Outbox, RecvConfig, Relay, SendConfig, WallOffset};
+use hawser_worker::testing::TestEnd;
 
 use crate::fixture::START;
 

@@ -2,8 +2,9 @@
 
 use std::collections::HashSet;
 
-use hawser_proto::testing::{HopPayload, TestEnd, TestHops};
+use hawser_proto::testing::{HopPayload, TestHops};
 use hawser_proto::*;
+use hawser_worker::testing::TestEnd;
 
 use crate::fixture::{START, address, connection, mirror, routed};
 use crate::tape::{Tape, assert_connects};

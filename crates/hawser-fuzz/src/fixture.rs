@@ -2,8 +2,9 @@
 
 use std::net::SocketAddr;
 
-use hawser_proto::testing::{HopPayload, TestEnd, TestHops, direct_secret, sign_cookie_reply};
+use hawser_proto::testing::{HopPayload, TestHops, direct_secret, sign_cookie_reply};
 use hawser_proto::*;
+use hawser_worker::testing::TestEnd;
 
 use crate::forge::{self, COOKIE_REPLY, INITIAL, INITIAL_WITH_COOKIE, STATUS, WRONG_VERSION};
 use crate::tape::Tape;

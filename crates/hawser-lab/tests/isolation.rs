@@ -6,7 +6,6 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use hawser::config::{DEFAULT_DEADLINE, System};
 use hawser_lab::bench::neighbours::{Attack, Attacker, STREAM_NAME, Site, Target, ends, resolve};
-use hawser_proto::testing::TestEnd;
 use hawser_proto::{
     DropReason, Outbox, Received, RecvConfig, Relay, Time, TimeDelta, WallOffset, Work,
 };
@@ -14,6 +13,7 @@ use hawser_sim::scenario::{Change, End, Preempted};
 use hawser_sim::time::MILLI;
 use hawser_sim::world::{Datagram, World};
 use hawser_testkit::known_bug;
+use hawser_worker::testing::TestEnd;
 
 const DURATION: TimeDelta = TimeDelta::from_secs(2);
 const HOME: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 1);

@@ -1,6 +1,6 @@
 //! A histogram of message latency at delivery.
 
-use crate::TimeDelta;
+use hawser_wire::TimeDelta;
 
 /// The upper bound of each bucket except the last. The buckets are finest up to the usual deadline.
 const BOUNDS_MS: [u16; 19] =

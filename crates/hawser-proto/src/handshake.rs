@@ -1,19 +1,20 @@
 //! The handshake that starts a session: Noise KK between two known static keys.
-//! [`crate::wire::handshake`] has the message formats.
+//! [`hawser_wire::format::handshake`] has the message formats.
 //!
 //! Each message also carries an outer MAC under the secret that only the two ends share. Like
 //! WireGuard's `mac1`, it is checked first, so a forged message costs no elliptic-curve operation.
 
+use hawser_wire::crypto::Secret;
+use hawser_wire::format::handshake::{ControlState, Initiation, Offer, Request, Response, Wait};
+use hawser_wire::format::packet::SessionId;
+use hawser_wire::format::split_tag;
+use hawser_wire::{Console, DropReason, PoolSecret, PublicKey};
 use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::{CryptoResolver, DefaultResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, HandshakeState};
 
-use crate::crypto::Secret;
-use crate::wire::handshake::{ControlState, Initiation, Offer, PathOffer, Request, Response, Wait};
-use crate::wire::packet::{DATA_OVERHEAD, SessionId};
-use crate::wire::{MAX_IP_OVERHEAD, split_tag, trunk};
-use crate::{ConnectionConfig, Console, DropReason, MTU_RANGE, PeerKey, PublicKey};
+use crate::{ConnectionConfig, PeerKey};
 
 const NOISE: &str = "Noise_KK_25519_ChaChaPoly_BLAKE2s";
 /// Key-derivation labels of the outer MACs. They are part of the wire format.
@@ -21,15 +22,6 @@ const INITIATION_LABEL: &str = "initiation";
 const RESPONSE_LABEL: &str = "response";
 /// Buffer size for either Noise message, enough for an offer with eight paths.
 const NOISE_ROOM: usize = 256;
-
-/// Bytes of the MTU reserved for a repair's coefficients. With this value a 1,200-byte message fits
-/// in one symbol at MTU 1,400, and 1,316 bytes (seven MPEG-TS packets) fit at MTU 1,500.
-const EQUATION_ROOM: usize = 71;
-
-/// The largest symbol size whose repairs fit this MTU, also over IPv6.
-pub fn max_symbol(mtu: usize) -> usize {
-    mtu - MAX_IP_OVERHEAD - trunk::OVERHEAD - DATA_OVERHEAD - EQUATION_ROOM
-}
 
 /// What the responder and one console share before any handshake.
 pub struct Pair {
@@ -49,6 +41,11 @@ impl Pair {
         };
         config.peers.iter().map(pair).collect()
     }
+
+    /// Issues tokens on a path with no relay, in place of a pool secret.
+    pub fn direct_secret(&self) -> PoolSecret {
+        PoolSecret(self.secret.derive("direct", &[]))
+    }
 }
 
 /// The result of a handshake, the same at both ends.
@@ -58,38 +55,6 @@ pub struct Agreement {
     pub secret: Secret,
     /// The negotiated parameters.
     pub offer: Offer,
-}
-
-impl Offer {
-    pub fn of(config: &ConnectionConfig) -> Self {
-        let paths =
-            config.paths.iter().map(|path| PathOffer { rate: path.rate, mtu: path.mtu }).collect();
-        Self { clock_error: config.clock_error, paths }
-    }
-
-    /// The largest symbol size for the MTUs of all paths.
-    pub fn max_symbol(&self) -> usize {
-        max_symbol(self.paths.iter().map(|path| usize::from(path.mtu)).min().unwrap_or_default())
-    }
-
-    /// Restricts this offer to what the other end's offer also allows. A path that only this end
-    /// has keeps its values, and stays silent.
-    pub fn negotiate(mut self, theirs: &Self) -> Self {
-        self.clock_error = self.clock_error.zip(theirs.clock_error).map(|(a, b)| a + b);
-        for (path, their_path) in theirs.paths.iter().enumerate() {
-            if let Some(PathOffer { rate, .. }) = self.paths.get_mut(path) {
-                *rate = their_path.rate.min(*rate);
-            }
-            // Both ends must compute the same largest symbol size. So the MTU of a path that this
-            // end does not have limits all of this end's paths.
-            let concerned =
-                if path < self.paths.len() { path..path + 1 } else { 0..self.paths.len() };
-            for PathOffer { mtu, .. } in &mut self.paths[concerned] {
-                *mtu = their_path.mtu.clamp(*MTU_RANGE.start(), *mtu);
-            }
-        }
-        self
-    }
 }
 
 /// The initiator's side of the handshake. It repeats one initiation until that is answered or no
@@ -141,10 +106,11 @@ impl Initiator {
     }
 }
 
-impl<'a> Initiation<'a> {
+/// The responder's side of the handshake.
+impl Pair {
     /// Checks the outer MAC, and parses the body.
-    pub fn verify(pair: &Pair, body: &'a [u8]) -> Result<Self, DropReason> {
-        Self::parse(verified(pair, INITIATION_LABEL, body)?)
+    pub fn verify<'a>(&self, body: &'a [u8]) -> Result<Initiation<'a>, DropReason> {
+        Initiation::parse(verified(self, INITIATION_LABEL, body)?)
     }
 
     /// Returns the agreement and the body of the handshake response. The same initiation and `seed`
@@ -153,31 +119,41 @@ impl<'a> Initiation<'a> {
     pub fn respond(
         &self,
         config: &ConnectionConfig,
-        pair: &Pair,
+        initiation: &Initiation<'_>,
         seed: &Secret,
         control: ControlState,
     ) -> Result<(Agreement, Vec<u8>), DropReason> {
-        let ephemeral = seed.derive("ephemeral", &[self.head, self.message]);
+        let ephemeral = seed.derive("ephemeral", &[initiation.head, initiation.message]);
         let mut noise =
-            noise(config, pair, self.head, ephemeral, |builder| builder.build_responder());
-        let offer = read_offer(&mut noise, config, self.message)?;
-        let mut response = Response::head_bytes(self.id, config.generation, control);
+            noise(config, self, initiation.head, ephemeral, |builder| builder.build_responder());
+        let offer = read_offer(&mut noise, config, initiation.message)?;
+        let mut response = Response::head_bytes(initiation.id, config.generation, control);
         append_offer(&mut noise, config, &mut response);
-        response.extend(pair.secret.mac(RESPONSE_LABEL, &[&response]));
+        response.extend(self.secret.mac(RESPONSE_LABEL, &[&response]));
         Ok((agree(&mut noise, offer), response))
     }
 
     /// The body of a Busy reply.
-    pub fn busy(&self, config: &ConnectionConfig, pair: &Pair, control: ControlState) -> Vec<u8> {
-        let mut busy = Response::head_bytes(self.id, config.generation, control);
-        busy.extend(pair.secret.mac(RESPONSE_LABEL, &[&busy]));
+    pub fn busy(
+        &self,
+        config: &ConnectionConfig,
+        initiation: &Initiation<'_>,
+        control: ControlState,
+    ) -> Vec<u8> {
+        let mut busy = Response::head_bytes(initiation.id, config.generation, control);
+        busy.extend(self.secret.mac(RESPONSE_LABEL, &[&busy]));
         busy
     }
 
     /// The body of a Wait.
-    pub fn wait(&self, config: &ConnectionConfig, pair: &Pair, wait: Wait) -> Vec<u8> {
-        let mut body = Response::wait_bytes(self.id, config.generation, wait);
-        body.extend(pair.secret.mac(RESPONSE_LABEL, &[&body]));
+    pub fn wait(
+        &self,
+        config: &ConnectionConfig,
+        initiation: &Initiation<'_>,
+        wait: Wait,
+    ) -> Vec<u8> {
+        let mut body = Response::wait_bytes(initiation.id, config.generation, wait);
+        body.extend(self.secret.mac(RESPONSE_LABEL, &[&body]));
         body
     }
 }
@@ -206,7 +182,7 @@ pub fn noise(
 
 fn append_offer(noise: &mut HandshakeState, config: &ConnectionConfig, out: &mut Vec<u8>) {
     let mut message = [0; NOISE_ROOM];
-    let len = noise.write_message(&Offer::of(config).bytes(), &mut message);
+    let len = noise.write_message(&config.offer().bytes(), &mut message);
     out.extend(&message[..len.expect("it is our turn, and the offer fits")]);
 }
 
@@ -217,7 +193,7 @@ fn read_offer(
 ) -> Result<Offer, DropReason> {
     let mut offer = [0; NOISE_ROOM];
     let len = noise.read_message(message, &mut offer).map_err(|_| DropReason::Tampered)?;
-    Ok(Offer::of(config).negotiate(&Offer::parse(&offer[..len])?))
+    Ok(config.offer().negotiate(&Offer::parse(&offer[..len])?))
 }
 
 pub fn agree(noise: &mut HandshakeState, offer: Offer) -> Agreement {
@@ -260,7 +236,9 @@ impl Random for Ephemeral {
 impl Agreement {
     /// An agreement for one path.
     pub fn example() -> Self {
-        let paths = vec![PathOffer { rate: crate::Rate(45_000_000), mtu: 1400 }];
+        use hawser_wire::format::handshake::PathOffer;
+
+        let paths = vec![PathOffer { rate: hawser_wire::Rate(45_000_000), mtu: 1400 }];
         let offer = Offer { clock_error: None, paths };
         Self { session: SessionId(1), secret: Secret::new([7; 32]), offer }
     }

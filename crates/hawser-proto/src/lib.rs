@@ -1,21 +1,11 @@
-//! The Hawser protocol, without I/O. `docs/protocol.md` is the specification, and has a glossary.
+//! The Hawser protocol between two ends, without I/O. `docs/protocol.md` is the specification, and has a
+//! glossary.
 //!
-//! An [`Endpoint`] and a [`Relay`] are plain state machines. Sockets, threads, clocks
-//! and entropy belong to their *driver*, so the services and the simulator run the same code.
+//! A [`Connection`] is a plain state machine: the handshake, the streams, the clock bound and the
+//! hand-over. An `Endpoint` of `hawser-worker` runs the connections of one thread.
 //!
-//! # Driving an endpoint
-//!
-//! An endpoint owns the [`Connection`]s of one thread. Its [`Driver`] runs it in *turns*:
-//!
-//! 1. Call `begin_turn`.
-//! 2. Give it input: `handle_datagrams` for what the sockets hold, and `note_messages` and `feed_next` for messages.
-//!    `note_readable`, `next_to_read` and `note_read` choose among the sockets.
-//! 3. Call `serve`. It calls the driver back with events to take and datagrams to send.
-//! 4. Sleep until there is more input, or until `next_wakeup`.
-//!
-//! `now` is a reading of the monotonic clock. It must be taken *after* the datagram was read from
-//! its socket, and must never decrease: the clock bound depends on both. A late wake-up is safe,
-//! but may cause more losses.
+//! This crate also re-exports what a driver needs of `hawser-wire`, `hawser-schedule` and `hawser-trunk`,
+//! such as [`Time`] and [`Relay`]. So a driver does not depend on those, and cannot reach their inner parts.
 //!
 //! # The layers, from the wire inwards
 //!
@@ -30,65 +20,41 @@
 mod clock;
 mod config;
 mod connection;
-mod crypto;
 mod delays;
-mod endpoint;
 mod event;
 mod event_queue;
-mod fair_queue;
 mod handover;
 mod handshake;
-mod hop;
-mod interleaving;
-mod keys;
-mod outbox;
-mod pacer;
 mod protection;
-mod relay;
 mod relay_budgets;
-mod replay;
 mod stats;
 #[cfg(any(test, feature = "testing"))]
 pub mod testing;
-mod time;
-mod types;
 #[cfg(test)]
 mod vectors;
-mod wire;
-mod work_budget;
 
 pub use clock::{Correction, HandedOver, MAX_DRIFT_PPM};
 pub use config::*;
 pub use connection::{Connection, DELIVERY_MARGIN};
 pub use delays::Delays;
-pub use endpoint::{ConnectionHandle, Driver, Endpoint, Portion};
 pub use event::*;
 pub use handover::{ControlRecord, HandoverError, TAKE_ENDS_WITHIN};
 pub use hawser_codec::Work;
-pub use keys::*;
-pub use outbox::*;
-pub use relay::{Backlog, Relay};
+pub use hawser_schedule::{PathState, Policy, Redundancy, UnknownPolicy};
+pub use hawser_trunk::{
+    Backlog, Obstacle, PathConfig, Recode, Relay, RelayAddress, RelayConfig, RelayStats, Route,
+};
+pub use hawser_wire::{
+    BadKey, CONNECTION_ID_OFFSET, ConnectionId, Console, ConsoleSet, ControlState,
+    DEFAULT_KEEP_ALIVE, DIRECT_KEEP_ALIVE, DropReason, Drops, Envelope, Group, KEEP_ALIVE_RANGE,
+    MAX_MESSAGE, MAX_PATHS, MAX_STREAMS, MTU_RANGE, Outbox, PROTOCOL_VERSION, PoolSecret, Priority,
+    PrivateKey, PublicKey, Rate, Received, Role, Seq, StreamId, Term, Time, TimeDelta, Token,
+    TokenClaims, Transmit, UnknownPriority, WallOffset, addressee,
+};
 pub use stats::*;
-pub use time::*;
-pub use types::*;
-pub use wire::handshake::{ControlState, Term};
-pub use wire::hop::VERSION as PROTOCOL_VERSION;
-pub use wire::token::TokenClaims;
-pub use wire::{CONNECTION_ID_OFFSET, addressee};
 
-use fair_queue::{FairQueue, SLICE};
-
-/// Period of the one timer for control packets and retransmitted handshakes. While a connection is
-/// idle, the timer has the keep-alive interval instead.
-const TICK: TimeDelta = TimeDelta::from_millis(20);
-
-/// Silence after which the peer is reported as down: five control packets.
-const LINK_DOWN_AFTER: TimeDelta = TimeDelta::from_millis(100);
-
-/// Silence after which another process of the same generation may replace an end. A restart may
-/// take 500 ms, and this leaves most of that for the handshake.
-const TAKEOVER_AFTER: TimeDelta = TimeDelta::from_millis(150);
-
-/// The receiver stops waiting for a missing symbol this long before the next symbol's deadline, so
-/// that a late wake-up does not lose that symbol too.
-const GUARD: TimeDelta = TimeDelta::from_millis(2);
+/// What only `hawser-worker` needs.
+pub mod for_worker {
+    pub use crate::connection::{Demand, MIN_PAUSED_RATE, MessageCounts, Worth};
+    pub use crate::relay_budgets::RelayBudgets;
+}

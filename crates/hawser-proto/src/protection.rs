@@ -1,5 +1,5 @@
 //! Packet protection for the path layer: end-to-end authentication and replay protection for one
-//! path in one session. [`crate::wire::packet`] has the formats.
+//! path in one session. [`hawser_wire::format::packet`] has the formats.
 //!
 //! Control packets are encrypted. Source and repair packets only carry a tag, because their symbols
 //! are already encrypted. The tag makes a malicious relay no worse than a dead one: it cannot
@@ -9,13 +9,16 @@
 //! accepted only after its symbol has been checked too.
 
 use hawser_codec::expand;
+use hawser_wire::crypto::{Cipher, Keyring, SHORT_TAG_LEN, Secret, TAG_LEN, tags_are_equal};
+use hawser_wire::format::packet::{
+    ControlPacket, DATA_OVERHEAD, DataPacket, SessionTag, StreamNumber,
+};
+use hawser_wire::format::{FIRST_NUMBER, Kind};
+use hawser_wire::replay::ReplayWindow;
+use hawser_wire::{DropReason, Role, TimeDelta};
 
-use crate::crypto::{Cipher, Keyring, SHORT_TAG_LEN, Secret, TAG_LEN, tags_are_equal};
+use crate::Epoch;
 use crate::handshake::Agreement;
-use crate::replay::ReplayWindow;
-use crate::wire::packet::{ControlPacket, DATA_OVERHEAD, DataPacket, SessionTag, StreamNumber};
-use crate::wire::{FIRST_NUMBER, Kind};
-use crate::{DropReason, Epoch, Role, TimeDelta};
 
 /// After so many repairs with a wrong tag under one key, a valid tag no longer shows that the peer wrote a repair.
 /// An attacker's chance until then is at most 2^-43.

@@ -9,10 +9,10 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
+use hawser_codec::Work;
+use hawser_wire::work_budget::WorkBudget;
+use hawser_wire::{Time, TimeDelta};
 use rustc_hash::FxHashMap;
-
-use crate::work_budget::WorkBudget;
-use crate::{Time, TimeDelta, Work};
 
 /// The share of a thread that one relay's recoded packets may take.
 const RELAY_SHARE: f64 = 0.1;
@@ -74,16 +74,19 @@ impl Default for AssuredShare {
 }
 
 impl RelayBudgets {
+    /// Says how many connections the thread has, and for what share of its time it is busy.
     pub fn set_load(&mut self, connections: usize, busy: f64) {
         (self.connections, self.busy) = (connections, busy);
     }
 
+    /// Whether the connection's assured share or the relay's budget has room for more work.
     pub fn admits(&mut self, now: Time, relay: SocketAddr, assured: &AssuredShare) -> bool {
         let Some(account) = self.by_relay.get_mut(&relay) else { return true };
         account.note_request(now);
         assured.0.has_room(now) || account.budget.has_room(now)
     }
 
+    /// Counts work that a relay has caused at one connection.
     pub fn charge(&mut self, now: Time, relay: SocketAddr, assured: &mut AssuredShare, work: Work) {
         if self.by_relay.len() == self.by_relay.capacity() {
             self.by_relay.retain(|_, account| account.budget.room_at(0.0) > now);

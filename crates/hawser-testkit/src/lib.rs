@@ -12,6 +12,7 @@ mod author;
 mod known_bug;
 mod namespace;
 mod ports;
+pub mod vectors;
 
 use std::io::Write;
 use std::path::PathBuf;

@@ -7,9 +7,10 @@ use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddr};
 
 use hawser_proto::{
-    Connection, ConnectionConfig, ConnectionHandle, Driver, Endpoint, Envelope, Outbox, PrivateKey,
-    Received, RecvConfig, Route, SendConfig, StreamId, Time, TimeDelta,
+    Connection, ConnectionConfig, Envelope, Outbox, PrivateKey, Received, RecvConfig, Route,
+    SendConfig, StreamId, Time, TimeDelta,
 };
+use hawser_worker::{ConnectionHandle, Driver, Endpoint};
 
 /// A path with no `min_delay` is taken to be this much slower than the one before it.
 const DELAY_STEP: TimeDelta = TimeDelta::from_millis(8);

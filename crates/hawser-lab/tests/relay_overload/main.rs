@@ -10,8 +10,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use hawser::config::{DEFAULT_DEADLINE, System};
 use hawser_lab::bench::neighbours::{Site, Target, ends, resolve};
-use hawser_proto::testing::TestEnd;
 use hawser_proto::*;
+use hawser_worker::testing::TestEnd;
 
 /// A very slow thread, so that few connections fill it.
 const RECEIVE_TIME: TimeDelta = TimeDelta::from_micros(8);

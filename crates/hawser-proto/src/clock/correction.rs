@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use crate::{Epoch, Seq, Time, TimeDelta};
+use hawser_wire::{Seq, Time, TimeDelta};
+
+use crate::Epoch;
 
 /// Messages are remembered in runs of at least this duration, and a run is named as a whole.
 const RUN: TimeDelta = TimeDelta::from_millis(50);

@@ -4,9 +4,10 @@
 //! waits until new echoes have had their chance. Each fall adds to the pause that is feared, and each round trip
 //! limits it. What is left is reported, unless it is within the margin that every delivery has.
 
+use hawser_wire::{TICK, Time, TimeDelta};
+
 use super::falls::{self, Falls};
 use super::{Correction, Limit, Offset, SMALL, SUDDEN, UNDATED, drift, duration, nanos};
-use crate::{TICK, Time, TimeDelta};
 
 /// The doubt is confirmed when a report from this long after the fall has been echoed. A small one gets twice that.
 const CONFIRMED_AFTER: TimeDelta = TimeDelta::from_secs(1);

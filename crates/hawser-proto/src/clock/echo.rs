@@ -1,8 +1,9 @@
 //! The sender's half of the clock bound: which report to echo.
 
+use hawser_wire::TimeDelta;
+use hawser_wire::format::control::Echo;
+
 use super::{Limit, between};
-use crate::TimeDelta;
-use crate::wire::control::Echo;
 
 /// The sender's state for one path: the recent report with the lowest one-way delay.
 #[derive(Clone, Copy, Debug, Default)]

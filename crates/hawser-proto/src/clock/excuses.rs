@@ -4,9 +4,10 @@
 //! again, and a false claim will conflict with those too. But one gap cannot make a sample conflict both with earlier
 //! samples and with later ones. Then its packet was just quick, and a claim is false.
 
+use hawser_wire::format::control::Echo;
+use hawser_wire::{Time, TimeDelta};
+
 use super::{CONFLICT_TIMEOUT, ClockBound, Floor, Limit, Offset, Samples, floor_of, nanos};
-use crate::wire::control::Echo;
-use crate::{Time, TimeDelta};
 
 /// A conflict of claims is blamed on a gap in a clock at most so many times in such a time.
 const EXCUSES: (u32, TimeDelta) = (4, TimeDelta::from_secs(60));

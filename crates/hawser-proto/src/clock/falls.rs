@@ -13,9 +13,10 @@
 
 use std::collections::VecDeque;
 
+use hawser_wire::format::control::Echo;
+use hawser_wire::{Time, TimeDelta};
+
 use super::{Limit, Offset, SMALL, SUDDEN, nanos};
-use crate::wire::control::Echo;
-use crate::{Time, TimeDelta};
 
 /// A delay that has been higher for this long, and for this many packets, is a path's new level.
 pub const WINDOW: TimeDelta = TimeDelta::from_secs(1);

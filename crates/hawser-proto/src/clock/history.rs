@@ -6,8 +6,9 @@
 
 use std::collections::VecDeque;
 
+use hawser_wire::Time;
+
 use super::{Limit, Offset};
-use crate::Time;
 
 /// With more steps than this, two are merged under the lower floor.
 const MAX_STEPS: usize = 8;

@@ -4,9 +4,10 @@
 //! later echo, on every path. So such a fall counts if the echoes reached their floors until about then, and none has since.
 //! Bursts are common, so none asks for a new echo. Each waits until the sender has replaced the one that it keeps.
 
+use hawser_wire::{Time, TimeDelta};
+
 use super::falls::LUCKY_WITHIN;
 use super::{BestEcho, Limit, Offset, SUDDEN};
-use crate::{Time, TimeDelta};
 
 /// The time for a report and its echo, with their waits.
 const ROUND_TRIP: TimeDelta = TimeDelta::from_millis(300);

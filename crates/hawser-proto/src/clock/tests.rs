@@ -1,7 +1,9 @@
 //! The receiver's clock is five seconds ahead of the sender's here, and the deadline is 60 ms.
 
+use hawser_wire::{Seq, TICK};
+
 use super::*;
-use crate::{Epoch, Seq, TICK};
+use crate::Epoch;
 
 const DEADLINE: TimeDelta = ms(60);
 const AHEAD: TimeDelta = TimeDelta::from_secs(5);

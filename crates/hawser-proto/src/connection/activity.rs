@@ -6,7 +6,7 @@
 //! | awake | either end was busy a moment ago | [`TICK`] |
 //! | idle | otherwise | the keep-alive interval |
 
-use crate::{TICK, Time, TimeDelta};
+use hawser_wire::{TICK, Time, TimeDelta};
 
 /// How long an end stays awake after either end was busy.
 const STAY_AWAKE: TimeDelta = TimeDelta::from_millis(300);

@@ -8,11 +8,12 @@
 use std::net::SocketAddr;
 
 use hawser_codec::Work;
+use hawser_trunk::PathConfig;
+use hawser_wire::format::Kind;
+use hawser_wire::work_budget::WorkBudget;
+use hawser_wire::{Rate, Time, TimeDelta};
 
 use crate::relay_budgets::{AssuredShare, RelayBudgets};
-use crate::wire::Kind;
-use crate::work_budget::WorkBudget;
-use crate::{PathConfig, Rate, Time, TimeDelta};
 
 /// The depth of the sender's budget. It covers recovery from a long fade, and the packets that
 /// waited in the socket while the process was paused.

@@ -1,7 +1,9 @@
 //! An alarm about a state that is normal for a moment, and needs an operator if it lasts.
 
+use hawser_wire::{Time, TimeDelta};
+
+use crate::Alarm;
 use crate::event_queue::EventQueue;
-use crate::{Alarm, Time, TimeDelta};
 
 /// The alarm is raised again at this interval, for whoever was not looking.
 const REPEAT_EVERY: TimeDelta = TimeDelta::from_secs(60);

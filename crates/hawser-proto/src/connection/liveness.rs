@@ -7,10 +7,10 @@
 //! Silence is not enough either, if the peer has said that it is idle. Its silence counts only from
 //! when it has had time to answer a wake-up request.
 
-use crate::wire::control::Control;
-use crate::{
-    KEEP_ALIVE_RANGE, LINK_DOWN_AFTER, MAX_DRIFT_PPM, TAKEOVER_AFTER, TICK, Time, TimeDelta,
-};
+use hawser_wire::format::control::Control;
+use hawser_wire::{KEEP_ALIVE_RANGE, LINK_DOWN_AFTER, TAKEOVER_AFTER, TICK, Time, TimeDelta};
+
+use crate::MAX_DRIFT_PPM;
 
 /// How late a control packet may be before this end sends a wake-up request.
 const OVERDUE_AFTER: TimeDelta = TimeDelta::from_millis(50);

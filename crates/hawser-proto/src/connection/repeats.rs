@@ -3,7 +3,7 @@
 //! Radios lose packets in bursts of 20. A new process sends one packet in each tick, so such a burst would
 //! last 400 ms, and a restart may take only 500 ms. More packets end the burst sooner.
 
-use crate::{Time, TimeDelta};
+use hawser_wire::{Time, TimeDelta};
 
 /// Each step of a handshake takes a round trip, so after this long one of its packets was probably lost.
 const STUCK_AFTER: TimeDelta = TimeDelta::from_millis(100);

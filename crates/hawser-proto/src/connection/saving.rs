@@ -1,9 +1,11 @@
 //! How far a crane's driver has got with saving its [`ControlRecord`].
 
+use hawser_wire::{Console, Time, TimeDelta};
+
 use super::lasting_alarm::LastingAlarm;
+use crate::Alarm;
 use crate::event_queue::EventQueue;
 use crate::handover::ControlRecord;
-use crate::{Alarm, Console, Time, TimeDelta};
 
 /// Less than an offer lasts, so that each take which the disk has made fail comes with an alarm.
 const ALARM_AFTER: TimeDelta = TimeDelta::from_millis(750);

@@ -11,7 +11,10 @@
 //!
 //! Messages and their marks are never held back, since only the way back may be cut.
 
-use crate::{ConnectionConfig, DIRECT_KEEP_ALIVE, Route, TICK, Time, TimeDelta};
+use hawser_trunk::Route;
+use hawser_wire::{DIRECT_KEEP_ALIVE, TICK, Time, TimeDelta};
+
+use crate::ConnectionConfig;
 
 /// Long enough for an idle peer to answer, and for a pool to fail over.
 const CALL_FOR: TimeDelta = TimeDelta::from_millis(500);

@@ -1,14 +1,15 @@
 //! What an endpoint that is behind asks of a connection: what a packet is worth, and to count one that it sheds.
 
+use hawser_wire::format::Kind;
+use hawser_wire::format::packet::{DataPacket, RecodedPacket};
+use hawser_wire::format::trunk::Record;
+use hawser_wire::{Envelope, Priority, Time, TimeDelta};
+
 use super::Connection;
 use super::path::{Claim, Packet};
-use crate::wire::Kind;
-use crate::wire::packet::{DataPacket, RecodedPacket};
-use crate::wire::trunk::Record;
-use crate::{Envelope, Priority, Time, TimeDelta};
 
 /// What the header of a source, a repair or a recoded packet shows.
-pub(crate) struct Worth {
+pub struct Worth {
     /// Its stream is not paused, and lacks a symbol that it includes. Or the header cannot be believed.
     pub is_needed: bool,
     /// That of its stream. A stream that is too slow to be paused counts as high.
@@ -21,7 +22,7 @@ pub(crate) struct Worth {
 
 impl Connection {
     /// There is none for a packet of no open stream, which costs little to refuse.
-    pub(crate) fn worth(&self, now: Time, path: usize, record: Record<'_>) -> Option<Worth> {
+    pub fn worth(&self, now: Time, path: usize, record: Record<'_>) -> Option<Worth> {
         let Record { head, body } = record;
         let (session, tag, content) = if head.kind == Kind::Recoded {
             RecodedPacket::parse(body).map(|it| (it.session, it.stream, it.equation)).ok()?
@@ -41,7 +42,7 @@ impl Connection {
     }
 
     /// Counts a packet that has a [`worth`](Self::worth) as arrived on its path, as far as it can be believed.
-    pub(crate) fn count_unread(
+    pub fn count_unread(
         &mut self,
         (path, envelope): (usize, Envelope),
         overflowed_at: Option<Time>,

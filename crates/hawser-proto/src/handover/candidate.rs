@@ -1,8 +1,9 @@
 //! A console's side of the hand-over: what it asks the crane for, and what it makes of the answers.
 
+use hawser_wire::Console;
+use hawser_wire::format::handshake::{ControlState, Intent, Request, Term};
+
 use super::HandoverError;
-use crate::Console;
-use crate::wire::handshake::{ControlState, Intent, Request, Term};
 
 /// What one console wants of its crane, and knows of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -3,8 +3,8 @@
 //! It must hear all of them, since any one may be the only one that knows of a take or a release. For the
 //! same reason, one that has forgotten its term does not count as heard.
 
-use crate::wire::handshake::{ControlState, Intent, Request, Term};
-use crate::{Console, ConsoleSet};
+use hawser_wire::format::handshake::{ControlState, Intent, Request, Term};
+use hawser_wire::{Console, ConsoleSet};
 
 /// What the consoles have said so far.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -23,9 +23,8 @@ mod tests;
 
 pub use arbiter::{Arbiter, Grounds};
 pub use candidate::Candidate;
+use hawser_wire::TimeDelta;
 pub use record::ControlRecord;
-
-use crate::TimeDelta;
 
 /// For how long a crane keeps an offer that would give it to a console that was commanded to take it.
 pub const TAKE_OFFER_LASTS: TimeDelta = TimeDelta::from_secs(1);

@@ -23,12 +23,12 @@ mod runs;
 
 use std::collections::BTreeSet;
 
+use hawser_wire::Console;
+use hawser_wire::format::handshake::{ControlState, Intent, Request, Term};
 use stateright::{Model, Property};
 
 use super::candidate::Outcome;
 use super::{Arbiter, Candidate, ControlRecord, Grounds, HandoverError};
-use crate::Console;
-use crate::wire::handshake::{ControlState, Intent, Request, Term};
 
 /// What may happen in one run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

@@ -1,7 +1,7 @@
 //! What a crane keeps across a restart.
 
-use crate::wire::handshake::{ControlState, Term};
-use crate::{Console, ConsoleSet};
+use hawser_wire::format::handshake::{ControlState, Term};
+use hawser_wire::{Console, ConsoleSet};
 
 /// What a crane keeps across a restart. Its driver saves it on the disk. While it
 /// [is current](Self::is_current), the driver also keeps a copy that lasts until the next boot.

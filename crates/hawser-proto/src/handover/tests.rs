@@ -1,8 +1,9 @@
 //! Terms never run out.
 
+use hawser_wire::Console;
+use hawser_wire::format::handshake::{ControlState, Intent, Request, Term};
+
 use super::{Arbiter, ControlRecord, Grounds};
-use crate::Console;
-use crate::wire::handshake::{ControlState, Intent, Request, Term};
 
 const TODAY: Term = Term(1_800_000_000);
 

@@ -1,13 +1,17 @@
-//! Entry points to the parsers, which are private to this crate.
+//! Entry points to the parsers, which this crate does not export.
 
-use crate::wire::control::{Control, StreamFrame};
-use crate::wire::handshake::{Initiation, Offer, Response};
-use crate::wire::hop::{Attach, Cookie, Initial, InitialWithCookie, RelayStatus, WrongVersion};
-use crate::wire::packet::{ControlPacket, DataPacket, RecodedPacket};
-use crate::wire::symbol::{Piece, Sealed};
-use crate::wire::trunk::{TrunkDatagram, covered_towards_client};
-use crate::wire::{DatagramType, Header, Reader};
-use crate::{ConnectionConfig, ConnectionId, Role, Time};
+use hawser_wire::format::control::{Control, StreamFrame};
+use hawser_wire::format::handshake::{Initiation, Offer, Response};
+use hawser_wire::format::hop::{
+    Attach, Cookie, Initial, InitialWithCookie, RelayStatus, WrongVersion,
+};
+use hawser_wire::format::packet::{ControlPacket, DataPacket, RecodedPacket};
+use hawser_wire::format::symbol::{Piece, Sealed};
+use hawser_wire::format::trunk::{TrunkDatagram, covered_towards_client};
+use hawser_wire::format::{DatagramType, Header, Reader};
+use hawser_wire::{ConnectionId, Role, Time};
+
+use crate::ConnectionConfig;
 
 /// What a datagram's header says: the connection that opened its trunk, and the end that it travels to.
 pub fn opener_and_direction(datagram: &[u8]) -> Option<(ConnectionId, Role)> {
@@ -48,7 +52,7 @@ pub fn parse_as_everything(bytes: &[u8], config: &ConnectionConfig, near: Time) 
     if let Ok(sealed) = Sealed::parse(bytes, near) {
         assert!(sealed.unpadded_len() <= bytes.len());
     }
-    if let Ok(offer) = Offer::parse(bytes).map(|theirs| Offer::of(config).negotiate(&theirs)) {
+    if let Ok(offer) = Offer::parse(bytes).map(|theirs| config.offer().negotiate(&theirs)) {
         assert!(offer.max_symbol() >= 424);
     }
     if let Ok(TrunkDatagram { records, tagged, .. }) = TrunkDatagram::parse(bytes) {

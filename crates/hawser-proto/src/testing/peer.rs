@@ -5,28 +5,28 @@
 
 use std::net::SocketAddr;
 
+use hawser_trunk::hop::{FirstHop, Trunks};
+use hawser_wire::crypto::{Entropy, Keyring, TAG_LEN};
+use hawser_wire::format::control::{Control, Echo, HighWaterMark, NameHash, StreamFrame};
+use hawser_wire::format::handshake::{ControlState, Initiation, Request, Response, Term};
+use hawser_wire::format::hop::{HopReport, RecodingRequest, StreamBytes};
+use hawser_wire::format::packet::{DataPacket, SessionId, SessionTag, StreamNumber};
+use hawser_wire::format::report::{PathReport, Report};
+use hawser_wire::format::trunk::RecordHead;
+use hawser_wire::format::{DatagramType, FIRST_NUMBER, Header, Kind};
+use hawser_wire::replay::LossCounters;
+use hawser_wire::{Console, Outbox, PoolSecret, Received, Seq, TICK, Time, TimeDelta, Token};
 use snow::HandshakeState;
 
-use crate::crypto::{Entropy, Keyring, TAG_LEN};
+use crate::ConnectionConfig;
+use crate::connection::first_hops;
 use crate::handshake::{Agreement, Pair, agree, noise};
-use crate::hop::{FirstHop, Trunks};
 use crate::protection::{PacketProtection, StreamParameters};
-use crate::replay::LossCounters;
-use crate::wire::control::{Control, Echo, HighWaterMark, NameHash, StreamFrame};
-use crate::wire::handshake::{ControlState, Initiation, Offer, Request, Response, Term};
-use crate::wire::hop::{HopReport, RecodingRequest, StreamBytes};
-use crate::wire::packet::{DataPacket, SessionId, SessionTag, StreamNumber};
-use crate::wire::report::{PathReport, Report};
-use crate::wire::trunk::RecordHead;
-use crate::wire::{DatagramType, FIRST_NUMBER, Header, Kind};
-use crate::{
-    ConnectionConfig, Console, Outbox, PoolSecret, Received, Seq, TICK, Time, TimeDelta, Token,
-};
 
 /// The numbers of the records' kinds, for [`HopPayload::kind`].
 #[allow(missing_docs, reason = "`docs/protocol.md` describes them")]
 pub mod kind {
-    use crate::wire::Kind;
+    use hawser_wire::format::Kind;
 
     pub const ATTACH: u8 = Kind::Attach as u8;
     pub const STATUS: u8 = Kind::Status as u8;
@@ -85,7 +85,7 @@ impl TestHops {
     pub fn new(config: &ConnectionConfig, entropy: [u8; 32]) -> Self {
         let (mut trunks, sockets) = (Trunks::default(), Vec::from_iter(0..config.paths.len()));
         let (pairs, entropy) = (Pair::all(config), &mut Entropy::new(entropy));
-        let hops = FirstHop::all(Time::default(), (config, &sockets), &pairs, entropy, &mut trunks);
+        let hops = first_hops(Time::default(), (config, &sockets), &pairs, entropy, &mut trunks);
         Self {
             config: config.clone(),
             hops,
@@ -97,7 +97,7 @@ impl TestHops {
     }
 
     /// At a responder with several consoles: its records are for this one.
-    pub fn serve(&mut self, console: crate::Console) {
+    pub fn serve(&mut self, console: hawser_wire::Console) {
         self.hops.iter_mut().for_each(|hop| hop.set_controller(console));
     }
 
@@ -142,7 +142,7 @@ impl TestHops {
     /// Sends the hop layer's own packets.
     pub fn poll(&mut self, now: Time, outbox: &mut Outbox) {
         for (hop, path) in self.hops.iter_mut().zip(&self.config.paths) {
-            let mut report = HopReport::new(&self.config, path, true);
+            let mut report = HopReport::new(self.config.generation, path.rate, path.mtu, true);
             if let Some((horizon, ratio)) = self.recoding {
                 let request = |stream| {
                     Some(RecodingRequest { stream: stream as u8, ratio, horizon, sparse: ratio })
@@ -265,7 +265,7 @@ impl TestPeer {
 
     /// The offer that an honest end with this configuration makes.
     pub fn offer(&self) -> Vec<u8> {
-        Offer::of(&self.config).bytes()
+        self.config.offer().bytes()
     }
 
     /// The start of a control packet's content, to which stream frames may be appended. It asks for a
@@ -368,7 +368,7 @@ impl TestPeer {
     }
 
     fn start_session(&mut self, mut noise: HandshakeState) {
-        let agreement = agree(&mut noise, Offer::of(&self.config));
+        let agreement = agree(&mut noise, self.config.offer());
         let protection = |path| PacketProtection::new(&agreement, self.config.role, path);
         self.paths = (0..self.config.paths.len()).map(protection).collect();
         self.agreement = Some(agreement);

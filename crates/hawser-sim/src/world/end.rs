@@ -3,11 +3,12 @@
 use std::ops::Range;
 
 use fastrand::Rng;
+use hawser_proto::Outbox;
 use hawser_proto::{
     Connection, ConnectionConfig, ConnectionEvent, Delivery, DropReason, Epoch, Event,
 };
-use hawser_proto::{ConnectionHandle, Driver, Endpoint, Outbox};
 use hawser_proto::{RecvConfig, Scope, SendConfig, StreamId, Time};
+use hawser_worker::{ConnectionHandle, Driver, Endpoint};
 
 use super::clock::Clock;
 use super::diagnostics::Diagnostics;

@@ -8,8 +8,10 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use hawser_proto::{Connection, ConnectionHandle, Driver, Endpoint, Event, Outbox};
-use hawser_proto::{Portion, Scope, StreamId, Time, TimeDelta, Work};
+use hawser_proto::{Connection, Event, Outbox};
+use hawser_proto::{Scope, StreamId, Time, TimeDelta, Work};
+use hawser_worker::Portion;
+use hawser_worker::{ConnectionHandle, Driver, Endpoint};
 
 use super::applications::Applications;
 use super::clock::Clock;

@@ -3,10 +3,9 @@
 //! RFC 8888 reports the arrival time of every packet. A few samples for each report are enough here.
 
 use arrayvec::ArrayVec;
-
-use crate::wire::report::{Arrival, MAX_ARRIVALS};
-use crate::wire::trunk::{RecordHead, counted_size};
-use crate::{Envelope, TICK, Time, TimeDelta};
+use hawser_wire::format::report::{Arrival, MAX_ARRIVALS};
+use hawser_wire::format::trunk::{RecordHead, counted_size};
+use hawser_wire::{Envelope, TICK, Time, TimeDelta};
 
 /// One packet is sampled in each slot of this length. It is the largest, so that the peer also
 /// learns which sizes pass.

@@ -2,16 +2,16 @@
 
 use std::net::SocketAddr;
 
+use hawser_schedule::estimate::{CountsByStream, Recent};
+use hawser_wire::format::control::{Control, Echo};
+use hawser_wire::format::packet::RecodedPacket;
+use hawser_wire::{DropReason, LINK_DOWN_AFTER, TICK, Time, TimeDelta};
+
 use super::arrivals::{Arrivals, Packet};
-use super::by_stream::CountsByStream;
 use super::pollution::PollutionCheck;
-use super::recent::Recent;
 use super::shed::ShedPackets;
 use crate::clock::BestEcho;
 use crate::protection::PacketProtection;
-use crate::wire::control::{Control, Echo};
-use crate::wire::packet::RecodedPacket;
-use crate::{DropReason, LINK_DOWN_AFTER, TICK, Time, TimeDelta};
 
 #[derive(Debug, Default)]
 pub struct Incoming {

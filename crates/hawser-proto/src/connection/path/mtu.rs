@@ -4,8 +4,8 @@
 //! them. It departs from it in one way. The configured MTU is used until it is seen to fail, on this
 //! path or another, so a correctly configured connection is never probed.
 
-use super::estimator::Feedback;
-use crate::{TICK, Time, TimeDelta};
+use hawser_schedule::estimate::Feedback;
+use hawser_wire::{TICK, Time, TimeDelta};
 
 /// After this many reports in a row in which large packets were lost and smaller ones arrived, the
 /// large size is probed...

@@ -5,7 +5,7 @@
 //! sender's repairs in a reserve to add them again, and each path's
 //! [`PollutionCheck`] quarantines a relay whose packet is proved false.
 
-use crate::{Time, TimeDelta};
+use hawser_wire::{Time, TimeDelta};
 
 /// Duration of the first quarantine. It doubles with each further false packet.
 const FIRST_QUARANTINE: TimeDelta = TimeDelta::from_secs(4);

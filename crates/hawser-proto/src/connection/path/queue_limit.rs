@@ -1,14 +1,16 @@
-//! Holds data back, of any priority and under any policy, while the [predicted queue](super::bottleneck) would
+//! Holds data back, of any priority and under any policy, while the [predicted queue](hawser_schedule::estimate::bottleneck) would
 //! make the peer report losses late.
 //!
 //! Any path may be the last one a moment later, so this applies to all. But until a link has been full, the model
 //! understates its rate, and messages would be lost for nothing. So the configured rate is *trusted* where messages
 //! need it and another path can carry the marks.
 
+use hawser_schedule::PathState;
+use hawser_schedule::congestion::{LEAST_SHARE, UNHINDERED_SHARE};
+use hawser_schedule::estimate::DOWN_AFTER;
+use hawser_wire::{Priority, TICK, Time, TimeDelta};
+
 use super::Path;
-use super::congestion::{LEAST_SHARE, UNHINDERED_SHARE};
-use super::state::DOWN_AFTER;
-use crate::{PathState, Priority, TICK, Time, TimeDelta};
 
 /// How long after the deadline a packet may arrive, by the model. A loss must be reported within 100 ms. The rest is
 /// for the wait for the next tick, for the mark's own time on a thin link, and for errors of the model.

@@ -4,9 +4,9 @@
 //! send junk in its place, and keep its path trusted. So a packet counts only under a new number, a few are
 //! authenticated at random, and one forgery ends the trust.
 
-use crate::crypto::Entropy;
-use crate::replay::ReplayWindow;
-use crate::{LINK_DOWN_AFTER, Time, TimeDelta};
+use hawser_wire::crypto::Entropy;
+use hawser_wire::replay::ReplayWindow;
+use hawser_wire::{LINK_DOWN_AFTER, Time, TimeDelta};
 
 /// The most packets that are believed in a row. The mean is half of it.
 const MOST_BELIEVED: u64 = 63;

@@ -2,8 +2,8 @@
 //!
 //! This models the queue that the path would have if it carried every symbol.
 
-use super::estimate::LOSSY;
-use crate::{Time, TimeDelta};
+use hawser_schedule::allocate::LOSSY;
+use hawser_wire::{Time, TimeDelta};
 
 /// The share of symbols that would expire in the queue is averaged over this many symbols, which is enough to hold a few keyframes.
 const MEMORY: f64 = 4_000.0;

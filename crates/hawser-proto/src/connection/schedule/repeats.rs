@@ -5,9 +5,10 @@
 
 use std::collections::VecDeque;
 
-use crate::Time;
+use hawser_schedule::interleaving::{EncodingWindow, Symbol};
+use hawser_wire::Time;
+
 use crate::connection::window::Window;
-use crate::interleaving::{EncodingWindow, Symbol};
 
 /// A repeat may leave from this share of the encoding window on. Sooner, the same fade takes it too
 /// often. Later, the path would stand idle between frames.

@@ -4,8 +4,9 @@
 //! reported. So the receiver sends Close frames, and waits for a closing mark. That takes a round trip, but a
 //! sender that is dead, deaf or hostile must not hold the stream, nor go on being obeyed meanwhile.
 
+use hawser_wire::{LINK_DOWN_AFTER, Time, TimeDelta};
+
 use crate::connection::session::Session;
-use crate::{LINK_DOWN_AFTER, Time, TimeDelta};
 
 /// A sender that has been silent for the stream's deadline and this much more is not waited for...
 const SILENCE_BEYOND_DEADLINE: TimeDelta = TimeDelta::from_millis(400);

@@ -1,8 +1,9 @@
 //! Whose packet is next on one path.
 
+use hawser_wire::{Priority, Time, TimeDelta};
+
 use super::send::SendStream;
 use super::sharing::{LIGHT_PART, Precedence, TIERS, TIME_PER_COPY};
-use crate::{Priority, Time, TimeDelta};
 
 /// Light streams may use their part of this time at once. That is 2 ms of the path, like a short burst.
 const LIGHT_DEPTH: TimeDelta = TimeDelta::from_millis(20);

@@ -3,9 +3,11 @@
 //! A path that is left out costs what its cut would. Shorter symbols cost packets and bytes on every path, which can
 //! be worse. So they are used if the stream needs that path, and otherwise only where they do no harm.
 
+use hawser_schedule::PathState;
+use hawser_schedule::allocate::{PathEstimate, relied_on};
+use hawser_wire::{Time, TimeDelta};
+
 use crate::connection::path::Path;
-use crate::connection::schedule::{PathEstimate, relied_on};
-use crate::{PathState, Time, TimeDelta};
 
 /// Shorter symbols cost more headers, and can take this many times the bytes.
 const FRAGMENTATION_COST: f64 = 1.4;

@@ -7,8 +7,8 @@
 //! after the equation had arrived, it was written after that equation. Its mark then covers every symbol that an
 //! honest relay can have named, however the packets were delayed or reordered.
 
-use crate::MAX_PATHS;
-use crate::wire::report::Report;
+use hawser_wire::MAX_PATHS;
+use hawser_wire::format::report::Report;
 
 /// Checks how far the relays' equations lead one stream's sender.
 #[derive(Default)]
@@ -61,8 +61,9 @@ impl LeadCheck {
 
 #[cfg(test)]
 mod tests {
+    use hawser_wire::format::report::PathReport;
+
     use super::*;
-    use crate::wire::report::PathReport;
 
     /// The second path has sent more packets than the first, and the report is a part that starts with it.
     #[test]

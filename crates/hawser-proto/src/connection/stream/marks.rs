@@ -6,9 +6,8 @@
 use std::collections::VecDeque;
 
 use arrayvec::ArrayVec;
-
-use crate::wire::control::{HighWaterMark, MAX_EARLIER_MARKS};
-use crate::{Seq, TICK, Time, TimeDelta};
+use hawser_wire::format::control::{HighWaterMark, MAX_EARLIER_MARKS};
+use hawser_wire::{Seq, TICK, Time, TimeDelta};
 
 /// A loss has to be reported within this time after its deadline. With a shorter deadline than this,
 /// the first control packet after an outage is in time, and no earlier marks are needed.

@@ -1,6 +1,6 @@
 //! Whether a stream is fast enough to be paused.
 
-use crate::{Time, TimeDelta};
+use hawser_wire::{Time, TimeDelta};
 
 /// Most of the cost of a stream with fewer packets a second is its control packets, which a pause does not stop.
 pub const MIN_PAUSED_RATE: u64 = 100;

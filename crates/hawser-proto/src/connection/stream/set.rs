@@ -1,6 +1,6 @@
 //! A set of streams, so that a poll need not look at those that have nothing to do.
 
-use crate::MAX_STREAMS;
+use hawser_wire::MAX_STREAMS;
 
 const _: () = assert!(2 * MAX_STREAMS <= u64::BITS as usize);
 

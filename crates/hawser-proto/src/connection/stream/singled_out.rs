@@ -3,11 +3,13 @@
 //! Their packets hide that in the path's loss rate. So the receiver counts each stream's packets on each path, and the
 //! sender adds up what a stream loses beyond the path's loss rate. This is a cumulative sum test (Page, 1954).
 
+use hawser_wire::replay::LossCounters;
+use hawser_wire::{Time, TimeDelta};
+
+use crate::Alarm;
 use crate::connection::lasting_alarm::LastingAlarm;
 use crate::connection::path::Path;
 use crate::event_queue::EventQueue;
-use crate::replay::LossCounters;
-use crate::{Alarm, Time, TimeDelta};
 
 /// The sum falls by this share of the stream's packets, so a lesser excess never adds up.
 const ALLOWANCE: f64 = 0.08;

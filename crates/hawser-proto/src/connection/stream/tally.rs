@@ -1,7 +1,8 @@
 //! When a receiver tells the sender how far it has got.
 
+use hawser_wire::{Seq, Time, TimeDelta};
+
 use super::marks::REPORT_LOSS_WITHIN;
-use crate::{Seq, Time, TimeDelta};
 
 /// The usual time between two tallies of a stream.
 const INTERVAL: TimeDelta = TimeDelta::from_millis(250);
@@ -41,7 +42,7 @@ mod tests {
         let answered = |deadline_ms, next: fn(u64) -> u64| {
             let (mut timer, deadline) =
                 (TallyTimer::default(), TimeDelta::from_millis(deadline_ms));
-            let at = |tick| Time::default() + crate::TICK * tick;
+            let at = |tick| Time::default() + hawser_wire::TICK * tick;
             Vec::from_iter(
                 (0..6).filter(|&tick| timer.is_due(at(tick), Seq(next(tick)), Seq(9), deadline)),
             )

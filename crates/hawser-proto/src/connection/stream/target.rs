@@ -7,11 +7,12 @@
 use std::collections::VecDeque;
 
 use arrayvec::ArrayVec;
+use hawser_schedule::allocate::{CLEAN_LOSS, PathEstimate};
+use hawser_wire::format::control::Tally;
+use hawser_wire::{MAX_PATHS, Rate, TICK, Time, TimeDelta};
 
+use crate::TargetRate;
 use crate::connection::path::Path;
-use crate::connection::schedule::{CLEAN_LOSS, PathEstimate};
-use crate::wire::control::Tally;
-use crate::{MAX_PATHS, Rate, TICK, TargetRate, Time, TimeDelta};
 
 /// A path needs this many times the rate of its copy, for repairs and for the bursts of video frames.
 const HEADROOM: f64 = 1.3;

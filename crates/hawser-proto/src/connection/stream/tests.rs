@@ -1,12 +1,13 @@
 //! Which Open frames start an epoch. Paths reorder them, and a relay can hold one back for any time.
 
+use hawser_wire::format::control::{NameHash, StreamFrame};
+use hawser_wire::format::packet::StreamNumber;
+
 use super::Receivers;
 use crate::clock::ClockClaims;
 use crate::connection::session::Session;
 use crate::event_queue::EventQueue;
 use crate::handshake::Agreement;
-use crate::wire::control::{NameHash, StreamFrame};
-use crate::wire::packet::StreamNumber;
 use crate::*;
 
 const DEADLINE: TimeDelta = TimeDelta::from_millis(60);

@@ -1,10 +1,10 @@
 //! The bounds within which the model is checked, and the mistakes that it must find.
 
+use hawser_wire::format::handshake::Term;
 use stateright::{Checker, Model};
 
 use super::Disk::*;
 use super::{Action, Breach, Budget, Bug, Disk, Handover};
-use crate::wire::handshake::Term;
 
 /// Returns the first breach, with the steps that lead to it.
 fn check(model: Handover) -> Option<(Breach, Vec<Action>)> {

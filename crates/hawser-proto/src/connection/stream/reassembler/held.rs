@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crate::wire::symbol::Label;
+use hawser_wire::format::symbol::Label;
 
 /// The most memory for one stream. It is 13 s at 40 Mbit/s.
 const CAPACITY: usize = 64 << 20;

@@ -3,11 +3,10 @@
 use std::ops::Range;
 
 use hawser_codec::{Decoder, Work};
-
-use crate::crypto::Keyring;
-use crate::wire::control::HighWaterMark;
-use crate::wire::symbol::{self, FIRST_PIECE, Label, Sealed};
-use crate::{Seq, Time};
+use hawser_wire::crypto::Keyring;
+use hawser_wire::format::control::HighWaterMark;
+use hawser_wire::format::symbol::{self, FIRST_PIECE, Label, Sealed};
+use hawser_wire::{Seq, Time};
 
 /// The work of reading one piece of a symbol, or of skipping a gap.
 pub const PIECE_WORK: Work = Work(40);

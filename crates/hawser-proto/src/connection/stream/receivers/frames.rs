@@ -1,14 +1,17 @@
 //! The frames that begin and end a stream's epochs, and what this end answers to them.
 
+use std::collections::VecDeque;
+
+use hawser_wire::format::control::{NameHash, StreamFrame, Tally};
+use hawser_wire::{MAX_STREAMS, TICK, Time};
+
 use super::{Receiver, Receivers};
+use crate::ConnectionEvent;
 use crate::connection::path::Path;
 use crate::connection::session::Session;
 use crate::connection::stream::recv::RecvStream;
 use crate::event_queue::EventQueue;
 use crate::protection::StreamParameters;
-use crate::wire::control::{NameHash, StreamFrame, Tally};
-use crate::{ConnectionEvent, MAX_STREAMS, TICK, Time};
-use std::collections::VecDeque;
 
 /// A Refuse, a Stop or a Tally is sent until this many ticks have passed. If all of them are lost, the peer's
 /// next frame causes another.

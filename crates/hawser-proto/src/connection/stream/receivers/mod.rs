@@ -4,6 +4,11 @@ mod frames;
 
 use std::collections::VecDeque;
 
+use hawser_wire::format::control::{NameHash, StreamFrame};
+use hawser_wire::format::packet::StreamNumber;
+use hawser_wire::replay::ReplayWindow;
+use hawser_wire::{GUARD, MAX_STREAMS, Priority, Seq, StreamId, Time, TimeDelta};
+
 use super::closing::Closing;
 use super::pace::Pace;
 use super::reassembler::Step;
@@ -15,12 +20,8 @@ use crate::connection::MessageCounts;
 use crate::connection::budgets::{Budgets, Depth};
 use crate::connection::session::Session;
 use crate::event_queue::EventQueue;
-use crate::replay::ReplayWindow;
-use crate::wire::control::{NameHash, StreamFrame};
-use crate::wire::packet::StreamNumber;
 use crate::{
-    Alarm, ConnectionEvent, Correction, Delivery, Event, GUARD, MAX_STREAMS, Priority, RecvConfig,
-    RecvStats, Seq, StreamError, StreamId, Time, TimeDelta,
+    Alarm, ConnectionEvent, Correction, Delivery, Event, RecvConfig, RecvStats, StreamError,
 };
 
 /// A stream whose messages arrive with less time left than this cannot wait for a longer turn of its thread.

@@ -1,13 +1,15 @@
 //! The frames that open, mark and close a stream, and what the peer answers to them.
 
+use hawser_wire::crypto::Entropy;
+use hawser_wire::format::control::StreamFrame;
+use hawser_wire::format::packet::StreamNumber;
+use hawser_wire::{Time, TimeDelta};
+
 use super::{Closed, Sender, Senders, State};
 use crate::connection::path::Path;
 use crate::connection::session::Session;
-use crate::crypto::Entropy;
 use crate::event_queue::EventQueue;
-use crate::wire::control::StreamFrame;
-use crate::wire::packet::StreamNumber;
-use crate::{Alarm, ConnectionEvent, Time, TimeDelta};
+use crate::{Alarm, ConnectionEvent};
 
 /// How long a Pause frame holds. The peer repeats it in each tick, on every path.
 const PAUSE_HOLDS: TimeDelta = TimeDelta::from_millis(80);

@@ -4,6 +4,12 @@ mod frames;
 mod packets;
 
 use arrayvec::ArrayVec;
+use hawser_wire::crypto::Entropy;
+use hawser_wire::format::FIRST_NUMBER;
+use hawser_wire::format::control::{HighWaterMark, NameHash, StreamFrame};
+use hawser_wire::format::hop::HopReport;
+use hawser_wire::format::packet::StreamNumber;
+use hawser_wire::{MAX_PATHS, MAX_STREAMS, Priority, Seq, StreamId, TICK, Time, TimeDelta};
 
 use super::fair_queue::FairQueue;
 use super::pace::Pace;
@@ -14,17 +20,9 @@ use crate::connection::MessageCounts;
 use crate::connection::path::Path;
 use crate::connection::pause::Demand;
 use crate::connection::session::Session;
-use crate::crypto::Entropy;
 use crate::event_queue::EventQueue;
 use crate::protection::StreamParameters;
-use crate::wire::FIRST_NUMBER;
-use crate::wire::control::{HighWaterMark, NameHash, StreamFrame};
-use crate::wire::hop::HopReport;
-use crate::wire::packet::StreamNumber;
-use crate::{
-    Accepted, ConnectionEvent, MAX_PATHS, MAX_STREAMS, Priority, SendConfig, SendError, SendStats,
-    Seq, StreamError, StreamId, TICK, Time, TimeDelta,
-};
+use crate::{Accepted, ConnectionEvent, SendConfig, SendError, SendStats, StreamError};
 
 /// How long after a message's deadline the peer may still need its mark, to report it as lost.
 const LINGER: TimeDelta = TimeDelta::from_millis(150);

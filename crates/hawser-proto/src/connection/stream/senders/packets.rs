@@ -1,14 +1,15 @@
 //! Choosing whose packet is next on a path, and sending it.
 
+use arrayvec::ArrayVec;
+use hawser_trunk::hop::Trunks;
+use hawser_wire::format::Kind;
+use hawser_wire::{MAX_STREAMS, Priority, Time, TimeDelta};
+
 use super::{NextPacket, Senders};
 use crate::connection::path::{Hop, Path};
 use crate::connection::schedule::Room;
 use crate::connection::stream::send::SendStream;
 use crate::connection::stream::sharing;
-use crate::hop::Trunks;
-use crate::wire::Kind;
-use crate::{MAX_STREAMS, Priority, Time, TimeDelta};
-use arrayvec::ArrayVec;
 
 impl Senders {
     /// Call it before each round of packets.

@@ -1,0 +1,129 @@
+//! A stream's rate, and what it has cost against the operator's overhead budget.
+
+use hawser_wire::{TICK, Time, TimeDelta};
+
+/// Rates are averaged over this time. It evens out frames, and still follows a camera that is
+/// switched on.
+const RATE_MEMORY: TimeDelta = TimeDelta::from_millis(250);
+/// Bytes over the budget are a debt, which is paid back over this many seconds. A debt of more than this
+/// many seconds of the stream is forgotten.
+const REPAY_SECONDS: f64 = 1.5;
+/// The budget is overdrawn once the debt is so many seconds of the stream.
+const OVERDRAWN_SECONDS: f64 = 0.4;
+/// The share of a source packet that is message, for a message of 1,200 bytes.
+const FULL_EFFICIENCY: f64 = 0.93;
+/// The same for a message of one byte. An empty one counts as that: an application that was told a target of
+/// zero would never send again.
+const LEAST_EFFICIENCY: f64 = 0.01;
+
+#[derive(Debug, Default)]
+pub struct Budget {
+    /// The most bytes on the wire for each byte of messages, if the operator has set a limit.
+    limit: Option<f64>,
+    since_tick: Bytes,
+    ticked_at: Option<Time>,
+    /// The time that the rates are averaged over. It starts at the first message, so that a new stream is not
+    /// taken for a slow one, and given more repairs than its paths have room for.
+    memory: TimeDelta,
+    /// Bytes a second.
+    message_rate: f64,
+    source_rate: f64,
+    shed_rate: f64,
+    /// Bytes over the budget so far.
+    debt: f64,
+}
+
+#[derive(Debug, Default)]
+struct Bytes {
+    messages: f64,
+    /// What one copy of the messages takes on the wire.
+    sources: f64,
+    /// The same for the messages that no path had room for.
+    shed: f64,
+    wire: f64,
+}
+
+/// What the budget leaves for the paths.
+#[derive(Clone, Copy, Debug)]
+pub struct Allowance {
+    /// The most that all paths may carry together, as a ratio of the stream. It is at least one.
+    pub ratio: f64,
+    /// The ratio must hold even while a path is suspect. Otherwise it may be exceeded then.
+    pub overdrawn: bool,
+}
+
+impl Allowance {
+    pub const UNLIMITED: Self = Self { ratio: f64::INFINITY, overdrawn: false };
+}
+
+impl Budget {
+    pub fn new(limit: Option<f64>) -> Self {
+        Self { limit, ..Self::default() }
+    }
+
+    pub fn add_message(&mut self, bytes: usize) {
+        self.since_tick.messages += bytes as f64;
+    }
+
+    pub fn add_source(&mut self, wire_bytes: usize) {
+        self.since_tick.sources += wire_bytes as f64;
+    }
+
+    pub fn add_shed(&mut self, wire_bytes: usize) {
+        self.since_tick.shed += wire_bytes as f64;
+    }
+
+    pub fn add_wire(&mut self, bytes: f64) {
+        self.since_tick.wire += bytes;
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        let Some(then) = self.ticked_at.replace(now) else { return };
+        let Bytes { messages, sources, shed, wire } = std::mem::take(&mut self.since_tick);
+        let time = (self.memory + (now - then)).max(TICK);
+        let mean = |rate, bytes| (rate * self.memory.as_secs_f64() + bytes) / time.as_secs_f64();
+        (self.message_rate, self.source_rate) =
+            (mean(self.message_rate, messages), mean(self.source_rate, sources));
+        self.shed_rate = mean(self.shed_rate, shed);
+        if self.source_rate > 0.0 {
+            self.memory = time.min(RATE_MEMORY);
+        }
+        if let Some(limit) = self.limit {
+            // Spending less earns no credit: the budget is a rate, and not a quota.
+            let most = self.source_rate * REPAY_SECONDS;
+            self.debt = (self.debt + wire - limit * messages).clamp(0.0, most);
+        }
+    }
+
+    /// What one copy of the stream takes on the wire, in bits a second.
+    pub fn stream_rate(&self) -> f64 {
+        (self.source_rate * 8.0).max(1.0)
+    }
+
+    /// The same with the messages that are shed.
+    pub fn offered_rate(&self) -> f64 {
+        self.stream_rate() + self.shed_rate * 8.0
+    }
+
+    /// The share of [`Self::stream_rate`] that is messages. With none to measure, they count as full ones.
+    pub fn efficiency(&self) -> f64 {
+        if self.source_rate > 1.0 {
+            (self.message_rate / self.source_rate).clamp(LEAST_EFFICIENCY, 1.0)
+        } else {
+            FULL_EFFICIENCY
+        }
+    }
+
+    pub fn allowance(&self) -> Allowance {
+        let Some(limit) = self.limit.filter(|_| self.source_rate > 1.0) else {
+            return Allowance::UNLIMITED;
+        };
+        let ratio = (limit * self.message_rate / self.source_rate).max(1.0);
+        // Overspending never lowers a ratio of two or more below two. Below two, misses go up tenfold.
+        let least = ratio.floor().min(2.0);
+        Allowance {
+            ratio: (ratio - self.debt / REPAY_SECONDS / self.source_rate).max(least),
+            overdrawn: self.debt > self.source_rate * OVERDRAWN_SECONDS,
+        }
+    }
+}

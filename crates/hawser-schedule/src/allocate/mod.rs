@@ -1,0 +1,17 @@
+//! How many sources, copies and repairs of one stream each path carries.
+
+mod after_cut;
+mod allocation;
+mod budget;
+mod droppers;
+mod estimate;
+mod forecast;
+mod profile;
+mod ratios;
+
+pub use allocation::{Allocation, LONG_WINDOW, Share, allocate};
+pub use budget::Budget;
+pub use estimate::{CLEAN_LOSS, LOSSY, PathEstimate, is_overfull, relied_on};
+pub(crate) use estimate::{COVER_FAILURE, SPARE_CAPACITY, Standing};
+pub use profile::{EXTRA_REPEAT_LAGS, STAGGERED_LAGS};
+pub use ratios::{Goal, MAX_RATIO};

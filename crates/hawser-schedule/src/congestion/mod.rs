@@ -1,0 +1,21 @@
+//! How fast one path may send: the congestion controller, its limits and the pacing.
+
+mod burst_limit;
+mod controller;
+mod filler;
+mod level;
+mod lower_effort;
+mod narrow;
+mod pacing;
+mod repair_limit;
+mod short_queue;
+mod trains;
+
+pub use controller::{Conditions, Controller, LEAST_SHARE, UNHINDERED_SHARE, UntriedWindow};
+pub(crate) use controller::{DELAY_NOISE, LONG_FILTER, MIN_QUEUE};
+pub use filler::Filler;
+pub use lower_effort::LowerEffort;
+pub use narrow::CutTimer;
+pub(crate) use pacing::BURST;
+pub use pacing::{MAX_SLACK, Pacing, RESUME_AT, Restraint};
+pub use trains::Trains;

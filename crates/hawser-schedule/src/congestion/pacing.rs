@@ -1,0 +1,216 @@
+//! When one path may send its next packet.
+//!
+//! Nothing goes faster than the configured rate. Data also keeps to the congestion controller's
+//! rate. Control packets go before data and do not wait for the controller, because the peer needs
+//! them to report losses in time.
+
+use hawser_wire::pacer::{ControlBudget, Pacer};
+use hawser_wire::{Priority, Rate, Time, TimeDelta};
+
+use crate::estimate::Feedback;
+
+/// The most queueing delay that the controller plans with, however long the deadlines are. Control
+/// frames and the first messages of a new stream wait in the same queue.
+pub const MAX_SLACK: TimeDelta = TimeDelta::from_millis(60);
+
+/// How far ahead of its rate a path may get. A video frame then leaves in one system call, and waits no
+/// longer in the link's queue than it would have waited here.
+pub const BURST: TimeDelta = TimeDelta::from_millis(4);
+/// That risks a short queue, so a path has this burst unless the longer one saves sends.
+const SHORT_BURST: TimeDelta = TimeDelta::from_millis(2);
+/// A frame with its repairs. A fast path needs no long burst for it, and a slow one cannot send half of it in one.
+const FRAME_BYTES: usize = 23_000;
+/// A shorter queue drops the end of every such burst. The burst is halved once the reports' evidence
+/// for that adds up to this.
+const SHORT_QUEUE_AFTER: i32 = 8;
+/// A path that has used its burst goes on when this much of it is left.
+pub const RESUME_AT: TimeDelta = TimeDelta::from_micros(500);
+/// An urgent packet waits in the link's queue behind the burst of a less urgent stream. So that burst is at
+/// most one part in this many of the urgent stream's slack.
+const BURST_PARTS: u64 = 16;
+/// Data is paced at this share of the rate, so that a link with a slow clock builds no queue.
+const CLOCK_MARGIN: f64 = 0.995;
+
+/// How the streams of one priority make room for more urgent ones. They all have the same, since a busy
+/// stream with a longer burst would never let the backlog fall for the others.
+#[derive(Clone, Copy, Debug)]
+pub struct Restraint {
+    /// How far ahead of the rate they may get.
+    burst: TimeDelta,
+    /// They also keep to the limit for [lower effort](super::lower_effort).
+    is_lower_effort: bool,
+}
+
+impl Restraint {
+    /// `slack` is the least of the more urgent streams.
+    pub fn new(slack: TimeDelta, is_lower_effort: bool) -> Self {
+        // With a shorter burst, a late timer leaves the link idle. Only lower effort pays that price.
+        let least = if is_lower_effort { TimeDelta::ZERO } else { RESUME_AT };
+        Self { burst: (slack / BURST_PARTS).clamp(least, SHORT_BURST), is_lower_effort }
+    }
+}
+
+#[derive(Debug)]
+pub struct Pacing {
+    /// See [`SHORT_QUEUE_AFTER`].
+    bursts_cut_short: i32,
+    /// The link is paced at its very rate, and even a short burst may overflow its queue.
+    pub has_short_queue: bool,
+    /// The first hop's queue, at the configured rate.
+    link: Pacer,
+    /// The same at the controller's rate.
+    controlled: Pacer,
+    /// The same at the repair limit, and the backlog there up to which repairs may be sent. There is no
+    /// such backlog unless the path has been congested.
+    repairs: Pacer,
+    repair_backlog: Option<TimeDelta>,
+    /// The same at the limit for [lower effort](super::lower_effort), if there is one.
+    lower_effort: Pacer,
+    lower_effort_limit: Option<Rate>,
+    /// One for each priority.
+    pub restraints: [Option<Restraint>; Priority::ALL.len()],
+    /// The earliest time for the next control packet.
+    control_at: Time,
+    /// Limits MTU probes.
+    pub probe_budget: ControlBudget,
+    /// Limits the control packets for the stream frames that did not fit in a tick's first.
+    pub frames_budget: ControlBudget,
+}
+
+impl Pacing {
+    pub fn new(rate: Rate) -> Self {
+        Self {
+            bursts_cut_short: 0,
+            has_short_queue: false,
+            link: Pacer::new(rate),
+            controlled: Pacer::new(rate.scaled(CLOCK_MARGIN)),
+            repairs: Pacer::new(rate),
+            repair_backlog: None,
+            lower_effort: Pacer::new(rate),
+            lower_effort_limit: None,
+            restraints: Default::default(),
+            control_at: Time::default(),
+            probe_budget: ControlBudget::new(rate),
+            frames_budget: ControlBudget::new(rate),
+        }
+    }
+
+    pub fn set_rate(&mut self, rate: Rate) {
+        self.controlled.set_rate(rate.scaled(CLOCK_MARGIN));
+    }
+
+    pub fn set_repair_limit(&mut self, rate: Rate, backlog: Option<TimeDelta>) {
+        self.repairs.set_rate(rate);
+        self.repair_backlog = backlog;
+    }
+
+    pub fn set_lower_effort_limit(&mut self, limit: Option<Rate>) {
+        self.lower_effort_limit = limit;
+        self.lower_effort.set_rate(limit.unwrap_or(Rate(u64::MAX)));
+    }
+
+    pub fn lower_effort_limit(&self) -> Option<Rate> {
+        self.lower_effort_limit
+    }
+
+    /// Whether a stream must wait, although the path may have room for more urgent ones.
+    pub fn restrains(&self, now: Time, priority: Priority) -> bool {
+        self.restraints[priority as usize].is_some_and(|it| self.drained_to(it.burst, it) > now)
+    }
+
+    fn drained_to(&self, backlog: TimeDelta, restraint: Restraint) -> Time {
+        let drained = self.controlled.drained_to(backlog);
+        if restraint.is_lower_effort {
+            drained.max(self.lower_effort.drained_to(backlog))
+        } else {
+            drained
+        }
+    }
+
+    /// The allocation keeps to the repair limit on average. This also keeps repairs out of a burst.
+    pub fn has_room_for_repairs(&self, now: Time) -> bool {
+        self.repair_backlog.is_none_or(|most| self.repairs.backlog(now) <= most)
+    }
+
+    /// How long `bytes` of data take to send.
+    pub fn time_for(&self, bytes: usize) -> TimeDelta {
+        self.controlled.time_for(bytes)
+    }
+
+    /// How long a packet that is sent now waits behind earlier ones.
+    pub fn backlog(&self, now: Time) -> TimeDelta {
+        self.controlled.backlog(now)
+    }
+
+    pub fn has_room_for_data(&self, now: Time) -> bool {
+        self.backlog(now) <= self.burst()
+    }
+
+    fn burst(&self) -> TimeDelta {
+        if self.has_short_queue {
+            return RESUME_AT;
+        }
+        let frame = self.link.time_for(FRAME_BYTES);
+        let saves_sends = frame <= BURST * 2 && self.bursts_cut_short < SHORT_QUEUE_AFTER;
+        if saves_sends { frame.clamp(SHORT_BURST, BURST) } else { SHORT_BURST }
+    }
+
+    pub fn handle_feedback(&mut self, feedback: &Feedback, is_failing: bool) {
+        let count = self.bursts_cut_short
+            + match (feedback.ends_burst, feedback.has_loss) {
+                (true, true) => 2,
+                (true, false) => -1,
+                // A path that loses packets anyway says little about its queue.
+                (false, true) if !is_failing && self.bursts_cut_short < SHORT_QUEUE_AFTER => -1,
+                (false, _) => 0,
+            };
+        // The losses of a fault are not the path's usual ones.
+        self.bursts_cut_short = count.max(if is_failing { 0 } else { -4 * SHORT_QUEUE_AFTER });
+    }
+
+    /// When to wake up for more data. Waiting for room for several packets makes fewer wake-ups.
+    pub fn data_wakeup(&self, priority: Priority) -> Time {
+        match self.restraints[priority as usize] {
+            Some(restraint) => self.drained_to(RESUME_AT.min(restraint.burst / 4), restraint),
+            None => self.controlled.drained_to(RESUME_AT),
+        }
+    }
+
+    pub fn control_at(&self) -> Time {
+        self.control_at
+    }
+
+    /// The time before which a packet of this size would catch up with a longer one, and wait for more than
+    /// a burst in the second hop's queue. It loses nothing by waiting here, and a short queue would drop it.
+    pub fn clear_for(&self, bytes: usize) -> Time {
+        self.control_at - self.link.time_for(bytes)
+    }
+
+    /// Counts a source or a repair, and returns its departure time. A short control packet would catch
+    /// up with it in a low-bandwidth second hop's queue and be dropped, so the next control packet leaves a gap.
+    pub fn sent_data(&mut self, now: Time, bytes: usize) -> Time {
+        self.sent(now, bytes, bytes)
+    }
+
+    /// Counts a control packet, and returns its departure time.
+    pub fn sent_control(&mut self, now: Time, bytes: usize) -> Time {
+        self.sent(now, bytes, bytes / 4)
+    }
+
+    /// Counts packets of the handshake or of the hop itself.
+    pub fn sent_hop_packets(&mut self, now: Time, bytes: usize) {
+        self.sent(now, bytes, 0);
+    }
+
+    fn sent(&mut self, now: Time, bytes: usize, gap_bytes: usize) -> Time {
+        self.link.spend(now, bytes);
+        // Control packets do not wait for the controller, so they can run ahead of its rate. Their debt is
+        // bounded, or data would still wait for them long after the rate has risen.
+        self.controlled.admit(now, bytes, MAX_SLACK);
+        self.repairs.admit(now, bytes, MAX_SLACK);
+        self.lower_effort.admit(now, bytes, MAX_SLACK);
+        let clear_at = self.link.drained_to(self.burst()) + self.link.time_for(gap_bytes);
+        self.control_at = self.control_at.max(clear_at);
+        self.link.drained_to(TimeDelta::ZERO)
+    }
+}

@@ -1,0 +1,299 @@
+//! One connection's place in a trunk, at the client: it attaches, reports, and notices silence.
+
+use std::net::SocketAddr;
+
+use hawser_wire::crypto::Entropy;
+use hawser_wire::format::hop::{Attach, HopReport, RelayStatus};
+use hawser_wire::format::trunk::{Record, RecordHead};
+use hawser_wire::format::{DatagramType, Kind, Reader};
+use hawser_wire::{ConnectionId, Console, DropReason, Role, Time, TimeDelta, Token, WallOffset};
+
+use super::trunks::{TrunkIndex, Trunks};
+
+/// Interval between hop reports. It is a little under five ticks, so every fifth tick sends one.
+pub const REPORT_EVERY: TimeDelta = TimeDelta::from_millis(90);
+/// After this much silence the client asks for a new trunk, because the two sides' truncated
+/// packet numbers may no longer match.
+const ABANDON_AFTER: TimeDelta = TimeDelta::from_secs(1);
+/// A connection leaves the Initial to the others of its trunk for at most so many ticks in a row. Their
+/// tokens may all be refused.
+const MAX_YIELDED_TICKS: u8 = 10;
+/// A refused client asks again at each tick. After so many with no answer, the server is silent and no longer refuses it.
+const REFUSAL_LASTS_TICKS: u8 = 50;
+/// After so many, two answers are missing, so packets are probably being lost.
+const REFUSAL_OVERDUE_TICKS: u8 = 3;
+/// A server sends a Status at most every 5 ms. A client takes one in each millisecond, and this many at once
+/// after a stall. It refuses the others, so that its thread takes them for a flood and not for honest load.
+const STATUS_INTERVAL: TimeDelta = TimeDelta::from_millis(1);
+const STATUS_BURST: u64 = 64;
+
+/// State that is shared by all the [`HopClient`]s of one path.
+pub struct ClientContext {
+    pub id: ConnectionId,
+    pub role: Role,
+    pub path: usize,
+    /// The driver's number for the path's socket.
+    pub socket: usize,
+    pub mtu: u16,
+    pub is_relayed: bool,
+    pub token: Token,
+    /// Random id of this end. See [`Attach::instance`].
+    pub instance: u64,
+    pub entropy: Entropy,
+    /// For the date of an Initial.
+    pub wall: Option<WallOffset>,
+}
+
+/// One connection's attachment to one server.
+pub struct HopClient {
+    pub address: SocketAddr,
+    pub trunk: TrunkIndex,
+    /// The last opening of the trunk in which the server has sent it a record, and the last in which it has
+    /// sent an Attach. Zero stands for none.
+    attached_in: u64,
+    asked_in: u64,
+    /// The last opening that the server has asked to have replaced.
+    renew_asked_in: Option<u64>,
+    /// When it joined a trunk that was open. Its silence counts from then.
+    joined_at: Option<Time>,
+    yielded_ticks: u8,
+    report_at: Time,
+    /// While the relay refuses the connection, one control packet after each report asks for room.
+    may_ask: bool,
+    /// Whether the last report asked for sparse repairs. A change is reported at once.
+    asked_for_repairs: bool,
+    /// Arrival time of the last authentic record from the server.
+    pub heard: Option<Time>,
+    pub status: RelayStatus,
+    /// When the statuses so far would have ended, at one in each [`STATUS_INTERVAL`].
+    statuses_until: Time,
+    /// The server's last answer was that another process holds this end's attachment.
+    pub taken: bool,
+    /// The ticks since that answer.
+    refused_ticks_ago: u8,
+    /// See [`Trunk::wrong_version`](super::trunk::Trunk::wrong_version).
+    pub wrong_version: bool,
+}
+
+impl HopClient {
+    /// Joins a trunk. The caller must [`leave`](Self::leave) it again.
+    pub fn new(
+        now: Time,
+        address: SocketAddr,
+        context: &ClientContext,
+        trunks: &mut Trunks,
+    ) -> Self {
+        let trunk = trunks.join(context, address);
+        Self {
+            address,
+            trunk,
+            attached_in: 0,
+            asked_in: 0,
+            renew_asked_in: None,
+            joined_at: trunks.get(trunk).current.is_some().then_some(now),
+            yielded_ticks: 0,
+            report_at: Time::default(),
+            may_ask: true,
+            asked_for_repairs: false,
+            heard: None,
+            status: RelayStatus::default(),
+            statuses_until: now,
+            taken: false,
+            refused_ticks_ago: u8::MAX,
+            wrong_version: false,
+        }
+    }
+
+    pub fn leave(self, context: &ClientContext, trunks: &mut Trunks) {
+        trunks.leave(context, self.trunk);
+    }
+
+    pub fn heard_within(&self, now: Time, duration: TimeDelta) -> bool {
+        self.heard.is_some_and(|heard| now - heard <= duration)
+    }
+
+    /// Whether the server has said lately that another process holds this end's attachment.
+    pub fn is_still_taken(&self) -> bool {
+        self.taken && self.refused_ticks_ago < REFUSAL_LASTS_TICKS
+    }
+
+    /// Whether it has said so in answer to one of the last requests.
+    pub fn was_just_refused(&self) -> bool {
+        self.taken && self.refused_ticks_ago < REFUSAL_OVERDUE_TICKS
+    }
+
+    /// Leaves out a time in which the connection was `idle`: the server's silence becomes that much
+    /// shorter, and the next report that much later. So every limit here counts ticks, also while they
+    /// are far apart.
+    pub fn skip_idle_time(&mut self, now: Time, idle: TimeDelta) {
+        self.heard = self.heard.map(|heard| (heard + idle).min(now));
+        self.report_at += idle;
+    }
+
+    /// Sends the next hop report at the next tick.
+    pub fn report_now(&mut self) {
+        self.report_at = Time::default();
+    }
+
+    /// Handles a CookieReply or a WrongVersion.
+    pub fn handle_reply(
+        &mut self,
+        now: Time,
+        context: &ClientContext,
+        (kind, datagram): (DatagramType, &[u8]),
+        trunks: &mut Trunks,
+    ) -> Result<(), DropReason> {
+        let trunk = trunks.get_mut(self.trunk);
+        match kind {
+            // An idle end would not use a deferred cookie until its next keep-alive.
+            DatagramType::CookieReply => {
+                self.status.wake |= trunk.handle_cookie_reply(now, context, datagram)?;
+                Ok(())
+            }
+            DatagramType::WrongVersion => trunk.handle_wrong_version(datagram),
+            _ => Err(DropReason::Malformed),
+        }
+    }
+
+    /// Takes note of a new record from this `opening` of the trunk, and handles it if it is a Status.
+    pub fn handle_record(
+        &mut self,
+        now: Time,
+        opening: u64,
+        record: Record<'_>,
+    ) -> Result<(), DropReason> {
+        if record.head.kind == Kind::Status {
+            if self.statuses_until - now > STATUS_INTERVAL * STATUS_BURST {
+                return Err(DropReason::OverRate);
+            }
+            self.statuses_until = self.statuses_until.max(now) + STATUS_INTERVAL;
+            let status = RelayStatus::read(&mut Reader::new(record.body))?;
+            if status.taken {
+                (self.taken, self.refused_ticks_ago) = (true, 0);
+                return Ok(());
+            }
+            self.status = status;
+            self.renew_asked_in = self.renew_asked_in.max(status.renew.then_some(opening));
+        }
+        (self.heard, self.taken) = (Some(now), false);
+        self.attached_in = self.attached_in.max(opening);
+        Ok(())
+    }
+
+    /// Sends what does not wait for the tick, because it is part of the time to recover from a restart: the
+    /// InitialWithCookie, or the Attach after another connection has opened the trunk.
+    pub fn send_pending(
+        &mut self,
+        now: Time,
+        context: &ClientContext,
+        report: HopReport,
+        trunks: &mut Trunks,
+    ) -> usize {
+        let (trunk, outbox) = trunks.with_outbox(self.trunk);
+        let bytes = trunk.send_pending_initial(context, report, outbox);
+        let is_new = trunk.openings > self.attached_in.max(self.asked_in) && !self.taken;
+        bytes + if is_new { self.send_report(now, context, report, true, trunks) } else { 0 }
+    }
+
+    /// Sends the periodic hop report. If the server has been silent for longer than `silence_limit`, it
+    /// also attaches again, or sends an Initial if the whole trunk is silent.
+    pub fn tick(
+        &mut self,
+        now: Time,
+        context: &mut ClientContext,
+        report: HopReport,
+        silence_limit: TimeDelta,
+        trunks: &mut Trunks,
+    ) -> usize {
+        let trunk = trunks.get_mut(self.trunk);
+        if self.renew_asked_in == Some(trunk.openings) {
+            trunk.expire();
+        }
+        trunk.tick(now, context);
+        self.wrong_version = trunk.wrong_version;
+        let is_silent = self.heard.or(self.joined_at).is_none_or(|at| now - at > silence_limit);
+        // A refused client hears only answers, and may seldom ask. If it opened a new trunk each time, the
+        // server would take a rival's cookie for a replay, since that is older.
+        let trunk_is_heard = self.refused_ticks_ago == 0 || trunk.heard_within(now, silence_limit);
+        self.refused_ticks_ago = self.refused_ticks_ago.saturating_add(1);
+        let is_attached = self.attached_in == trunk.openings && !self.taken;
+
+        let mut bytes = 0;
+        let must_attach = trunk_is_heard && (is_silent || !is_attached);
+        let has_news = report.asks_for_sparse_repairs() != self.asked_for_repairs;
+        if must_attach || has_news || now >= self.report_at {
+            bytes += self.send_report(now, context, report, must_attach || !is_attached, trunks);
+        }
+        let (trunk, outbox) = trunks.with_outbox(self.trunk);
+        bytes += trunk.send_pending_initial(context, report, outbox);
+        let must_open = trunk.is_due_for_renewal(now)
+            || (is_silent && !trunk_is_heard)
+            || trunk.own_address.poll_check(now);
+        if !must_open || trunk.awaits_confirmation(now) {
+            return bytes;
+        }
+        if self.yielded_ticks < MAX_YIELDED_TICKS && trunk.prefers_another_opener(now, context) {
+            self.yielded_ticks += 1;
+            return bytes;
+        }
+        self.yielded_ticks = 0;
+        let keep = self.heard_within(now, ABANDON_AFTER) || trunk.heard_within(now, ABANDON_AFTER);
+        bytes + trunk.send_initial(now, context, keep, outbox)
+    }
+
+    /// Sends a hop report, or the last step of the opening if the trunk has never been open.
+    pub fn repeat_request(
+        &mut self,
+        now: Time,
+        context: &mut ClientContext,
+        report: HopReport,
+        trunks: &mut Trunks,
+    ) -> usize {
+        let (trunk, outbox) = trunks.with_outbox(self.trunk);
+        if trunk.current.is_none() {
+            return trunk.repeat_opening(now, context, report, outbox);
+        }
+        let is_attached = self.attached_in == trunk.openings;
+        self.send_report(now, context, report, !is_attached, trunks)
+    }
+
+    /// Sends a hop report if the trunk is open: in a Status, or with the token's proof in an Attach.
+    fn send_report(
+        &mut self,
+        now: Time,
+        context: &ClientContext,
+        report: HopReport,
+        attach: bool,
+        trunks: &mut Trunks,
+    ) -> usize {
+        let trunk = trunks.get_mut(self.trunk);
+        let report = HopReport { loss: trunk.loss(now), ..report };
+        let Some(link) = &trunk.current else { return 0 };
+        (self.report_at, self.may_ask) = (now + REPORT_EVERY, true);
+        self.asked_for_repairs = report.asks_for_sparse_repairs();
+        let head = |kind| RecordHead::new(kind, Console::default(), context.id.member());
+        if !attach {
+            return trunks.send(self.trunk, head(Kind::Status), context.mtu, |it| report.write(it));
+        }
+        self.asked_in = trunk.openings;
+        let (claims, instance) = (context.token.claims(), context.instance);
+        let proof = link.attach_proof(&context.token.key, claims, instance);
+        let attach = Attach { claims, instance, proof, report };
+        trunks.send(self.trunk, head(Kind::Attach), context.mtu, |out| attach.write(out))
+    }
+
+    /// Sends a record, if the server may take it. Returns its counted size, or zero.
+    pub fn send(
+        &mut self,
+        context: &ClientContext,
+        head: RecordHead,
+        trunks: &mut Trunks,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> usize {
+        // The relay would drop it, and may be refusing because it has no time to read it.
+        let is_refused = self.status.refuses_all()
+            && (head.kind.is_data()
+                || head.kind == Kind::Control && !std::mem::take(&mut self.may_ask));
+        if self.taken || is_refused { 0 } else { trunks.send(self.trunk, head, context.mtu, write) }
+    }
+}

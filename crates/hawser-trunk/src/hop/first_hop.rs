@@ -1,0 +1,425 @@
+//! An end's first hop on one path: to a pool of relays, or directly to the other end.
+
+use std::net::SocketAddr;
+
+use hawser_wire::crypto::Entropy;
+use hawser_wire::format::hop::{ControlProof, HopReport};
+use hawser_wire::format::trunk::{Record, RecordHead, Records};
+use hawser_wire::format::{Header, Kind};
+use hawser_wire::{
+    ConnectionId, Console, DropReason, Envelope, PoolSecret, Rate, Received, Role, Time, TimeDelta,
+    TokenClaims, WallOffset,
+};
+
+use super::client::ClientContext;
+use super::listener::Listener;
+use super::pool::{PathHealth, Pool};
+use super::trunks::Trunks;
+use super::{Arrival, Via};
+use crate::{Obstacle, PathConfig, RelayAddress, Route};
+
+/// The first hop of one path. Methods that send return the [counted size](hawser_wire::format::trunk::counted_size)
+/// of what they sent, which is zero if the hop has no trunk.
+pub struct FirstHop {
+    id: ConnectionId,
+    role: Role,
+    path: usize,
+    /// The driver's number for the path's socket.
+    pub socket: usize,
+    /// The path's configured rate and MTU.
+    rate: Rate,
+    mtu: u16,
+    /// For each peer: the secret that issues tokens on a path with no relay, in place of a pool secret.
+    direct: Vec<(Console, PoolSecret)>,
+    /// At a responder: the console that its session is with, or was last.
+    controller: Console,
+    instance: u64,
+    entropy: Entropy,
+    wall: Option<WallOffset>,
+    side: Side,
+}
+
+#[allow(clippy::large_enum_variant, reason = "the large one is usual, and is used for each packet")]
+enum Side {
+    Client(Pool),
+    Server(Box<Listener>),
+}
+
+impl FirstHop {
+    /// Creates one for each path of a connection. The caller must [`close`](Self::close) them.
+    /// `direct` has, for each peer, the secret that issues tokens on a path with no relay.
+    pub fn all(
+        now: Time,
+        (id, role): (ConnectionId, Role),
+        (paths, sockets): (&[PathConfig], &[usize]),
+        direct: &[(Console, PoolSecret)],
+        entropy: &mut Entropy,
+        trunks: &mut Trunks,
+    ) -> Vec<Self> {
+        assert_eq!(sockets.len(), paths.len(), "each path has one socket");
+        let instance = entropy.u64();
+        let hop = |(path, &PathConfig { rate, mtu, ref route, .. }): (usize, &PathConfig)| {
+            let (direct, socket) = (direct.to_vec(), sockets[path]);
+            let side = Side::Server(listener(role, &direct, rate, entropy));
+            let controller = console_of(role.peer(), direct[0].0);
+            let entropy = entropy.fork();
+            let mut hop = Self {
+                id,
+                role,
+                path,
+                socket,
+                rate,
+                mtu,
+                direct,
+                controller,
+                instance,
+                entropy,
+                wall: None,
+                side,
+            };
+            hop.set_route(now, socket, route.clone(), trunks);
+            hop
+        };
+        paths.iter().enumerate().map(hop).collect()
+    }
+
+    pub fn set_route(&mut self, now: Time, socket: usize, route: Route, trunks: &mut Trunks) {
+        let Self { id, role, path, mtu, instance, wall, .. } = *self;
+        let is_relayed = matches!(route, Route::Relays { .. });
+        self.socket = socket;
+        let (relays, token) = match route {
+            Route::Relays { pool, token } => (pool, token),
+            Route::Connect(address) => {
+                // One address can only be that of one peer.
+                let (console, direct) = &self.direct[0];
+                let claims = TokenClaims::new(id, role, Rate(u64::MAX), u64::MAX);
+                let claims = TokenClaims { console: console_of(role, *console), ..claims };
+                (vec![RelayAddress { name: String::new(), address }], direct.issue(claims))
+            }
+            Route::Listen => {
+                if let Side::Client(pool) = &mut self.side {
+                    pool.close(trunks);
+                    self.side =
+                        Side::Server(listener(role, &self.direct, self.rate, &mut self.entropy));
+                }
+                return;
+            }
+        };
+        let entropy = self.entropy.fork();
+        let context = ClientContext {
+            id,
+            role,
+            path,
+            socket,
+            mtu,
+            is_relayed,
+            token,
+            instance,
+            entropy,
+            wall,
+        };
+        match &mut self.side {
+            Side::Client(pool) => pool.reconfigure(now, context, relays, trunks),
+            Side::Server(_) => self.side = Side::Client(Pool::new(context, relays, trunks)),
+        }
+    }
+
+    pub fn set_wall_offset(&mut self, offset: WallOffset) {
+        self.wall = Some(offset);
+        if let Side::Client(pool) = &mut self.side {
+            pool.context.wall = self.wall;
+        }
+    }
+
+    /// Leaves its trunks.
+    pub fn close(&mut self, trunks: &mut Trunks) {
+        if let Side::Client(pool) = &mut self.side {
+            pool.close(trunks);
+        }
+    }
+
+    /// Handles a datagram that opens a trunk, or that answers such a one.
+    pub fn handle_opening(
+        &mut self,
+        now: Time,
+        header: Header,
+        Received { envelope, bytes }: Received<'_>,
+        trunks: &mut Trunks,
+    ) -> Result<(), DropReason> {
+        match &mut self.side {
+            Side::Client(pool) => {
+                pool.handle_reply(now, envelope.from, (header.kind, bytes), trunks)
+            }
+            Side::Server(listener) => {
+                // The path's socket may have changed while the datagram was queued.
+                let envelope = Envelope { socket: self.socket, ..envelope };
+                let (received, outbox) = (Received { envelope, bytes }, &mut trunks.outbox);
+                let outcome = listener.handle_initial(now, header, received, outbox);
+                self.seal(trunks);
+                outcome
+            }
+        }
+    }
+
+    /// Authenticates a trunk's datagram that names this connection as the opener, and returns its records.
+    pub fn open<'a>(
+        &mut self,
+        now: Time,
+        header: Header,
+        received: Received<'a>,
+        trunks: &mut Trunks,
+    ) -> Result<(Arrival, Records<'a>), DropReason> {
+        match &mut self.side {
+            Side::Client(pool) => {
+                let trunk = pool.trunk_to(received.envelope.from);
+                trunks.open(now, trunk.ok_or(DropReason::UnknownConnection)?, received.bytes)
+            }
+            Side::Server(listener) => {
+                let scratch = &mut trunks.outbox.scratch;
+                let (trunk, records) = listener.server.open(now, header, received, scratch)?;
+                let (via, members) = (Via::Listener(trunk), 1 << self.id.member());
+                Ok((Arrival { via, members, is_duplicate: false, has_opened: false }, records))
+            }
+        }
+    }
+
+    /// Takes in a record of this connection. If it is for the path layer, returns the number of its console.
+    pub fn handle_record(
+        &mut self,
+        now: Time,
+        arrival: Arrival,
+        record: Record<'_>,
+        trunks: &mut Trunks,
+    ) -> Result<Option<Console>, DropReason> {
+        if arrival.is_duplicate && !record.head.kind.is_data() {
+            return Err(DropReason::Replayed);
+        }
+        let console = match (&mut self.side, arrival.via) {
+            (Side::Client(pool), Via::Client { trunk, opening }) => {
+                pool.handle_record(now, (trunk, opening), arrival.is_duplicate, record)?;
+                record.head.console
+            }
+            (Side::Server(listener), Via::Listener(trunk)) => {
+                let outcome =
+                    listener.handle_record(now, (trunk, self.id), record, &mut trunks.outbox);
+                self.seal(trunks);
+                outcome?
+            }
+            _ => return Err(DropReason::UnknownConnection),
+        };
+        Ok((!matches!(record.head.kind, Kind::Attach | Kind::Status)).then_some(console))
+    }
+
+    /// At a responder: what it [sends](Self::send) is for this console from now on.
+    pub fn set_controller(&mut self, console: Console) {
+        self.controller = console;
+    }
+
+    /// At a responder: the proof for this path's relays that its controller is in control. A direct path needs none.
+    pub fn control_proof(&self, changes: u64) -> Option<ControlProof> {
+        let Side::Client(Pool { context, .. }) = &self.side else { return None };
+        let proof =
+            || ControlProof::new(&context.token.key, self.instance, changes, self.controller);
+        context.is_relayed.then(proof)
+    }
+
+    /// Sends every relay a hop report at the next tick.
+    pub fn report_now(&mut self) {
+        if let Side::Client(pool) = &mut self.side {
+            pool.report_now();
+        }
+    }
+
+    /// One of its trunks has new keys, so it must attach again.
+    pub fn handle_opened_trunk(&mut self) {
+        if let Side::Client(pool) = &mut self.side {
+            pool.has_pending_packets = true;
+        }
+    }
+
+    /// Whether [`poll`](Self::poll) has a request to send before the next tick.
+    pub fn has_pending_packets(&self) -> bool {
+        matches!(&self.side, Side::Client(pool) if pool.has_pending_packets)
+    }
+
+    /// Sends a client's requests. A hop has no timer: the caller sets `tick` every
+    /// [`TICK`](hawser_wire::TICK).
+    pub fn poll(&mut self, now: Time, tick: bool, report: HopReport, trunks: &mut Trunks) -> usize {
+        let Side::Client(pool) = &mut self.side else { return 0 };
+        pool.poll(now, tick, report, trunks)
+    }
+
+    /// Sends a client's request once more, between two ticks.
+    pub fn repeat_request(&mut self, now: Time, report: HopReport, trunks: &mut Trunks) -> usize {
+        let Side::Client(pool) = &mut self.side else { return 0 };
+        pool.repeat_request(now, report, trunks)
+    }
+
+    /// The bytes of the replies that an end that listens has sent since this was last called.
+    pub fn take_reply_bytes(&mut self) -> usize {
+        let Side::Server(listener) = &mut self.side else { return 0 };
+        std::mem::take(&mut listener.server.reply_bytes)
+    }
+
+    /// Makes datagrams of what an end that listens has sent. [`Trunks::seal`] does that for a client.
+    /// The endpoint does not know of these records, so none may be left waiting between calls.
+    pub fn seal(&mut self, trunks: &mut Trunks) {
+        if let Side::Server(listener) = &mut self.side {
+            listener.server.seal(self.socket, &mut trunks.outbox);
+        }
+    }
+
+    /// Sends a record whose body `write` appends. See [`RecordHead::alone`].
+    pub fn send(
+        &mut self,
+        kind: Kind,
+        alone: bool,
+        trunks: &mut Trunks,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> usize {
+        let head = RecordHead { alone, ..RecordHead::new(kind, self.controller, self.id.member()) };
+        match &mut self.side {
+            Side::Client(pool) => pool.send(head, trunks, write),
+            Side::Server(listener) => listener.send(head, &mut trunks.outbox, write),
+        }
+    }
+
+    /// Sends through the standby relays too. The handshake uses this, because it is not yet known
+    /// which relay the other end uses.
+    pub fn broadcast(
+        &mut self,
+        now: Time,
+        (kind, console): (Kind, Console),
+        body: &[u8],
+        trunks: &mut Trunks,
+    ) -> usize {
+        let head = RecordHead::new(kind, console, self.id.member());
+        match &mut self.side {
+            Side::Client(pool) => pool.broadcast(now, head, body, trunks),
+            Side::Server(listener) => {
+                listener.send(head, &mut trunks.outbox, |out| out.extend(body))
+            }
+        }
+    }
+
+    /// Whether the last record came through the active relay, and not through a standby.
+    pub fn arrived_via_active_relay(&self) -> bool {
+        !matches!(&self.side, Side::Client(pool) if !pool.last_was_active())
+    }
+
+    /// Makes the relay that brought the last record the active one. The responder calls this after
+    /// an authentic packet from the initiator.
+    pub fn follow(&mut self) {
+        if let Side::Client(pool) = &mut self.side {
+            pool.follow();
+        }
+    }
+
+    /// Initiator only, after a Response that begins a session. See `Pool::follow_new_responder`.
+    pub fn follow_new_responder(&mut self) {
+        if let Side::Client(pool) = &mut self.side {
+            pool.follow_new_responder();
+        }
+    }
+
+    /// Initiator only. See `Pool::avoid_last_relay`.
+    pub fn avoid_last_relay(&mut self, now: Time) {
+        if let Side::Client(pool) = &mut self.side {
+            pool.avoid_last_relay(now);
+        }
+    }
+
+    /// Initiator only, at each tick: tries another relay if the path fails although its relay answers.
+    pub fn handle_path_health(&mut self, now: Time, health: PathHealth) {
+        if let Side::Client(pool) = &mut self.side {
+            pool.handle_path_health(now, health);
+        }
+    }
+
+    /// Notes that the peer's packets come too late for every stream. Whoever passes for this end's NAT may be
+    /// holding them.
+    pub fn note_late_packets(&self, trunks: &mut Trunks) {
+        if let Side::Client(pool) = &self.side
+            && let Some(client) = pool.active()
+        {
+            trunks.get_mut(client.trunk).own_address.note_late();
+        }
+    }
+
+    /// Call it after a time with no ticks. `idle` is that time less one tick.
+    pub fn skip_idle_time(&mut self, now: Time, idle: TimeDelta, waking: bool) {
+        if let Side::Client(pool) = &mut self.side {
+            pool.skip_idle_time(now, idle, waking);
+        }
+    }
+
+    /// Whether the last record showed that a new process has come for one end of the connection.
+    pub fn take_wake_request(&mut self) -> bool {
+        match &mut self.side {
+            Side::Client(pool) => pool.take_wake_request(),
+            Side::Server(listener) => std::mem::take(&mut listener.wake_requested),
+        }
+    }
+
+    /// Whether the server says that another process holds this end's attachment.
+    pub fn is_taken(&self) -> bool {
+        matches!(&self.side, Side::Client(pool) if pool.active().is_some_and(|client| client.taken))
+    }
+
+    /// Why this end cannot reach the other, as far as the first hop shows.
+    pub fn obstacle(&self, now: Time) -> Option<Obstacle> {
+        match &self.side {
+            Side::Client(pool) => pool.obstacle(now),
+            Side::Server(listener) => listener.obstacle(now),
+        }
+    }
+
+    pub fn is_silent(&self, now: Time) -> bool {
+        use Obstacle::{NoContact, NoRelay, WrongVersion};
+        matches!(self.obstacle(now), Some(NoRelay | NoContact | WrongVersion))
+    }
+
+    /// Whether the relay in use offers to make sparse repairs.
+    pub fn offers_repairs(&self) -> bool {
+        matches!(&self.side, Side::Client(pool) if pool.active().is_some_and(|it| it.status.repairs))
+    }
+
+    /// Whether the relay in use is overloaded, and forwards only the streams of high priority.
+    pub fn carries_only_urgent(&self) -> bool {
+        matches!(&self.side, Side::Client(pool) if pool.active().is_some_and(|it| it.status.only_urgent))
+    }
+
+    /// Whether the relay in use is overloaded, or has just been.
+    pub fn is_relay_full(&self) -> bool {
+        self.carries_only_urgent() || self.has_just_dropped()
+    }
+
+    /// Whether the relay in use says that the latest losses came from its overload.
+    pub fn has_just_dropped(&self) -> bool {
+        matches!(&self.side, Side::Client(pool) if pool.active().is_some_and(|it| it.status.dropped))
+    }
+
+    pub fn next_hop(&self) -> Option<SocketAddr> {
+        match &self.side {
+            Side::Client(pool) => pool.active().map(|client| client.address),
+            Side::Server(listener) => listener.attachment(self.controller).map(|it| it.address),
+        }
+    }
+}
+
+/// The number in the tokens of the end with this role, in a pair with `console`.
+fn console_of(role: Role, console: Console) -> Console {
+    if role == Role::Initiator { console } else { Console::FIRST }
+}
+
+/// The server of the end with this `role`.
+fn listener(
+    role: Role,
+    direct: &[(Console, PoolSecret)],
+    rate: Rate,
+    entropy: &mut Entropy,
+) -> Box<Listener> {
+    let clients =
+        direct.iter().map(|(console, secret)| (console_of(role.peer(), *console), secret.clone()));
+    Listener::new(&Vec::from_iter(clients), rate, entropy.secret()).into()
+}

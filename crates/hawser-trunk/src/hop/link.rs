@@ -1,0 +1,209 @@
+//! One side of one trunk: its keys, its packet numbers, and the records that wait to be sealed.
+
+use std::net::{IpAddr, SocketAddr};
+
+use hawser_wire::crypto::{Cipher, SHORT_TAG_LEN, Secret, TAG_LEN};
+use hawser_wire::format::hop::{ClientKey, Cookie};
+use hawser_wire::format::trunk::{
+    self, RecordHead, Records, TrunkDatagram, covered_towards_client,
+};
+use hawser_wire::format::{DatagramType, Header, wire_len};
+use hawser_wire::replay::{LossCounters, ReplayWindow};
+use hawser_wire::{DropReason, Outbox, Time, TokenClaims, Transmit};
+
+use super::packing::Packer;
+
+/// The replay window has this many words of 64 bits. A full trunk sends that many datagrams in 140 ms.
+const REPLAY_WORDS: usize = 128;
+
+/// After so many wrong tags a trunk gets new keys, because each forgery of a short GCM tag makes the next easier.
+const MANY_GUESSES: u32 = 1 << 20;
+/// After so many its keys open nothing more. NIST SP 800-38D, appendix C, allows 2^32. The gap between the
+/// two leaves time for the renewal, at any rate of guesses that a thread can read.
+const MAX_GUESSES: u32 = 1 << 26;
+
+/// What both sides know of a trunk when it is opened.
+pub struct Opening {
+    /// The result of the key exchange between the client's key and the pool's.
+    pub shared: Secret,
+    pub claims: TokenClaims,
+    pub client_key: ClientKey,
+    pub cookie: Cookie,
+    pub path: usize,
+}
+
+pub struct Link {
+    /// Time at which the cookie was issued, on the server's clock. It identifies the trunk.
+    pub issued: Time,
+    /// The other side's address. It never changes, so a copied datagram cannot redirect the trunk.
+    pub address: SocketAddr,
+    /// The local address that a client sent to. Replies must come from it, or its NAT drops them.
+    local_ip: Option<IpAddr>,
+    /// The header of the datagrams that this side sends.
+    pub header: Header,
+    is_client: bool,
+    /// Ties the proof in an Attach to this trunk.
+    binding: Secret,
+    outgoing: Cipher,
+    packet_number: u64,
+    incoming: Cipher,
+    replay_window: ReplayWindow<REPLAY_WORDS>,
+    wrong_tags: u32,
+    packer: Packer,
+}
+
+/// The content of an authentic datagram.
+pub struct Opened<'a> {
+    pub records: Records<'a>,
+    /// Its packet number was seen before. Only a client gets such a datagram: the first copy may have had
+    /// its sources and repairs spoiled, since the tag does not cover all of them.
+    pub is_duplicate: bool,
+}
+
+impl Link {
+    pub fn of_client(opening: &Opening, server: SocketAddr) -> Self {
+        Self::new(opening, true, server, None)
+    }
+
+    pub fn of_server(opening: &Opening, client: SocketAddr, local_ip: Option<IpAddr>) -> Self {
+        Self::new(opening, false, client, local_ip)
+    }
+
+    /// The client chose its key and the server chose the cookie, so an attacker cannot make either side
+    /// use the same keys twice.
+    fn new(
+        opening: &Opening,
+        is_client: bool,
+        address: SocketAddr,
+        local_ip: Option<IpAddr>,
+    ) -> Self {
+        let Opening { shared, claims, client_key, cookie, path } = opening;
+        let secret = shared.derive("trunk", &[&claims.bytes(), client_key, &cookie.mac]);
+        let cipher = |towards| Cipher::new(&secret.derive("key", &[&[towards as u8]]));
+        let towards = if is_client { claims.role.peer() } else { claims.role };
+        let (kind, connection) = (DatagramType::Trunk, claims.connection);
+        Self {
+            issued: cookie.issued,
+            address,
+            local_ip,
+            header: Header { kind, towards, path: *path, connection },
+            is_client,
+            binding: secret.derive("binding", &[]),
+            outgoing: cipher(towards),
+            packet_number: 0,
+            incoming: cipher(towards.peer()),
+            replay_window: ReplayWindow::new(0),
+            wrong_tags: 0,
+            packer: Packer::default(),
+        }
+    }
+
+    /// Proves that the holder of a token wants its connection in this trunk.
+    pub fn attach_proof(
+        &self,
+        token_key: &Secret,
+        claims: TokenClaims,
+        instance: u64,
+    ) -> [u8; TAG_LEN] {
+        token_key.mac("attach", &[self.binding.bytes(), &claims.bytes(), &instance.to_be_bytes()])
+    }
+
+    /// Adds a record whose body `write` appends, for a hop with this `mtu`. Returns its
+    /// [counted size](trunk::counted_size), or zero if the body is empty and so is not sent.
+    ///
+    /// The record lies in `outbox`, which must not be cleared before [`seal`](Self::seal) is called.
+    pub fn send(
+        &mut self,
+        head: RecordHead,
+        mtu: u16,
+        outbox: &mut Outbox,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> usize {
+        let overhead = wire_len(self.address, trunk::HEAD_LEN + SHORT_TAG_LEN);
+        match self.packer.push(head, usize::from(mtu).saturating_sub(overhead), outbox, write) {
+            0 => 0,
+            len => trunk::counted_size(self.address, len),
+        }
+    }
+
+    pub fn has_unsealed_records(&self) -> bool {
+        !self.packer.is_empty()
+    }
+
+    /// Makes datagrams of the records. The trunk `is_shared` if it carries several connections.
+    pub fn seal(&mut self, socket: usize, is_shared: bool, outbox: &mut Outbox) {
+        self.packer.pack(is_shared, self.is_client, outbox, |datagram, range, scratch| {
+            let (tagged, tag) = datagram.split_at_mut(datagram.len() - SHORT_TAG_LEN);
+            let head = TrunkDatagram::head(self.header, self.packet_number);
+            tagged[..head.len()].copy_from_slice(&head);
+            let covered =
+                if self.is_client { tagged } else { covered_towards_client(tagged, scratch) };
+            tag.copy_from_slice(&self.outgoing.short_tag(self.packet_number, covered));
+            self.packet_number += 1;
+            Transmit { socket, to: self.address, from: self.local_ip, range }
+        });
+    }
+
+    pub fn open<'a>(
+        &mut self,
+        datagram: &'a [u8],
+        scratch: &mut Vec<u8>,
+    ) -> Result<Opened<'a>, DropReason> {
+        let datagram = TrunkDatagram::parse(datagram)?;
+        let number = datagram.expand_number(self.replay_window.counters().next);
+        let is_duplicate = !self.replay_window.is_fresh(number);
+        if is_duplicate && !(self.is_client && self.replay_window.covers(number)) {
+            return Err(DropReason::Replayed);
+        }
+        let TrunkDatagram { records, tagged, tag, .. } = datagram;
+        let covered = if self.is_client { covered_towards_client(tagged, scratch) } else { tagged };
+        if self.wrong_tags >= MAX_GUESSES || !self.incoming.verifies(number, covered, tag) {
+            self.wrong_tags = self.wrong_tags.saturating_add(1);
+            return Err(DropReason::Forged);
+        }
+        if !is_duplicate {
+            self.replay_window.record(number);
+        }
+        Ok(Opened { records, is_duplicate })
+    }
+
+    /// Whether it should be replaced, because somebody is guessing at its tags.
+    pub fn has_had_many_guesses(&self) -> bool {
+        self.wrong_tags >= MANY_GUESSES
+    }
+
+    /// See [`ReplayWindow::settle`].
+    pub fn settle(&mut self) {
+        self.replay_window.settle();
+    }
+
+    pub fn counters(&self) -> LossCounters {
+        self.replay_window.counters()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_wire::format::Kind;
+    use hawser_wire::{ConnectionId, Console, Rate, Role};
+
+    use super::*;
+
+    #[test]
+    fn keys_that_have_had_the_most_guesses_open_nothing() {
+        let claims = TokenClaims::new(ConnectionId(1), Role::Initiator, Rate(1), 1);
+        let (shared, cookie) = (Secret::new([1; 32]), Cookie::default());
+        let opening = Opening { shared, claims, client_key: [2; 32], cookie, path: 0 };
+        let (address, mut outbox) = (([192, 0, 2, 1], 1).into(), Outbox::default());
+        let mut client = Link::of_client(&opening, address);
+        let head = RecordHead::new(Kind::Status, Console::FIRST, 1);
+        client.send(head, 1_400, &mut outbox, |out| out.push(1));
+        client.seal(0, false, &mut outbox);
+        let (_, datagram) = outbox.iter().next().unwrap();
+        let opens = [MAX_GUESSES - 1, MAX_GUESSES].map(|wrong_tags| {
+            let mut server = Link { wrong_tags, ..Link::of_server(&opening, address, None) };
+            server.open(datagram, &mut Vec::new()).is_ok()
+        });
+        assert_eq!(opens, [true, false]);
+    }
+}

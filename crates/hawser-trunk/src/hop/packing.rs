@@ -1,0 +1,291 @@
+//! Packs a trunk's records into datagrams that the kernel can send in one call.
+//!
+//! A send costs far more than its bytes. UDP segmentation offload (GSO) sends a *run* of datagrams in one
+//! call, if all but the last have the same size. So short records share datagrams, datagrams are padded to
+//! the size of the longest, and the short ones go last. `journal/trunks.md` has the measurements.
+//!
+//! A trunk with one connection is usually a radio, where bytes are dear. It pads only a few bytes.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+
+use hawser_wire::crypto::SHORT_TAG_LEN;
+use hawser_wire::format::Kind;
+use hawser_wire::format::trunk::{HEAD_LEN, RecordHead};
+use hawser_wire::{Layout, Outbox, Transmit};
+
+/// The most padding in a trunk with one connection. A repair is up to this much longer than a source.
+const LONE_PADDING: usize = 16;
+/// Records of this many bytes make a datagram of 1,232, which fits the least MTU of IPv6.
+const SAFE_ROOM: usize = 1_232 - HEAD_LEN - SHORT_TAG_LEN;
+/// An MTU with this much room is no default, so the operator has said that the hop passes jumbo frames.
+const JUMBO_ROOM: usize = 2_500;
+/// A short record looks for room in so many of the last datagrams.
+const SEARCHED_DATAGRAMS: usize = 16;
+
+/// The records that wait for their datagrams. Each lies in the outbox with space before and after it, so
+/// that most need not be copied again.
+#[derive(Default)]
+pub struct Packer {
+    records: Vec<Waiting>,
+    /// The most bytes of records that a datagram holds.
+    room: usize,
+}
+
+struct Waiting {
+    /// Its head and its body, in the outbox.
+    range: Range<usize>,
+    head: RecordHead,
+    /// The next record of the same datagram.
+    next: Option<usize>,
+}
+
+impl Packer {
+    pub fn is_empty(&self) -> bool {
+        self.records.is_empty()
+    }
+
+    /// Adds a record, unless the body that `write` appends is empty. Returns the body's length.
+    pub fn push(
+        &mut self,
+        head: RecordHead,
+        room: usize,
+        outbox: &mut Outbox,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> usize {
+        let bytes = &mut outbox.bytes;
+        let start = bytes.len() + HEAD_LEN;
+        bytes.extend([0; HEAD_LEN + RecordHead::LEN]);
+        write(bytes);
+        let (end, len) = (bytes.len(), bytes.len() - start - RecordHead::LEN);
+        if len > 0 {
+            bytes[start..][..RecordHead::LEN].copy_from_slice(&head.bytes(len));
+            bytes.extend([0; LONE_PADDING + SHORT_TAG_LEN]);
+            self.room = if self.is_empty() { room } else { self.room.min(room) };
+            self.records.push(Waiting { range: start..end, head, next: None });
+        }
+        len
+    }
+
+    /// Moves the records into datagrams. `seal` gets each datagram with its place in the outbox and a
+    /// scratch buffer, and writes its head and its tag.
+    ///
+    /// On the way to a relay it `keeps_sources_first`, although a short source then costs a second run. The
+    /// relay would keep a repair that overtook its source, and with it symbols that are too old.
+    pub fn pack(
+        &mut self,
+        is_shared: bool,
+        keeps_sources_first: bool,
+        outbox: &mut Outbox,
+        mut seal: impl FnMut(&mut [u8], Range<usize>, &mut Vec<u8>) -> Transmit,
+    ) {
+        let Outbox { bytes, transmits, layouts, scratch } = outbox;
+        self.fill(is_shared, layouts);
+        let size = arrange(is_shared, keeps_sources_first, self.room, layouts);
+        for layout in layouts.drain(..) {
+            let range =
+                self.assemble(layout, if layout.is_padded { size } else { layout.len }, bytes);
+            transmits.push(seal(&mut bytes[range.clone()], range, scratch));
+        }
+        self.records.clear();
+    }
+
+    /// Gives each record the first datagram that has room for it.
+    fn fill(&mut self, is_shared: bool, layouts: &mut Vec<Layout>) {
+        let may_share = self.records.iter().filter(|record| !record.head.alone);
+        let longest = may_share.map(|record| record.range.len()).max().unwrap_or_default();
+        // A datagram that grew past the longest record would cost padding in all the others. And only a
+        // lost record shows the ends that the path's MTU is less than was configured.
+        let has_jumbo_frames = is_shared && self.room >= JUMBO_ROOM;
+        let room = if has_jumbo_frames { self.room } else { longest.max(SAFE_ROOM).min(self.room) };
+        // A stream of small messages needs its sources and its repairs to be lost independently.
+        let data_may_share = is_shared || longest >= room;
+        for index in 0..self.records.len() {
+            let Waiting { ref range, head, .. } = self.records[index];
+            let (len, has_data, alone) = (range.len(), head.kind.has_symbols(), head.alone);
+            let has_source = head.kind == Kind::Source;
+            let fits = |it: &&mut Layout| {
+                !it.alone && it.len + len <= room && (data_may_share || !(has_data && it.has_data))
+            };
+            let searched =
+                if alone || len + RecordHead::LEN > room { 0 } else { SEARCHED_DATAGRAMS };
+            let from = layouts.len().saturating_sub(searched);
+            match layouts[from..].iter_mut().find(fits) {
+                Some(layout) => {
+                    self.records[std::mem::replace(&mut layout.last, index)].next = Some(index);
+                    (layout.len, layout.has_data) = (layout.len + len, layout.has_data | has_data);
+                    layout.has_source |= has_source;
+                }
+                None => layouts.push(Layout {
+                    first: index,
+                    last: index,
+                    len,
+                    has_data,
+                    has_source,
+                    alone,
+                    is_padded: false,
+                }),
+            }
+        }
+    }
+
+    /// Puts a datagram's records together, padded to `size`. Returns the place of the whole datagram.
+    fn assemble(&self, layout: Layout, size: usize, bytes: &mut Vec<u8>) -> Range<usize> {
+        let len = HEAD_LEN + size + SHORT_TAG_LEN;
+        if layout.first == layout.last && size - layout.len <= LONE_PADDING {
+            let start = self.records[layout.first].range.start - HEAD_LEN;
+            return start..start + len;
+        }
+        let (start, mut next) = (bytes.len(), Some(layout.first));
+        bytes.extend([0; HEAD_LEN]);
+        while let Some(record) = next.map(|index| &self.records[index]) {
+            bytes.extend_from_within(record.range.clone());
+            next = record.next;
+        }
+        bytes.resize(start + len, 0);
+        start..start + len
+    }
+}
+
+/// Orders the datagrams for the fewest sends. Marks those that are padded, and returns their size.
+fn arrange(
+    is_shared: bool,
+    keeps_sources_first: bool,
+    room: usize,
+    layouts: &mut [Layout],
+) -> usize {
+    // `room` is the least of all the connections, so a record of one with a larger MTU may exceed it.
+    let may_pad = |it: &&Layout| !it.alone && it.len <= room;
+    let size = layouts.iter().filter(may_pad).map(|layout| layout.len).max().unwrap_or_default();
+    let is_in_run = |it: &Layout| may_pad(&it) && (is_shared || it.len + LONE_PADDING >= size);
+    let count = layouts.iter().filter(|layout| is_in_run(layout)).count();
+    // A path that is too thin for a run keeps its order, in which urgent packets come first.
+    if count < 2 {
+        return size;
+    }
+    let sources_first =
+        keeps_sources_first && layouts.iter().any(|it| it.has_source && !is_in_run(it));
+    layouts.sort_by_key(|it| {
+        (sources_first && !it.has_source, (!is_in_run(it)).then_some(Reverse(it.len)))
+    });
+    if let [others @ .., _] = layouts {
+        others.iter_mut().for_each(|it| it.is_padded = is_in_run(it));
+    }
+    // With one byte more, the last datagram is always shorter and ends the run. The next trunk may go to
+    // the same address, but to another thread there, and the kernel steers a run as a whole.
+    if is_shared { (size + 1).min(room) } else { size }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_wire::Console;
+    use hawser_wire::format::trunk::TrunkDatagram;
+
+    use super::*;
+
+    /// The bytes of records that fit an MTU of 1,400 over IPv4.
+    const ROOM: usize = 1_356;
+
+    /// Each datagram's length without its head and tag, and the lengths of the bodies in it.
+    fn pack(
+        is_shared: bool,
+        room: usize,
+        bodies: &[(Kind, usize, bool)],
+    ) -> Vec<(usize, Vec<usize>)> {
+        let (mut packer, mut outbox) = (Packer::default(), Outbox::default());
+        for &(kind, len, alone) in bodies {
+            let head = RecordHead { alone, ..RecordHead::new(kind, Console::default(), 0) };
+            packer.push(head, room, &mut outbox, |out| out.resize(out.len() + len, len as u8));
+        }
+        let to = ([192, 0, 2, 1], 1).into();
+        packer.pack(is_shared, true, &mut outbox, |_, range, _| Transmit {
+            socket: 0,
+            to,
+            from: None,
+            range,
+        });
+        let read = |(_, datagram): (_, &[u8])| {
+            let records = TrunkDatagram::parse(datagram).unwrap().records;
+            assert!(
+                records.clone().all(|it| it.body.iter().all(|&byte| byte == it.body.len() as u8))
+            );
+            (datagram.len() - HEAD_LEN - SHORT_TAG_LEN, records.map(|it| it.body.len()).collect())
+        };
+        outbox.iter().map(read).collect()
+    }
+
+    fn data(lens: &[usize]) -> Vec<(Kind, usize, bool)> {
+        lens.iter().map(|&len| (Kind::Source, len, false)).collect()
+    }
+
+    #[test]
+    fn a_frame_to_a_crane_is_one_run_with_its_short_records_last() {
+        let packed = pack(false, ROOM, &data(&[100, 1_245, 1_245, 500, 1_249]));
+        let full = |len| (1_253, vec![len]);
+        assert_eq!(packed, [full(1_245), full(1_245), full(1_249), (608, vec![100, 500])]);
+    }
+
+    #[test]
+    fn repairs_do_not_overtake_a_short_source() {
+        let bodies = [&data(&[1_245, 500])[..], &[(Kind::Repair, 1_249, false); 2]].concat();
+        let order = pack(false, ROOM, &bodies).into_iter().flat_map(|(_, lens)| lens);
+        assert_eq!(Vec::from_iter(order), [1_245, 500, 1_249, 1_249]);
+    }
+
+    #[test]
+    fn a_shared_trunk_has_one_size_and_its_last_datagram_ends_the_run() {
+        let packed = pack(true, ROOM, &data(&[1_245, 900, 700, 100, 1_245]));
+        let sizes = Vec::from_iter(packed.iter().map(|(size, _)| *size));
+        assert_eq!((sizes, &packed[1].1), (vec![1_250, 1_250, 1_250, 1_249], &vec![900, 100]));
+    }
+
+    /// If the first connection's MTU is wrong, only its own records may be lost.
+    #[test]
+    fn a_jumbo_record_does_not_pad_the_others_beyond_their_mtu() {
+        let (mut packer, mut outbox) = (Packer::default(), Outbox::default());
+        for (member, room, len) in [(0, 8_956, 8_000), (1, ROOM, 1_245), (2, ROOM, 1_245)] {
+            let head = RecordHead::new(Kind::Source, Console::default(), member);
+            packer.push(head, room, &mut outbox, |out| out.resize(out.len() + len, 1));
+        }
+        let to = ([192, 0, 2, 1], 1).into();
+        packer.pack(true, true, &mut outbox, |_, range, _| Transmit {
+            socket: 0,
+            to,
+            from: None,
+            range,
+        });
+        let sizes = outbox.iter().map(|(_, datagram)| datagram.len() - HEAD_LEN - SHORT_TAG_LEN);
+        assert_eq!(sizes.filter(|&size| size > ROOM).count(), 1);
+    }
+
+    #[test]
+    fn small_sources_on_a_radio_share_only_with_control_packets() {
+        let bodies = [&[(Kind::Control, 200, false)], &data(&[100, 100])[..]].concat();
+        assert_eq!(pack(false, ROOM, &bodies), [(308, vec![200, 100]), (104, vec![100])]);
+    }
+
+    #[test]
+    fn every_record_is_sent_once_within_the_mtu_and_one_that_is_alone_is_not_padded() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..2_000 {
+            let (is_shared, room) = (rng.bool(), [532, ROOM, 8_956][rng.usize(..3)]);
+            let longest = rng.usize(1..=room - RecordHead::LEN);
+            let count = rng.usize(..100);
+            let mut draw = |_| {
+                let len = if rng.bool() { longest } else { rng.usize(1..=longest) };
+                ([Kind::Control, Kind::Source][rng.usize(..2)], len, rng.u8(..10) == 0)
+            };
+            let bodies = Vec::from_iter((0..count).map(&mut draw));
+            let mut packed = pack(is_shared, room, &bodies);
+            assert!(packed.iter().all(|(size, _)| *size <= room));
+            for &(_, len, _) in bodies.iter().filter(|(.., alone)| *alone) {
+                let own = packed.iter().position(|it| *it == (len + RecordHead::LEN, vec![len]));
+                packed.remove(own.expect("it has a datagram of its own"));
+            }
+            let mut sent = Vec::from_iter(packed.into_iter().flat_map(|(_, lens)| lens));
+            let mut others = Vec::from_iter(bodies.iter().filter(|it| !it.2).map(|it| it.1));
+            [&mut sent, &mut others].into_iter().for_each(|lens| lens.sort_unstable());
+            assert_eq!(sent, others);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Admission control: how many connections a relay forwards, against its configured limits.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use hawser_wire::{Rate, Time, TimeDelta};
+
+use super::overload::Overload;
+use crate::{Recode, RelayConfig};
+
+/// A connection that has sent nothing for this long uses the relay only as a standby.
+pub const IDLE_AFTER: TimeDelta = TimeDelta::from_millis(500);
+
+pub struct Admission {
+    pub draining: bool,
+    pub overload: Overload,
+    /// The relay makes the sparse repairs that it is asked for.
+    pub repairs: bool,
+    max_connections: usize,
+    max_rate: Option<Rate>,
+    /// The threads of a relay share this and nothing else. A thread gets whole groups, so an even part of
+    /// the limits would refuse connections while the relay has room. No packet of an active connection
+    /// takes the lock.
+    totals: Arc<Mutex<Totals>>,
+}
+
+/// The totals of the active connections.
+#[derive(Default)]
+struct Totals {
+    connections: usize,
+    /// The sum of the reserved rates, in bits per second.
+    rate: u128,
+}
+
+/// The capacity that one active connection holds.
+pub struct Reservation {
+    rate: Rate,
+    last_used: Time,
+}
+
+impl Admission {
+    pub fn new(config: &RelayConfig) -> Self {
+        let RelayConfig { max_connections, max_rate, recode, .. } = *config;
+        let (repairs, (overload, totals)) = (recode == Recode::Fitted, Default::default());
+        Self { draining: false, overload, repairs, max_connections, max_rate, totals }
+    }
+
+    pub fn share_totals_with(&mut self, other: &Self) {
+        self.totals = other.totals.clone();
+    }
+
+    /// Changes the limits. Connections that are active stay so.
+    pub fn set_limits(&mut self, config: &RelayConfig) {
+        (self.max_connections, self.max_rate) = (config.max_connections, config.max_rate);
+        self.repairs = config.recode == Recode::Fitted;
+    }
+
+    /// Whether another connection of this rate may become active.
+    pub fn has_room(&self, rate: Rate) -> bool {
+        self.fits(&self.totals(), rate)
+    }
+
+    fn fits(&self, totals: &Totals, rate: Rate) -> bool {
+        !self.draining
+            && totals.connections < self.max_connections
+            && self.max_rate.is_none_or(|max| totals.rate + u128::from(rate.0) <= max.0.into())
+    }
+
+    /// Makes a reservation if there is room.
+    pub fn reserve(&self, now: Time, rate: Rate) -> Option<Reservation> {
+        let mut totals = self.totals();
+        self.fits(&totals, rate).then(|| {
+            totals.connections += 1;
+            totals.rate += u128::from(rate.0);
+            Reservation { rate, last_used: now }
+        })
+    }
+
+    pub fn release(&self, reservation: Reservation) {
+        let mut totals = self.totals();
+        totals.connections -= 1;
+        totals.rate -= u128::from(reservation.rate.0);
+    }
+
+    fn totals(&self) -> MutexGuard<'_, Totals> {
+        self.totals.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Reservation {
+    pub fn renew(&mut self, now: Time) {
+        self.last_used = now;
+    }
+
+    /// `allowance` is how much longer its initiator may be silent, because it is idle.
+    pub fn has_lapsed(&self, now: Time, allowance: TimeDelta) -> bool {
+        now - self.last_used > IDLE_AFTER + allowance
+    }
+}

@@ -1,0 +1,93 @@
+//! The sparse repairs that a relay makes for one stream, in place of its sender.
+
+use std::ops::Range;
+
+use hawser_schedule::interleaving::{EncodingWindow, SparseRepairs, Symbol, UsualLength};
+use hawser_wire::{Time, TimeDelta};
+
+/// The least transit time rises by one part in this many of the time that passes. That follows any clock's
+/// drift, and a longer route within seconds.
+const TRANSIT_RISE: u64 = 1_000;
+
+#[derive(Default)]
+pub struct SparseSchedule {
+    repairs: SparseRepairs,
+    window: EncodingWindow,
+    usual_len: UsualLength,
+    /// The least recent difference between an arrival and its symbol's timestamp, in wrapping microseconds,
+    /// and when it last rose. The two clocks are unrelated, so only a change in it has a meaning.
+    least_transit: (u32, Time),
+}
+
+impl SparseSchedule {
+    /// Queues a source that has the timestamp `stamp`, for `ratio` repairs for each source.
+    pub fn push(
+        &mut self,
+        arrived: Time,
+        (number, stamp, len): (u64, u32, usize),
+        ratio: f64,
+        window: EncodingWindow,
+    ) {
+        self.window = window;
+        let sent_at = arrived - self.wait(arrived, stamp);
+        self.repairs.expire(arrived - window.duration, 0);
+        if !self.usual_len.is_small(len) {
+            self.repairs.push(Symbol { number, sent_at }, ratio, window);
+        }
+    }
+
+    /// How much longer a source took to get here than the quickest recent one. The end of a large frame
+    /// has waited in the sender's queue, and has that much less time left.
+    fn wait(&mut self, arrived: Time, stamp: u32) -> TimeDelta {
+        let transit = ((arrived.as_nanos() / 1_000) as u32).wrapping_sub(stamp);
+        let (least, since) = &mut self.least_transit;
+        let rise = (arrived - *since).as_micros() / TRANSIT_RISE;
+        (*least, *since) =
+            (least.wrapping_add(rise as u32), *since + TimeDelta::from_micros(rise * TRANSIT_RISE));
+        let wait = TimeDelta::from_micros(transit.wrapping_sub(*least).into());
+        if wait <= self.window.duration * 2 {
+            return wait;
+        }
+        // It is the first, or quicker than any before it, or the sender's clock has jumped.
+        *least = transit;
+        TimeDelta::ZERO
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        self.repairs.due(self.window)
+    }
+
+    /// Whether a repair may leave now, together with other packets.
+    pub fn is_nearly_due(&self, now: Time) -> bool {
+        self.due().is_some_and(|due| due <= now + self.window.batching)
+    }
+
+    /// Moves the symbols of a repair that is nearly due into `runs`. Returns whether there was one. It would
+    /// wait for `backlog` on the next hop.
+    pub fn pop(&mut self, now: Time, backlog: TimeDelta, runs: &mut Vec<Range<u64>>) -> bool {
+        self.repairs.expire(now + backlog - self.window.duration, 0);
+        self.repairs.pop(now + self.window.batching, self.window, runs)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_source_that_waited_at_its_sender_is_repeated_sooner_whatever_the_senders_clock() {
+        let ms = TimeDelta::from_millis;
+        let window = EncodingWindow::with_last_chance(ms(100), TimeDelta::ZERO);
+        for first_stamp in [0, 123_456_789, u32::MAX - 150_000] {
+            let (mut schedule, start) = (SparseSchedule::default(), Time::default() + ms(5_000));
+            let mut due = |number, arrived, sent: u32| {
+                let source = (number, first_stamp.wrapping_add(sent * 1_000), 1_000);
+                schedule.push(start + ms(arrived), source, 1.0, window);
+                let due = schedule.due().unwrap();
+                assert!(schedule.pop(due, TimeDelta::ZERO, &mut Vec::new()));
+                (due - start + ms(1) / 2).as_micros() / 1_000
+            };
+            assert_eq!([due(0, 0, 0), due(1, 230, 200), due(2, 400, 400)], [95, 295, 495]);
+        }
+    }
+}

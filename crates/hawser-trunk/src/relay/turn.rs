@@ -1,0 +1,293 @@
+//! One turn of a relay, in which no connection may take more than its slice of the thread.
+//!
+//! A relay has no clock, and sends for all connections together. So it counts the time that each
+//! connection costs, and does not measure it.
+
+use hawser_wire::format::trunk::{Record, RecordHead, TrunkDatagram};
+use hawser_wire::format::{DatagramType, Header, Kind};
+use hawser_wire::{ConnectionId, DropReason, Outbox, Received, Time, TimeDelta};
+
+use super::initials::Waiting;
+use super::overload::Demand;
+use super::{Backlog, Origin, Relay};
+use crate::fair_queue::{SLICE, TinyRecords};
+
+/// The time that a connection is charged for a record, and for one that may take a send of its own because
+/// its size differs from the last one's.
+const RECORD_TIME: TimeDelta = TimeDelta::from_nanos(400);
+const SEND_TIME: TimeDelta = TimeDelta::from_micros(3);
+/// Records whose sizes differ by no more than this are padded to one size.
+const SAME_SIZE_WITHIN: usize = 16;
+/// The time of checking a token, and of the key exchange for a new trunk.
+const TOKEN_TIME: TimeDelta = TimeDelta::from_micros(1);
+const KEY_EXCHANGE_TIME: TimeDelta = TimeDelta::from_micros(60);
+/// If so many connections are deferred, it is the thread that is behind, and not one costly connection.
+const MANY_DEFERRED: usize = 8;
+/// A relay's sockets all have this number.
+const SOCKET: usize = 0;
+
+impl Relay {
+    /// Says how long the next batch has waited, and what waits behind it. Returns whether the relay is late,
+    /// and so does not recode the batch.
+    pub fn begin_batch(&mut self, now: Time, mut backlog: Backlog) -> bool {
+        if self.has_many_deferred() {
+            (backlog.waited, backlog.has_more) = (backlog.waited.max(self.deferred_wait), true);
+        }
+        self.admission.overload.note_batch(now, backlog);
+        self.admission.overload.is_late()
+    }
+
+    /// Says how long the turn that has just ended took, with its reading and sending.
+    pub fn note_busy_time(&mut self, now: Time, busy: TimeDelta) {
+        self.admission.overload.note_turn(now, busy);
+    }
+
+    fn has_many_deferred(&self) -> bool {
+        self.fair_queue.deferred_count() >= MANY_DEFERRED
+    }
+
+    /// Answers or forwards what a datagram holds. If any of it is dropped, returns the first reason. All are
+    /// counted in [`drops`](Self::drops).
+    pub fn handle_datagram(
+        &mut self,
+        now: Time,
+        received: Received<'_>,
+        outbox: &mut Outbox,
+    ) -> Result<(), DropReason> {
+        let Received { envelope, bytes } = received;
+        let header = Header::parse(bytes).inspect_err(|&reason| self.count(Err(reason)))?;
+        let opened = match header.kind {
+            DatagramType::Initial | DatagramType::InitialWithCookie => {
+                return self.offer_initial(now, header, received, outbox);
+            }
+            DatagramType::Trunk if self.refuses_all(now, header, bytes) => {
+                Err(DropReason::Overloaded)
+            }
+            DatagramType::Trunk => self.server.open(now, header, received, &mut outbox.scratch),
+            DatagramType::CookieReply | DatagramType::WrongVersion => Err(DropReason::Malformed),
+        };
+        let (trunk, records) = opened.inspect_err(|&reason| self.count(Err(reason)))?;
+        let (path, author) = (header.path as u8, header.towards.peer());
+        let origin = Origin { trunk, path, author, arrived: envelope.arrived };
+        let mut tiny = TinyRecords::default();
+        let outcomes = records.map(|Record { head, body }| {
+            let head = RecordHead { congested: envelope.congested, ..head };
+            let connection = header.connection.group().connection(head.member);
+            // A record can name any member. Until that is proved, its cost is the trunk's opener's.
+            let is_attached = self.server.is_attached(trunk, head.member);
+            let payer = if is_attached { connection } else { header.connection };
+            if tiny.drops(payer.member(), body) {
+                self.drops.overflowed += 1;
+                self.admission.overload.count(Demand::Excess);
+                return Ok(());
+            }
+            if self.fair_queue.is_deferred(payer) {
+                tiny.note_queued(payer.member(), body);
+            }
+            self.offer(now, payer, origin, Record { head, body }, outbox)
+        });
+        outcomes.fold(Ok(()), Result::and)
+    }
+
+    /// Whether an overloaded relay can drop a datagram without checking its tag.
+    fn refuses_all(&self, now: Time, header: Header, datagram: &[u8]) -> bool {
+        let refuses = |record: Record<'_>| {
+            let connection = header.connection.group().connection(record.head.member);
+            self.refuses(
+                now,
+                (connection, header.path as u8),
+                (header.towards.peer(), None),
+                record,
+            )
+        };
+        self.admission.overload.refuses_any()
+            && TrunkDatagram::parse(datagram).is_ok_and(|mut it| it.records.all(refuses))
+    }
+
+    fn count(&mut self, outcome: Result<(), DropReason>) {
+        self.drops.count(outcome);
+        self.admission.overload.count(match outcome {
+            Ok(()) => Demand::Honest,
+            Err(DropReason::Stale) => Demand::Stale,
+            Err(DropReason::Overloaded) => Demand::Refused,
+            Err(_) => Demand::Excess,
+        });
+    }
+
+    /// Handles an Initial, or queues it if it is a known replay, or if its connection has had enough in this turn.
+    fn offer_initial(
+        &mut self,
+        now: Time,
+        header: Header,
+        received: Received<'_>,
+        outbox: &mut Outbox,
+    ) -> Result<(), DropReason> {
+        // Anyone can replay one.
+        self.admission.overload.count(Demand::Excess);
+        if self.server.is_replay(now, received.bytes) || self.initials.must_wait(header.connection)
+        {
+            let initial =
+                Waiting { header, envelope: received.envelope, bytes: received.bytes.into() };
+            self.drops.overflowed += self.initials.push(initial);
+            return Ok(());
+        }
+        let (outcome, time) = self.take_initial(now, header, received, outbox);
+        self.turn_time = self.turn_time + time;
+        // Anyone can invent connection ids, and they must not take up memory or another's time.
+        if time > TOKEN_TIME {
+            self.initials.charge(header.connection, time);
+        }
+        outcome
+    }
+
+    /// Returns the outcome, and the time that it took.
+    fn take_initial(
+        &mut self,
+        now: Time,
+        header: Header,
+        received: Received<'_>,
+        outbox: &mut Outbox,
+    ) -> (Result<(), DropReason>, TimeDelta) {
+        let trunks = self.server.opened;
+        let outcome = self.handle_initial(now, header, received, outbox);
+        self.drops.count(outcome);
+        let answer = SEND_TIME * u64::from(outcome.is_ok());
+        (outcome, TOKEN_TIME + answer + KEY_EXCHANGE_TIME * (self.server.opened - trunks))
+    }
+
+    /// Whether Initials wait, and the thread has time for them.
+    fn may_take_initials(&self) -> bool {
+        self.initials.is_busy() && !self.admission.overload.is_late()
+    }
+
+    /// Gives the Initials that wait one slice, all together.
+    fn take_waiting_initials(&mut self, now: Time, outbox: &mut Outbox) {
+        let mut used = TimeDelta::ZERO;
+        while used < SLICE
+            && self.may_take_initials()
+            && let Some(Waiting { header, envelope, bytes }) = self.initials.pop()
+        {
+            let received = Received { envelope, bytes: &bytes };
+            used = used + self.take_initial(now, header, received, outbox).1;
+        }
+    }
+
+    /// Handles a record, or queues it if the connection that pays for it is deferred.
+    fn offer(
+        &mut self,
+        now: Time,
+        payer: ConnectionId,
+        origin: Origin,
+        record: Record<'_>,
+        outbox: &mut Outbox,
+    ) -> Result<(), DropReason> {
+        if self.fair_queue.is_deferred(payer) {
+            // A standby's records must not push out the controller's, or wait in front of them.
+            let entry = self.entries.get(&(payer, origin.path));
+            let is_standby = entry.and_then(|it| Some(it.is_standby(it.author_in(origin.trunk)?)));
+            let queue = usize::from(is_standby != Some(false));
+            self.drops.overflowed +=
+                self.fair_queue.push(payer, queue, (origin, record.head), record.body);
+            let demand = if self.has_many_deferred() { Demand::Honest } else { Demand::Excess };
+            self.admission.overload.count(demand);
+            return Ok(());
+        }
+        let (outcome, time) = self.handle(now, payer, origin, record, outbox);
+        self.turn_time = self.turn_time + time;
+        self.count(outcome);
+        outcome
+    }
+
+    /// Returns the outcome, and the time that `payer` was charged.
+    fn handle(
+        &mut self,
+        now: Time,
+        payer: ConnectionId,
+        origin: Origin,
+        record @ Record { head, body }: Record<'_>,
+        outbox: &mut Outbox,
+    ) -> (Result<(), DropReason>, TimeDelta) {
+        // A connection's recoded packets are made while its buffer is still in the cache.
+        if self.due.first().is_some_and(|&(other, _)| other != payer) {
+            self.recode_and_charge(now, outbox);
+        }
+        let (work, connection) = (self.stats.work, payer.group().connection(head.member));
+        let last_len = std::mem::replace(&mut self.last_len, body.len());
+        let ends_run = head.alone || last_len.abs_diff(body.len()) > SAME_SIZE_WITHIN;
+        let time = if ends_run { SEND_TIME } else { RECORD_TIME };
+        let time = time + TOKEN_TIME * u64::from(head.kind == Kind::Attach);
+        let outcome = self.handle_record(now, connection, origin, record, outbox);
+        let time = time + TimeDelta::from_nanos(self.stats.work.0 - work.0);
+        self.fair_queue.charge(payer, time);
+        (outcome, time)
+    }
+
+    /// Makes the recoded packets that are due, and returns the time that their connection was charged.
+    fn recode_and_charge(&mut self, now: Time, outbox: &mut Outbox) -> TimeDelta {
+        let Some(&(connection, _)) = self.due.first() else { return TimeDelta::ZERO };
+        let (work, recoded) = (self.stats.work, self.stats.recoded);
+        self.recode(now, outbox);
+        let time = TimeDelta::from_nanos(self.stats.work.0 - work.0)
+            + RECORD_TIME * (self.stats.recoded - recoded);
+        self.fair_queue.charge(connection, time);
+        time
+    }
+
+    /// Adds the recoded packets that are due, and makes datagrams of all that the relay has written. Until
+    /// then, `outbox` must be neither sent nor cleared.
+    pub fn poll_transmit(&mut self, now: Time, outbox: &mut Outbox) {
+        self.recode_and_charge(now, outbox);
+        self.server.seal(SOCKET, outbox);
+    }
+
+    /// Gives deferred connections a slice each, writes the sparse repairs that are due, does what
+    /// [`poll_transmit`](Self::poll_transmit) does, and starts the next turn.
+    ///
+    /// The slices take as long as the rest of the turn did. A stall defers many honest connections together,
+    /// and at one slice in a turn they would never catch up.
+    pub fn end_turn(&mut self, now: Time, outbox: &mut Outbox) {
+        let (allowed, mut used) = (std::mem::take(&mut self.turn_time), TimeDelta::ZERO);
+        for _ in 0..self.fair_queue.deferred_count() {
+            let Some(payer) = self.fair_queue.next_connection() else { break };
+            used = used + self.give_slice(now, payer, outbox);
+            if used >= allowed {
+                break;
+            }
+        }
+        self.take_waiting_initials(now, outbox);
+        self.announce_refusals(now, outbox);
+        self.wake_for_drain(now, outbox);
+        self.recode_and_charge(now, outbox);
+        while self.poll_timer(now) {
+            self.recode_and_charge(now, outbox);
+        }
+        self.poll_transmit(now, outbox);
+        self.fair_queue.begin_turn();
+        self.initials.begin_turn();
+    }
+
+    /// Returns the time that it took.
+    fn give_slice(&mut self, now: Time, payer: ConnectionId, outbox: &mut Outbox) -> TimeDelta {
+        let mut used = TimeDelta::ZERO;
+        while used < SLICE
+            && let Some(((origin, head), bytes)) = self.fair_queue.pop(payer)
+        {
+            self.deferred_wait = now - origin.arrived;
+            let (outcome, time) =
+                self.handle(now, payer, origin, Record { head, body: &bytes }, outbox);
+            self.fair_queue.recycle(bytes);
+            self.drops.count(outcome);
+            used = used + time;
+        }
+        used = used + self.recode_and_charge(now, outbox);
+        if used < SLICE {
+            self.fair_queue.remove_if_empty(payer);
+        }
+        used
+    }
+
+    /// Whether a connection is deferred, or an Initial waits. The next turn should then begin at once.
+    pub fn is_behind(&self) -> bool {
+        self.fair_queue.is_busy() || self.may_take_initials()
+    }
+}

@@ -1,0 +1,254 @@
+//! The messages of the end-to-end handshake. The parsers take a body without its outer MAC.
+//!
+//! ```text
+//! Initiation  generation:4  current session:8  intent:1  term:4    noise( e, es, ss, Offer )  mac:16
+//! Response    initiation id:8  generation:4  term:4  controller:1  noise( e, ee, se, Offer )  mac:16
+//! Busy        initiation id:8  generation:4  term:4  controller:1                             mac:16
+//! Wait        initiation id:8  generation:4  0:4     254:1         unheard:1  challenge:8     mac:16
+//! ```
+
+use super::packet::{SessionId, max_symbol};
+use super::{Reader, duration_bytes, write_field};
+use crate::{Console, ConsoleSet, DropReason, MTU_RANGE, Rate, TimeDelta};
+
+/// The types of an offer's fields.
+const CLOCK_ERROR: u8 = 1;
+const PATH: u8 = 2;
+/// In the place of the controller, it marks a Wait.
+const WAIT: u8 = 254;
+
+/// Numbers the times for which one console has had control. Zero is none.
+///
+/// Terms are serial numbers (RFC 1982), so no clock and no console can use them up. `Ord` is not their order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Term(pub u32);
+
+impl Term {
+    #[doc(hidden)]
+    pub const NONE: Self = Self(0);
+
+    /// The low 32 bits.
+    #[doc(hidden)]
+    pub fn wrapping(value: u64) -> Self {
+        Self(value as u32)
+    }
+
+    /// The term after this one.
+    pub fn next(self) -> Self {
+        Self(self.0.wrapping_add(1).max(1))
+    }
+
+    #[doc(hidden)]
+    pub fn is_after(self, other: Self) -> bool {
+        self != Self::NONE && (other == Self::NONE || self.0.wrapping_sub(other.0) as i32 > 0)
+    }
+
+    #[doc(hidden)]
+    pub fn later(self, other: Self) -> Self {
+        if other.is_after(self) { other } else { self }
+    }
+}
+
+/// Why a console sends an initiation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Intent {
+    /// It is in control as far as it knows, or it has just started and is no standby.
+    #[default]
+    Resume = 0,
+    /// It would take over from a controller that has fallen silent.
+    StandBy = 1,
+    /// It has been commanded to take control.
+    Take = 2,
+    /// It only asks who is in control.
+    Watch = 3,
+}
+
+/// What a console asks for. The term is the one in which it had control, or else the last that it was told.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Request {
+    pub intent: Intent,
+    pub term: Term,
+}
+
+/// Who is in control: now in a Busy reply, and in a Response if its session starts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ControlState {
+    /// It rises at each change of controller.
+    pub term: Term,
+    /// There is none after a release, and before the first console.
+    pub controller: Option<Console>,
+}
+
+/// Why a crane cannot tell a console yet who is in control.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wait {
+    /// Its disk may be old, and it has not heard these consoles. It believes only an Initiation that has the
+    /// challenge as its `current`, since any other may be from before its start.
+    Unheard { consoles: ConsoleSet, challenge: SessionId },
+    /// Its disk has not taken the change that this console has asked for.
+    NotSaved,
+}
+
+/// A handshake initiation. It may be a replay of an old one.
+#[derive(Clone, Copy)]
+pub struct Initiation<'a> {
+    pub generation: u32,
+    /// The initiator's session, or else the challenge of a [`Wait`], or zero.
+    pub current: SessionId,
+    pub request: Request,
+    /// The first bytes of the ephemeral key, which are the same in every retransmission.
+    pub id: [u8; 8],
+    /// The fields before the Noise message as they were sent, for the Noise prologue.
+    pub head: &'a [u8],
+    /// The Noise message.
+    pub message: &'a [u8],
+}
+
+impl<'a> Initiation<'a> {
+    /// Length of the fields before the Noise message.
+    pub const HEAD_LEN: usize = 17;
+
+    /// The fields before the Noise message.
+    pub fn head_bytes(generation: u32, current: Option<SessionId>, request: Request) -> Vec<u8> {
+        let current = current.map_or(0, |session| session.0);
+        [
+            &generation.to_be_bytes()[..],
+            &current.to_be_bytes(),
+            &[request.intent as u8],
+            &request.term.0.to_be_bytes(),
+        ]
+        .concat()
+    }
+
+    pub fn parse(signed: &'a [u8]) -> Result<Self, DropReason> {
+        let mut reader = Reader::new(signed);
+        let (generation, current) = (reader.u32()?, SessionId(reader.u64()?));
+        let intent = match reader.u8()? {
+            0 => Intent::Resume,
+            1 => Intent::StandBy,
+            2 => Intent::Take,
+            _ => Intent::Watch,
+        };
+        let request = Request { intent, term: Term(reader.u32()?) };
+        let message = reader.rest();
+        let id = Reader::new(message).array()?;
+        Ok(Self { generation, current, request, id, head: &signed[..Self::HEAD_LEN], message })
+    }
+}
+
+/// A handshake response, a Busy reply or a Wait.
+pub struct Response<'a> {
+    /// The id of the initiation that it answers.
+    pub id: [u8; 8],
+    /// The responder's generation.
+    pub generation: u32,
+    pub control: ControlState,
+    pub wait: Option<Wait>,
+    /// The Noise message. Only a response has one.
+    pub message: &'a [u8],
+}
+
+impl<'a> Response<'a> {
+    /// The fields before the Noise message.
+    pub fn head_bytes(id: [u8; 8], generation: u32, control: ControlState) -> Vec<u8> {
+        let controller = control.controller.map_or(u8::MAX, Console::number);
+        [&id[..], &generation.to_be_bytes(), &control.term.0.to_be_bytes(), &[controller]].concat()
+    }
+
+    /// A whole Wait.
+    pub fn wait_bytes(id: [u8; 8], generation: u32, wait: Wait) -> Vec<u8> {
+        let (unheard, challenge) = match wait {
+            Wait::Unheard { consoles, challenge } => (consoles.0, challenge.0),
+            Wait::NotSaved => (0, 0),
+        };
+        [&id[..], &generation.to_be_bytes(), &[0, 0, 0, 0, WAIT, unheard], &challenge.to_be_bytes()]
+            .concat()
+    }
+
+    pub fn parse(signed: &'a [u8]) -> Result<Self, DropReason> {
+        let mut reader = Reader::new(signed);
+        let (id, generation) = (reader.array()?, reader.u32()?);
+        let (term, controller) = (Term(reader.u32()?), reader.u8()?);
+        let control = ControlState { term, controller: Console::new(controller) };
+        if controller != WAIT {
+            return Ok(Self { id, generation, control, wait: None, message: reader.rest() });
+        }
+        let (consoles, challenge) = (ConsoleSet(reader.u8()?), SessionId(reader.u64()?));
+        let wait = if consoles.is_empty() {
+            Wait::NotSaved
+        } else {
+            Wait::Unheard { consoles, challenge }
+        };
+        Ok(Self { id, generation, control, wait: Some(wait), message: &[] })
+    }
+}
+
+/// One end's transport parameters or, after negotiation, the values that both ends use.
+#[derive(Clone, Debug)]
+pub struct Offer {
+    /// The claimed error of the wall clock. After negotiation, the sum of both ends' claims.
+    pub clock_error: Option<TimeDelta>,
+    pub paths: Vec<PathOffer>,
+}
+
+/// One path's part of an [`Offer`].
+#[derive(Clone, Copy, Debug)]
+pub struct PathOffer {
+    pub rate: Rate,
+    pub mtu: u16,
+}
+
+impl Offer {
+    /// The largest symbol size for the MTUs of all paths.
+    pub fn max_symbol(&self) -> usize {
+        max_symbol(self.paths.iter().map(|path| usize::from(path.mtu)).min().unwrap_or_default())
+    }
+
+    /// Restricts this offer to what the other end's offer also allows. A path that only this end
+    /// has keeps its values, and stays silent.
+    pub fn negotiate(mut self, theirs: &Self) -> Self {
+        self.clock_error = self.clock_error.zip(theirs.clock_error).map(|(a, b)| a + b);
+        for (path, their_path) in theirs.paths.iter().enumerate() {
+            if let Some(PathOffer { rate, .. }) = self.paths.get_mut(path) {
+                *rate = their_path.rate.min(*rate);
+            }
+            // Both ends must compute the same largest symbol size. So the MTU of a path that this
+            // end does not have limits all of this end's paths.
+            let concerned =
+                if path < self.paths.len() { path..path + 1 } else { 0..self.paths.len() };
+            for PathOffer { mtu, .. } in &mut self.paths[concerned] {
+                *mtu = their_path.mtu.clamp(*MTU_RANGE.start(), *mtu);
+            }
+        }
+        self
+    }
+
+    pub fn bytes(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        if let Some(error) = self.clock_error {
+            // Round up, so that encoding never makes the claim stronger.
+            let error = duration_bytes(error + TimeDelta::from_nanos(999));
+            write_field(CLOCK_ERROR, &mut out, |out| out.extend(error));
+        }
+        for PathOffer { rate, mtu } in &self.paths {
+            write_field(PATH, &mut out, |out| {
+                out.extend(rate.0.to_be_bytes());
+                out.extend(mtu.to_be_bytes());
+            });
+        }
+        out
+    }
+
+    pub fn parse(bytes: &[u8]) -> Result<Self, DropReason> {
+        let (mut reader, mut offer) =
+            (Reader::new(bytes), Self { clock_error: None, paths: Vec::new() });
+        while let Some((kind, mut value)) = reader.field()? {
+            match kind {
+                CLOCK_ERROR => offer.clock_error = Some(value.duration()?),
+                PATH => offer.paths.push(PathOffer { rate: Rate(value.u64()?), mtu: value.u16()? }),
+                _ => {}
+            }
+        }
+        Ok(offer)
+    }
+}

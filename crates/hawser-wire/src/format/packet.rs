@@ -1,0 +1,120 @@
+//! The packets of the path layer. Each is the body of a record in a trunk.
+//!
+//! ```text
+//! Control  session:2            packet number:8  sealed( frames )  tag:16
+//! Source   session:2  stream:1  packet number:2  symbol number:4  symbol  tag:8
+//! Repair   session:2  stream:1  packet number:2  equation                 tag:8
+//! Recoded  session:2  stream:1                   equation
+//! ```
+//!
+//! A repair with an empty equation is filler.
+
+use hawser_codec::expand;
+
+use super::{Kind, MAX_IP_OVERHEAD, Reader, split_tag, trunk};
+use crate::DropReason;
+use crate::crypto::SHORT_TAG_LEN;
+
+/// Bytes that the path layer adds to a source's number and symbol, or to a repair's equation.
+pub const DATA_OVERHEAD: usize = 5 + SHORT_TAG_LEN;
+
+/// Identifies one session of a connection. Both ends derive it from the handshake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SessionId(pub u64);
+
+/// The low two bytes of a [`SessionId`]. A relay uses it to keep sessions apart, and an end to
+/// select keys.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SessionTag(pub [u8; 2]);
+
+impl SessionTag {
+    pub fn of(session: SessionId) -> Self {
+        Self((session.0 as u16).to_be_bytes())
+    }
+}
+
+/// Identifies one epoch of one stream, among those that one end sends in one session. The numbers
+/// count up, and none is used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StreamNumber(pub u64);
+
+impl StreamNumber {
+    /// The byte that data packets carry. No two open streams of one end have the same.
+    pub fn tag(self) -> u8 {
+        self.0 as u8
+    }
+}
+
+/// A control packet, parsed but not decrypted.
+pub struct ControlPacket<'a> {
+    pub session: SessionTag,
+    pub packet_number: u64,
+    /// The encrypted frames and their tag.
+    pub sealed: &'a [u8],
+}
+
+impl<'a> ControlPacket<'a> {
+    pub fn parse(body: &'a [u8]) -> Result<Self, DropReason> {
+        let mut reader = Reader::new(body);
+        let (session, packet_number) = (SessionTag(reader.array()?), reader.u62()?);
+        Ok(Self { session, packet_number, sealed: reader.rest() })
+    }
+}
+
+/// A source or repair packet, parsed but not authenticated. This is all that a relay can see.
+pub struct DataPacket<'a> {
+    pub session: SessionTag,
+    pub stream: u8,
+    /// The low 16 bits.
+    pub packet_number: u16,
+    pub content: &'a [u8],
+    pub tag: &'a [u8; SHORT_TAG_LEN],
+}
+
+impl<'a> DataPacket<'a> {
+    pub fn parse(body: &'a [u8]) -> Result<Self, DropReason> {
+        let (tagged, tag) = split_tag(body)?;
+        let mut reader = Reader::new(tagged);
+        let (session, stream, packet_number) =
+            (SessionTag(reader.array()?), reader.u8()?, reader.u16()?);
+        Ok(Self { session, stream, packet_number, content: reader.rest(), tag })
+    }
+
+    /// Whether it is a repair with no equation, which only counts as an arrival.
+    pub fn is_filler(&self, kind: Kind) -> bool {
+        kind == Kind::Repair && self.content.is_empty()
+    }
+}
+
+/// A packet that a relay made. Only the hop's tag covers it.
+pub struct RecodedPacket<'a> {
+    pub session: SessionTag,
+    pub stream: u8,
+    pub equation: &'a [u8],
+}
+
+impl<'a> RecodedPacket<'a> {
+    /// Bytes before the equation.
+    pub const OVERHEAD: usize = 3;
+
+    pub fn parse(body: &'a [u8]) -> Result<Self, DropReason> {
+        let mut reader = Reader::new(body);
+        let (session, stream) = (SessionTag(reader.array()?), reader.u8()?);
+        Ok(Self { session, stream, equation: reader.rest() })
+    }
+}
+
+/// Splits a source packet's content into the symbol number, expanded near `near`, and the symbol.
+pub fn split_source(content: &[u8], near: u64) -> Result<(u64, &[u8]), DropReason> {
+    let mut reader = Reader::new(content);
+    Ok((expand(reader.u32()?.into(), 32, near), reader.rest()))
+}
+
+/// Bytes of the MTU reserved for a repair's coefficients. With this value a 1,200-byte message fits
+/// in one symbol at MTU 1,400, and 1,316 bytes (seven MPEG-TS packets) fit at MTU 1,500.
+const EQUATION_ROOM: usize = 71;
+
+/// The largest symbol size whose repairs fit this MTU, also over IPv6.
+pub fn max_symbol(mtu: usize) -> usize {
+    mtu - MAX_IP_OVERHEAD - trunk::OVERHEAD - DATA_OVERHEAD - EQUATION_ROOM
+}

@@ -1,0 +1,110 @@
+//! The datagrams that pass between the protocol and its driver.
+
+use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
+
+use crate::Time;
+
+/// A datagram that has been read from a socket.
+#[derive(Clone, Copy, Debug)]
+pub struct Received<'a> {
+    /// Where it came from, and when.
+    pub envelope: Envelope,
+    /// The UDP payload.
+    pub bytes: &'a [u8],
+}
+
+/// What the kernel says about a datagram.
+#[derive(Clone, Copy, Debug)]
+pub struct Envelope {
+    /// The driver's number for the socket.
+    pub socket: usize,
+    /// The source address.
+    pub from: SocketAddr,
+    /// The destination address, if the socket listens on several. Answers are sent from it.
+    pub to: Option<IpAddr>,
+    /// The kernel's timestamp. The time in the socket is then not taken for a queue in the network.
+    pub arrived: Time,
+    /// It has the ECN mark CE, "congestion experienced" (RFC 3168).
+    pub congested: bool,
+}
+
+impl<'a> Received<'a> {
+    /// A datagram at socket 0, with no ECN mark.
+    pub fn new(from: SocketAddr, arrived: Time, bytes: &'a [u8]) -> Self {
+        Self { envelope: Envelope { socket: 0, from, to: None, arrived, congested: false }, bytes }
+    }
+}
+
+/// Datagrams that wait to be sent. Those of one trunk follow one another, and mostly have one size, so
+/// that they can be sent in one call with UDP GSO.
+#[derive(Debug, Default)]
+pub struct Outbox {
+    /// The datagrams, and records that are not in one yet.
+    #[doc(hidden)]
+    pub bytes: Vec<u8>,
+    #[doc(hidden)]
+    pub transmits: Vec<Transmit>,
+    /// These two are empty between calls, and are kept for their capacity.
+    #[doc(hidden)]
+    pub layouts: Vec<Layout>,
+    #[doc(hidden)]
+    pub scratch: Vec<u8>,
+}
+
+/// The records of one datagram, while a trunk packs it.
+#[derive(Clone, Copy, Debug)]
+#[doc(hidden)]
+pub struct Layout {
+    pub first: usize,
+    pub last: usize,
+    pub len: usize,
+    pub has_data: bool,
+    pub has_source: bool,
+    pub alone: bool,
+    pub is_padded: bool,
+}
+
+/// One datagram in an [`Outbox`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Transmit {
+    /// The driver's number for the socket.
+    pub socket: usize,
+    /// Where to send it.
+    pub to: SocketAddr,
+    /// The source address to use. A server sets it to the address that the client sent to.
+    pub from: Option<IpAddr>,
+    /// Its position in [`Outbox::bytes`].
+    pub range: Range<usize>,
+}
+
+impl Outbox {
+    /// The datagrams, in the order in which to send them.
+    pub fn transmits(&self) -> &[Transmit] {
+        &self.transmits
+    }
+
+    /// The buffer that holds the datagrams. There are gaps between them.
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// Each datagram with its bytes.
+    pub fn iter(&self) -> impl Iterator<Item = (&Transmit, &[u8])> {
+        self.transmits.iter().map(|transmit| (transmit, &self.bytes[transmit.range.clone()]))
+    }
+
+    /// Empties it, and keeps the memory.
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.transmits.clear();
+    }
+
+    /// Adds a whole datagram.
+    #[doc(hidden)]
+    pub fn push(&mut self, socket: usize, to: SocketAddr, from: Option<IpAddr>, bytes: &[u8]) {
+        let range = self.bytes.len()..self.bytes.len() + bytes.len();
+        self.bytes.extend_from_slice(bytes);
+        self.transmits.push(Transmit { socket, to, from, range });
+    }
+}

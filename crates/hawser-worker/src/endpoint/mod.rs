@@ -1,0 +1,208 @@
+//! One thread's connections and trunks: it routes their packets, keeps their timers, and decides whose turn it is.
+//!
+//! The services and the simulator both drive an [`Endpoint`], so the sharing of a thread is tested in
+//! virtual time too. This file has the calls that add, find and remove connections. [`read`] picks the
+//! next socket, [`route`] takes in its datagrams, [`shed`] drops those that there is no time for,
+//! [`feed`] takes in messages, [`turn`] serves the connections, [`load`] measures whether the thread keeps up,
+//! [`recovery`] whether a stall is why not, and [`overload`] pauses streams otherwise.
+
+mod feed;
+mod load;
+mod overload;
+mod read;
+mod recovery;
+mod route;
+mod shed;
+mod strain;
+mod timers;
+mod turn;
+
+use hawser_codec::Work;
+use hawser_proto::for_worker::RelayBudgets;
+use hawser_proto::{Connection, ConnectionConfig};
+use hawser_trunk::Route;
+use hawser_trunk::fair_queue::FairQueue;
+use hawser_trunk::hop::Trunks;
+use hawser_wire::{ConnectionId, Drops, Outbox, Role, Time, TimeDelta, WallOffset};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use self::feed::Feeds;
+pub use self::feed::Portion;
+use self::load::{ConnectionLoad, Load, Meter};
+use self::overload::{Overload, PauseTimes};
+use self::read::Reads;
+use self::shed::Absence;
+use self::timers::Timers;
+
+/// What an [`Endpoint`] needs from its host during a turn.
+pub trait Driver {
+    /// Reads the monotonic clock. The endpoint measures each connection's share of the thread by it.
+    fn now(&mut self) -> Time;
+
+    /// How long the thread has run on a processor so far, if the host can tell. It is less than the time in
+    /// its turns when other programs share its core. The endpoint asks 40 times a second.
+    fn processor_time(&mut self) -> Option<TimeDelta> {
+        None
+    }
+
+    /// Calls [`Connection::poll_event`] until it returns `None`, and gives the events to the application.
+    fn take_events(&mut self, handle: ConnectionHandle, connection: &mut Connection);
+
+    /// Sends the datagrams.
+    fn send(&mut self, outbox: &Outbox);
+
+    /// The datagram that is being handled came to this `socket`, and is a new and authentic one from the
+    /// server that is called at `address`. Its source address may be another.
+    fn note_answer(&mut self, _socket: usize, _address: std::net::SocketAddr) {}
+
+    /// A connection has taken in a packet or has been served, and has counted `work` since its start.
+    /// A simulated host moves its clock on here.
+    fn count_step(&mut self, _handle: ConnectionHandle, _work: Work) {}
+
+    /// A packet has been shed after a look at its header. A simulated host moves its clock on here too.
+    fn count_shed(&mut self) {}
+
+    /// The span for a connection's trace events.
+    fn span(&self, _handle: ConnectionHandle) -> tracing::Span {
+        tracing::Span::none()
+    }
+}
+
+/// A connection's place in its [`Endpoint`]. Handles are small numbers, and are used again after a removal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionHandle(pub usize);
+
+/// The connections of one thread. See the [crate's front page](crate) for how to drive it.
+#[derive(Default)]
+pub struct Endpoint {
+    slots: Slab<Slot>,
+    handles: FxHashMap<(ConnectionId, Role), ConnectionHandle>,
+    /// The connections that have had input, and are to be served in this turn.
+    listed: Vec<ConnectionHandle>,
+    feeds: Feeds,
+    reads: Reads,
+    absence: Absence,
+    timers: Timers,
+    /// The timers of the connections whose peer is missing. They get the time that the others leave.
+    searches: Timers,
+    fair_queue: FairQueue<ConnectionHandle, route::Input>,
+    /// When this turn began, and the last reading of the clock.
+    turn_began: Time,
+    clock: Time,
+    /// See [`spare_time`](Self::spare_time).
+    is_urgent: bool,
+    tight_until: Time,
+    prompt_until: Time,
+    meter: Meter,
+    load: Load,
+    overload: Overload,
+    trunks: Trunks,
+    relay_budgets: RelayBudgets,
+    drops: Drops,
+}
+
+struct Slot {
+    connection: Box<Connection>,
+    is_listed: bool,
+    /// While it is deferred: whether its next slice is for serving it, and not for its packets.
+    needs_serving: bool,
+    load: ConnectionLoad,
+    pause_times: PauseTimes,
+}
+
+impl Endpoint {
+    /// Starts a connection, whose paths use these `sockets`. `entropy` is 32 fresh random bytes.
+    ///
+    /// # Panics
+    ///
+    /// If the endpoint [has](Self::find) a connection with this id and role, if there is not one socket
+    /// for each path, or if the number of paths, an MTU or the keep-alive interval is out of range.
+    pub fn add(
+        &mut self,
+        now: Time,
+        config: ConnectionConfig,
+        sockets: &[usize],
+        entropy: [u8; 32],
+    ) -> ConnectionHandle {
+        let handle = ConnectionHandle(self.slots.vacant_key());
+        let earlier = self.handles.insert((config.id, config.role), handle);
+        assert!(earlier.is_none(), "an end of a connection is added only once");
+        let (load, pause_times) = Default::default();
+        let connection = Box::new(Connection::new(now, config, sockets, entropy, &mut self.trunks));
+        self.slots.insert(Slot {
+            connection,
+            is_listed: false,
+            needs_serving: false,
+            load,
+            pause_times,
+        });
+        self.list(handle);
+        handle
+    }
+
+    /// Drops a connection at once, with no word to its peer. Returns its sockets.
+    pub fn remove(&mut self, handle: ConnectionHandle) -> Vec<usize> {
+        let Slot { mut connection, .. } = self.slots.remove(handle.0);
+        connection.leave_trunks(&mut self.trunks);
+        self.handles.remove(&(connection.config().id, connection.config().role));
+        self.listed.retain(|&listed| listed != handle);
+        self.feeds.remove(handle);
+        self.timers.set(handle.0, None);
+        self.searches.set(handle.0, None);
+        self.fair_queue.remove(handle);
+        self.overload.remove(handle);
+        connection.sockets().collect()
+    }
+
+    /// The handle of one end of a connection.
+    pub fn find(&self, id: ConnectionId, role: Role) -> Option<ConnectionHandle> {
+        self.handles.get(&(id, role)).copied()
+    }
+
+    /// A connection, to look at.
+    pub fn connection(&self, handle: ConnectionHandle) -> &Connection {
+        &self.slots[handle.0].connection
+    }
+
+    /// A connection, to change. The next call of [`serve`](Self::serve) serves it.
+    pub fn connection_mut(&mut self, handle: ConnectionHandle) -> &mut Connection {
+        self.list(handle);
+        let connection = &mut self.slots[handle.0].connection;
+        connection.transmit_at_once();
+        connection
+    }
+
+    /// Changes a path's socket, and its pool, token or address. The streams' epochs continue. Returns
+    /// the socket that the path had.
+    pub fn set_route(
+        &mut self,
+        now: Time,
+        handle: ConnectionHandle,
+        path: usize,
+        socket: usize,
+        route: Route,
+    ) -> usize {
+        let old = self.connection_mut(handle).sockets().nth(path);
+        let connection = &mut self.slots[handle.0].connection;
+        connection.set_route(now, (path, socket), route, &mut self.trunks);
+        old.expect("the connection has this path")
+    }
+
+    /// Sets a connection's wall offset: at the start, once a second, and at once after a step of the wall
+    /// clock. With no offset at all, the connection does not use its claim of a synchronised clock.
+    pub fn set_wall_offset(&mut self, handle: ConnectionHandle, offset: Option<WallOffset>) {
+        offset.into_iter().for_each(|it| self.slots[handle.0].connection.set_wall_offset(it));
+    }
+
+    /// The packets that it has dropped.
+    pub fn drops(&self) -> &Drops {
+        &self.drops
+    }
+
+    fn list(&mut self, handle: ConnectionHandle) {
+        if !std::mem::replace(&mut self.slots[handle.0].is_listed, true) {
+            self.listed.push(handle);
+        }
+    }
+}

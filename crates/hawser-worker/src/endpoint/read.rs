@@ -1,0 +1,160 @@
+//! Which socket a turn reads next, and for how long.
+//!
+//! A thread that is behind reads its sockets in the order in which their datagrams arrived. Otherwise one path's
+//! repairs would overtake another's sources, and be decoded for nothing. And it reads only for a short time, so
+//! that deliveries, reports and its own messages do not wait until the sockets are empty.
+
+use hawser_wire::{Time, TimeDelta};
+
+use super::Endpoint;
+use super::shed::LONGEST_WAIT;
+
+/// The most batches that a turn reads from one socket, so that a flood cannot starve the others.
+const BATCHES: usize = 8;
+/// The same for the old datagrams of a swamped thread, and with no limit of time. Most of their data is shed. To serve
+/// each connection again after a few of them would take the time that the thread needs to catch up.
+const SWAMPED_BATCHES: usize = 32;
+/// A turn stops reading once its connections' packets have taken this long, or as long as the last turn took for
+/// its messages. Datagrams that are refused do not count, so a flood cannot use it up. Nor do control packets: none
+/// is shed, and a backlog of them costs least if each connection is served once for many.
+const READ_TIME: TimeDelta = TimeDelta::from_millis(1);
+
+#[derive(Default)]
+pub(super) struct Reads {
+    /// The sockets that are not known to be empty.
+    unread: Vec<Unread>,
+    /// What the connections' packets have taken in this turn.
+    spent: TimeDelta,
+    /// When the last turn stopped reading, and how long it then took for its messages.
+    ended: Time,
+    fed_for: TimeDelta,
+    /// The last turn stopped for want of time.
+    is_pressed: bool,
+}
+
+struct Unread {
+    key: usize,
+    /// When the last datagram arrived that was read. A socket that was empty has none, and goes first.
+    read_to: Option<Time>,
+    /// How many batches this turn has read.
+    batches: usize,
+}
+
+impl Endpoint {
+    /// Says that a path's socket has datagrams. `key` is whatever the host knows it by.
+    pub fn note_readable(&mut self, key: usize) {
+        if self.reads.unread.iter().all(|it| it.key != key) {
+            self.reads.unread.push(Unread { key, read_to: None, batches: 0 });
+        }
+    }
+
+    /// The socket to read a batch from, if this turn is to read more. Give the batch to
+    /// [`handle_datagrams`](Self::handle_datagrams), and then call [`note_read`](Self::note_read).
+    pub fn next_to_read(&mut self) -> Option<usize> {
+        let reads = &mut self.reads;
+        let is_swamped = self.load.is_swamped();
+        let is_backlog =
+            |it: &Unread| is_swamped && it.read_to.is_some_and(|at| self.clock - at > LONGEST_WAIT);
+        let limit = |it: &Unread| if is_backlog(it) { SWAMPED_BATCHES } else { BATCHES };
+        let open = reads.unread.iter().filter(|it| it.batches < limit(it));
+        let next = open.min_by_key(|it| it.read_to);
+        if next.is_some_and(|it| is_backlog(it) || reads.spent < READ_TIME.max(reads.fed_for)) {
+            return next.map(|it| it.key);
+        }
+        (reads.is_pressed, reads.ended) = (next.is_some(), self.clock);
+        None
+    }
+
+    /// Says when the last datagram of a socket's batch arrived, or that the socket is now empty.
+    pub fn note_read(&mut self, key: usize, unread_from: Option<Time>) {
+        self.reads.unread.retain_mut(|it| {
+            if it.key == key {
+                (it.read_to, it.batches) = (unread_from, it.batches + 1);
+            }
+            it.key != key || unread_from.is_some()
+        });
+    }
+}
+
+impl Reads {
+    pub fn begin_turn(&mut self) {
+        self.spent = TimeDelta::ZERO;
+        self.unread.iter_mut().for_each(|it| it.batches = 0);
+    }
+
+    /// Counts time that went to a connection's packet.
+    pub fn spend(&mut self, time: TimeDelta) {
+        self.spent = self.spent + time;
+    }
+
+    /// Call it when the turn has taken its messages.
+    pub fn end_feeding(&mut self, now: Time) {
+        self.fed_for = now - self.ended;
+    }
+
+    pub fn has_unread(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    /// Whether the connections' packets are more than a turn has time for.
+    pub fn is_pressed(&self) -> bool {
+        self.is_pressed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The sockets that one turn reads, if a batch of each covers so many milliseconds and `takes` this long.
+    fn turn(endpoint: &mut Endpoint, covers: [u64; 2], takes: TimeDelta) -> Vec<usize> {
+        let mut read_to = [Time::default(); 2];
+        endpoint.begin_turn(Time::default());
+        (0..2).for_each(|key| endpoint.note_readable(key));
+        let read = || {
+            let key = endpoint.next_to_read()?;
+            read_to[key] += TimeDelta::from_millis(covers[key]);
+            endpoint.reads.spend(takes);
+            endpoint.note_read(key, Some(read_to[key]));
+            Some(key)
+        };
+        Vec::from_iter(std::iter::from_fn(read))
+    }
+
+    #[test]
+    fn a_turn_reads_the_oldest_datagrams_first_until_its_time_is_used() {
+        let mut endpoint = Endpoint::default();
+        assert_eq!(turn(&mut endpoint, [2, 7], READ_TIME / 5), [0, 1, 0, 0, 0]);
+        assert!(endpoint.reads.is_pressed() && endpoint.is_behind());
+    }
+
+    #[test]
+    fn a_swamped_thread_reads_on_while_its_datagrams_are_old_unless_it_is_flooded() {
+        let batches = |covers, is_flooded| {
+            let mut endpoint = Endpoint::default();
+            let wait = TimeDelta::from_secs(1);
+            let load = &mut endpoint.load;
+            (load.wait, load.is_losing, load.is_flooded) = (wait, true, is_flooded);
+            endpoint.begin_turn(Time::default() + wait);
+            endpoint.note_readable(0);
+            let mut read_to = Time::default();
+            let read = || {
+                let key = endpoint.next_to_read()?;
+                read_to += TimeDelta::from_millis(covers);
+                endpoint.reads.spend(READ_TIME);
+                endpoint.note_read(key, Some(read_to));
+                Some(key)
+            };
+            std::iter::from_fn(read).count()
+        };
+        assert_eq!([batches(1, false), batches(50, false), batches(1, true)], [32, 19, 1]);
+    }
+
+    #[test]
+    fn a_flooded_socket_does_not_keep_a_turn_from_the_others() {
+        let mut endpoint = Endpoint::default();
+        let read = turn(&mut endpoint, [0, 1], TimeDelta::ZERO);
+        assert_eq!(read.iter().filter(|&&key| key == 1).count(), BATCHES);
+        assert!(!endpoint.reads.is_pressed());
+    }
+}

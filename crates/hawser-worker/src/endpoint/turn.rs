@@ -1,0 +1,332 @@
+//! One turn of an endpoint.
+//!
+//! A turn takes in datagrams and messages, serves once each connection that got a datagram or whose
+//! timer is due, and sends the results together. It then gives slices to the connections that the
+//! [`FairQueue`](hawser_trunk::fair_queue::FairQueue) has deferred.
+
+use hawser_wire::format::control::ThreadLoad;
+use hawser_wire::{Time, TimeDelta};
+
+use super::load::WATCH_FROM;
+use super::{ConnectionHandle, Driver, Endpoint};
+
+/// A turn leaves the remaining timers to the next turn after this long, or after as long as its
+/// other work took. Many timers can be due together, as when the peers all fall silent.
+const MIN_TIMER_TIME: TimeDelta = TimeDelta::from_micros(250);
+/// The connections whose peer is missing get as long, or one part in this many of what the rest of the turn took.
+const SEARCH_PARTS: u64 = 8;
+/// Most of their cost is in sending. So what this many have written is sent before the time is checked.
+const SEARCH_BATCH: usize = 8;
+/// Once this many bytes are waiting they are sent, while they are still in the cache. A full thread
+/// writes less in a usual turn, so each trunk's datagrams leave together.
+const FLUSH_BYTES: usize = 512 << 10;
+/// When an endpoint that has work left asks for its next turn. It is not zero, so that simulated time
+/// always advances.
+const NEXT_TURN: TimeDelta = TimeDelta::from_micros(1);
+/// A missing symbol is urgent for this long before its stream stops waiting for it. That time is set by the
+/// next message, which may be a few frames newer.
+const URGENT_WITHIN: TimeDelta = TimeDelta::from_millis(12);
+/// How long input may gather when nothing is urgent. `journal/wake-ups.md` has the measurements.
+const SPARE_TIME: TimeDelta = TimeDelta::from_millis(1);
+/// The same for a thread that only receives, has no stream of high priority, and is less busy than the second
+/// figure. Most of such a thread's time goes to waking.
+const LONG_SPARE_TIME: TimeDelta = TimeDelta::from_millis(2);
+const LIGHT_LOAD: f64 = 0.15;
+/// The busy shares of each [`ThreadLoad`]. A thread that is always busy may still take more, in longer turns. So it is
+/// full only if its input waits too, or overflows.
+const MODERATE_FROM: f64 = 0.25;
+const HIGH_FROM: f64 = 0.9;
+/// A connection's need for short turns is remembered for this long, since its next message may have it too.
+const NEED_LASTS: TimeDelta = TimeDelta::from_millis(250);
+
+impl Endpoint {
+    /// Starts a turn, in which each connection that is not deferred has a new slice.
+    pub fn begin_turn(&mut self, now: Time) {
+        self.note_late_start(now);
+        self.feeds.begin_turn(now, self.clock - self.turn_began, self.overload.is_full());
+        (self.turn_began, self.clock) = (now, now);
+        self.expect_urgent_messages();
+        self.is_urgent = false;
+        self.relay_budgets.set_load(self.slots.len(), self.load.busy);
+        self.reads.begin_turn();
+        self.fair_queue.begin_turn();
+        self.fair_queue.set_sharers(self.unpaused_count());
+    }
+
+    /// Call it when a connection has been given messages. If they were only numbered, its next tick is mostly soon enough.
+    pub(super) fn after_messages(
+        &mut self,
+        driver: &mut impl Driver,
+        handle: ConnectionHandle,
+        has_symbols: bool,
+    ) {
+        let connection = &mut self.slots[handle.0].connection;
+        self.is_urgent = true;
+        connection.take_message_wait().into_iter().for_each(|it| self.meter.note_message_wait(it));
+        if connection.has_peer(self.turn_began) {
+            if has_symbols || connection.has_news() {
+                self.transmit(driver.now(), handle);
+            }
+            self.set_timer(handle, self.slots[handle.0].connection.next_wakeup());
+        } else {
+            connection.transmit_at_once();
+            self.serve_as_search(handle);
+        }
+        if self.slots[handle.0].connection.has_queued_events() {
+            self.list(handle);
+        }
+        self.flush_if_full(driver);
+    }
+
+    /// Ends the turn: serves the connections that have had input or whose timers are due, and sends
+    /// all that they have written.
+    pub fn serve(&mut self, driver: &mut impl Driver) {
+        self.read_clock(driver);
+        self.reads.end_feeding(self.clock);
+        let mut listed = std::mem::take(&mut self.listed);
+        for handle in listed.drain(..) {
+            self.slots[handle.0].is_listed = false;
+            if self.slots[handle.0].connection.has_peer(self.turn_began) {
+                self.serve_unless_deferred(driver, handle);
+            } else {
+                self.serve_as_search(handle);
+            }
+        }
+        self.listed = listed;
+
+        let due_by = self.clock;
+        let until = due_by + (due_by - self.turn_began).max(MIN_TIMER_TIME);
+        while self.clock <= until
+            && let Some(slot) = self.timers.pop_due(due_by)
+        {
+            self.serve_unless_deferred(driver, ConnectionHandle(slot));
+        }
+        self.flush(driver);
+        self.give_slices(driver);
+        self.serve_searches(driver);
+        self.watch_load(driver);
+    }
+
+    /// When to begin the next turn, if no datagram or message comes first.
+    pub fn next_wakeup(&self) -> Option<Time> {
+        let soon = self.is_behind().then_some(self.clock + NEXT_TURN);
+        self.earliest_timer().into_iter().chain(soon).min()
+    }
+
+    /// For how long after the start of the last turn the next packets may gather, which saves wake-ups. It is
+    /// zero if that turn had a message to send, or if a message or a missing symbol is near its deadline.
+    pub fn spare_time(&self) -> TimeDelta {
+        if self.is_urgent || self.clock < self.tight_until {
+            TimeDelta::ZERO
+        } else if self.clock < self.prompt_until || self.load.busy >= LIGHT_LOAD {
+            self.within_sockets(SPARE_TIME)
+        } else {
+            self.within_sockets(LONG_SPARE_TIME)
+        }
+    }
+
+    /// Whether the last turn has left work waiting. The next one should begin at once.
+    pub fn is_behind(&self) -> bool {
+        self.fair_queue.is_busy()
+            || !self.feeds.is_empty()
+            || self.reads.has_unread()
+            || !self.listed.is_empty()
+            || self.earliest_timer().is_some_and(|time| time < self.turn_began)
+    }
+
+    fn earliest_timer(&self) -> Option<Time> {
+        self.timers.earliest().into_iter().chain(self.searches.earliest()).min()
+    }
+
+    fn set_timer(&mut self, handle: ConnectionHandle, due: Time) {
+        let has_peer = self.slots[handle.0].connection.has_peer(self.turn_began);
+        self.timers.set(handle.0, has_peer.then_some(due));
+        self.searches.set(handle.0, (!has_peer).then_some(due));
+    }
+
+    /// Leaves a connection to [`serve_searches`](Self::serve_searches). If its timer is due, it keeps its place.
+    fn serve_as_search(&mut self, handle: ConnectionHandle) {
+        self.set_timer(handle, self.slots[handle.0].connection.next_wakeup().min(self.turn_began));
+    }
+
+    /// Serves the connections whose peer is missing, after all else has been sent. A thousand cranes can die
+    /// together while their consoles go on sending, and that must not delay those that live.
+    fn serve_searches(&mut self, driver: &mut impl Driver) {
+        let began = self.clock;
+        let until = began + ((began - self.turn_began) / SEARCH_PARTS).max(MIN_TIMER_TIME);
+        while self.clock <= until && self.searches.earliest().is_some_and(|due| due <= began) {
+            for _ in 0..SEARCH_BATCH {
+                let Some(slot) = self.searches.pop_due(began) else { break };
+                self.serve_unless_deferred(driver, ConnectionHandle(slot));
+            }
+            self.flush(driver);
+        }
+        self.meter.note_spare(self.clock - began);
+    }
+
+    /// A deferred connection is left alone, because its slices serve it. If its timer changed what its
+    /// next slice does, a connection whose timer fires before each slice would never read again.
+    fn serve_unless_deferred(&mut self, driver: &mut impl Driver, handle: ConnectionHandle) {
+        if self.fair_queue.is_deferred(handle) {
+            return;
+        }
+        if !self.serve_connection(driver, handle) {
+            self.fair_queue.end_slice(handle);
+        }
+        self.charge(driver, handle);
+        self.flush_if_full(driver);
+    }
+
+    /// Moves out all that a connection has for its paths and for its application. Returns false if it
+    /// has stopped at its limit of work for one poll.
+    fn serve_connection(&mut self, driver: &mut impl Driver, handle: ConnectionHandle) -> bool {
+        let _span = driver.span(handle).entered();
+        if self.slots[handle.0].connection.may_transmit(self.clock) {
+            self.transmit(self.clock, handle);
+        }
+        let connection = &mut self.slots[handle.0].connection;
+        driver.take_events(handle, connection);
+        self.is_urgent |=
+            connection.next_delivery().is_some_and(|at| at - self.clock < URGENT_WITHIN);
+        if connection.is_tight() {
+            self.tight_until = self.clock + NEED_LASTS;
+        }
+        if connection.sends_or_has_high_priority() {
+            self.prompt_until = self.clock + NEED_LASTS;
+        }
+        let (due, is_finished) = (connection.next_wakeup(), !connection.has_unfinished_poll());
+        self.set_timer(handle, due);
+        is_finished
+    }
+
+    pub(crate) fn transmit(&mut self, now: Time, handle: ConnectionHandle) {
+        self.tell_load(now, handle);
+        self.slots[handle.0].connection.poll_transmit(now, &mut self.trunks);
+    }
+
+    /// Call it before a connection transmits, or reads a control packet.
+    pub(super) fn tell_load(&mut self, now: Time, handle: ConnectionHandle) {
+        let load = match self.load.busy {
+            _ if self.load.is_swamped() => ThreadLoad::Full,
+            HIGH_FROM.. if self.load.wait > WATCH_FROM || self.load.behind_for > 0 => {
+                ThreadLoad::Full
+            }
+            HIGH_FROM.. => ThreadLoad::High,
+            MODERATE_FROM.. => ThreadLoad::Moderate,
+            _ => ThreadLoad::Light,
+        };
+        let is_late = self.load.behind_for > 0 || self.meter.is_turn_late();
+        let is_crowded = self.load.is_crowded;
+        self.slots[handle.0].connection.set_thread_load(now, load, is_late, is_crowded);
+    }
+
+    #[cfg(test)]
+    pub(crate) fn set_full(&mut self, is_full: bool) {
+        (self.load.busy, self.load.behind_for) = if is_full { (1.0, 1) } else { (0.0, 0) };
+        self.load.is_crowded = is_full;
+    }
+
+    /// Gives each deferred connection at most one slice, for as long as the rest of the turn took. A stall
+    /// defers many honest connections together, and at one slice in a turn they would never catch up.
+    fn give_slices(&mut self, driver: &mut impl Driver) {
+        let until = self.clock + (self.clock - self.turn_began);
+        for _ in 0..self.fair_queue.deferred_count() {
+            let Some(handle) = self.fair_queue.next_connection() else { break };
+            let began = self.clock;
+            self.note_deferred_wait(handle);
+            self.give_slice(driver, handle);
+            self.note_slice(handle, self.clock - began);
+            self.flush_if_full(driver);
+            if self.clock > until {
+                break;
+            }
+        }
+        self.flush(driver);
+    }
+
+    /// If a connection's packets use all of its slice, the next slice starts by serving it, so that
+    /// neither kind of work can starve the other.
+    fn give_slice(&mut self, driver: &mut impl Driver, handle: ConnectionHandle) {
+        let until = self.clock + self.fair_queue.slice() + self.fair_queue.owed(handle);
+        if !std::mem::take(&mut self.slots[handle.0].needs_serving) {
+            while let Some((input, bytes)) = self.fair_queue.pop(handle) {
+                if self.sheds(handle, input, &bytes) {
+                    self.fair_queue.recycle(bytes);
+                    driver.count_shed();
+                    continue;
+                }
+                _ = self.handle_input(driver, handle, input, &bytes);
+                self.fair_queue.recycle(bytes);
+                self.end_step(driver, handle);
+                if self.clock >= until {
+                    self.slots[handle.0].needs_serving = true;
+                    return;
+                }
+            }
+        }
+        let is_finished = self.serve_connection(driver, handle);
+        self.end_step(driver, handle);
+        if is_finished && self.clock < until {
+            self.fair_queue.remove_if_empty(handle);
+        }
+    }
+
+    /// Charges a connection the time since the clock was last read.
+    pub(super) fn charge(&mut self, driver: &mut impl Driver, handle: ConnectionHandle) {
+        let time = self.end_step(driver, handle);
+        self.fair_queue.charge(handle, time);
+    }
+
+    /// Reads the clock after some work for one connection. Returns the time since the last reading.
+    fn end_step(&mut self, driver: &mut impl Driver, handle: ConnectionHandle) -> TimeDelta {
+        self.meter.count_step();
+        driver.count_step(handle, self.slots[handle.0].connection.work());
+        let began = self.read_clock(driver);
+        self.clock - began
+    }
+
+    /// Reads the clock, and returns the reading before.
+    pub(super) fn read_clock(&mut self, driver: &mut impl Driver) -> Time {
+        let began = std::mem::replace(&mut self.clock, self.feeds.note_clock(driver.now()));
+        self.meter.note_step_time(self.clock - began);
+        began
+    }
+
+    fn flush_if_full(&mut self, driver: &mut impl Driver) {
+        if self.trunks.outbox.bytes().len() >= FLUSH_BYTES {
+            self.flush(driver);
+        }
+    }
+
+    /// No connection is charged for this time, since the datagrams are those of many.
+    pub(crate) fn flush(&mut self, driver: &mut impl Driver) {
+        self.trunks.seal();
+        if !self.trunks.outbox.transmits().is_empty() {
+            driver.send(&self.trunks.outbox);
+            self.read_clock(driver);
+        }
+        self.trunks.outbox.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_proto::testing::example_config;
+
+    use super::*;
+
+    /// Otherwise its idle connections would call their peers, and keep it swamped.
+    #[test]
+    fn a_swamped_thread_is_full_although_its_time_for_missing_peers_counts_as_spare() {
+        let mut endpoint = Endpoint::default();
+        let config = example_config(hawser_wire::Role::Responder);
+        let handle = endpoint.add(Time::default(), config, &[0, 1], [0; 32]);
+        (endpoint.load.busy, endpoint.load.wait) = (0.7, TimeDelta::from_secs(2));
+        let loads = [false, true].map(|is_losing| {
+            endpoint.load.is_losing = is_losing;
+            endpoint.transmit(Time::default(), handle);
+            endpoint.connection(handle).thread_load
+        });
+        assert_eq!(loads, [ThreadLoad::Moderate, ThreadLoad::Full]);
+    }
+}

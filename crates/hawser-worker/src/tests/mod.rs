@@ -1,0 +1,4 @@
+//! Tests of whole ends.
+
+mod ends;
+mod vectors;
