@@ -1,7 +1,7 @@
 //! `hawser lab`: plays a scenario on real processes, on one machine or on many.
 
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::{env, fs};
@@ -277,11 +277,11 @@ impl Options {
 
 fn host(text: &str) -> io::Result<lab::Host> {
     let addresses = match text.contains(':') {
-        true => text.to_socket_addrs(),
-        false => (text, FIRST_PORT).to_socket_addrs(),
+        true => hawser::config::look_up(text),
+        false => hawser::config::look_up(&format!("{text}:{FIRST_PORT}")),
     };
     // The least, so that hosts agree whatever the order of the answer.
-    let address = addresses?.filter(SocketAddr::is_ipv4).min();
+    let address = addresses?.into_iter().filter(SocketAddr::is_ipv4).min();
     let address = address.ok_or(io::Error::other("it has no IPv4 address"))?;
     Ok(lab::Host { name: text.into(), address })
 }

@@ -83,7 +83,7 @@ fn a_crane_with_six_streams_and_three_paths_takes_at_most_fifty_lines() {
     let stream = |number: u16| {
         let (crane, centre) = (7_410 + number, 30_000 + 5_000 * number);
         format!(
-            "[[stream]]\nname = 'extra-{number}'\nfrom = 'centre'\npriority = 'low'\n\
+            "[[stream]]\nname = 'extra-{number}'\nfrom = 'centre'\npriority = 'low'\nport_step = 2\n\
              crane_gateway = '127.0.0.1:{crane}'\ncentre_gateway_base = '127.0.0.1:{centre}'\n"
         )
     };
@@ -212,7 +212,8 @@ fn files_that_would_not_survive_a_long_cut_are_not_written() {
 
 #[test]
 fn no_stream_delivers_to_a_port_from_which_another_sends() {
-    let (fixture, one_host, two_hosts) = (Fixture::new(), "a = '1-250'", "a = '1', b = '101'");
+    let (one_host, two_hosts) = ("a = '1-250'", "a = '1', b = '101'");
+    let mut last = None;
     for (hosts, output, input, is_refused) in [
         (one_host, "127.0.0.1:20000", "127.0.0.1:20250", false),
         (one_host, "127.0.0.1:20000", "127.0.0.1:20100", true),
@@ -227,10 +228,11 @@ fn no_stream_delivers_to_a_port_from_which_another_sends() {
             centre.north.hosts = {{ {hosts} }}
             pool = [{{ name = 'fibre', rate = '10Mbit/s', relays = [{{ numbers = '1', address = '127.0.0.1:7400' }}] }}]
             stream = [
-              {{ name = 'status', from = 'crane', centre_gateway_base = '{output}', crane_gateway = '127.0.0.1:7300' }},
-              {{ name = 'commands', from = 'centre', centre_gateway_base = '{input}', crane_gateway = '127.0.0.1:7301' }},
+              {{ name = 'status', from = 'crane', port_step = 1, centre_gateway_base = '{output}', crane_gateway = '127.0.0.1:7300' }},
+              {{ name = 'commands', from = 'centre', port_step = 1, centre_gateway_base = '{input}', crane_gateway = '127.0.0.1:7301' }},
             ]"
         );
+        let fixture = last.insert(Fixture::new());
         fixture.write("inventory.toml", &inventory);
         if is_refused {
             fixture.refuses(RUN, &["`status` of crane-0101", "`commands` of crane-0001", ":20101"]);
@@ -238,6 +240,7 @@ fn no_stream_delivers_to_a_port_from_which_another_sends() {
             fixture.run(RUN);
         }
     }
+    let fixture = last.unwrap();
     fixture.edit("inventory.toml", "0.0.0.0:20100", "0.0.0.0:21000");
     fixture.edit("inventory.toml", ":7300", ":7301");
     fixture.refuses(RUN, &["cranes/crane-0001.toml", "`commands`", "`status`", ":7301"]);
@@ -255,8 +258,8 @@ fn two_hosts_deliver_no_two_streams_to_one_port_of_an_application() {
             centre.south.standby.c = '1'
             pool = [{{ name = 'fibre', rate = '10Mbit/s', relays = [{{ numbers = '1', address = '127.0.0.1:7400' }}] }}]
             stream = [
-              {{ name = 'status', from = 'crane', centre_gateway_base = '{application}:20000', crane_gateway = '127.0.0.1:7300', framed = {framed} }},
-              {{ name = 'video', from = 'crane', centre_gateway_base = '{application}:20100', crane_gateway = '127.0.0.1:7301', framed = {framed} }},
+              {{ name = 'status', from = 'crane', port_step = 1, centre_gateway_base = '{application}:20000', crane_gateway = '127.0.0.1:7300', framed = {framed} }},
+              {{ name = 'video', from = 'crane', port_step = 1, centre_gateway_base = '{application}:20100', crane_gateway = '127.0.0.1:7301', framed = {framed} }},
             ]"
         );
         fixture.write("inventory.toml", &inventory);
@@ -276,10 +279,13 @@ fn a_bad_inventory_is_named_and_changes_nothing() {
         ("\"4-5\"", "\"3-5\"", ["centre.north.hosts.b", "crane 3 is also in"]),
         ("\"4-5\"", "\"5-4\"", ["centre.north.hosts.b", "ascending"]),
         ("b = ", "\"../b\" = ", ["centre.north.hosts[../b]", "not a name"]),
-        ("framed =", "id_base = 1\nframed =", ["stream.id_base", "version 0.1"]),
+        ("\"4-5\"", "\"1,001-1,003\"", ["centre.north.hosts.b", "thousands"]),
+        ("10.1.0.{n}", "10.1.0.0{n}", ["pool[fibre].relays", "leading zeros"]),
+        ("100.64.0.{n}", "100.064.0.{n}", ["pool[5g].relays", "leading zeros"]),
+        ("127.0.0.1:8000", "127.0.0.001:8000", ["stream[0].centre_gateway_base", "leading zeros"]),
         ("\"high\"", "\"urgent\"", ["stream[1].priority", "low"]),
         ("0.1:7302", "0.1:7300", ["peer[centre].send[status].gateway", "another port"]),
-        (":20000", ":65533", ["stream[commands].centre_gateway_base", "lower"]),
+        (":24000", ":65533", ["stream[commands].centre_gateway_base", "lower"]),
         ("2100-01-01", "2020-01-01", ["tokens_expire", "later"]),
         ("\"60ms\"", "\"6ms\"", ["peer[centre].send[video].deadline", "raise it"]),
         ("10.1.0.{n}", "10.1.0.1", ["pool[fibre].relays", "list a relay once"]),

@@ -16,8 +16,8 @@ fn write_files(fixture: &Fixture, cranes: u16) {
         centre.north.hosts.a = '1-{cranes}'
         pool = [{{ name = 'fibre', rate = '10Mbit/s', relays = [{{ numbers = '1', address = '127.0.0.1:7400' }}] }}]
         stream = [
-          {{ name = 'commands', from = 'centre', centre_gateway_base = '127.0.0.1:{COMMANDS}', crane_gateway = '127.0.0.1:7301' }},
-          {{ name = 'video', from = 'crane', centre_gateway_base = '127.0.0.1:{VIDEO}', crane_gateway = '127.0.0.1:7300' }},
+          {{ name = 'commands', from = 'centre', port_step = 1, centre_gateway_base = '127.0.0.1:{COMMANDS}', crane_gateway = '127.0.0.1:7301' }},
+          {{ name = 'video', from = 'crane', port_step = 1, centre_gateway_base = '127.0.0.1:{VIDEO}', crane_gateway = '127.0.0.1:7300' }},
         ]"
     );
     fixture.write("inventory.toml", &inventory);

@@ -247,7 +247,7 @@ fn a_key_and_its_name_are_on_the_disk_before_anything_follows_from_it() {
     let inventory = "tokens_expire = '2100-01-01'
         centre.north.hosts.a = '1'
         pool = [{ name = 'fibre', rate = '10Mbit/s', relays = [{ numbers = '1', address = '127.0.0.1:7400' }] }]
-        stream = [{ name = 'video', from = 'crane', centre_gateway_base = '127.0.0.1:8000', crane_gateway = '127.0.0.1:7300' }]";
+        stream = [{ name = 'video', from = 'crane', port_step = 1, centre_gateway_base = '127.0.0.1:8000', crane_gateway = '127.0.0.1:7300' }]";
     fixture.write("inventory.toml", inventory);
     let here = fixture.path("").canonicalize().unwrap();
     for (arguments, synced, first_use) in [

@@ -14,7 +14,7 @@ use crate::namespace::{is_permitted, shell};
 const INVENTORY: &str = "
     tokens_expire = '2100-01-01'
     pool = [{ name = 'fibre', rate = '20Mbit/s', relays = [{ numbers = '1', address = '127.0.0.1:7301' }] }]
-    stream = [{ name = 'commands', from = 'centre', centre_gateway_base = '127.0.0.1:8000', crane_gateway = '127.0.0.1:7310' }]
+    stream = [{ name = 'commands', from = 'centre', port_step = 1, centre_gateway_base = '127.0.0.1:8000', crane_gateway = '127.0.0.1:7310' }]
     centre.north.hosts.a = '1'
     centre.south.standby.b = '1'";
 const NOBODY: u32 = 65_534;

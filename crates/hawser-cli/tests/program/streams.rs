@@ -156,12 +156,14 @@ impl LocalFleet {
         name = "video"
         from = "crane"
         crane_gateway = "127.0.0.1:{camera}"
+        port_step = 1
         centre_gateway_base = "127.0.0.1:{screens}"
 
         [[stream]]
         name = "commands"
         from = "centre"
         crane_gateway = "127.0.0.1:{winch}"
+        port_step = 1
         centre_gateway_base = "127.0.0.1:{levers}"
         "#
         );

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::fmt;
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU16, NonZeroUsize};
 use std::time::SystemTime;
 
 use hawser::config::text::{self, Text};
@@ -13,10 +13,6 @@ use serde::Deserialize;
 
 use super::numbers::Numbers;
 use super::tunnel::Tunnel;
-
-const FROM_VERSION_0_1: &str = "this inventory is for version 0.1. A crane's streams now share one \
-    connection: remove each stream's `id_base` and `rates`, give each pool one `rate` for all the \
-    streams, and rename `max_streams` to `max_connections`";
 
 /// The whole fleet.
 #[derive(Deserialize)]
@@ -106,9 +102,11 @@ pub struct Stream {
     pub from: Side,
     #[serde(default, with = "text::optional")]
     pub priority: Option<Priority>,
-    /// A crane's gateway at its centre has this port plus the crane's number.
+    /// A crane's gateway at its centre has this port plus the crane's number times `port_step`.
     #[serde(with = "text")]
     pub centre_gateway_base: SocketAddr,
+    /// By default 1, but a new stream that is not framed must state it.
+    pub port_step: Option<NonZeroU16>,
     #[serde(with = "text")]
     pub crane_gateway: SocketAddr,
     // Off by default: `ReceiveEntry::framed` says why, and when to turn it on. See
@@ -144,9 +142,12 @@ pub struct TwoWay {
     pub name: String,
     /// Where the clients are. The server is at the other end.
     pub clients: Side,
-    /// With clients at the centre, they send to this port plus the crane's number. Otherwise it is the one server.
+    /// With clients at the centre, they send to this port plus the crane's number times `port_step`.
+    /// Otherwise it is the one server.
     #[serde(with = "text")]
     pub centre_address: SocketAddr,
+    /// By default 1.
+    pub port_step: Option<NonZeroU16>,
     #[serde(with = "text")]
     pub crane_address: SocketAddr,
     #[serde(default, with = "text::optional")]
@@ -237,10 +238,7 @@ impl Text for Date {
 impl Inventory {
     /// Reads an inventory, and checks all that no single host's file could show to be wrong.
     pub fn parse(text: &str) -> Result<Self, ConfigError> {
-        let inventory = config::from_toml::<Self>(text).map_err(|error| {
-            let is_old = text.lines().any(|line| line.trim_start().starts_with("id_base"));
-            if is_old { ConfigError::new("stream.id_base", FROM_VERSION_0_1) } else { error }
-        })?;
+        let inventory = config::from_toml::<Self>(text)?;
         check_names("pool", inventory.pools.iter().map(|pool| &pool.name))?;
         check_names("stream", inventory.streams.iter().map(|stream| &stream.name))?;
         check_names("two_way", inventory.two_way.iter().map(|entry| &entry.name))?;
@@ -348,24 +346,6 @@ impl Inventory {
             }
         }
         Ok(hosts.into_keys().collect())
-    }
-
-    fn check_ports(&self, cranes: &[u16]) -> Result<(), ConfigError> {
-        let last = cranes.iter().copied().max().unwrap_or_default();
-        let streams = self
-            .streams
-            .iter()
-            .map(|it| (format!("stream[{}].centre_gateway_base", it.name), it.centre_gateway_base));
-        let listening = self.two_way.iter().filter(|it| it.clients == Side::Centre);
-        let pairs =
-            listening.map(|it| (format!("two_way[{}].centre_address", it.name), it.centre_address));
-        for (key, base) in streams.chain(pairs) {
-            if base.port().checked_add(last).is_none() {
-                let message = format!("crane {last}'s port would be over 65535; lower this");
-                return Err(ConfigError::new(key, message));
-            }
-        }
-        Ok(())
     }
 }
 

@@ -36,6 +36,11 @@ impl FleetKey {
         Ok(Self { bytes: Zeroizing::new(secrets::random()?), is_new: true })
     }
 
+    /// Whether this is the fleet's first run.
+    pub fn is_new(&self) -> bool {
+        self.is_new
+    }
+
     /// Writes the key if it is new, and says whether it was.
     pub fn keep(&self, file: &Path) -> anyhow::Result<bool> {
         if self.is_new {

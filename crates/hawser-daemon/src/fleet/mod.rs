@@ -8,6 +8,7 @@ mod keys;
 mod numbers;
 mod output;
 mod plan;
+mod ports;
 mod succession;
 mod tunnel;
 mod wiring;

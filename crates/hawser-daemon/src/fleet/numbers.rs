@@ -1,6 +1,7 @@
 //! Sets of numbers, written as ranges.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use hawser::config::text::Text;
 
@@ -23,21 +24,34 @@ impl Text for Numbers {
     const EXPECTED: &str = "numbers up to 65535 and ascending ranges, such as \"1-250, 300\"";
 
     fn from_text(text: &str) -> Option<Self> {
-        let mut numbers = BTreeSet::new();
-        for part in text.split(',') {
-            let (first, last) = part.split_once('-').unwrap_or((part, part));
-            let range = first.trim().parse::<u16>().ok()?..=last.trim().parse().ok()?;
-            if range.is_empty() {
-                return None;
-            }
-            numbers.extend(range);
-        }
-        Some(Self(numbers))
+        let ranges = text.split(',').map(range).collect::<Option<Vec<_>>>()?;
+        Self::cause(text).is_none().then(|| Self(ranges.into_iter().flatten().collect()))
+    }
+
+    /// Finds a comma that could also separate the thousands of one number.
+    fn cause(text: &str) -> Option<String> {
+        let is_no_digit = |it: char| !it.is_ascii_digit();
+        text.split(',').zip(text.split(',').skip(1)).find_map(|(before, after)| {
+            let (thousands, rest) = (before.rsplit(is_no_digit).next()?, after.split(is_no_digit).next()?);
+            let is_grouped = thousands.starts_with(|it| it != '0') && rest.len() == 3;
+            range(&format!("{before}{after}")).filter(|_| is_grouped)?;
+            Some(format!(
+                "the comma in `{thousands},{rest}` is ambiguous, since it may separate thousands; write \
+                 `{thousands}{rest}` for one number, or put a space after the comma for two"
+            ))
+        })
     }
 
     fn to_text(&self) -> String {
         self.iter().map(|number| number.to_string()).collect::<Vec<_>>().join(", ")
     }
+}
+
+/// One number, or an ascending range. Word processors turn its hyphen into a dash.
+fn range(text: &str) -> Option<RangeInclusive<u16>> {
+    let (first, last) = text.split_once(['-', '–']).unwrap_or((text, text));
+    let range = first.trim().parse().ok()?..=last.trim().parse().ok()?;
+    (!range.is_empty()).then_some(range)
 }
 
 impl<'de> serde::Deserialize<'de> for Numbers {
@@ -51,9 +65,21 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_comma_that_may_separate_thousands_is_refused() {
+        for text in ["1,001-1,003", "1,250", "1-1,500", "7, 2,251-2,500", "1,001-1003", "65,535"] {
+            assert!(Numbers::parse(text).unwrap_err().contains("thousands"), "{text}");
+        }
+        for (text, count) in
+            [("1, 250", 2), ("1-250,300", 251), ("100,200", 2), ("1-5,100-104", 10), ("001,002", 2)]
+        {
+            assert_eq!(Numbers::parse(text).unwrap().iter().count(), count, "{text}");
+        }
+    }
+
+    #[test]
     fn ranges_include_both_ends_and_nonsense_is_refused() {
         assert_eq!(Numbers::from_text("7, 1-3,2").unwrap().to_text(), "1, 2, 3, 7");
-        for text in ["", "3-1", "1-", "1..3", "1,,2", "65536", "1-2-3"] {
+        for text in ["", "3-1", "1-", "1..3", "1,,2", "65536", "1-2-3", "1.001", "1 001"] {
             assert_eq!(Numbers::from_text(text), None, "{text}");
         }
     }

@@ -326,6 +326,7 @@ pub struct PathEntry {
     #[serde(default, with = "text::optional")]
     pub listen: Option<SocketAddr>,
     /// The local address to send from.
+    #[serde(default, with = "text::optional")]
     pub bind: Option<IpAddr>,
     /// The network interface to send through.
     pub interface: Option<String>,

@@ -7,6 +7,7 @@
 //!
 //! A program that has no file uses a [`PeerBuilder`], which makes the same checks.
 
+mod address;
 mod builder;
 mod clock_claims;
 mod consoles;
@@ -34,6 +35,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
+#[cfg(feature = "internals")]
+pub use address::{look_up, port_of};
 pub use builder::{PathBuilder, PeerBuilder, StreamBuilder};
 pub use consoles::ConsoleNames;
 #[cfg(feature = "internals")]

@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use hawser_proto::{PathConfig, Rate, RelayAddress, Route, Token};
 
+use super::address::port_of;
 use super::error::Table;
 use super::file::DEFAULT_RATE;
 use super::resolver::Resolver;
@@ -138,11 +139,7 @@ impl<H: Host> Resolver<'_, H> {
         text: &str,
         family: Option<IpAddr>,
     ) -> Result<Option<SocketAddr>, ConfigError> {
-        let port = text.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
-        if port.is_none_or(|port| port == 0) {
-            let remedy = "write \"host:port\", with an IPv6 address in brackets";
-            return Err(table.error(key, format!("`{text}` has no port; {remedy}")));
-        }
+        port_of(text).map_err(|problem| table.error(key, problem))?;
         let fits = |address: &SocketAddr| family.is_none_or(|ip| ip.is_ipv4() == address.is_ipv4());
         let misfit = || {
             let remedy = "a path's `bind` and addresses must be all IPv4 or all IPv6";

@@ -100,6 +100,10 @@ impl Text for Prefix {
         (len <= whole.len).then_some(Self { len, ..whole })
     }
 
+    fn cause(text: &str) -> Option<String> {
+        super::address::leading_zeros(text)
+    }
+
     fn to_text(&self) -> String {
         self.to_string()
     }

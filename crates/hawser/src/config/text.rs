@@ -12,6 +12,8 @@ use hawser_proto::{
 };
 use serde::{Deserializer, Serializer, de};
 
+use super::address::leading_zeros;
+
 /// A value with a text form that people read and write.
 pub trait Text: Sized {
     /// What to write, to follow the word "expected".
@@ -23,9 +25,15 @@ pub trait Text: Sized {
     /// The text that gives this value back. For a secret, that is the secret.
     fn to_text(&self) -> String;
 
-    /// Like [`from_text`](Self::from_text), with an error that does not quote the text.
+    /// Why `text` is refused and what to do, where [`EXPECTED`](Self::EXPECTED) would not show that.
+    fn cause(_text: &str) -> Option<String> {
+        None
+    }
+
+    /// Like [`from_text`](Self::from_text), with an error that shows no secret.
     fn parse(text: &str) -> Result<Self, String> {
-        Self::from_text(text).ok_or_else(|| format!("expected {}", Self::EXPECTED))
+        let expected = || format!("expected {}", Self::EXPECTED);
+        Self::from_text(text).ok_or_else(|| Self::cause(text).unwrap_or_else(expected))
     }
 }
 
@@ -139,13 +147,17 @@ impl Text for PublicKey {
 }
 
 macro_rules! text_by_from_str {
-    ($($type:ty, $to_text:ident, $expected:literal;)*) => {$(
+    ($($type:ty, $to_text:ident, $expected:literal $(, $cause:path)?;)*) => {$(
         impl Text for $type {
             const EXPECTED: &str = $expected;
 
             fn from_text(text: &str) -> Option<Self> {
                 text.parse().ok()
             }
+
+            $(fn cause(text: &str) -> Option<String> {
+                $cause(text)
+            })?
 
             fn to_text(&self) -> String {
                 self.$to_text()
@@ -155,8 +167,8 @@ macro_rules! text_by_from_str {
 }
 
 text_by_from_str! {
-    SocketAddr, to_string, "an address and a port, such as \"127.0.0.1:7300\" or \"[::1]:7300\". A name, such as localhost, is not taken here";
-    IpAddr, to_string, "an IP address, such as \"10.0.0.1\" or \"fd00::1\"";
+    SocketAddr, to_string, "an address and a port, such as \"127.0.0.1:7300\" or \"[::1]:7300\". A name, such as localhost, is not taken here", leading_zeros;
+    IpAddr, to_string, "an IP address, such as \"10.0.0.1\" or \"fd00::1\"", leading_zeros;
     Policy, to_string, "\"proportional\", \"copies\" or \"lean\"";
     Priority, to_string, "\"high\", \"normal\" or \"low\"";
     PrivateKey, reveal, "a private key, as `hawser keygen` writes it";

@@ -3,7 +3,8 @@
 use std::net::Ipv6Addr;
 use std::path::Path;
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
+use hawser::config::port_of;
 use hawser_proto::{MAX_PATHS, PrivateKey};
 
 use super::File;
@@ -15,13 +16,12 @@ const CRANE_ADDRESS: &str = "10.88.0.2";
 /// The files of a crane that has one path to each of the centre's `hosts`, and of that centre.
 pub(super) fn plan(hosts: &[String], port: u16, metrics: u16) -> anyhow::Result<Vec<File>> {
     ensure!(hosts.len() <= MAX_PATHS, "--centre: give at most {MAX_PATHS}, one for each path");
-    for host in hosts {
-        let is_a_name =
-            host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-".contains(&byte));
+    for host in hosts.iter().filter(|host| !is_ipv6(host)) {
         ensure!(
-            is_a_name || is_ipv6(host),
+            !host.contains(':'),
             "--centre {host}: give an address or a DNS name, with no port"
         );
+        port_of(&format!("{host}:{port}")).map_err(|problem| anyhow!("--centre: {problem}"))?;
     }
     let crane = PrivateKey::from_bytes(secrets::random()?);
     let centre = PrivateKey::from_bytes(secrets::random()?);

@@ -1,0 +1,193 @@
+//! Which port each crane has at a centre.
+//!
+//! An application knows a crane only by its port. So no two cranes may have one port, counting the next port that an
+//! RTP program takes for RTCP (RFC 3550, section 11), and no port may move unless the operator is told.
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::SocketAddr;
+use std::num::NonZeroU16;
+
+use hawser::config::{ConfigError, PeerEntry, overlap};
+
+use super::inventory::{Inventory, Side, Stream, TwoWay};
+
+const STEPS: &str = "a crane's port at the centre is the base plus its number times this. Write \
+    `port_step = 2` if the stream may carry RTP, since such programs also use the next port, for \
+    RTCP. Write `port_step = 1` for neighbouring ports, if it never will";
+
+/// The ports of one stream, or of one two-way entry, at the centres.
+pub struct CentrePorts<'a> {
+    name: &'a str,
+    base: SocketAddr,
+    step: Option<NonZeroU16>,
+    /// None for a two-way entry.
+    stream: Option<&'a Stream>,
+}
+
+impl Stream {
+    pub fn centre_ports(&self) -> CentrePorts<'_> {
+        let Self { name, centre_gateway_base, port_step, .. } = self;
+        CentrePorts { name, base: *centre_gateway_base, step: *port_step, stream: Some(self) }
+    }
+}
+
+impl TwoWay {
+    /// None if the centre has the server, which has one port for all the cranes.
+    pub fn centre_ports(&self) -> Option<CentrePorts<'_>> {
+        let Self { name, centre_address, port_step, .. } = self;
+        let ports = CentrePorts { name, base: *centre_address, step: *port_step, stream: None };
+        (self.clients == Side::Centre).then_some(ports)
+    }
+}
+
+impl CentrePorts<'_> {
+    /// None if its port would be over 65535.
+    pub fn of(&self, crane: u16) -> Option<SocketAddr> {
+        let offset = crane.checked_mul(self.step.map_or(1, NonZeroU16::get))?;
+        let mut address = self.base;
+        address.set_port(self.base.port().checked_add(offset)?);
+        Some(address)
+    }
+
+    fn is_spaced(&self) -> bool {
+        self.step.is_some_and(|step| step.get() > 1)
+    }
+
+    fn is_unframed_stream(&self) -> bool {
+        self.stream.is_some_and(|stream| !stream.framed)
+    }
+
+    /// Frames name their stream, so several streams can deliver them to one port.
+    fn delivers_frames(&self) -> bool {
+        self.stream.is_some_and(|stream| stream.framed && stream.from == Side::Crane)
+    }
+
+    /// Whether it has the next port after `rtp`'s at both ends, and so carries that stream's RTCP.
+    fn is_rtcp_of(&self, rtp: &Self) -> bool {
+        let follows = |a: SocketAddr, b: SocketAddr| b.port().checked_add(1) == Some(a.port());
+        let at_the_crane = |(own, rtp): (&Stream, &Stream)| {
+            own.from == rtp.from && follows(own.crane_gateway, rtp.crane_gateway)
+        };
+        self.step == rtp.step
+            && follows(self.base, rtp.base)
+            && self.stream.zip(rtp.stream).is_some_and(at_the_crane)
+    }
+
+    fn error(&self, key: &str, message: impl AsRef<str>) -> ConfigError {
+        let table = self.stream.map_or("two_way", |_| "stream");
+        ConfigError::new(format!("{table}[{}].{key}", self.name), message)
+    }
+
+    fn base_error(&self, message: String) -> ConfigError {
+        self.error(self.stream.map_or("centre_address", |_| "centre_gateway_base"), message)
+    }
+}
+
+/// The centres' ports as the last run wrote them.
+#[derive(Default)]
+pub struct DeployedPorts {
+    /// By whether it is a stream and its name, and then by crane.
+    addresses: HashMap<(bool, String), BTreeMap<u16, SocketAddr>>,
+}
+
+impl FromIterator<PeerEntry> for DeployedPorts {
+    fn from_iter<I: IntoIterator<Item = PeerEntry>>(peers: I) -> Self {
+        let mut deployed = Self::default();
+        for peer in peers {
+            let sent = peer.send.into_iter().map(|it| ((true, it.name), it.gateway));
+            let received = peer.receive.into_iter().map(|it| ((true, it.name), it.gateway));
+            let two_way = peer.two_way.into_iter().map(|it| ((false, it.name), it.listen));
+            for (name, address) in sent.chain(received).chain(two_way) {
+                let crane = u16::try_from(peer.id).ok();
+                deployed.addresses.entry(name).or_default().extend(crane.zip(address));
+            }
+        }
+        deployed
+    }
+}
+
+impl Inventory {
+    fn centre_ports(&self) -> Vec<CentrePorts<'_>> {
+        let two_way = self.two_way.iter().filter_map(TwoWay::centre_ports);
+        self.streams.iter().map(Stream::centre_ports).chain(two_way).collect()
+    }
+
+    /// Checks that every port exists, and that spaced ports are their crane's alone. `cranes` is sorted.
+    pub(super) fn check_ports(&self, cranes: &[u16]) -> Result<(), ConfigError> {
+        let has_one_port = |it: &&TwoWay| it.port_step.is_some() && it.centre_ports().is_none();
+        if let Some(TwoWay { name, .. }) = self.two_way.iter().find(has_one_port) {
+            let message = "the centre's server has one port for all the cranes; remove this";
+            return Err(ConfigError::new(format!("two_way[{name}].port_step"), message));
+        }
+        let all = self.centre_ports();
+        let mut users = BTreeMap::<u32, Vec<(usize, u16)>>::new();
+        for (index, ports) in all.iter().enumerate() {
+            for &crane in cranes.iter().rev() {
+                let message = || format!("crane {crane}'s port would be over 65535; lower this");
+                let address = ports.of(crane).ok_or_else(|| ports.base_error(message()))?;
+                users.entry(address.port().into()).or_default().push((index, crane));
+            }
+        }
+        // This ignores which host serves a crane, so that any crane can later move to any host.
+        let owners = users.iter().flat_map(|(&port, all)| all.iter().map(move |it| (port, it)));
+        for (port, &(index, crane)) in owners.filter(|(_, it)| all[it.0].is_spaced()) {
+            let own = &all[index];
+            for taken in port..=port + u32::from(own.is_unframed_stream()) {
+                let clashes = |&&(other_index, _): &&(usize, u16)| {
+                    let other = &all[other_index];
+                    let is_meant = (own.delivers_frames() && other.delivers_frames())
+                        || other.is_rtcp_of(own)
+                        || own.is_rtcp_of(other);
+                    other_index != index && overlap(own.base, other.base) && !is_meant
+                };
+                if let Some(&(other, its_crane)) =
+                    users.get(&taken).into_iter().flatten().find(clashes)
+                {
+                    let purpose = if taken == port { "" } else { " for RTCP" };
+                    return Err(own.base_error(format!(
+                        "its ports overlap those of `{}`: crane {crane} has port {taken}{purpose} \
+                         here, and crane {its_crane} has it there; move the bases further apart",
+                        all[other].name
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses a new unframed stream that has no step. Returns a warning for each older one, and for all ports that move.
+    ///
+    /// `deployed` is None for a fleet of which only the key was kept. Any of its streams may then be an older one.
+    pub fn check_steps(
+        &self,
+        deployed: Option<&DeployedPorts>,
+    ) -> Result<Vec<ConfigError>, ConfigError> {
+        let mut warnings = Vec::new();
+        for ports in self.centre_ports() {
+            let name = (ports.stream.is_some(), ports.name.to_owned());
+            let before = deployed.and_then(|it| it.addresses.get(&name));
+            let moved = before.into_iter().flatten().find_map(|(&crane, old)| {
+                let new = ports.of(crane)?.port();
+                (new != old.port()).then_some((crane, old.port(), new))
+            });
+            if ports.step.is_none() && ports.is_unframed_stream() {
+                if moved.is_some() || (deployed.is_some() && before.is_none()) {
+                    return Err(ports.error("port_step", format!("missing; {STEPS}")));
+                }
+                let message = "missing, so the cranes keep their neighbouring ports, and an RTP \
+                    program would mix two cranes; to space them, write `port_step = 2`, give a \
+                    base whose ports are not in use, and move the applications there. If the \
+                    stream carries no RTP, write `port_step = 1`, which moves nothing";
+                warnings.push(ports.error("port_step", message));
+            }
+            warnings.extend(moved.map(|(crane, old, new)| {
+                ports.base_error(format!(
+                    "the ports move, crane {crane}'s from {old} to {new}, and an old port may now \
+                     be another crane's; stop the centres' applications before you deploy this, \
+                     and start them with the new ports"
+                ))
+            }));
+        }
+        Ok(warnings)
+    }
+}
