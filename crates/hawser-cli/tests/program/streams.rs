@@ -210,7 +210,8 @@ fn a_crane_is_handed_over_while_its_old_host_still_runs() {
             &format!(":{}", new + offset),
         );
     }
-    fixture.run("fleet inventory.toml --out .");
+    // Both hosts are on this machine, so the ports move, and that draws a warning.
+    crate::fixture::output(&mut fixture.command("fleet inventory.toml --out ."));
     let _successor = fixture.start("endpoint centres/south/desk.toml");
     fleet.centre_port = new;
     fleet.assert_video_and_commands_come_through();
