@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use gst::glib::{self, ParamSpec};
 use gst::prelude::*;
+use gst_base::prelude::*;
 use gst_base::subclass::prelude::*;
 use hawser::{Direction, Event, MAX_MESSAGE, Receiver, SendError, Sender};
 use parking_lot::Mutex;
@@ -54,8 +55,7 @@ impl Sink {
             // The receiver has missed all that came before, so it cannot decode until a key frame.
             Event::NewEpoch(_) => {
                 let request = gst::Structure::builder("GstForceKeyUnit").field("all-headers", true);
-                let pad = element.static_pad("sink").expect("a sink has this pad");
-                pad.push_event(gst::event::CustomUpstream::new(request.build()));
+                element.sink_pad().push_event(gst::event::CustomUpstream::new(request.build()));
             }
             _ => {}
         }
@@ -116,6 +116,12 @@ impl BaseSinkImpl for Sink {
 }
 
 impl ObjectImpl for Sink {
+    fn constructed(&self) {
+        self.parent_constructed();
+        // Sending takes no time, so it must not add to the latency of the pipeline's other sinks.
+        self.obj().set_property("processing-deadline", 0u64);
+    }
+
     fn properties() -> &'static [ParamSpec] {
         static PROPERTIES: LazyLock<Vec<ParamSpec>> = LazyLock::new(|| {
             let figure =
@@ -170,6 +176,15 @@ impl ObjectImpl for Sink {
 }
 
 impl ElementImpl for Sink {
+    /// A base sink holds each buffer until its timestamp plus the pipeline's latency, so this one never learns
+    /// that latency. A live buffer's timestamp has passed, so it leaves at once, and a file is still paced.
+    fn send_event(&self, event: gst::Event) -> bool {
+        match event.type_() {
+            gst::EventType::Latency => self.obj().sink_pad().push_event(event),
+            _ => self.parent_send_event(event),
+        }
+    }
+
     fn metadata() -> Option<&'static gst::subclass::ElementMetadata> {
         static METADATA: LazyLock<gst::subclass::ElementMetadata> = LazyLock::new(|| {
             let about = "Sends buffers over several lossy paths at once, each within a deadline";
