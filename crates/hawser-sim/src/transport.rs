@@ -59,13 +59,8 @@ pub fn path_config(
     route: Route,
 ) -> PathConfig {
     let keys = &scenario.paths[path];
-    let [min_delay, min_delay_back] = Direction::BOTH.map(|direction| {
-        TimeDelta::from_nanos(if keys.unknown_delay {
-            0
-        } else {
-            scenario.least_delay(path, direction)
-        })
-    });
+    let [min_delay, min_delay_back] =
+        Direction::BOTH.map(|way| TimeDelta::from_nanos(scenario.claimed_delay(path, way)));
     let mtu = keys.hop_mtu(Hop::beside(end)).min(*MTU_RANGE.end());
     PathConfig { rate: rate(scenario, stream, path, end), mtu, min_delay, min_delay_back, route }
 }

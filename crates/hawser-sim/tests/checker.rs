@@ -204,6 +204,18 @@ fn a_late_message_is_a_breach_unless_it_is_reported() {
 }
 
 #[test]
+fn a_needless_late_report_is_one_miss_however_late_or_often_it_comes() {
+    for wait_ms in [1, 5_000] {
+        let late = || Seen::Late { epoch: 1, seq: 1 };
+        let mut record = begun();
+        record.deliver(1..3).wait(wait_ms).send(1).deliver(3..4);
+        let verdict = record.got(late()).got(late()).commits(&[]);
+        assert_eq!((verdict.needlessly_late, verdict.late_reported, verdict.missed), (1, 0, 1));
+        assert_eq!(verdict.timeline.iter().map(|slot| slot.missed).sum::<u64>(), 1);
+    }
+}
+
+#[test]
 fn a_stall_inside_the_send_is_a_miss_but_no_breach() {
     let mut record = Record::new();
     record.send(1).checker.send_returned(5 * MILLI);

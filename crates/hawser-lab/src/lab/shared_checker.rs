@@ -61,6 +61,11 @@ impl LockedChecker<'_> {
         self.checker.refused(self.elapsed(at), count);
     }
 
+    /// See [`Checker::count_as_missed`].
+    pub fn count_as_missed(&mut self, epoch: u64, seqs: Range<u64>) {
+        self.checker.count_as_missed(epoch, seqs);
+    }
+
     /// The crane was handed something.
     pub fn got(&mut self, at: Nanos, mut seen: Seen<'_>) {
         let at = self.elapsed(at);

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::availability::Availability;
+use super::on_time::{Counted, OnTime};
 use super::outage::{Outages, Resumption};
 use super::stall::{Stalls, TAKEOVER};
 use super::verdict::{Example, Offence, Verdict};
@@ -44,6 +45,8 @@ pub(super) struct Ledger {
     availability: Availability,
     stalls: Stalls,
     entries: VecDeque<Entry>,
+    /// Those that have no entry any more, and were on time.
+    on_time: OnTime,
     /// The index of the first entry.
     first: u64,
     /// The first index with no fate.
@@ -73,6 +76,8 @@ enum Fate {
     OnTime,
     /// In time, but while the stream belonged to another host.
     Outranked,
+    /// In time, but reported as late.
+    NeedlesslyLate,
     /// Late, and so far not reported as such.
     Late,
     Missed,
@@ -102,6 +107,7 @@ impl Ledger {
             availability: Availability::new(scenario, stream),
             stalls: Stalls::new(scenario, stream),
             entries: VecDeque::new(),
+            on_time: OnTime::default(),
             first: 0,
             open: 0,
             unnumbered: None,
@@ -237,6 +243,27 @@ impl Ledger {
             entry.fate = Fate::Missed;
             self.verdict.late_reported += 1;
         }
+        self.count_as_missed(index);
+    }
+
+    /// An application cannot trust a message that is reported as late, even if it was in time.
+    pub(super) fn count_as_missed(&mut self, index: u64) {
+        let entry = index.checked_sub(self.first).and_then(|i| self.entries.get_mut(i as usize));
+        if let Some(entry) = entry.filter(|entry| entry.fate == Fate::OnTime) {
+            entry.fate = Fate::NeedlesslyLate;
+        } else if let Some(counted) = self.on_time.remove(index) {
+            self.count_miss(counted);
+        } else {
+            return;
+        }
+        self.verdict.needlessly_late += 1;
+    }
+
+    fn count_miss(&mut self, counted: Counted) {
+        let slot = slot(&mut self.verdict.timeline, counted.slot);
+        slot.missed += 1;
+        slot.missed_left_out += u64::from(counted.is_left_out);
+        self.verdict.missed += u64::from(!counted.is_left_out);
     }
 
     /// Whether every message has an outcome, or is excused by a kill.
@@ -330,7 +357,7 @@ impl Ledger {
             let done = match entry.fate {
                 Fate::Open => false,
                 Fate::Late => age > LATE_GRACE,
-                Fate::OnTime | Fate::Outranked | Fate::Missed => age > KILL_GRACE,
+                _ => age > KILL_GRACE,
             };
             if !done && self.entries.len() < CAPACITY {
                 break;
@@ -350,20 +377,20 @@ impl Ledger {
         let restored = self.outages.restored_by(at + self.deadline).unwrap_or(0);
         match fate {
             _ if at < restored => {}
-            Fate::OnTime => self.stalls.delivered(at),
+            Fate::OnTime | Fate::NeedlesslyLate => self.stalls.delivered(at),
             _ => self.stalls.missed(at, len as usize, restored, &self.availability.paths),
         }
-        let missed = u64::from(!matches!(fate, Fate::OnTime | Fate::Outranked));
-        let slot = slot(&mut self.verdict.timeline, (at / self.slot) as usize);
-        if at < self.measured_from || self.outages.leaves_out(at..at + self.deadline) {
-            self.verdict.left_out += 1;
-            slot.left_out += 1;
-            slot.missed_left_out += missed;
-        } else {
-            self.verdict.missed += missed;
-        }
+        let is_left_out =
+            at < self.measured_from || self.outages.leaves_out(at..at + self.deadline);
+        let counted = Counted { slot: (at / self.slot) as usize, is_left_out };
+        let slot = slot(&mut self.verdict.timeline, counted.slot);
         slot.sent += 1;
-        slot.missed += missed;
+        slot.left_out += u64::from(is_left_out);
+        self.verdict.left_out += u64::from(is_left_out);
+        match fate {
+            Fate::OnTime | Fate::Outranked => self.on_time.push(self.first - 1, counted),
+            _ => self.count_miss(counted),
+        }
         self.outages.forget(at.saturating_sub(self.availability.memory()));
     }
 }

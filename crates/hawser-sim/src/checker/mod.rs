@@ -13,6 +13,7 @@
 mod availability;
 mod ledger;
 mod numbering;
+mod on_time;
 mod outage;
 mod rivals;
 mod sending;
@@ -74,7 +75,8 @@ pub struct Checker {
     rivals: Rivals,
     /// The live epoch of each receiving host.
     epochs: Vec<Option<Numbering>>,
-    past_epochs: VecDeque<u64>,
+    /// Each with the index of its number zero, if that was known.
+    past_epochs: VecDeque<(u64, Option<u64>)>,
     sent_epochs: SentEpochs,
     /// For each sending host, the index after the last that a receiver has reported in one of its epochs.
     reported: Vec<u64>,
@@ -153,6 +155,16 @@ impl Checker {
     /// The receiving application was handed something.
     pub fn got(&mut self, at: Nanos, seen: Seen<'_>) {
         self.got_at(at, Peer::sole(self.source.other()), seen);
+    }
+
+    /// The receiving application was told that these messages may have been late, perhaps after their epoch's
+    /// end. Unlike [`Seen::Late`], this excuses none that really was.
+    pub fn count_as_missed(&mut self, epoch: u64, seqs: Range<u64>) {
+        let live = self.epochs.iter().flatten().map(|live| (live.id, live.base));
+        let mut epochs = live.chain(self.past_epochs.iter().copied());
+        if let Some((_, Some(base))) = epochs.find(|it| it.0 == epoch) {
+            seqs.for_each(|seq| self.ledger.count_as_missed(base.wrapping_add(seq)));
+        }
     }
 
     /// `peer` holds a path to the other end. Only then can the death of a standby begin a new stall.

@@ -20,7 +20,7 @@ pub(super) struct Numbering {
     pub(super) id: u64,
     pub(super) next: u64,
     /// The index of number zero.
-    base: Option<u64>,
+    pub(super) base: Option<u64>,
     held: Vec<(Nanos, Held)>,
     undelivered: VecDeque<Range<u64>>,
     /// The receiver was killed, so nobody is left to report the epoch's end.
@@ -45,7 +45,9 @@ impl Checker {
             }
             self.close(at, &old);
         }
-        if self.past_epochs.contains(&id) || self.epochs.iter().flatten().any(|it| it.id == id) {
+        if self.past_epochs.iter().any(|it| it.0 == id)
+            || self.epochs.iter().flatten().any(|it| it.id == id)
+        {
             self.ledger.add_offence(at, Offence::MixedEpochs, 1, format!("{id:016x} began twice"));
         }
         self.link_up(at);
@@ -58,7 +60,7 @@ impl Checker {
     }
 
     pub(super) fn close(&mut self, at: Nanos, epoch: &Numbering) {
-        remember(&mut self.past_epochs, epoch.id);
+        remember(&mut self.past_epochs, (epoch.id, epoch.base));
         if epoch.base.is_none() {
             let outstanding = self.ledger.unsettled();
             self.are_unsettled(at, outstanding.start..outstanding.start.saturating_add(epoch.next));

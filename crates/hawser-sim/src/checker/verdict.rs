@@ -100,6 +100,8 @@ pub struct Verdict {
     pub refused: u64,
     /// Messages handed over late and reported as such.
     pub late_reported: u64,
+    /// Messages delivered in time, but reported as late. They count as missed.
+    pub needlessly_late: u64,
     /// Epochs announced to the receiving application.
     pub epochs: u64,
     /// The greatest share missed by one stream, and which.
@@ -153,6 +155,7 @@ impl Verdict {
         self.lost += other.lost;
         self.refused += other.refused;
         self.late_reported += other.late_reported;
+        self.needlessly_late += other.needlessly_late;
         self.epochs += other.epochs;
         self.whole_streams += other.whole_streams;
         if other.worst_stream > self.worst_stream {

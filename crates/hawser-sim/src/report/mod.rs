@@ -62,6 +62,8 @@ pub struct Report {
     pub refused: u64,
     /// Messages handed over late and reported as such.
     pub late_reported: u64,
+    /// Messages delivered in time, but reported as late. They count as missed.
+    pub needlessly_late: u64,
     /// Breaches of the safety promises.
     pub breaches: u64,
     /// Those, and lapses of timely reporting, by kind.
@@ -189,6 +191,7 @@ impl Report {
             lost: verdict.lost,
             refused: verdict.refused,
             late_reported: verdict.parts().map(|part| part.late_reported).sum(),
+            needlessly_late: verdict.needlessly_late,
             breaches: verdict.breaches(),
             offences,
             epochs: verdict.epochs,
@@ -370,7 +373,8 @@ impl Report {
         writeln!(f, "  on time       {:.4}%  ({missed} missed of {sent})", self.on_time * 100.0)?;
         let worst = self.worst_stream_on_time * 100.0;
         writeln!(f, "  worst stream  {worst:.4}%  (stream {})", self.worst_stream)?;
-        writeln!(f, "  reported      {lost} lost, {late_reported} late, {} refused", self.refused)?;
+        let late = late_reported + self.needlessly_late;
+        writeln!(f, "  reported      {lost} lost, {late} late, {} refused", self.refused)?;
         writeln!(f, "  breaches      {}", self.breaches)?;
         let Self { p50_ms, p99_ms, p999_ms, longest_gap_ms, resume_ms, left_out, .. } = self;
         writeln!(f, "  delay         p50 {p50_ms:.1}, p99 {p99_ms:.1}, p99.9 {p999_ms:.1} ms")?;

@@ -35,6 +35,8 @@ pub struct Path {
     /// The operator does not tell the transport this path's least delay.
     #[serde(default, skip_serializing_if = "is_default")]
     pub unknown_delay: bool,
+    /// The operator tells it this delay for each direction, in place of the true least delay.
+    pub min_delay_ms: Option<f64>,
     /// From the sender to the relay.
     pub near: HopKeys,
     /// From the relay to the receiver.

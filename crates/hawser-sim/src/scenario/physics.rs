@@ -100,6 +100,13 @@ impl Path {
 }
 
 impl Scenario {
+    /// The `min_delay` that the transport is told.
+    pub(crate) fn claimed_delay(&self, path: usize, direction: Direction) -> Nanos {
+        let keys = &self.paths[path];
+        let unless_stated = if keys.unknown_delay { 0 } else { self.least_delay(path, direction) };
+        keys.min_delay_ms.map_or(unless_stated, time::millis)
+    }
+
     /// Whether `path` is fast enough to carry `stream` by itself while it has no fault. Its losses
     /// are not considered.
     ///
@@ -108,8 +115,7 @@ impl Scenario {
     /// (`docs/clocks.md`). That must leave 3 ms for timers, and 30% of the deadline for sending.
     pub(crate) fn is_fast_enough(&self, stream: StreamRef, path: usize, room: Room) -> bool {
         let (keys, spec) = (&self.paths[path], self.stream(stream));
-        let back = spec.direction.reversed();
-        let claimed = if keys.unknown_delay { 0 } else { self.least_delay(path, back) };
+        let claimed = self.claimed_delay(path, spec.direction.reversed());
         let age_ms = time::as_millis(keys.longest_round_trip() - claimed);
         let is_wide =
             |hop| self.rate(stream.main, path, hop) >= self.needed_mbit(stream, room) * 1e6;

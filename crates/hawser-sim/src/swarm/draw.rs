@@ -141,6 +141,7 @@ fn path(
         sender_listens: relays == 0 && dice.chance(0.5),
         ipv6: dice.chance(0.25),
         unknown_delay: dice.chance(0.25),
+        min_delay_ms: None,
         near,
         far,
         radio: None,
