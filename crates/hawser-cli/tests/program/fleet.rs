@@ -202,8 +202,8 @@ fn the_next_run_lists_what_a_run_that_failed_or_was_killed_has_changed() {
 fn files_that_would_not_survive_a_long_cut_are_not_written() {
     let fixture = small_fleet();
     let before = hosts(&fixture);
-    fixture.edit("inventory.toml", "min_delay = \"25ms\"", "");
-    fixture.edit("inventory.toml", "min_delay = \"40ms\"", "");
+    fixture.edit("inventory.toml", "min_delay = \"22ms\"", "");
+    fixture.edit("inventory.toml", "min_delay = \"35ms\"", "");
     fixture.refuses(RUN, &["inventory.toml: pool.min_delay", "long cut", "`clock_error`"]);
     assert_eq!(hosts(&fixture), before);
     fixture.edit("inventory.toml", "tokens_expire", "clock_error = '100us'\ntokens_expire");

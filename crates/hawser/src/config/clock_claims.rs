@@ -9,6 +9,7 @@ use hawser_proto::{Route, TimeDelta};
 use super::error::{ConfigError, Table};
 use super::file::{PathEntry, PeerEntry};
 use super::settings::{PeerSettings, StreamSettings};
+use crate::Direction;
 
 /// A deadline this long has room for the return delay of any likely path. A geostationary
 /// satellite takes 0.3 s each way.
@@ -18,7 +19,13 @@ impl PeerEntry {
     /// Whether the cut of one path could make the other paths useless, because the entry states
     /// neither its clocks' error nor the minimum delay of at least two paths.
     pub fn lacks_clock_claim(&self) -> bool {
-        !self.claims_clock() && self.lacks_min_delays(&self.streams().unwrap_or_default())
+        let mut streams = self.streams().unwrap_or_default();
+        if !self.allowed.is_empty() {
+            // A tunnel's classes are not in the entry, and each goes both ways.
+            let both = [Direction::Send, Direction::Receive];
+            streams.extend(both.map(|way| StreamSettings::new("tunnel", way)));
+        }
+        !self.claims_clock() && self.lacks_min_delays(&streams)
     }
 
     fn claims_clock(&self) -> bool {

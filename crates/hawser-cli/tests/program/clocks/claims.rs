@@ -53,6 +53,45 @@ fn a_file_that_would_not_survive_a_long_cut_draws_a_warning_that_says_what_to_ad
 }
 
 #[test]
+fn a_tunnel_over_several_paths_is_written_only_with_a_claim() {
+    let init = "init --tunnel --centre 127.0.0.1 --centre 127.0.0.2";
+    let fixture = Fixture::new();
+    fixture.refuses(init, &["long cut", "--min-delay", "--clock-error"]);
+    fixture.refuses(&format!("{init} --min-delay 6ms"), &["one for each --centre"]);
+    assert!(!fixture.path("keys").exists());
+    for (claim, lines) in [
+        ("--min-delay 6ms --min-delay 22ms", &["min_delay = \"6ms\"", "min_delay = \"22ms\""][..]),
+        ("--clock-error 100us", &["clock_error = \"100us\""]),
+    ] {
+        let fixture = Fixture::new();
+        fixture.run(&format!("{init} {claim}"));
+        for file in ["centre.toml", "crane.toml"] {
+            let text = fixture.read(file);
+            let is_claim = |it: &&str| it.starts_with("min_delay") || it.starts_with("clock_error");
+            assert_eq!(Vec::from_iter(text.lines().filter(is_claim)), lines);
+            assert!(!warnings(&fixture, file).contains("long cut"));
+        }
+    }
+}
+
+#[test]
+fn a_fleet_that_has_only_a_tunnel_is_written_only_with_a_claim() {
+    let inventory = |claim: &str| {
+        let pool = |n: u8| {
+            let relays = format!("[{{ numbers = '1', address = '10.{n}.0.{{n}}:7300' }}]");
+            format!("[[pool]]\nname = 'p{n}'\nrate = '45Mbit/s'\nrelays = {relays}\n{claim}\n")
+        };
+        let rest = "[tunnel]\ncentre_address = '10.88.255.254/16'\n[centre.north.hosts]\na = '1'";
+        format!("tokens_expire = '2100-01-01'\n{}{}{rest}", pool(1), pool(2))
+    };
+    let (fixture, fleet) = (Fixture::new(), "fleet inventory.toml --out fleet");
+    fixture.write("inventory.toml", &inventory(""));
+    fixture.refuses(fleet, &["pool.min_delay", "long cut"]);
+    fixture.write("inventory.toml", &inventory("min_delay = '5ms'"));
+    fixture.run(fleet);
+}
+
+#[test]
 fn moving_an_address_off_the_machine_draws_a_warning() {
     let Quickstart { fixture, .. } = Quickstart::new();
     assert_eq!(warnings(&fixture, "sender.toml"), "");

@@ -9,9 +9,11 @@ use crate::fixture::Fixture;
 const FIBRE_CUT: &str = include_str!("../../../../../scenarios/promises/fibre-cut.toml");
 const KESTREL: &str = include_str!("../../../../../examples/kestrel.toml");
 
-/// Plays `promises/fibre-cut` for ten minutes after its cut, and returns the share on time.
-fn on_time(sender: &PeerSettings, receiver: &PeerSettings) -> f64 {
+/// Plays `promises/fibre-cut` for ten minutes after its cut, and returns the share on time. Each
+/// `run` has another seed.
+fn on_time(sender: &PeerSettings, receiver: &PeerSettings, run: u64) -> f64 {
     let mut scenario: Scenario = FIBRE_CUT.parse().unwrap();
+    scenario.seed += run;
     (scenario.seconds, scenario.streams[0].count) = (602.0, 1);
     let [video, received] = [sender, receiver].map(|end| end.stream("video").unwrap());
     assert_eq!(video.deadline, received.deadline);
@@ -27,12 +29,12 @@ fn on_time(sender: &PeerSettings, receiver: &PeerSettings) -> f64 {
             (path.rate, path.mtu, claims),
             (other.rate, other.mtu, [other.min_delay, other.min_delay_back])
         );
-        // The simulator claims either nothing or the true delays, so the files must do the same.
-        let truth =
-            Direction::BOTH.map(|way| TimeDelta::from_nanos(scenario.least_delay(index, way)));
-        assert!(claims == truth || claims == [TimeDelta::ZERO; 2], "{claims:?}");
+        assert_eq!(path.min_delay, path.min_delay_back);
+        // A real path is at times quicker than its nominal delay, and a claim must hold then too.
+        let nominal = TimeDelta::from_nanos(scenario.least_delay(index, Direction::Forward));
+        assert!(path.min_delay <= nominal * 9 / 10, "{claims:?}");
         let keys = &mut scenario.paths[index];
-        (keys.unknown_delay, keys.mtu) = (claims != truth, path.mtu);
+        (keys.min_delay_ms, keys.mtu) = (Some(millis(path.min_delay)), path.mtu);
         keys.rate_mbit = path.rate.0 as f64 / 1e6;
     }
     let clock = |end: &PeerSettings| {
@@ -68,10 +70,10 @@ fn with_inits_files(without: Option<&str>) -> f64 {
         let host = System::beside(&fixture.path(file));
         read_without(&fixture, file, without).resolve(&host).unwrap().peers.remove(0)
     });
-    on_time(&sender, &receiver)
+    on_time(&sender, &receiver, 0)
 }
 
-fn with_a_fleets_files(without: Option<&str>) -> f64 {
+fn with_a_fleets_files(without: Option<&str>, run: u64) -> f64 {
     let fixture = Fixture::new();
     let common = KESTREL.split_once("[centre.").unwrap().0.replace("2036-01-01", "2100-01-01");
     fixture.write("inventory.toml", &format!("{common}[centre.north.hosts]\na = \"1\""));
@@ -80,7 +82,7 @@ fn with_a_fleets_files(without: Option<&str>) -> f64 {
         let settings = read_without(&fixture, file, without).resolve(&Isolated { unix_seconds: 0 });
         settings.unwrap().peers.remove(0)
     });
-    on_time(&sender, &receiver)
+    on_time(&sender, &receiver, run)
 }
 
 #[test]
@@ -95,10 +97,12 @@ fn inits_files_would_not_without_same_host() {
 
 #[test]
 fn a_fleets_files_keep_the_promise() {
-    assert!(with_a_fleets_files(None) >= 0.999);
+    for run in 0..3 {
+        assert!(with_a_fleets_files(None, run) >= 0.999, "run {run}");
+    }
 }
 
 #[test]
 fn a_fleets_files_would_not_without_min_delay() {
-    assert!(with_a_fleets_files(Some("min_delay")) < 0.99);
+    assert!(with_a_fleets_files(Some("min_delay"), 0) < 0.99);
 }

@@ -47,7 +47,9 @@ impl Tunnel {
     fn new() -> Self {
         wire(&["centre", "crane", "second", "plc"], NETWORK);
         let fixture = Fixture::new();
-        fixture.run("init --tunnel --centre 10.1.0.2 --centre 10.2.0.2");
+        fixture.run(
+            "init --tunnel --centre 10.1.0.2 --centre 10.2.0.2 --min-delay 0ms --min-delay 0ms",
+        );
         Self { fixture }
     }
 

@@ -19,9 +19,9 @@ const TOKEN_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// Each path's name and rate, and an example of its `min_delay`.
 const PATHS: [(&str, Rate, &str); 3] = [
-    ("fibre", Rate(45_000_000), "8ms"),
-    ("5g", Rate(40_000_000), "25ms"),
-    ("microwave", Rate(30_000_000), "40ms"),
+    ("fibre", Rate(45_000_000), "6ms"),
+    ("5g", Rate(40_000_000), "22ms"),
+    ("microwave", Rate(30_000_000), "35ms"),
 ];
 
 /// One of the two endpoints.
@@ -62,20 +62,19 @@ pub struct Args {
     /// Write a crane and its centre with an IP tunnel between them instead, for two machines
     #[arg(long)]
     tunnel: bool,
-    /// With --tunnel: the address or DNS name at which the crane reaches the centre; once for each path
-    #[arg(long, value_name = "HOST", requires = "tunnel", default_value = "centre.example")]
-    centre: Vec<String>,
+    #[command(flatten)]
+    paths: tunnel::Paths,
 }
 
 /// A file's name within the directory, its text and its mode.
 type File = (String, String, u32);
 
 pub fn run(
-    Args { directory, port, metrics_port, two_way, tunnel, centre }: Args,
+    Args { directory, port, metrics_port, two_way, tunnel, paths }: Args,
 ) -> anyhow::Result<ExitCode> {
     let metrics_port = metrics_port.unwrap_or(port + 50);
     let files = if tunnel {
-        tunnel::plan(&centre, port, metrics_port)?
+        tunnel::plan(&paths, port, metrics_port)?
     } else {
         plan(port, metrics_port, two_way)?
     };
@@ -206,8 +205,8 @@ same_host = true
 #   rate       what this end may send on its hop, for all the streams together
 #   relays     the path's pool, by address or DNS name; both ends list the same relays
 #   token      admits this end to the pool; it lasts a year, and `hawser token` issues the next
-#   min_delay  the least one-way delay from end to end. Between machines, state it, or a long
-#              cut of the fastest path makes the slower ones useless. Never overstate it
+#   min_delay  the least one-way delay from end to end. Between machines, measure and state it,
+#              or a long cut of the fastest path makes the slower ones useless. Never overstate it
 #   interface  keeps the path on its own link, whatever the routing table says
 "#
     )

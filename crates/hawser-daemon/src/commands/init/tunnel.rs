@@ -5,7 +5,8 @@ use std::path::Path;
 
 use anyhow::{anyhow, ensure};
 use hawser::config::port_of;
-use hawser_proto::{MAX_PATHS, PrivateKey};
+use hawser::config::text::Text;
+use hawser_proto::{MAX_PATHS, PrivateKey, TimeDelta};
 
 use super::File;
 use crate::secrets::{self, PRIVATE, PUBLIC};
@@ -13,16 +14,55 @@ use crate::secrets::{self, PRIVATE, PUBLIC};
 const CENTRE_ADDRESS: &str = "10.88.0.1";
 const CRANE_ADDRESS: &str = "10.88.0.2";
 
-/// The files of a crane that has one path to each of the centre's `hosts`, and of that centre.
-pub(super) fn plan(hosts: &[String], port: u16, metrics: u16) -> anyhow::Result<Vec<File>> {
-    ensure!(hosts.len() <= MAX_PATHS, "--centre: give at most {MAX_PATHS}, one for each path");
-    for host in hosts.iter().filter(|host| !is_ipv6(host)) {
+/// The paths from the crane to its centre.
+#[derive(clap::Args)]
+pub(super) struct Paths {
+    /// With --tunnel: the address or DNS name at which the crane reaches the centre; once for each path
+    #[arg(long, value_name = "HOST", requires = "tunnel", default_value = "centre.example")]
+    centre: Vec<String>,
+    /// With --tunnel: a path's least one-way delay, such as 6ms; once for each --centre, in the same order
+    ///
+    /// Two or more paths need this or --clock-error. Never overstate it. 0ms claims nothing.
+    #[arg(long, value_name = "DELAY", requires = "tunnel", value_parser = TimeDelta::parse)]
+    min_delay: Vec<TimeDelta>,
+    /// With --tunnel: the most by which each machine's clock can differ from true time, such as 100us
+    #[arg(long, value_name = "ERROR", requires = "tunnel", value_parser = TimeDelta::parse)]
+    clock_error: Option<TimeDelta>,
+}
+
+impl Paths {
+    fn check(&self, port: u16) -> anyhow::Result<()> {
+        let (paths, delays) = (self.centre.len(), self.min_delay.len());
+        ensure!(paths <= MAX_PATHS, "--centre: give at most {MAX_PATHS}, one for each path");
+        for host in self.centre.iter().filter(|host| !is_ipv6(host)) {
+            ensure!(
+                !host.contains(':'),
+                "--centre {host}: give an address or a DNS name, with no port"
+            );
+            port_of(&format!("{host}:{port}")).map_err(|problem| anyhow!("--centre: {problem}"))?;
+        }
         ensure!(
-            !host.contains(':'),
-            "--centre {host}: give an address or a DNS name, with no port"
+            delays == 0 || delays == paths,
+            "--min-delay: give one for each --centre, which is {paths} and not {delays}"
         );
-        port_of(&format!("{host}:{port}")).map_err(|problem| anyhow!("--centre: {problem}"))?;
+        ensure!(
+            paths == 1 || delays > 0 || self.clock_error.is_some(),
+            "a long cut of the fastest path could make over 0.1% of packets miss their deadline; \
+            add --min-delay for each --centre (that path's least one-way delay), or --clock-error \
+            if the clocks are synchronised. `--min-delay 0ms` claims nothing, and accepts that \
+            risk. docs/clocks.md says how to measure the delay"
+        );
+        Ok(())
     }
+}
+
+/// The files of a crane with these paths, and of its centre.
+pub(super) fn plan(paths: &Paths, port: u16, metrics: u16) -> anyhow::Result<Vec<File>> {
+    paths.check(port)?;
+    let line = |key: &str, value: Option<&TimeDelta>| {
+        value.map_or(String::new(), |value| format!("{key} = \"{}\"\n", value.to_text()))
+    };
+    let clock_error = line("clock_error", paths.clock_error.as_ref());
     let crane = PrivateKey::from_bytes(secrets::random()?);
     let centre = PrivateKey::from_bytes(secrets::random()?);
     let mut files = Vec::new();
@@ -48,14 +88,16 @@ name = "{peer}"
 role = "{role}"
 id = 1
 public_key = "{public_key}"
-
+{clock_error}
 # The peer gets the packets to these addresses, and may send from no others. Add the networks behind it.
 allowed = ["{allowed}"]
 
-# The paths, in the same order at both ends. Give each link's true `rate`, and its least one-way delay.
+# The paths, in the same order at both ends. Give each link's true `rate`. Two or more need
+# each path's `min_delay`, or the peer's `clock_error`: see docs/clocks.md.
 "#
         );
-        for ((number, host), port) in (1..).zip(hosts).zip(port..) {
+        for ((number, host), port) in (1..).zip(&paths.centre).zip(port..) {
+            let min_delay = line("min_delay", paths.min_delay.get(number - 1));
             let route = match (is_centre, is_ipv6(host)) {
                 (true, false) => format!("listen = \"0.0.0.0:{port}\""),
                 (true, true) => format!("listen = \"[::]:{port}\""),
@@ -67,7 +109,7 @@ allowed = ["{allowed}"]
                 }
             };
             text += &format!(
-                "\n[[peer.path]]\nname = \"path-{number}\"\nrate = \"40Mbit/s\"\n#min_delay = \"8ms\"\n{route}\n"
+                "\n[[peer.path]]\nname = \"path-{number}\"\nrate = \"40Mbit/s\"\n{min_delay}{route}\n"
             );
         }
         files.push((format!("keys/{name}.key"), secrets::line(key), PRIVATE));
