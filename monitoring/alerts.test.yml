@@ -48,6 +48,23 @@ tests:
               summary: Nothing gets through, on 1 of the streams of north
               streams: "Among them: crane-3/video"
 
+  - name: A firewall before an application is noticed, although no message counts as missed
+    interval: 15s
+    input_series:
+      - series: 'hawser_troubled_streams{instance="north", trouble="gateway_unreachable"}'
+        values: 0 1 1 1
+      - series: 'hawser_stream_trouble{instance="north", peer="crane-3", stream="video", trouble="gateway_unreachable"}'
+        values: 1x3
+    alert_rule_test:
+      - { eval_time: 30s, alertname: HawserApplicationUnreachable }
+      - eval_time: 45s
+        alertname: HawserApplicationUnreachable
+        exp_alerts:
+          - exp_labels: { instance: north, trouble: gateway_unreachable, severity: critical }
+            exp_annotations:
+              summary: Messages do not reach the application, on 1 of the streams of north
+              streams: "Among them: crane-3/video"
+
   - name: An encoder gets half a minute to come down to its target rate
     interval: 15s
     input_series:

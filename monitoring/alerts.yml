@@ -22,6 +22,14 @@ groups:
           summary: "Nothing gets through, on {{ $value }} of the streams of {{ $labels.instance }}"
           streams: 'Among them:{{ range printf `hawser_stream_trouble{instance="%s",trouble="down"}` $labels.instance | query | sortByLabel "stream" | sortByLabel "peer" }} {{ .Labels.peer }}/{{ .Labels.stream }}{{ end }}'
 
+      - alert: HawserApplicationUnreachable
+        expr: hawser_troubled_streams{trouble=~"no_listener|gateway_unreachable"} > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Messages do not reach the application, on {{ $value }} of the streams of {{ $labels.instance }}"
+          streams: 'Among them:{{ range printf `hawser_stream_trouble{instance="%s",trouble="%s"}` $labels.instance $labels.trouble | query | sortByLabel "stream" | sortByLabel "peer" }} {{ .Labels.peer }}/{{ .Labels.stream }}{{ end }}'
+
       - alert: HawserRemainingPathsTooSlow
         expr: hawser_troubled_streams{trouble="over_target"} > 0
         for: 30s

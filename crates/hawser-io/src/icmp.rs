@@ -104,7 +104,9 @@ impl Socket {
         let mut quote = [0; QUOTED];
         while let Some((error, to)) = next_error(socket, &mut quote) {
             let second = second();
-            if let Some(to) = at_risk(to, usize::MAX).filter(|_| error == libc::EMSGSIZE) {
+            if let Some(to) =
+                at_risk(to, usize::MAX).filter(|_| error.ee_errno == libc::EMSGSIZE as u32)
+            {
                 routes.handle_too_big(to, &quote, second);
             }
             let mut used = lock(&self.icmp_allowance.used);
@@ -225,8 +227,11 @@ fn second() -> u64 {
     now() / SECOND
 }
 
-/// The next error's number and its datagram's destination. What it quotes of the payload replaces `quote`.
-pub(crate) fn next_error(socket: &socket2::Socket, quote: &mut [u8]) -> Option<(i32, SocketAddr)> {
+/// The next error and its datagram's destination. What it quotes of the payload replaces `quote`.
+pub(crate) fn next_error(
+    socket: &socket2::Socket,
+    quote: &mut [u8],
+) -> Option<(libc::sock_extended_err, SocketAddr)> {
     quote.fill(0);
     let (mut address, mut control) = (RawAddress::ZERO, [0u64; 32]);
     let mut buffer = libc::iovec { iov_base: quote.as_mut_ptr().cast(), iov_len: quote.len() };
@@ -240,7 +245,8 @@ pub(crate) fn next_error(socket: &socket2::Socket, quote: &mut [u8]) -> Option<(
     if unsafe { libc::recvmsg(socket.as_raw_fd(), &mut header, libc::MSG_ERRQUEUE) } < 0 {
         return None;
     }
-    let mut error = 0;
+    // SAFETY: it is all integers.
+    let mut error: libc::sock_extended_err = unsafe { mem::zeroed() };
     // SAFETY: the macros stay within the control buffer, which has room for every message that the socket asks for.
     // The one that is read starts with a `sock_extended_err`.
     unsafe {
@@ -249,10 +255,7 @@ pub(crate) fn next_error(socket: &socket2::Socket, quote: &mut [u8]) -> Option<(
             if let (libc::IPPROTO_IP, libc::IP_RECVERR) | (libc::IPPROTO_IPV6, libc::IPV6_RECVERR) =
                 ((*next).cmsg_level, (*next).cmsg_type)
             {
-                error = libc::CMSG_DATA(next)
-                    .cast::<libc::sock_extended_err>()
-                    .read_unaligned()
-                    .ee_errno as i32;
+                error = libc::CMSG_DATA(next).cast::<libc::sock_extended_err>().read_unaligned();
             }
             next = libc::CMSG_NXTHDR(&header, next);
         }

@@ -55,7 +55,7 @@ impl Socket {
     /// Consecutive datagrams with the same addresses, ECN field and length are sent as one run, which
     /// may end with a shorter one. They need not be contiguous in memory.
     pub fn send_each<'a>(&self, datagrams: impl IntoIterator<Item = Outgoing<'a>>) -> usize {
-        Batch::new(self, OnRefusal::GoOn).send(datagrams).dropped
+        Batch::new(self).send(datagrams).dropped
     }
 
     /// Like [`send_each`](Self::send_each), for datagrams that need only an address.
@@ -63,13 +63,25 @@ impl Socket {
         self.send_each(datagrams.into_iter().map(Outgoing::from))
     }
 
-    /// Like [`send`](Self::send), but stops at the first datagram that is dropped. Returns how many
-    /// were sent.
-    pub fn send_until_refused<'a>(
+    /// Sends only the first run, in one call that is not tried again. The kernel takes all its datagrams or none.
+    /// Returns how many it has.
+    pub fn send_run<'a>(
         &self,
-        datagrams: impl IntoIterator<Item = (SocketAddr, &'a [u8])>,
-    ) -> usize {
-        Batch::new(self, OnRefusal::Stop).send(datagrams.into_iter().map(Outgoing::from)).sent
+        datagrams: impl IntoIterator<Item = Outgoing<'a>>,
+    ) -> io::Result<usize> {
+        let (mut batch, segments) = (Batch::new(self), self.segments.load(Relaxed));
+        for datagram in datagrams {
+            if batch.runs.first().is_some_and(|run| !(segments && run.takes(&datagram))) {
+                break;
+            }
+            batch.push(datagram);
+        }
+        let Some(run) = batch.runs.first() else { return Ok(0) };
+        let outcome = batch.call(&mut [batch.header(run, run.datagrams.clone())]);
+        if outcome.as_ref().is_err_and(|it| it.raw_os_error() == Some(libc::EMSGSIZE)) {
+            self.allow_fragments();
+        }
+        outcome.map(|_| run.datagrams.len())
     }
 
     /// Like [`send`](Self::send), from this one of the host's addresses.
@@ -97,18 +109,11 @@ struct Batch<'s, 'a> {
     socket: &'s Socket,
     datagrams: ArrayVec<libc::iovec, BATCH_DATAGRAMS>,
     runs: ArrayVec<Run, BATCH_RUNS>,
-    on_refusal: OnRefusal,
     counts: SendCounts,
     /// Whether the send buffer was found full, and renewed.
     renewed: bool,
     /// Keeps alive what `datagrams` points to.
     bytes: PhantomData<&'a [u8]>,
-}
-
-#[derive(PartialEq)]
-enum OnRefusal {
-    GoOn,
-    Stop,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -142,12 +147,11 @@ struct Control {
 }
 
 impl<'s, 'a> Batch<'s, 'a> {
-    fn new(socket: &'s Socket, on_refusal: OnRefusal) -> Self {
+    fn new(socket: &'s Socket) -> Self {
         Self {
             socket,
             datagrams: ArrayVec::new(),
             runs: ArrayVec::new(),
-            on_refusal,
             counts: SendCounts::default(),
             renewed: false,
             bytes: PhantomData,
@@ -207,7 +211,7 @@ impl<'s, 'a> Batch<'s, 'a> {
         let (mut next, mut counts) = (0, self.counts);
         // The run for which the send buffer was last renewed. Once for each run is enough.
         let mut renewed_at = None;
-        while next < headers.len() && self.goes_on(counts) {
+        while next < headers.len() {
             let whole = self.runs[next..].iter().take_while(|run| !self.is_narrow(run)).count();
             if whole == 0 {
                 let run = &self.runs[next];
@@ -228,10 +232,6 @@ impl<'s, 'a> Batch<'s, 'a> {
                 Err(error)
                     if error.raw_os_error() == Some(libc::EMSGSIZE)
                         && self.socket.allow_fragments() => {}
-                // This error is about an earlier datagram, so the run is tried again.
-                Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
-                    self.socket.port_unreachable.store(true, Relaxed);
-                }
                 Err(error)
                     if error.kind() == io::ErrorKind::WouldBlock
                         && renewed_at.replace(next) != Some(next)
@@ -278,17 +278,13 @@ impl<'s, 'a> Batch<'s, 'a> {
         set_fragmenting(true);
         for place in run.datagrams.clone() {
             let send = || self.call(&mut [self.header(run, place..place + 1)]).is_ok();
-            if self.goes_on(*counts) && send() {
+            if send() {
                 counts.sent += 1;
             } else {
                 counts.dropped += 1;
             }
         }
         set_fragmenting(false);
-    }
-
-    fn goes_on(&self, counts: SendCounts) -> bool {
-        self.on_refusal == OnRefusal::GoOn || counts.dropped == 0
     }
 
     fn header(&self, run: &Run, places: Range<usize>) -> libc::mmsghdr {

@@ -9,10 +9,8 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
-use std::os::fd::AsRawFd;
+use std::net::IpAddr;
 
-use crate::Socket;
 use crate::netlink::{Body, FIXED_PART, Netlink, u16_at};
 
 /// How often the table is read while any peer is unreachable, in nanoseconds. Reading 1,000 entries
@@ -69,85 +67,6 @@ impl UnreachablePeers {
     /// Records that a datagram has come from `address`.
     pub fn heard(&mut self, address: IpAddr) {
         self.peers.remove(&address);
-    }
-}
-
-/// Whether the kernel knows the link-layer address of the host or router that a datagram goes to first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum NextHop {
-    /// It does, so it has sent what waited for that.
-    Known,
-    /// It is asking, and holds the datagrams meanwhile.
-    Resolving(Neighbour),
-    /// It has given up, and has dropped whatever waited for this neighbour.
-    Failed(Neighbour),
-    /// It has no entry or no route, or could not be asked. That says nothing about what waited.
-    Unknown,
-}
-
-/// An address names a neighbour only together with its interface: many routers are `fe80::1`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Neighbour {
-    /// The interface's index.
-    pub interface: u32,
-    /// The address on that link.
-    pub address: IpAddr,
-}
-
-impl NextHop {
-    /// Asks the kernel about the way to `to`, from the address `from` of this host. It needs Linux 5.0.
-    pub fn towards(to: SocketAddr, from: Option<IpAddr>) -> Self {
-        Self::read(to, from).unwrap_or(Self::Unknown)
-    }
-
-    fn read(to: SocketAddr, from: Option<IpAddr>) -> Option<Self> {
-        let address = to.ip().to_canonical();
-        let from = from.map(|it| it.to_canonical()).filter(|it| !it.is_unspecified());
-        let (family, bits) =
-            if address.is_ipv4() { (libc::AF_INET, 32) } else { (libc::AF_INET6, 128) };
-        let mut request = Body(vec![family as u8, bits, from.map_or(0, |_| bits)]);
-        request.0.resize(FIXED_PART, 0);
-        request.push_address(libc::RTA_DST, address);
-        from.into_iter().for_each(|from| request.push_address(libc::RTA_SRC, from));
-        if let SocketAddr::V6(to) = to
-            && to.ip().is_unicast_link_local()
-        {
-            request.push(libc::RTA_OIF, &to.scope_id().to_ne_bytes());
-        }
-        let (mut netlink, mut neighbour, mut state) = (Netlink::open().ok()?, None, None);
-        let read_route = |route: Body<&[u8]>| {
-            let address = route.address(libc::RTA_GATEWAY).unwrap_or(address);
-            neighbour =
-                route.number(libc::RTA_OIF).map(|interface| Neighbour { interface, address });
-        };
-        netlink.ask(libc::RTM_GETROUTE, 0, &request, read_route).ok()?;
-        let neighbour = neighbour?;
-
-        // `ndmsg`: the family, padding, the interface, and fields that a question leaves empty.
-        let mut request = Body(vec![family as u8, 0, 0, 0]);
-        request.0.extend(neighbour.interface.to_ne_bytes());
-        request.0.resize(FIXED_PART, 0);
-        request.push_address(libc::NDA_DST, neighbour.address);
-        netlink
-            .ask(libc::RTM_GETNEIGH, 0, &request, |it| state = u16_at(it.0, STATE_OFFSET))
-            .ok()?;
-        Some(match state? {
-            libc::NUD_NONE => Self::Unknown,
-            libc::NUD_INCOMPLETE => Self::Resolving(neighbour),
-            libc::NUD_FAILED => Self::Failed(neighbour),
-            _ => Self::Known,
-        })
-    }
-}
-
-impl Socket {
-    /// Whether the kernel still has a datagram that this socket has sent. It may wait for the
-    /// [next hop](NextHop), or only for the device.
-    pub fn has_unsent(&self) -> bool {
-        let mut bytes: libc::c_int = 0;
-        // SAFETY: the call writes one integer. For a socket, `TIOCOUTQ` is `SIOCOUTQ`.
-        self.with_sender(|it| unsafe { libc::ioctl(it.as_raw_fd(), libc::TIOCOUTQ, &mut bytes) });
-        bytes > 0
     }
 }
 

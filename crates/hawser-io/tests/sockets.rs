@@ -91,7 +91,7 @@ fn what_cannot_be_sent_is_counted_and_the_rest_goes_only_if_asked() {
     let mut socket = bind("127.0.0.1", &Options::default());
     let (good, bad) = (socket.local_addr(), "[::1]:9".parse().unwrap());
     let datagrams = |bytes: &'static [u8]| [good, bad, bad, good].map(|to| (to, bytes));
-    assert_eq!(socket.send_until_refused(datagrams(b"once")), 1);
+    assert_eq!(socket.send_run(datagrams(b"once").map(Into::into)).unwrap(), 1);
     assert_eq!(socket.send(datagrams(b"twice")), 2);
     assert_eq!(read(&mut socket, 3), ["once", "twice", "twice"].map(|text| Some(text.into())));
 }

@@ -165,7 +165,7 @@ pub struct Failures {
     pub lost: u64,
     /// They were handed over, and then reported late.
     pub late: u64,
-    /// A gateway sent them to a port at which nothing listens.
+    /// A gateway sent them to a port of this host at which nothing listens.
     pub unreachable: u64,
     /// Packets that the tunnel did not take, because the peer may not send from their source address.
     pub not_allowed: u64,
@@ -176,8 +176,8 @@ pub struct Failures {
     pub transfer_packets: u64,
     /// Those of them that this end shed.
     pub transfer_packets_shed: u64,
-    /// Whether nothing listens at a receiver's gateway, to judge by the latest messages.
-    pub no_listener: bool,
+    /// Why a receiver's latest messages have not reached the application, if ICMP says so.
+    pub icmp_error: Option<hawser_io::IcmpError>,
 }
 
 /// What became of the datagrams on the paths.

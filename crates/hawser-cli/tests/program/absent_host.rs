@@ -6,8 +6,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use hawser_daemon::log::{Event, Line};
-use hawser_io::NextHop;
-use hawser_testkit::{eventually, known_bug, reserve_address};
+use hawser_testkit::{eventually, reserve_address};
 use rustix::process::Signal;
 
 use crate::direct::{peer, start_end, write_end};
@@ -143,24 +142,4 @@ fn a_two_way_end_that_stops_names_the_request_that_still_waits() {
     });
     crane.stop(Signal::TERM);
     assert!(events().iter().any(|it| matches!(it, Event::Late(_))), "no request is named as late");
-}
-
-/// A gateway holds messages back, and names those that wait, only if it sees that the kernel is resolving.
-#[test]
-fn a_wait_for_the_ipv6_router_of_an_ipv4_route_is_seen() {
-    let Some(()) = rerun_in_namespaces() else { return };
-    run("ip link add name near type veth peer name far
-         ip address add 10.9.0.1/24 dev near && ip link set near up && ip link set far up
-         ip ntable change name arp_cache dev near retrans 100000
-         ip ntable change name ndisc_cache dev near retrans 100000
-         ip route add 10.4.0.0/24 via 10.9.0.2 dev near
-         ip route add 10.5.0.0/24 via inet6 fe80::1 dev near");
-    let is_seen = |to: &str| {
-        UdpSocket::bind("0.0.0.0:0").unwrap().send_to(b"hoist", to).unwrap();
-        matches!(NextHop::towards(to.parse().unwrap(), None), NextHop::Resolving(_))
-    };
-    assert!(is_seen("10.4.0.1:7301"), "with an IPv4 router");
-    let is_seen = is_seen("10.5.0.1:7301");
-    assert!(run("ip neighbour show fe80::1 dev near").contains("INCOMPLETE"));
-    known_bug("T21", "not seen", || assert!(is_seen, "the wait is not seen"));
 }

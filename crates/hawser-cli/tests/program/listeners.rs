@@ -3,7 +3,7 @@
 use std::net::UdpSocket;
 
 use hawser_daemon::log::{Event, Line};
-use hawser_testkit::{eventually, known_bug, reserve_address};
+use hawser_testkit::{eventually, reserve_address};
 use rustix::process::Signal;
 
 use crate::direct::{LONG, peer, sends, start_end, write_end};
@@ -45,14 +45,15 @@ fn with_nothing_listening_each_message_is_a_numbered_loss() {
 }
 
 #[test]
-fn with_nothing_listening_on_another_host_each_message_is_a_numbered_loss() {
+fn with_nothing_listening_on_another_host_the_alarm_is_raised_and_no_loss_is_guessed() {
     let Some(()) = rerun_in_namespaces() else { return };
     run("ip netns add screen
          ip link add name near type veth peer name far netns screen
          ip address add 10.9.0.1/24 dev near && ip link set near up
          ip -n screen address add 10.9.0.2/24 dev far && ip -n screen link set far up");
-    let lost = reported_as_lost(&Fixture::new(), "10.9.0.2:7301");
-    known_bug("O1", "have no number", || {
-        assert!(lost.len() as u64 == COUNT, "{} have no number", COUNT - lost.len() as u64);
-    });
+    let fixture = Fixture::new();
+    assert!(reported_as_lost(&fixture, "10.9.0.2:7301").is_empty());
+    assert!(fixture.read("log").contains(r#""alarm":"no_listener""#));
+    let at_own_address = reported_as_lost(&Fixture::new(), "10.9.0.1:7301");
+    assert_eq!(at_own_address, Vec::from_iter(0..COUNT));
 }

@@ -23,7 +23,10 @@ const LOG_SHED_AFTER: TimeDelta = TimeDelta::from_millis(250);
 
 /// Sends one stream's messages, and counts and logs those that fail.
 pub(super) struct Intake {
-    log: StreamLog,
+    pub log: StreamLog,
+    has_epoch: bool,
+    /// When control last changed hands. What was written before that and has waited in the socket must not go.
+    control_changed_at: Time,
     pub failures: Failures,
     /// They are not while the socket drops the datagrams of a paused stream.
     pub drops_are_failures: bool,
@@ -45,6 +48,8 @@ impl Intake {
     pub fn new(log: StreamLog) -> Self {
         Self {
             log,
+            has_epoch: false,
+            control_changed_at: Time::default(),
             failures: Failures::default(),
             drops_are_failures: true,
             unlogged: None,
@@ -99,6 +104,12 @@ impl Intake {
     }
 
     pub fn notify(&mut self, event: ConnectionEvent) {
+        match event {
+            ConnectionEvent::NewEpoch(_) => self.has_epoch = true,
+            ConnectionEvent::EpochEnded { .. } => self.has_epoch = false,
+            ConnectionEvent::Controller(_) => self.control_changed_at = hawser::now(),
+            _ => {}
+        }
         self.log_shed();
         self.log_refused();
         self.log.write(StreamEvent::Connection(event));
@@ -159,7 +170,24 @@ impl Intake {
 }
 
 impl Submit<'_, '_> {
+    pub fn has_epoch(&self) -> bool {
+        self.intake.has_epoch
+    }
+
+    /// Counts the datagram as one that has no epoch to go in.
+    pub fn refuse(self) {
+        self.intake.refuse(1, SendError::NoEpoch);
+    }
+
+    /// Makes the datagram a numbered loss.
+    pub fn lose(self) {
+        self.intake.skip(self.sink, self.now, 1);
+    }
+
     pub fn send(self, message: &[u8]) {
+        if self.arrived < self.intake.control_changed_at {
+            return self.refuse();
+        }
         match self.sink.send(self.now, self.arrived, message) {
             Ok(sent) if sent.shed => self.intake.note_shed(self.now, sent.seq, 1),
             Ok(_) => {}

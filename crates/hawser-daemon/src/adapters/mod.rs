@@ -2,10 +2,11 @@
 
 mod intake;
 pub(crate) mod kept;
+mod ledger;
+mod outlet;
 pub(crate) mod tunnel;
 pub(crate) mod two_way;
 pub mod udp;
-mod unsent;
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::Range;

@@ -37,6 +37,8 @@ faults! {
     Down = "down",
     /// Nothing listens at a receiver's gateway.
     NoListener = "no_listener",
+    /// ICMP errors say that a receiver's messages do not get as far as its gateway's port.
+    GatewayUnreachable = "gateway_unreachable",
     /// Over 0.1% of the last minute's messages missed the deadline.
     DeadlineMissed = "deadline_missed",
     /// It sends more than its target rate, so the paths that would remain after a cut could not carry it.
@@ -106,6 +108,8 @@ faults! {
     // Single events, which are logged when they happen.
     /// The ports of two-way clients cannot be saved, or what was saved is damaged.
     PortsNotSaved = "ports_not_saved",
+    /// A two-way entry turns new clients away.
+    TooManyClients = "too_many_clients",
     /// See [`Alarm::MinDelayContradicted`].
     MinDelayContradicted = "min_delay_contradicted",
     /// See [`Alarm::ClockClaimContradicted`].
@@ -130,10 +134,11 @@ faults! {
 
 impl Fault {
     /// The faults that are states of a whole stream, worst first.
-    pub const OF_STREAMS: [Self; 9] = [
+    pub const OF_STREAMS: [Self; 10] = [
         Self::Unmatched,
         Self::Down,
         Self::NoListener,
+        Self::GatewayUnreachable,
         Self::DeadlineMissed,
         Self::OverTarget,
         Self::Exposed,

@@ -5,6 +5,7 @@
 mod clock;
 mod fault;
 mod host;
+mod icmp;
 mod permissions;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use fault::Fault;
 pub use host::host_warnings;
+pub(crate) use icmp::icmp_cause;
 pub use permissions::permission_warnings;
 
 /// One fault, for all of a process's peers or streams that have it.
@@ -210,7 +212,7 @@ fn stream_cause(stream: &StreamSnapshot) -> Option<Cause> {
         ProtocolStats::Receiver(_) if stream.failures.last_not_allowed.is_some() => {
             Some(NOT_ALLOWED)
         }
-        ProtocolStats::Receiver(_) => stream.failures.no_listener.then_some(NO_LISTENER),
+        ProtocolStats::Receiver(_) => stream.failures.icmp_error.map(icmp_cause),
     }
 }
 
@@ -229,12 +231,6 @@ const DEADLINE_TOO_SHORT: Cause = (
 const NOT_ALLOWED: Cause = (
     Fault::NotAllowed,
     "its packets from {source} are dropped. If that address is the peer's, add it to its `allowed`",
-);
-
-const NO_LISTENER: Cause = (
-    Fault::NoListener,
-    "nothing listens at its `gateway` or `forward_to`, so messages are discarded. Start the \
-     application, or correct the address",
 );
 
 const NOTHING_COMES_BACK: Cause = (

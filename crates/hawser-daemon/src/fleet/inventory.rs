@@ -160,6 +160,7 @@ pub struct TwoWay {
     // journal/library.md.
     #[serde(default, with = "text::optional")]
     pub delivery: Option<Delivery>,
+    pub max_clients: Option<std::num::NonZeroU16>,
 }
 
 /// Where an end of a connection is.

@@ -15,6 +15,7 @@ use hawser_proto::{ConnectionEvent, Epoch, TargetRate, TimeDelta};
 use super::line::StreamName;
 use super::rate_limit::RateLimit;
 use super::writer::{Logger, StreamQueue};
+use crate::diagnosis::Fault;
 
 /// Lines about messages: how many at once, and the interval once those are used up. An ordinary
 /// failover takes a few dozen.
@@ -118,6 +119,12 @@ impl StreamLog {
         record
     }
 
+    /// Logs an alarm of the stream's gateway. The caller limits their rate.
+    pub fn write_alarm(&self, (alarm, message): (Fault, &str)) {
+        let event = super::Event::Alarm { alarm, path: None, message: message.to_owned() };
+        self.logger.write(Some(&self.queue.name), event);
+    }
+
     /// Writes the held events if the limit now allows that. Call this periodically.
     pub fn poll(&mut self) {
         let limit = if self.holds_messages { &mut self.messages } else { &mut self.changes };
@@ -143,6 +150,15 @@ fn is_much_the_same(one: TargetRate, other: TargetRate) -> bool {
 impl Drop for StreamLog {
     fn drop(&mut self) {
         self.release();
+    }
+}
+
+#[cfg(test)]
+impl StreamLog {
+    /// Its lines go nowhere.
+    pub fn for_test() -> Self {
+        let (logger, name) = (super::Log::new().0.logger.clone(), StreamName::new("crane", "plc"));
+        Self::new(&logger, name, Default::default(), Losses::Exact)
     }
 }
 

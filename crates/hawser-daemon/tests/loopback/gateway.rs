@@ -36,8 +36,13 @@ impl End {
             BufReader::new(output).lines().map(parse).try_for_each(|event| events.send(event))
         });
         let mut settings = settings(1, [peer(1, role, paths)]);
-        settings.peers[0].streams[0].gateway =
-            Some(GatewaySettings { address, framed, frame_id: 1, two_way: None });
+        settings.peers[0].streams[0].gateway = Some(GatewaySettings {
+            address,
+            framed,
+            frame_id: 1,
+            two_way: None,
+            max_clients: None,
+        });
         let gateway = Gateway::start(settings.clone(), out).unwrap();
         let Ok(Event::Ready { address }) = lines.recv_timeout(TIMEOUT) else { panic!("not ready") };
         Self { gateway, settings, lines, address }
@@ -217,7 +222,13 @@ fn a_reload_adds_and_removes_a_stream_without_disturbing_its_peers_other_streams
     let (entry, application) =
         (reserve_address_on(V4), UdpSocket::bind(reserve_address_on(V4)).unwrap());
     let back = |direction, address| {
-        let gateway = Some(GatewaySettings { address, framed: false, frame_id: 1, two_way: None });
+        let gateway = Some(GatewaySettings {
+            address,
+            framed: false,
+            frame_id: 1,
+            two_way: None,
+            max_clients: None,
+        });
         Some(StreamSettings { gateway, ..stream("status", direction) })
     };
     let added = [

@@ -287,6 +287,8 @@ pub struct TwoWayEntry {
     // datagram holds up no other. The gain was not measured. See journal/library.md.
     #[serde(default, with = "text::optional")]
     pub delivery: Option<Delivery>,
+    /// The most clients at once; by default 4,096, or fewer if other entries of the process have many.
+    pub max_clients: Option<std::num::NonZeroU16>,
 }
 
 /// The ceiling of a path with no relay, unless its `rate` is given.

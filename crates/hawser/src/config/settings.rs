@@ -162,6 +162,8 @@ pub struct GatewaySettings {
     /// If the stream is one of a two-way pair, which end of that this is. Both streams then have the
     /// same address: where the clients send, or where the server is.
     pub two_way: Option<TwoWayEnd>,
+    /// The most clients that such a pair may have at once, if it has a limit of its own.
+    pub max_clients: Option<std::num::NonZeroU16>,
 }
 
 /// One end of a pair of streams that carries UDP requests and their replies.

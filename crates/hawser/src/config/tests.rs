@@ -180,6 +180,7 @@ fn an_endpoint_resolves_to_what_its_file_says() {
         framed: true,
         frame_id: 8,
         two_way: None,
+        max_clients: None,
     };
     assert_eq!(commands.gateway, Some(gateway));
 }

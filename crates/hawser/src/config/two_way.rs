@@ -55,6 +55,7 @@ impl TwoWayEntry {
                 framed: false,
                 frame_id: 0,
                 two_way: Some(end),
+                max_clients: self.max_clients,
             }),
             ..StreamSettings::new(&format!("{}.{suffix}", self.name), direction)
         };

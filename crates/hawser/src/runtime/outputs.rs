@@ -102,7 +102,8 @@ mod tests {
 
     fn receiving(address: &str, frame_id: u32) -> StreamSettings {
         let (address, framed) = (address.parse().unwrap(), true);
-        let gateway = Some(GatewaySettings { address, framed, frame_id, two_way: None });
+        let gateway =
+            Some(GatewaySettings { address, framed, frame_id, two_way: None, max_clients: None });
         StreamSettings { gateway, ..StreamSettings::new("status", Direction::Receive) }
     }
 

@@ -30,7 +30,7 @@ impl<L: Copy> Packed<L> {
     }
 
     /// Each string with its label, in the order in which they were added.
-    pub fn iter(&self) -> impl Iterator<Item = (L, &[u8])> {
+    pub fn iter(&self) -> impl Iterator<Item = (L, &[u8])> + Clone {
         let mut rest = &self.bytes[..];
         self.entries.iter().map(move |&(label, len)| {
             let bytes;

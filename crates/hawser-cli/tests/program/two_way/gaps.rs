@@ -44,7 +44,7 @@ fn each_request_to_a_server_that_is_not_running_is_a_numbered_loss() {
 
 /// That host sends the first few errors at once, and then limits them.
 #[test]
-fn a_request_that_another_host_refuses_is_a_numbered_loss_and_raises_the_alarm() {
+fn a_request_that_another_host_refuses_raises_the_alarm() {
     let Some(()) = rerun_in_namespaces() else { return };
     hawser_testkit::outlast_boot();
     run("ip netns add plc
@@ -61,7 +61,9 @@ fn a_request_that_another_host_refuses_is_a_numbered_loss_and_raises_the_alarm()
         client.connect(front).unwrap();
         let flow = ask(&client, &within("plc", || socket(back)), b"before");
         client.send(b"meanwhile").unwrap();
-        crane.wait_for(|it| matches!(it, Event::Lost(_)));
+        crane.wait_for(
+            |it| matches!(it, Event::Alarm { alarm, .. } if alarm.name() == "no_listener"),
+        );
         let target = Target::local().unwrap().into_iter().find(|it| it.pid() == Some(crane.pid()));
         let is_raised = || target.as_ref().unwrap().get("/status").unwrap().contains("no_listener");
         eventually("the alarm is raised", is_raised);

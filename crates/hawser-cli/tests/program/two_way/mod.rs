@@ -13,7 +13,8 @@ use hawser_daemon::log::Event;
 use hawser_testkit::{Author, TIMEOUT, eventually};
 
 use crate::fixture::{Program, output};
-use crate::quickstart::Quickstart;
+use crate::quickstart::{Quickstart, RECEIVER};
+use crate::watch::endpoint_status;
 
 /// The offsets of the port that the clients send to, and of the server's.
 const FRONT: u16 = 5;
@@ -103,15 +104,6 @@ fn each_of_many_clients_gets_its_own_replies_and_a_relay_may_die_meanwhile() {
     assert_eq!(flows.len(), clients.len());
 }
 
-/// How many datagrams the kernel has dropped at the socket that has this port.
-fn kernel_drops_at(address: SocketAddr) -> u64 {
-    let sockets = std::fs::read_to_string("/proc/thread-self/net/udp").unwrap();
-    let port = format!(":{:04X}", address.port());
-    let mut rows = sockets.lines().map(|line| Vec::from_iter(line.split_whitespace()));
-    let row = rows.find(|row| row[1].ends_with(&port));
-    row.map_or(0, |row| row[row.len() - 1].parse().unwrap())
-}
-
 #[test]
 fn nothing_reaches_a_client_from_a_stranger_or_for_a_client_from_before_a_restart() {
     let quickstart = prepare();
@@ -128,8 +120,12 @@ fn nothing_reaches_a_client_from_a_stranger_or_for_a_client_from_before_a_restar
         server.send_to(b"hello", flow).unwrap();
         receive(&client).is_some()
     });
+    // Once the status has that reply, it also has all the refusals before it.
+    let messages = || endpoint_status(&quickstart.target(RECEIVER)).messages;
+    eventually("the status is recent", || messages().sent > 0);
+    let before = messages().refused;
     server.send_to(b"for the old client", old_flow).unwrap();
-    eventually("the old client's socket discards that", || kernel_drops_at(old_flow) == 1);
+    eventually("that is counted as refused", || messages().refused == before + 1);
     UdpSocket::bind(old_flow).expect_err("nobody else gets the old client's port");
     socket(([127, 0, 0, 1], 0)).send_to(b"from a stranger", flow).unwrap();
     server.send_to(b"", flow).unwrap();
@@ -297,7 +293,7 @@ fn a_request_to_a_broadcast_or_multicast_address_gets_its_reply() {
 }
 
 #[test]
-fn a_reply_to_the_idlest_of_257_clients_has_a_number() {
+fn a_reply_to_the_idlest_of_257_clients_is_delivered() {
     let quickstart = prepare();
     let (_relays, [_clients_end, mut servers_end]) =
         (quickstart.start_relays(), quickstart.start_ends());
@@ -309,13 +305,38 @@ fn a_reply_to_the_idlest_of_257_clients_has_a_number() {
     for port in [ports[0], ports[256]] {
         server.send_to(b"reply", port).unwrap();
     }
-    assert_eq!(next_reply(&clients[256]), b"reply");
+    assert_eq!([0, 256].map(|index| next_reply(&clients[index])), [b"reply"; 2]);
     servers_end.stop(rustix::process::Signal::TERM);
-    hawser_testkit::known_bug("T23", "has no number", || {
-        // The requests have more numbers, and the other stream has none.
-        let has_both = |event: &Event| matches!(event, Event::EpochEnded { next: 2, .. });
-        assert!(servers_end.last_events().iter().any(has_both), "one reply has no number");
-    });
+    // The requests have more numbers, and the other stream has none.
+    let has_both = |event: &Event| matches!(event, Event::EpochEnded { next: 2, .. });
+    assert!(servers_end.last_events().iter().any(has_both), "one reply has no number");
+}
+
+#[test]
+fn at_the_limit_of_either_end_a_new_clients_request_has_a_number_and_no_old_client_loses_a_reply() {
+    for (limited, file) in ["sender.toml", "receiver.toml"].into_iter().enumerate() {
+        let quickstart = prepare();
+        quickstart.fixture.edit(file, "name = \"plc\"", "name = \"plc\"\nmax_clients = 3");
+        let (_relays, ends) = (quickstart.start_relays(), quickstart.start_ends());
+        let server = socket(quickstart.address(SERVER));
+        let [old @ .., new] = [(); 4].map(|()| client(&quickstart, 1));
+        let flows = [0, 1, 2].map(|index| ask(&old[index], &server, &[index as u8]));
+
+        new.send(b"first").unwrap();
+        ends[limited].wait_for(
+            |it| matches!(it, Event::Alarm { alarm, .. } if alarm.name() == "too_many_clients"),
+        );
+        new.send(b"second").unwrap();
+        eventually("both are numbered losses", || {
+            let messages = endpoint_status(&quickstart.target(RECEIVER)).messages;
+            messages.lost + messages.undelivered == 2
+        });
+        assert!(std::iter::from_fn(|| receive(&server)).all(|(request, _)| request.len() == 1));
+        for (client, flow) in old.iter().zip(flows) {
+            server.send_to(b"reply", flow).unwrap();
+            assert_eq!(next_reply(client), b"reply");
+        }
+    }
 }
 
 #[test]

@@ -28,7 +28,8 @@
 
 use std::ops::Range;
 
-use hawser_proto::{Console, Epoch, Rate, Seq, TargetRate, Time};
+use hawser::runtime::backlog::StreamEvent;
+use hawser_proto::{ConnectionEvent, Console, Epoch, Rate, Seq, TargetRate, Time};
 
 /// The length of every frame's header.
 pub const HEADER_LEN: usize = 32;
@@ -175,6 +176,39 @@ impl<'a> Frame<'a> {
             _ => return Err(BadFrame::Kind(kind)),
         };
         Ok(Self { id: u32::from_be_bytes(id), epoch: Epoch(epoch), body })
+    }
+}
+
+impl Body<'static> {
+    /// The frame for this event, if it has one.
+    pub(crate) fn of(event: &StreamEvent) -> Option<Self> {
+        Some(match *event {
+            // No message goes while frames are pending, so an ordered stream's ranges have no gaps. If an
+            // unordered one's have, only the log can say so.
+            StreamEvent::Lost { ref among, count } => {
+                (among.end.0 - among.start.0 == count).then(|| Self::Lost(among.clone()))?
+            }
+            StreamEvent::Late(ref range) => Self::Late(range.clone()),
+            StreamEvent::Connection(ConnectionEvent::NewEpoch(_)) => Self::NewEpoch,
+            StreamEvent::Connection(ConnectionEvent::EpochEnded { next, clean, .. }) => {
+                Self::EpochEnded { next, clean }
+            }
+            StreamEvent::Connection(ConnectionEvent::LinkDown) => Self::LinkDown,
+            StreamEvent::Connection(ConnectionEvent::LinkUp) => Self::LinkUp,
+            StreamEvent::Connection(ConnectionEvent::Controller(console)) => {
+                Self::Controller(console)
+            }
+            StreamEvent::Connection(
+                ConnectionEvent::Alarm(_)
+                | ConnectionEvent::Refused
+                | ConnectionEvent::TargetRate(_),
+            )
+            | StreamEvent::Shed { .. }
+            | StreamEvent::Refused { .. }
+            | StreamEvent::Dropped(_) => {
+                return None;
+            }
+        })
     }
 }
 

@@ -8,11 +8,13 @@ pub mod frame;
 mod ingress;
 
 use std::collections::VecDeque;
+use std::io;
 
 use hawser::config::{PeerSettings, StreamSettings};
 use hawser::runtime::{Adapter, SendStream, StreamKey, Watcher};
 use hawser::stats::Failures;
 use hawser::{Direction, Error};
+use hawser_io::Poller;
 use hawser_proto::{Event, Time, TimeDelta};
 use rustc_hash::FxHashMap;
 
@@ -33,6 +35,10 @@ pub(crate) struct UdpAdapter {
     /// The senders whose sockets drop their datagrams, each with the time to count them again.
     discarding: VecDeque<(Time, StreamKey)>,
     receivers: FxHashMap<StreamKey, Egress>,
+    /// Reports the receivers whose sockets have notices from the kernel, by their tokens.
+    notices: Poller,
+    tokens: FxHashMap<u64, StreamKey>,
+    last_token: u64,
     /// All receivers share one batch, so that it stays in the cache.
     batch: Deliveries,
     /// The receiver that has had events since its last flush. What is in the batch is its own.
@@ -40,9 +46,22 @@ pub(crate) struct UdpAdapter {
 }
 
 impl UdpAdapter {
-    pub fn new(logger: Logger, kept: KeptSockets) -> Self {
-        let (senders, discarding, receivers, batch) = Default::default();
-        Self { logger, kept, senders, discarding, receivers, batch, unflushed: None }
+    pub fn new(logger: Logger, kept: KeptSockets) -> io::Result<Self> {
+        let (senders, discarding, receivers, tokens, last_token, batch, unflushed) =
+            Default::default();
+        let notices = Poller::new()?;
+        Ok(Self {
+            logger,
+            kept,
+            senders,
+            discarding,
+            receivers,
+            notices,
+            tokens,
+            last_token,
+            batch,
+            unflushed,
+        })
     }
 
     fn sender(&mut self, key: StreamKey) -> &mut Ingress {
@@ -51,6 +70,10 @@ impl UdpAdapter {
 }
 
 impl Adapter for UdpAdapter {
+    fn start(&mut self, watcher: Watcher<'_>) -> io::Result<()> {
+        watcher.watch_shared(&self.notices, 0)
+    }
+
     fn carries(&self, stream: &StreamSettings) -> bool {
         stream.gateway.is_some_and(|gateway| gateway.two_way.is_none())
     }
@@ -74,7 +97,10 @@ impl Adapter for UdpAdapter {
                 self.senders.entry(key).or_insert(ingress).address()
             }
             Direction::Receive => {
-                self.receivers.insert(key, Egress::open(gateway, log).map_err(failed)?);
+                self.last_token += 1;
+                let egress = Egress::open(gateway, log, &self.notices, self.last_token);
+                self.receivers.insert(key, egress.map_err(failed)?);
+                self.tokens.insert(self.last_token, key);
                 gateway.address
             }
         };
@@ -89,7 +115,15 @@ impl Adapter for UdpAdapter {
     fn remove_stream(&mut self, key: StreamKey, watcher: Watcher<'_>) {
         self.senders.remove(&key).iter_mut().for_each(|ingress| ingress.release(watcher));
         self.receivers.remove(&key);
+        self.tokens.retain(|_, other| *other != key);
         self.discarding.retain(|&(_, other)| other != key);
+    }
+
+    fn read(&mut self, _: u32, _: Option<Time>, _: &mut Vec<StreamKey>) {
+        for token in self.notices.wait(Some(0)).unwrap_or_default() {
+            let egress = self.tokens.get(token).and_then(|key| self.receivers.get_mut(key));
+            egress.into_iter().for_each(Egress::read_notices);
+        }
     }
 
     fn poll(&mut self, now: Time, waiting: &mut Vec<StreamKey>) {
@@ -133,7 +167,7 @@ impl Adapter for UdpAdapter {
     fn maintain(&mut self, waiting: &mut Vec<StreamKey>) {
         let senders = self.senders.iter_mut();
         waiting.extend(senders.filter_map(|(&key, ingress)| ingress.maintain().then_some(key)));
-        self.receivers.values_mut().for_each(Egress::maintain);
+        self.receivers.values_mut().for_each(|egress| egress.maintain(&self.notices));
     }
 
     fn failures(&self, key: StreamKey) -> Failures {

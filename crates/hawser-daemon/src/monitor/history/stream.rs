@@ -8,7 +8,7 @@ use hawser_proto::{ConnectionStats, Delays, Epoch, TargetRate, Time};
 use super::misses::Misses;
 use super::recent::Recent;
 use super::{Totals, millis};
-use crate::diagnosis::Fault;
+use crate::diagnosis::{Fault, icmp_cause};
 use crate::monitor::counters::{Messages, Source};
 use crate::monitor::status::{PathState, PathStatus, StreamStatus};
 
@@ -115,10 +115,12 @@ fn troubles(
         ),
     };
     let up = has_a_path && epoch(stream).is_some();
+    let at_gateway = stream.failures.icmp_error.map(|error| icmp_cause(error).0);
     let faults = [
         (Fault::Unmatched, unmatched),
         (Fault::Down, !up && !connection.standing_by),
-        (Fault::NoListener, stream.failures.no_listener),
+        (Fault::NoListener, at_gateway == Some(Fault::NoListener)),
+        (Fault::GatewayUnreachable, at_gateway == Some(Fault::GatewayUnreachable)),
         (Fault::DeadlineMissed, misses.are_too_many()),
         (Fault::OverTarget, up && over_target),
         (Fault::Exposed, up && !survives_a_cut),

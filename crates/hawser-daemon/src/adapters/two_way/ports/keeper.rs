@@ -77,7 +77,6 @@ impl Keeper {
 
     /// Makes more ports ready if few are left, and shortens a record that has many more than are held.
     pub fn maintain(&mut self, now: Time) -> io::Result<()> {
-        self.shared.held.release(now);
         // In this order, since a port goes from the one to the other.
         let mut needed = BTreeSet::from_iter(self.shared.ready.lock().iter().copied());
         let wanted = if needed.len() < TOP_UP_BELOW { READY - needed.len() } else { 0 };

@@ -8,13 +8,11 @@
 //! | [`table`] | in memory: until when each port was in use. It decides whether a port is free |
 //! | [`record`] | on the disk: every port that the table holds, and those that are ready for new flows |
 //! | [`keeper`] | the thread that makes a port ready, once the record has it |
-//! | [`held`] | the sockets of forgotten flows, so that no process with another table gets their ports |
 //! | [`share`] | how many ports one entry may have |
 //!
 //! A process that does not find the table of a record puts all that record's ports into quarantine. One that can neither
 //! read nor write a record does so with every port, and so does one that finds none soon after a boot.
 
-mod held;
 mod keeper;
 mod record;
 mod share;
@@ -35,7 +33,6 @@ use hawser_io::{Options, Socket};
 use hawser_proto::{Time, TimeDelta};
 use parking_lot::Mutex;
 
-use self::held::HeldSockets;
 use self::keeper::Keeper;
 pub(super) use self::share::PortShare;
 use self::table::PortTable;
@@ -66,10 +63,9 @@ pub(crate) struct Ports {
 struct Shared {
     table: PortTable,
     ready: Mutex<VecDeque<u16>>,
-    held: HeldSockets,
 }
 
-/// The socket stays open when this is dropped, so take it out of its poller first.
+/// Its port's quarantine begins when it is dropped.
 pub(super) struct FlowSocket {
     pub socket: Socket,
     shared: Arc<Shared>,
@@ -101,11 +97,8 @@ impl Ports {
         state_directory: Option<&Path>,
         now: Time,
     ) -> io::Result<(Self, Keeper, mpsc::Receiver<()>)> {
-        let shared = Arc::new(Shared {
-            table: PortTable::open(memory, now)?,
-            ready: Mutex::default(),
-            held: HeldSockets::new(),
-        });
+        let shared =
+            Arc::new(Shared { table: PortTable::open(memory, now)?, ready: Mutex::default() });
         let keeper = Keeper::start(shared.clone(), state_directory, now)?;
         let mut inherited = shared.table.free_times()?;
         inherited.retain(|&end| end > now);
@@ -173,8 +166,6 @@ impl FlowSocket {
 
 impl Drop for FlowSocket {
     fn drop(&mut self) {
-        let now = now();
-        self.set_open_until(now);
-        self.shared.held.hold(now, &self.socket);
+        self.set_open_until(now());
     }
 }

@@ -1,80 +1,74 @@
-//! How a process's entries share the ports.
+//! How a process's entries share the sockets towards their servers.
 
-use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use hawser_proto::Time;
+use rustix::process::{Resource, getrlimit};
 
-use super::QUARANTINE;
+use crate::adapters::two_way::DEFAULT_CLIENTS;
 
-/// The most ports that a process has open or in quarantine. Linux has 28,232 to choose from by default.
-const MOST_HELD: usize = 24_000;
+/// The most ports that are open or in quarantine. Linux has 28,232 to choose from by default.
+const MOST_PORTS: usize = 24_000;
 
-/// How many it has now.
-static HELD: AtomicUsize = AtomicUsize::new(0);
+/// The open sockets of all entries that have no `max_clients`.
+static SHARED: AtomicUsize = AtomicUsize::new(0);
 
-/// The ports that one entry has open or in quarantine. It gets another only while it has fewer than are
-/// left. So a peer with ever new clients gets half of them, and one with few clients always finds some.
+/// The sockets that one entry has open. Unless it has a limit of its own, it gets another only while it has fewer than
+/// are left. So a peer with ever new clients gets half of them, and one with few clients always finds some.
 pub struct PortShare {
     all: &'static AtomicUsize,
-    held: usize,
-    /// When each of those in quarantine was closed.
-    closed: VecDeque<Time>,
+    /// What `all` may come to. The process's other sockets need descriptors too.
+    pool: usize,
+    open: usize,
+    own_limit: Option<usize>,
 }
 
 impl PortShare {
-    pub fn new() -> Self {
-        Self { all: &HELD, held: 0, closed: VecDeque::new() }
+    pub fn new(own_limit: Option<usize>) -> Self {
+        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize);
+        let own_limit = own_limit.map(|it| it.min(files / 2));
+        Self { all: &SHARED, pool: (2 * DEFAULT_CLIENTS).min(files / 4), open: 0, own_limit }
     }
 
-    /// Counts one more port, if the entry may have it beside so many that earlier processes have left in quarantine.
-    pub fn acquire_beside(&mut self, inherited: usize) -> bool {
-        let is_allowed = self.held + self.all.load(Relaxed) + inherited < MOST_HELD;
-        if is_allowed {
-            self.held += 1;
-            self.all.fetch_add(1, Relaxed);
-        }
-        is_allowed
+    /// Whether the entry may have another, beside so many ports that earlier processes have left in quarantine.
+    pub fn has_room(&self, inherited: usize) -> bool {
+        let pool = self.pool.min(MOST_PORTS.saturating_sub(inherited));
+        self.own_limit.map_or(self.open + self.all.load(Relaxed) < pool, |limit| self.open < limit)
     }
 
-    /// Call it often, with the number of its sockets that are open.
-    pub fn maintain(&mut self, now: Time, open: usize) {
-        self.closed.resize(self.held - open, now);
-        while self.closed.pop_front_if(|at| now - *at >= QUARANTINE).is_some() {
-            self.held -= 1;
-            self.all.fetch_sub(1, Relaxed);
+    pub fn set_open(&mut self, open: usize) {
+        let before = std::mem::replace(&mut self.open, open);
+        if self.own_limit.is_none() && open != before {
+            self.all.fetch_add(open.wrapping_sub(before), Relaxed);
         }
     }
 }
 
 impl Drop for PortShare {
     fn drop(&mut self) {
-        self.all.fetch_sub(self.held, Relaxed);
+        self.set_open(0);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use hawser::now;
-
     use super::*;
 
     #[test]
     fn peers_with_ever_new_clients_leave_ports_for_the_others() {
         static ALL: AtomicUsize = AtomicUsize::new(0);
-        let share = || PortShare { all: &ALL, held: 0, closed: VecDeque::new() };
-        let (mut greedy, start) = ([(); 20].map(|()| share()), now());
-        for _ in 0..MOST_HELD {
-            greedy.iter_mut().for_each(|share| _ = share.acquire_beside(0));
+        let share = |own_limit| PortShare { all: &ALL, pool: MOST_PORTS, open: 0, own_limit };
+        let take = |it: &mut PortShare| it.has_room(0).then(|| it.set_open(it.open + 1)).is_some();
+        let mut greedy = [None; 20].map(share);
+        for _ in 0..MOST_PORTS {
+            greedy.iter_mut().for_each(|share| _ = take(share));
         }
-        let mut modest = share();
-        assert!((0..500).all(|_| modest.acquire_beside(0)));
-        assert!(!modest.acquire_beside(1_000) && modest.acquire_beside(0));
-        for (now, has_ports) in [(start, false), (start + QUARANTINE, true)] {
-            greedy.iter_mut().for_each(|share| share.maintain(now, 256));
-            assert_eq!(greedy[0].acquire_beside(0), has_ports);
-        }
-        drop((greedy, modest));
+        let [mut modest, mut large] = [None, Some(10_000)].map(share);
+        assert_eq!((0..MOST_PORTS).filter(|_| take(&mut large)).count(), 10_000);
+        assert!((0..500).all(|_| take(&mut modest)));
+        assert!(!modest.has_room(1_000) && modest.has_room(0) && !greedy[0].has_room(0));
+        greedy.iter_mut().for_each(|share| share.set_open(256));
+        assert!(greedy[0].has_room(0));
+        drop((greedy, modest, large));
         assert_eq!(ALL.load(Relaxed), 0);
     }
 }

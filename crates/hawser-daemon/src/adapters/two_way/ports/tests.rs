@@ -3,7 +3,6 @@
 use std::collections::HashSet;
 use std::fs;
 
-use hawser_testkit::known_bug;
 use tempfile::TempDir;
 
 use super::*;
@@ -188,69 +187,4 @@ fn after_a_boot_that_has_emptied_the_state_directory_every_port_waits_out_two_mi
     host.boot();
     let mut life = host.start(soon);
     assert_eq!((life.take(1, soon).len(), life.keeper.alarms.len()), (1, 0));
-}
-
-/// As in a new container with no volume. Each life takes over half of the ports.
-#[test]
-fn a_start_that_has_lost_all_its_files_without_a_boot_uses_no_old_port() {
-    let [old, new] = [(); 2].map(|()| Host::new().start(now()).take(15_000, now()));
-    known_bug("O2", "is used again", || assert!(old.is_disjoint(&new), "a port is used again"));
-}
-
-#[test]
-fn a_port_stays_bound_through_its_quarantine_and_no_longer() {
-    let host = Host::new();
-    let Life { ports, mut keeper } = host.start(now());
-    let flow = ports.bind(([127, 0, 0, 1], 0).into(), &Options::default()).unwrap();
-    let (address, closed) = (flow.socket.local_addr(), now());
-    drop(flow);
-    keeper.maintain(closed + QUARANTINE - TimeDelta::from_millis(1)).unwrap();
-    assert!(std::net::UdpSocket::bind(address).is_err());
-    keeper.maintain(now() + QUARANTINE).unwrap();
-    // The child of another test may have a copy of the socket for a moment.
-    hawser_testkit::eventually("it is free", || std::net::UdpSocket::bind(address).is_ok());
-}
-
-/// Each that is held takes a descriptor from the other peers, a port from the host, and time from the worker.
-#[test]
-fn of_many_clients_that_are_forgotten_at_once_only_the_first_512_are_held() {
-    let _host = Host::new();
-    let (held, start) = (HeldSockets::new(), now());
-    let forget_at = |at, port: u16| {
-        let socket = Socket::bind(([127, 0, 0, 1], port).into(), &Options::default()).unwrap();
-        held.hold(at, &socket);
-        socket.local_addr()
-    };
-    let is_free = |address: &SocketAddr| std::net::UdpSocket::bind(address).is_ok();
-    let burst = Vec::from_iter((2_100..2_700).map(|port| forget_at(start, port)));
-    // The child of another test may have a copy of a socket for a moment.
-    hawser_testkit::eventually("the last are free", || burst[512..].iter().all(is_free));
-    assert!(!burst[..512].iter().any(is_free));
-    let later = forget_at(start + TimeDelta::from_secs(1), 2_700);
-    hawser_testkit::eventually("the oldest gives way", || is_free(&burst[0]));
-    assert!(!is_free(&later) && !is_free(&burst[1]));
-}
-
-/// The two run at once, as in two containers on the host's network. Each takes over half of the ports.
-#[test]
-fn an_endpoint_with_another_table_uses_no_port_of_one_that_has_stopped() {
-    let hosts = [(); 2].map(|()| Host::new());
-    let [mut first, mut second] = hosts.each_ref().map(|host| host.start(now()));
-    let old = first.take(15_000, now());
-    drop(first);
-    let new = second.take(15_000, now());
-    known_bug("T12", "is used again", || assert!(old.is_disjoint(&new), "a port is used again"));
-}
-
-#[test]
-fn a_reply_finds_its_port_unused_however_late_it_is() {
-    let (host, mut now) = (Host::new(), now());
-    let mut life = host.start(now);
-    let first = life.take(1, now);
-    known_bug("O2", "is used again", || {
-        for _ in 0..7 {
-            now += HELD_FOR;
-            assert!(life.take(10_000, now).is_disjoint(&first), "its port is used again");
-        }
-    });
 }

@@ -1,0 +1,198 @@
+//! What became of a receive stream's messages at its gateway: the counts, the lines and the frames that say so.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use hawser::now;
+use hawser::runtime::backlog::{Backlog, Record, StreamEvent, only};
+use hawser::stats::Failures;
+use hawser_io::IcmpError;
+use hawser_proto::{Correction, Epoch, HandedOver, Seq, Time, TimeDelta};
+
+use super::late_event;
+use super::udp::frame::{Body, Frame};
+use crate::diagnosis::icmp_cause;
+use crate::log::StreamLog;
+
+/// While messages fail, ICMP errors come at least this often. Linux sends another host one a second, and a router
+/// takes three seconds to give up on a host.
+const ICMP_INTERVAL: TimeDelta = TimeDelta::from_secs(5);
+
+/// A message on its way to the application.
+#[derive(Clone, Copy)]
+pub(super) struct Message {
+    pub seq: Seq,
+    pub valid_until: Time,
+}
+
+pub(super) struct Ledger {
+    log: StreamLog,
+    pub failures: Failures,
+    handed_over: HandedOver,
+    /// If the application reads frames: its address, and the stream's id there.
+    pub framing: Option<(SocketAddr, u32)>,
+    /// The events whose frames must be sent before the next message.
+    frames: Backlog,
+    /// The latest run of losses, until it is in the log. A line for each would flood it.
+    pub unlogged: Option<Range<Seq>>,
+    /// When the first message was handed over since the last ICMP error.
+    tried_at: Option<Time>,
+    /// The errors that have had their line since messages last got through.
+    announced: Vec<IcmpError>,
+}
+
+impl Ledger {
+    pub fn new(log: StreamLog, framing: Option<(SocketAddr, u32)>) -> Self {
+        let (failures, handed_over, frames, unlogged, tried_at, announced) = Default::default();
+        Self { log, failures, handed_over, framing, frames, unlogged, tried_at, announced }
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.log.epoch()
+    }
+
+    pub fn report(&mut self, event: StreamEvent) {
+        self.log_losses();
+        let record = self.log.write(event);
+        if self.framing.is_some() {
+            self.frames.push(record);
+        }
+    }
+
+    /// The message has left for the application, at `by` or before.
+    pub fn hand_over(&mut self, Message { seq, valid_until }: Message, by: Time) {
+        self.tried_at.get_or_insert(by);
+        if by > valid_until {
+            self.name_late(seq);
+        } else {
+            self.handed_over.note(by, self.epoch(), seq, valid_until);
+        }
+    }
+
+    pub fn name_late(&mut self, seq: Seq) {
+        self.failures.late += 1;
+        self.report(StreamEvent::Late(only(seq)));
+    }
+
+    pub fn correct(&mut self, correction: Correction) {
+        let late = self.handed_over.correct(correction);
+        if let Some(event) = late_event(late, &self.log, &mut self.failures) {
+            self.report(event);
+        }
+    }
+
+    /// The message was never given to the kernel, or the kernel refused it.
+    pub fn lose(&mut self, seq: Seq) {
+        self.failures.lost += 1;
+        self.add_unlogged(seq);
+        if self.framing.is_some() {
+            self.frames.push(self.loss_of(seq));
+        }
+    }
+
+    /// The kernel has dropped a message that it was holding. All frames have waited behind that, so its own goes
+    /// first. If it has been named as late meanwhile, it is still only one miss.
+    pub fn lose_held(&mut self, seq: Seq, is_named: bool) {
+        self.failures.lost += u64::from(!is_named);
+        self.add_unlogged(seq);
+        if self.framing.is_some() {
+            self.put_frame_first(self.loss_of(seq));
+        }
+    }
+
+    /// Nothing on this host listened for the message. It gets no frame, since nobody would read it.
+    pub fn lose_unheard(&mut self, seq: Seq) {
+        self.failures.unreachable += 1;
+        (self.failures.icmp_error, self.tried_at) = (Some(IcmpError::PortClosed), None);
+        self.add_unlogged(seq);
+    }
+
+    /// Raises the alarm for an error that does not show which message it is about.
+    pub fn note_error(&mut self, error: IcmpError) {
+        (self.failures.icmp_error, self.tried_at) = (Some(error), None);
+        if !self.announced.contains(&error) {
+            self.announced.push(error);
+            self.log.write_alarm(icmp_cause(error));
+        }
+    }
+
+    /// Lets the alarm end although no further message puts it to the test.
+    pub fn let_alarm_run_out(&mut self) {
+        self.tried_at.get_or_insert_with(now);
+    }
+
+    /// The next frame that is due, with its destination and its bytes.
+    pub fn take_frame(&mut self) -> Option<(Record, SocketAddr, Vec<u8>)> {
+        let (to, id) = self.framing?;
+        let mut records = std::iter::from_fn(|| self.frames.pop());
+        let (body, record) = records.find_map(|it| Some((Body::of(&it.event)?, it)))?;
+        let mut bytes = Vec::new();
+        Frame { id, epoch: record.epoch, body }.write(&mut bytes);
+        Some((record, to, bytes))
+    }
+
+    pub fn put_frame_first(&mut self, record: Record) {
+        let mut later = std::mem::take(&mut self.frames);
+        self.frames.push(record);
+        std::iter::from_fn(|| later.pop()).for_each(|it| self.frames.push(it));
+    }
+
+    /// Call it often.
+    pub fn maintain(&mut self) {
+        self.log_losses();
+        self.log.poll();
+        if self.tried_at.is_some_and(|at| now() - at > ICMP_INTERVAL) {
+            self.failures.icmp_error = None;
+            self.announced.clear();
+        }
+    }
+
+    fn loss_of(&self, seq: Seq) -> Record {
+        Record { at: now(), epoch: self.epoch(), event: StreamEvent::lost(only(seq)) }
+    }
+
+    fn add_unlogged(&mut self, seq: Seq) {
+        if self.unlogged.as_ref().is_some_and(|run| run.end != seq) {
+            self.log_losses();
+        }
+        self.unlogged.get_or_insert(only(seq)).end = only(seq).end;
+    }
+
+    fn log_losses(&mut self) {
+        if let Some(run) = self.unlogged.take() {
+            self.log.write(StreamEvent::lost(run));
+        }
+    }
+}
+
+impl Drop for Ledger {
+    fn drop(&mut self) {
+        self.log_losses();
+    }
+}
+
+#[cfg(test)]
+impl Ledger {
+    pub fn for_test() -> Self {
+        Self::new(StreamLog::for_test(), None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_datagram_that_ran_out_during_the_hand_over_is_counted_as_late() {
+        let (mut ledger, now) = (Ledger::for_test(), now());
+        ledger
+            .hand_over(Message { seq: Seq(0), valid_until: now + TimeDelta::from_secs(100) }, now);
+        ledger
+            .hand_over(Message { seq: Seq(1), valid_until: now - TimeDelta::from_millis(1) }, now);
+        assert_eq!(ledger.failures, Failures { late: 1, ..Failures::default() });
+
+        let by = TimeDelta::from_secs(101);
+        ledger.correct(Correction { since: Time::default(), until: now, by });
+        assert_eq!(ledger.failures.late, 2, "the first is late too if the clock stood still");
+    }
+}

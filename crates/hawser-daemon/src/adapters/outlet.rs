@@ -1,0 +1,387 @@
+//! Sends a stream's messages through a socket, and finds out what became of each.
+//!
+//! The kernel holds a datagram for seconds while its next hop does not answer ARP, and nothing can take it back. So a
+//! message for another host is handed over only when the kernel's [receipt](Notice::Receipt) says so, and the kernel
+//! never has more than one for a host without a receipt. The others wait here, and are lost at their deadline.
+//!
+//! A message is called lost only if it cannot arrive. In doubt it is late. An ICMP error of another host only raises
+//! the alarm, since it may be about any earlier message. See `journal/decisions/gateway-receipts.md`.
+
+use std::collections::VecDeque;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::ops::Range;
+use std::{io, iter};
+
+use hawser::now;
+use hawser::runtime::backlog::{Record, StreamEvent};
+use hawser_io::{IcmpError, Notice, Outgoing, Socket};
+use hawser_proto::{DELIVERY_MARGIN, Seq, Time, TimeDelta};
+use rustc_hash::FxHashMap;
+
+use super::ledger::{Ledger, Message};
+use super::source_for;
+
+/// The bytes that may wait for one host. Beyond them, the oldest messages are lost.
+const MOST_WAITING: usize = 4 << 20;
+/// By default the kernel gives up on a neighbour after three seconds.
+const KERNEL_GIVES_UP: TimeDelta = TimeDelta::from_secs(4);
+/// A longer datagram may be fragmented, and the kernel does not always give a receipt for fragments.
+const NEVER_FRAGMENTED: usize = 1_232;
+
+/// Goes with one socket, which each call must be given.
+pub(super) struct Outlet {
+    way: Way,
+    /// The number that the next send's receipt will have.
+    next_receipt: u32,
+    /// The hosts for which the kernel holds a datagram. Their ports are zero.
+    lanes: FxHashMap<SocketAddr, Lane>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Way {
+    /// A datagram has arrived, or has drawn its error, when the send returns.
+    Loopback,
+    /// A multicast or a broadcast waits for no neighbour.
+    Group,
+    /// Each datagram needs its receipt.
+    Hosts,
+}
+
+/// A datagram that has no receipt yet, and all that waits behind it.
+struct Lane {
+    cargo: Cargo,
+    receipt: u32,
+    state: Held,
+    /// The socket's count of drops at the send. A buffer that drops datagrams may drop the receipt too.
+    drops: u32,
+    forget_at: Time,
+    waiting: VecDeque<Waiting>,
+    bytes: usize,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Held {
+    /// It cannot leave this host without a receipt.
+    Surely,
+    Perhaps,
+    /// The same as `Surely`, and the kernel has said that it has asked for the host in vain.
+    InVain,
+    NoLonger,
+}
+
+#[derive(Clone)]
+enum Cargo {
+    Message(Message),
+    /// A message that has been named as late, and may yet be dropped.
+    Late(Seq),
+    Frame(Record),
+    /// A message of an epoch that has ended.
+    Past,
+}
+
+enum Waiting {
+    Message {
+        message: Message,
+        to: SocketAddr,
+        from: Option<IpAddr>,
+        bytes: Box<[u8]>,
+    },
+    /// Losses keep their place among the messages.
+    Lost(Range<Seq>),
+}
+
+impl Outlet {
+    /// `address` is where the socket sends, or where it listens if it answers clients.
+    pub fn new(socket: &Socket, address: SocketAddr) -> io::Result<Self> {
+        socket.queue_errors()?;
+        let way = if socket.local_addr().ip().to_canonical().is_loopback() {
+            Way::Loopback
+        } else if address.ip().is_multicast() && address.ip() != socket.local_addr().ip() {
+            Way::Group
+        } else {
+            socket.let_routers_fragment()?;
+            socket.restart_receipts()?;
+            Way::Hosts
+        };
+        Ok(Self { way, next_receipt: 0, lanes: FxHashMap::default() })
+    }
+
+    /// Whether it sends to a multicast or broadcast address.
+    pub fn is_to_group(&self) -> bool {
+        self.way == Way::Group
+    }
+
+    /// Sends messages that are all for one address, or keeps them until the way there is clear.
+    pub fn send<'a>(
+        &mut self,
+        socket: &Socket,
+        mut messages: impl Iterator<Item = (Message, Outgoing<'a>)> + Clone,
+        ledger: &mut Ledger,
+    ) {
+        while let Some((message, datagram)) = messages.clone().next() {
+            let is_caught_up = self.send_frames(socket, ledger);
+            let run = messages.clone().map(|(message, it)| (Cargo::Message(message), it));
+            if let Some(lane) = self.lanes.get_mut(&host(datagram.to)) {
+                lane.push(message, datagram, ledger);
+            } else if is_caught_up && let Ok(count) = self.transmit(socket, run, ledger) {
+                messages.nth(count - 1);
+                continue;
+            } else {
+                ledger.lose(message.seq);
+            }
+            messages.next();
+        }
+    }
+
+    /// Sends the ledger's frames. Returns false if some may be left.
+    pub fn send_frames(&mut self, socket: &Socket, ledger: &mut Ledger) -> bool {
+        while self.lanes.is_empty() {
+            let Some((record, to, bytes)) = ledger.take_frame() else { return true };
+            let frame = iter::once((Cargo::Frame(record.clone()), (to, &bytes[..]).into()));
+            if self.transmit(socket, frame, ledger).is_err() {
+                ledger.put_frame_first(record);
+                return false;
+            }
+        }
+        ledger.framing.is_none()
+    }
+
+    /// Reports the stream's own losses, after the messages before them. It is for a socket with one destination.
+    pub fn report_lost(&mut self, numbers: Range<Seq>, ledger: &mut Ledger) {
+        match self.lanes.values_mut().find(|lane| !lane.waiting.is_empty()) {
+            Some(lane) => lane.waiting.push_back(Waiting::Lost(numbers)),
+            None => ledger.report(StreamEvent::lost(numbers)),
+        }
+    }
+
+    /// Call it when the socket is reported as ready.
+    pub fn read_notices(&mut self, socket: &Socket, ledger: &mut Ledger) {
+        if self.lanes.is_empty() {
+            self.take_notices(socket, ledger);
+        }
+        self.maintain(socket, ledger);
+    }
+
+    /// Call it often.
+    pub fn maintain(&mut self, socket: &Socket, ledger: &mut Ledger) {
+        if self.lanes.is_empty() {
+            return;
+        }
+        // In this order, since a datagram gets its receipt before it leaves the socket's buffer.
+        let buffers = socket.buffers();
+        self.take_notices(socket, ledger);
+        let now = now();
+        for lane in self.lanes.values_mut() {
+            if lane.state != Held::NoLonger && (buffers.is_crowded || buffers.drops != lane.drops) {
+                lane.state = Held::Perhaps;
+            }
+        }
+        let is_over =
+            |it: &Lane| it.state == Held::NoLonger || !buffers.has_unsent || now > it.forget_at;
+        for (_, mut lane) in Vec::from_iter(self.lanes.extract_if(|_, it| is_over(it))) {
+            let is_dropped =
+                lane.state == Held::InVain || (lane.state == Held::Surely && !buffers.has_unsent);
+            match lane.cargo.clone() {
+                Cargo::Message(it) if lane.state == Held::NoLonger => ledger.hand_over(it, now),
+                Cargo::Message(it) if is_dropped => ledger.lose_held(it.seq, false),
+                Cargo::Message(it) => ledger.name_late(it.seq),
+                Cargo::Late(seq) if is_dropped => ledger.lose_held(seq, true),
+                Cargo::Frame(record) if is_dropped => ledger.put_frame_first(record),
+                Cargo::Late(_) | Cargo::Frame(_) | Cargo::Past => {}
+            }
+            // Each send takes time, so the clock is read for each.
+            while let Some(Waiting::Message { message, to, from, bytes }) = lane.pop_valid(ledger) {
+                let datagram = Outgoing { from, ..(to, &bytes[..]).into() };
+                self.send(socket, iter::once((message, datagram)), ledger);
+            }
+        }
+        for lane in self.lanes.values_mut() {
+            if let Cargo::Message(Message { seq, valid_until }) = lane.cargo
+                && now > valid_until
+            {
+                ledger.name_late(seq);
+                lane.cargo = Cargo::Late(seq);
+            }
+            lane.lose_while(ledger, |message, _| has_run_out(message));
+        }
+        self.send_frames(socket, ledger);
+    }
+
+    /// Nothing can be named once its epoch has ended. So what the kernel holds is late, and what waits here is lost.
+    pub fn end_epoch(&mut self, socket: &Socket, ledger: &mut Ledger) {
+        self.maintain(socket, ledger);
+        for lane in self.lanes.values_mut() {
+            match std::mem::replace(&mut lane.cargo, Cargo::Past) {
+                Cargo::Message(message) => ledger.name_late(message.seq),
+                frame @ Cargo::Frame(_) => lane.cargo = frame,
+                Cargo::Late(_) | Cargo::Past => {}
+            }
+            lane.lose_while(ledger, |_, _| true);
+        }
+    }
+
+    /// Gives the kernel the first datagrams, as many as will share one fate. Returns how many that is.
+    fn transmit<'a>(
+        &mut self,
+        socket: &Socket,
+        run: impl Iterator<Item = (Cargo, Outgoing<'a>)> + Clone,
+        ledger: &mut Ledger,
+    ) -> io::Result<usize> {
+        let (cargo, first) = run.clone().next().expect("a run is not empty");
+        if !self.lanes.is_empty() {
+            // So that no earlier receipt is taken for this one's.
+            self.take_notices(socket, ledger);
+        }
+        let most = if self.way == Way::Loopback { usize::MAX } else { 1 };
+        let sent = socket.send_run(run.clone().take(most).map(|(_, datagram)| datagram));
+        let count = sent.or_else(|_| self.send_again(socket, first, ledger))?;
+
+        let receipt = self.next_receipt;
+        self.next_receipt = receipt.wrapping_add(1);
+        let (mut needs_receipt, mut is_unheard) = (self.way == Way::Hosts, false);
+        for notice in socket.notices() {
+            match notice {
+                Notice::Receipt(it) if it == receipt && needs_receipt => needs_receipt = false,
+                Notice::Error(IcmpError::PortClosed, to)
+                    if to == first.to && (self.way == Way::Loopback || is_own(to)) =>
+                {
+                    is_unheard = true
+                }
+                other => self.handle_notice(other, ledger),
+            }
+        }
+        let now = now();
+        if needs_receipt
+            && !is_unheard
+            && let buffers = socket.buffers()
+            && buffers.has_unsent
+        {
+            let is_sure = !buffers.is_crowded && first.bytes.len() <= NEVER_FRAGMENTED;
+            let state = if is_sure { Held::Surely } else { Held::Perhaps };
+            let forget_at = match cargo {
+                Cargo::Message(message) => message.valid_until.max(now + KERNEL_GIVES_UP),
+                _ => now + KERNEL_GIVES_UP,
+            };
+            let (drops, waiting) = (buffers.drops, VecDeque::new());
+            let lane = Lane { cargo, receipt, state, drops, forget_at, waiting, bytes: 0 };
+            self.lanes.insert(host(first.to), lane);
+            return Ok(count);
+        }
+        for (cargo, _) in run.take(count) {
+            match cargo {
+                Cargo::Message(message) if is_unheard => ledger.lose_unheard(message.seq),
+                Cargo::Message(message) => ledger.hand_over(message, now),
+                _ => {}
+            }
+        }
+        Ok(count)
+    }
+
+    /// A send also fails because of an error about an earlier one, because the route has no GSO, or because the
+    /// address is one for broadcasts, which only the kernel knows.
+    fn send_again(
+        &mut self,
+        socket: &Socket,
+        datagram: Outgoing<'_>,
+        ledger: &mut Ledger,
+    ) -> io::Result<usize> {
+        self.take_notices(socket, ledger);
+        self.restart_receipts(socket);
+        match socket.send_run([datagram]) {
+            Err(error)
+                if error.kind() == io::ErrorKind::PermissionDenied && is_broadcast(datagram.to) =>
+            {
+                socket.allow_broadcasts()?;
+                self.way = Way::Group;
+                socket.send_run([datagram])
+            }
+            outcome => outcome.inspect_err(|_| self.restart_receipts(socket)),
+        }
+    }
+
+    fn restart_receipts(&mut self, socket: &Socket) {
+        if self.way == Way::Hosts && socket.restart_receipts().is_ok() {
+            self.next_receipt = 0;
+        }
+    }
+
+    fn take_notices(&mut self, socket: &Socket, ledger: &mut Ledger) {
+        socket.notices().for_each(|notice| self.handle_notice(notice, ledger));
+    }
+
+    fn handle_notice(&mut self, notice: Notice, ledger: &mut Ledger) {
+        match notice {
+            Notice::Receipt(number) => {
+                let is_its = |it: &&mut Lane| it.receipt == number && it.state != Held::NoLonger;
+                // After a restart of the numbers, several can have the same.
+                match &mut Vec::from_iter(self.lanes.values_mut().filter(is_its))[..] {
+                    [lane] => lane.state = Held::NoLonger,
+                    several => several.iter_mut().for_each(|lane| lane.state = Held::Perhaps),
+                }
+            }
+            Notice::Error(error, to) => {
+                if let Some(lane) = self.lanes.get_mut(&host(to))
+                    && error == IcmpError::HostUnreachable
+                    && lane.state != Held::NoLonger
+                {
+                    lane.state = Held::InVain;
+                }
+                ledger.note_error(error);
+            }
+        }
+    }
+}
+
+impl Lane {
+    fn push(&mut self, message: Message, datagram: Outgoing<'_>, ledger: &mut Ledger) {
+        let Outgoing { to, from, bytes, .. } = datagram;
+        self.bytes += size_of::<Waiting>() + bytes.len();
+        self.waiting.push_back(Waiting::Message { message, to, from, bytes: bytes.into() });
+        self.lose_while(ledger, |_, bytes| bytes > MOST_WAITING);
+    }
+
+    /// Reports losses from the front, up to the first message that is to be kept. `is_lost` also gets the bytes that wait.
+    fn lose_while(&mut self, ledger: &mut Ledger, is_lost: impl Fn(Message, usize) -> bool) {
+        let is_kept = |it: &Waiting, bytes| matches!(*it, Waiting::Message { message, .. } if !is_lost(message, bytes));
+        while let Some(first) = self.waiting.pop_front_if(|it| !is_kept(it, self.bytes)) {
+            match first {
+                Waiting::Lost(numbers) => ledger.report(StreamEvent::lost(numbers)),
+                Waiting::Message { message, bytes, .. } => {
+                    self.bytes -= size_of::<Waiting>() + bytes.len();
+                    ledger.lose(message.seq);
+                }
+            }
+        }
+    }
+
+    /// The next message that has time left, of a lane that has ended.
+    fn pop_valid(&mut self, ledger: &mut Ledger) -> Option<Waiting> {
+        self.lose_while(ledger, |message, _| has_run_out(message));
+        self.waiting.pop_front()
+    }
+}
+
+fn has_run_out(message: Message) -> bool {
+    now() + DELIVERY_MARGIN > message.valid_until
+}
+
+fn host(mut address: SocketAddr) -> SocketAddr {
+    address.set_port(0);
+    address
+}
+
+/// The address that the kernel would send from. To connect sends nothing, and waits for no lock.
+fn route_to(address: SocketAddr, may_broadcast: bool) -> io::Result<IpAddr> {
+    let socket = UdpSocket::bind(source_for(address))?;
+    socket.set_broadcast(may_broadcast)?;
+    socket.connect(address)?;
+    socket.local_addr().map(|it| it.ip())
+}
+
+fn is_own(address: SocketAddr) -> bool {
+    route_to(address, false).is_ok_and(|source| source == address.ip())
+}
+
+fn is_broadcast(address: SocketAddr) -> bool {
+    route_to(address, false).is_err() && route_to(address, true).is_ok()
+}

@@ -1,0 +1,188 @@
+//! The end at which the server is. Each flow has a socket of its own, so the server sees each client as another port.
+//!
+//! A flow keeps its socket until it has been silent for two minutes, also if its epoch or its entry ends before that.
+//! No other program can get the port meanwhile, and with it a late reply.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::{io, iter};
+
+use hawser::now;
+use hawser_io::{Options, Poller};
+use hawser_proto::Time;
+use rustc_hash::FxHashMap;
+
+use super::IDLE_TIMEOUT;
+use super::ports::{FlowSocket, PortShare, Ports};
+use crate::adapters::intake::Intake;
+use crate::adapters::ledger::{Ledger, Message};
+use crate::adapters::outlet::Outlet;
+use crate::adapters::source_for;
+
+/// The receive buffer of each socket towards the server, in bytes.
+const REPLY_BUFFER: usize = 256 << 10;
+
+pub(super) struct Forwarder {
+    pub server: SocketAddr,
+    /// Under the keys that their sockets have in the poller.
+    pub flows: FxHashMap<u64, Flow>,
+    /// The key of each id of this epoch. The peer chooses the ids, so the hash must withstand that.
+    keys: HashMap<u64, u64>,
+    last_key: u64,
+    ports: Arc<Ports>,
+    share: PortShare,
+}
+
+pub(super) struct Flow {
+    /// There is none once its epoch has ended, since the id may then be another client's.
+    pub id: Option<u64>,
+    pub port: FlowSocket,
+    pub outlet: Outlet,
+    pub used_at: Time,
+}
+
+impl Forwarder {
+    pub fn new(server: SocketAddr, most: Option<usize>, ports: Arc<Ports>) -> Self {
+        let (flows, keys, last_key) = Default::default();
+        Self { server, flows, keys, last_key, ports, share: PortShare::new(most) }
+    }
+
+    /// Returns false if the request is a new client's, for which there is no room.
+    pub fn deliver(
+        &mut self,
+        (id, request): (u64, &[u8]),
+        message: Message,
+        poller: &Poller,
+        ledger: &mut Ledger,
+    ) -> bool {
+        let has_room = self.keys.contains_key(&id) || self.admit(id, poller);
+        let flow = self.keys.get(&id).and_then(|key| self.flows.get_mut(key));
+        // Opening a socket takes time, and the receiver's own check came before it.
+        match flow.filter(|_| now() <= message.valid_until) {
+            Some(Flow { port, outlet, used_at, .. }) => {
+                *used_at = now();
+                outlet.send(
+                    &port.socket,
+                    iter::once((message, (self.server, request).into())),
+                    ledger,
+                );
+            }
+            None => ledger.lose(message.seq),
+        }
+        has_room
+    }
+
+    /// If no port is ready, there is room all the same. That has an alarm of its own.
+    fn admit(&mut self, id: u64, poller: &Poller) -> bool {
+        let has_room = self.share.has_room(self.ports.inherited_count(now()));
+        if has_room && let Ok(flow) = self.open(id, poller) {
+            self.keys.insert(id, self.last_key);
+            self.flows.insert(self.last_key, flow);
+            self.share.set_open(self.flows.len());
+        }
+        has_room || self.flows.is_empty()
+    }
+
+    fn open(&mut self, id: u64, poller: &Poller) -> io::Result<Flow> {
+        let options = Options { buffer: REPLY_BUFFER, ..Intake::socket_options() };
+        let port = self.ports.bind(source_for(self.server), &options)?;
+        let outlet = Outlet::new(&port.socket, self.server)?;
+        self.last_key += 1;
+        poller.add(&port.socket, self.last_key)?;
+        Ok(Flow { id: Some(id), port, outlet, used_at: now() })
+    }
+
+    pub fn end_epoch(&mut self) {
+        self.keys.clear();
+        self.flows.values_mut().for_each(|flow| flow.id = None);
+    }
+
+    /// Call it often. It closes at most `most` sockets, and returns how many.
+    pub fn forget_idle(&mut self, now: Time, most: usize) -> usize {
+        self.flows.values_mut().for_each(|flow| flow.port.renew(now));
+        // A reply that came while this process stood still must get its number.
+        let is_idle = |_: &u64, it: &mut Flow| {
+            now - it.used_at >= IDLE_TIMEOUT
+                && (it.id.is_none() || !it.port.socket.buffers().has_unread)
+        };
+        let before = self.flows.len();
+        for (_, flow) in self.flows.extract_if(is_idle).take(most) {
+            flow.id.and_then(|id| self.keys.remove(&id));
+        }
+        self.share.set_open(self.flows.len());
+        before - self.flows.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+
+    use hawser_proto::{Seq, TimeDelta};
+
+    use super::*;
+
+    struct Fixture {
+        server: UdpSocket,
+        forwarder: Forwarder,
+        poller: Poller,
+        ledger: Ledger,
+        _state: tempfile::TempDir,
+    }
+
+    impl Fixture {
+        fn new() -> Self {
+            hawser_io::raise_file_limit().unwrap();
+            hawser_testkit::isolate();
+            hawser_testkit::outlast_boot();
+            let server = UdpSocket::bind(hawser_testkit::reserve_address()).unwrap();
+            server.set_read_timeout(Some(hawser_testkit::TIMEOUT)).unwrap();
+            let (state, logger) =
+                (tempfile::tempdir().unwrap(), crate::log::Log::new().0.logger.clone());
+            let ports = Ports::open(Some(state.path()), logger).unwrap().into();
+            let forwarder = Forwarder::new(server.local_addr().unwrap(), Some(300), ports);
+            let (poller, ledger) = (Poller::new().unwrap(), Ledger::for_test());
+            Self { server, forwarder, poller, ledger, _state: state }
+        }
+
+        fn deliver(&mut self, request: (u64, &[u8]), valid_until: Time) -> bool {
+            let message = Message { seq: Seq(0), valid_until };
+            self.forwarder.deliver(request, message, &self.poller, &mut self.ledger)
+        }
+
+        fn port_of(&mut self, id: u64) -> SocketAddr {
+            assert!(self.deliver((id, b""), now() + IDLE_TIMEOUT));
+            self.server.recv_from(&mut []).unwrap().1
+        }
+    }
+
+    #[test]
+    fn a_request_that_has_run_out_is_not_sent_to_the_server() {
+        let mut fixture = Fixture::new();
+        fixture.deliver((1, b"old"), now() - TimeDelta::from_millis(1));
+        fixture.deliver((1, b"new"), now() + IDLE_TIMEOUT);
+        let mut bytes = [0; 3];
+        fixture.server.recv(&mut bytes).unwrap();
+        assert_eq!((&bytes, fixture.ledger.failures.lost), (b"new", 1));
+    }
+
+    #[test]
+    fn a_port_stays_bound_for_two_minutes_whatever_ends_and_few_close_at_a_time() {
+        let (mut fixture, start) = (Fixture::new(), now());
+        let mut used = Vec::from_iter((0..299).map(|id| fixture.port_of(id)));
+        fixture.forwarder.end_epoch();
+        used.push(fixture.port_of(0));
+        assert!(!fixture.deliver((1, b"one too many"), now() + IDLE_TIMEOUT));
+
+        let is_free = |port: &SocketAddr| UdpSocket::bind(port).is_ok();
+        let almost = start + IDLE_TIMEOUT - TimeDelta::from_millis(1);
+        assert_eq!(fixture.forwarder.forget_idle(almost, usize::MAX), 0);
+        assert!(!used.iter().any(is_free), "a port is free for anybody");
+        let closed = [(); 3].map(|()| fixture.forwarder.forget_idle(now() + IDLE_TIMEOUT, 128));
+        assert_eq!(closed, [128, 128, 44]);
+        // The child of another test may have a copy of a socket for a moment.
+        hawser_testkit::eventually("all are free", || used.iter().all(is_free));
+        assert!(!used.contains(&fixture.port_of(1)));
+    }
+}

@@ -1,0 +1,141 @@
+//! What the kernel says about a datagram after its send: a receipt, or an ICMP error.
+//!
+//! A send succeeds also while the next hop does not answer ARP or neighbour discovery. The kernel then holds the
+//! datagram for seconds. A *receipt* is the `SOF_TIMESTAMPING_TX_SCHED` stamp, which comes when the datagram is past
+//! that wait. It needs no privilege, and no help from the driver.
+
+use std::io;
+use std::net::SocketAddr;
+
+use crate::icmp::next_error;
+use crate::socket::{ARRIVAL_STAMPS, Socket};
+use crate::sys::set_option;
+
+/// One entry of a socket's error queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Notice {
+    /// The datagram with this number has gone to its interface. See [`Socket::restart_receipts`].
+    Receipt(u32),
+    /// Some datagram for this address did not arrive.
+    Error(IcmpError, SocketAddr),
+}
+
+/// Why a datagram did not arrive, in the words of ICMP or ICMPv6.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IcmpError {
+    /// Nothing listens at the port.
+    PortClosed,
+    /// A firewall has rejected it.
+    Prohibited,
+    /// The host, or a router on the way, does not answer.
+    HostUnreachable,
+    /// A router has no route.
+    NoRoute,
+    /// It is too long for a link.
+    TooBig,
+    /// It has passed too many routers.
+    TimeExceeded,
+    /// Any other type or code.
+    Other,
+}
+
+/// What a socket has in the kernel.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Buffers {
+    /// A datagram that it has sent is still on this host.
+    pub has_unsent: bool,
+    /// A datagram or a notice waits to be read.
+    pub has_unread: bool,
+    /// The receive buffer is over half full. Notices need room there too.
+    pub is_crowded: bool,
+    /// How many datagrams it has dropped.
+    pub drops: u32,
+}
+
+impl Socket {
+    /// Turns on [`Notice::Error`]. `connect` would report fewer errors, and would fix the source address for good.
+    ///
+    /// While a notice waits, the socket is reported as ready. An error also makes the next send or read fail.
+    pub fn queue_errors(&self) -> io::Result<()> {
+        if self.local_addr().is_ipv6() {
+            set_option(&self.inner, libc::IPPROTO_IPV6, libc::IPV6_RECVERR, 1)?;
+        }
+        set_option(&self.inner, libc::IPPROTO_IP, libc::IP_RECVERR, 1)
+    }
+
+    /// Turns on [`Notice::Receipt`], and numbers the sends from zero. Kernels differ on whether a send that fails
+    /// takes a number, so call it again after one.
+    pub fn restart_receipts(&self) -> io::Result<()> {
+        let receipts = libc::SOF_TIMESTAMPING_TX_SCHED | libc::SOF_TIMESTAMPING_OPT_TSONLY;
+        [0, libc::SOF_TIMESTAMPING_OPT_ID].into_iter().try_for_each(|numbered| {
+            let flags = ARRIVAL_STAMPS | receipts | numbered;
+            set_option(&self.inner, libc::SOL_SOCKET, libc::SO_TIMESTAMPING, flags)
+        })
+    }
+
+    /// Lets routers fragment its IPv4 datagrams, so that a narrow link drops none.
+    pub fn let_routers_fragment(&self) -> io::Result<()> {
+        self.allow_fragments();
+        set_option(&self.inner, libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_DONT)
+    }
+
+    /// Lets it send to a broadcast address.
+    pub fn allow_broadcasts(&self) -> io::Result<()> {
+        self.inner.set_broadcast(true)
+    }
+
+    /// Takes the notices that wait, or a bounded number of them.
+    pub fn notices(&self) -> impl Iterator<Item = Notice> {
+        // A flood of them must not keep the caller here.
+        const MOST: usize = 256;
+        let entries = std::iter::from_fn(|| next_error(&self.inner, &mut [])).take(MOST);
+        entries.filter_map(|(entry, to)| match entry.ee_origin {
+            libc::SO_EE_ORIGIN_TIMESTAMPING => Some(Notice::Receipt(entry.ee_data)),
+            libc::SO_EE_ORIGIN_ICMP => Some(Notice::Error(icmp(entry.ee_type, entry.ee_code), to)),
+            libc::SO_EE_ORIGIN_ICMP6 => {
+                Some(Notice::Error(icmp6(entry.ee_type, entry.ee_code), to))
+            }
+            // A send has returned this error already.
+            _ => None,
+        })
+    }
+
+    /// What it has in the kernel now.
+    pub fn buffers(&self) -> Buffers {
+        let Ok(info) = self.memory() else { return Buffers::default() };
+        let field = |index: libc::c_int| info[index as usize];
+        let unread = field(libc::SK_MEMINFO_RMEM_ALLOC);
+        Buffers {
+            has_unsent: field(libc::SK_MEMINFO_WMEM_ALLOC) > 0,
+            has_unread: unread > 0,
+            is_crowded: unread > field(libc::SK_MEMINFO_RCVBUF) / 2,
+            drops: field(libc::SK_MEMINFO_DROPS),
+        }
+    }
+}
+
+/// See RFC 792 and RFC 1812, section 5.2.7.1.
+fn icmp(kind: u8, code: u8) -> IcmpError {
+    match (kind, code) {
+        (3, 3) => IcmpError::PortClosed,
+        (3, 9 | 10 | 13) => IcmpError::Prohibited,
+        (3, 1 | 7 | 12) => IcmpError::HostUnreachable,
+        (3, 0 | 6 | 11) => IcmpError::NoRoute,
+        (3, 4) => IcmpError::TooBig,
+        (11, 0) => IcmpError::TimeExceeded,
+        _ => IcmpError::Other,
+    }
+}
+
+/// See RFC 4443, section 3.
+fn icmp6(kind: u8, code: u8) -> IcmpError {
+    match (kind, code) {
+        (1, 4) => IcmpError::PortClosed,
+        (1, 1 | 5 | 6) => IcmpError::Prohibited,
+        (1, 3) => IcmpError::HostUnreachable,
+        (1, 0 | 2) => IcmpError::NoRoute,
+        (2, _) => IcmpError::TooBig,
+        (3, 0) => IcmpError::TimeExceeded,
+        _ => IcmpError::Other,
+    }
+}
