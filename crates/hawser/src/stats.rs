@@ -103,6 +103,8 @@ pub struct StreamSnapshot {
     pub name: String,
     /// When it was started, and its counters with it.
     pub opened: Time,
+    /// For how long since then it could carry messages.
+    pub uptime: Uptime,
     /// A send stream's priority. A receive stream has the default.
     pub priority: Priority,
     /// Its deadline, and its connection's claims about clocks.
@@ -121,6 +123,17 @@ impl StreamSnapshot {
             ProtocolStats::Receiver(_) => Direction::Receive,
         }
     }
+}
+
+/// A stream's time since it was opened, in three parts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Uptime {
+    /// Before its first epoch.
+    pub starting: TimeDelta,
+    /// With an epoch, while the peer was heard.
+    pub up: TimeDelta,
+    /// The rest.
+    pub down: TimeDelta,
 }
 
 /// The settings that a stream's delays are to be judged by.

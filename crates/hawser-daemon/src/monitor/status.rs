@@ -87,6 +87,9 @@ pub struct EndpointStatus {
     pub diagnoses: Vec<Diagnosis>,
     /// What became of their messages.
     pub messages: Messages,
+    /// The time of all its streams.
+    #[serde(default)]
+    pub seconds: StreamSeconds,
     /// The counters of whole connections.
     #[serde(flatten)]
     pub counts: ConnectionCounts,
@@ -148,9 +151,13 @@ pub struct StreamStatus {
     pub troubles: Vec<Fault>,
     /// What became of its messages.
     pub messages: Messages,
+    /// Its time since it was opened.
+    #[serde(default)]
+    pub seconds: StreamSeconds,
     /// Recent messages each second.
     pub messages_per_s: f64,
-    /// The share of the last minute's messages that this end knows to have missed the deadline.
+    /// The share of the last minute's messages that this end knows to have missed the deadline, or the
+    /// share of that minute in which the stream was down, if that is greater.
     pub miss_ratio: f64,
     /// Sender: the target rate, counting only the bytes of messages.
     pub target_bits_per_s: Option<u64>,
@@ -158,6 +165,25 @@ pub struct StreamStatus {
     pub receiver_miss_ratio: Option<f64>,
     /// Receiver: an age that 99% of recent messages were within, to the histogram's resolution.
     pub delay_p99_ms: Option<f64>,
+}
+
+/// The time of one stream or of several, in seconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StreamSeconds {
+    /// With an epoch, while the peer was heard.
+    pub up: f64,
+    /// Neither up nor standing by.
+    pub down: f64,
+    /// At a console that was not in control, and that the crane answered.
+    pub standby: f64,
+}
+
+impl StreamSeconds {
+    pub(super) fn add(&mut self, more: &Self) {
+        self.up += more.up;
+        self.down += more.down;
+        self.standby += more.standby;
+    }
 }
 
 /// One path of one connection.

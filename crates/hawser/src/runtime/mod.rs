@@ -26,6 +26,7 @@ mod sockets;
 mod state;
 mod stream;
 mod uplinks;
+mod uptime;
 mod worker;
 
 pub use adapter::{Adapter, PeerKey, SendStream, Sink, StreamKey, Watcher};

@@ -1,11 +1,15 @@
 //! The streams of one connection, and the routing of events to their adapters.
 
+use std::cell::Cell;
+
 use hawser_io::{Inbox, Poller};
 use hawser_proto::{Connection, ConnectionStats, Event, Priority, Scope, StreamId, Time};
 use slab::Slab;
 
 use super::adapter::{Adapter, SendStream, Sink, StreamKey, Watcher};
+use super::clock::now;
 use super::removal::CloseGuard;
+use super::uptime::UptimeMeter;
 use crate::config::Direction;
 use crate::stats::{ClockSettings, ProtocolStats, StreamSnapshot};
 
@@ -32,6 +36,7 @@ pub(super) struct Stream {
     pub priority: Priority,
     pub clock: ClockSettings,
     pub opened: Time,
+    pub uptime: Cell<UptimeMeter>,
     pub closing: Option<CloseGuard>,
     /// Its last counters, once the protocol may have forgotten it.
     pub last: Option<ProtocolStats>,
@@ -69,7 +74,8 @@ impl Stream {
         let protocol = self.stats_in(stats).or_else(|| self.last.clone())?;
         let &Self { opened, priority, clock, .. } = self;
         let (name, failures) = (self.name.clone(), adapters.all[self.adapter].failures(self.key));
-        Some(StreamSnapshot { name, opened, priority, clock, protocol, failures })
+        let uptime = self.uptime.get().read(now());
+        Some(StreamSnapshot { name, opened, uptime, priority, clock, protocol, failures })
     }
 }
 
@@ -102,6 +108,9 @@ impl<'a> Dispatcher<'a> {
     fn put(&mut self, stream: &Stream, event: Event<'_>) {
         if self.unflushed != Some(stream.adapter) {
             self.flush();
+        }
+        if let Event::Connection(event) = event {
+            stream.uptime.update(|meter| meter.after(now(), event));
         }
         self.adapters.all[stream.adapter].handle_event(stream.key, event);
         self.unflushed = Some(stream.adapter);

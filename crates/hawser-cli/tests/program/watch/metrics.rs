@@ -7,6 +7,7 @@ use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{self, UnixListener, UnixStream};
 use std::process::Command;
+use std::time::Duration;
 use std::{fs, thread};
 
 use hawser_daemon::monitor::Target;
@@ -53,6 +54,29 @@ fn received_and_lost_add_up_to_sent_across_a_blackout() {
         let timed = sum(&receiver, "hawser_delay_seconds_bucket{le=\"0.06\"}");
         (accounted == [sent(); 2] && timed == delivered()).then_some(())
     });
+}
+
+#[test]
+fn the_time_for_which_a_peer_was_dead_shows_at_the_end_that_survives() {
+    let quickstart = Quickstart::new();
+    let _relay = quickstart.start_relay("fibre");
+    let start = |end| quickstart.fixture.start(&format!("endpoint {end}.toml"));
+    for (offset, survivor, victim) in
+        [(SENDER, "sender", "receiver"), (RECEIVER, "receiver", "sender")]
+    {
+        let (_survivor, first, target) =
+            (start(survivor), start(victim), quickstart.target(offset));
+        let seconds = |state| sum(&target, &format!("hawser_state_seconds_total{{state=\"{state}"));
+        eventually("it is up", || (seconds("up") > 0.0).then_some(()));
+        let down_before = seconds("down");
+        drop(first);
+        // Nobody looks meanwhile, as between two scrapes.
+        thread::sleep(Duration::from_secs(2));
+        let _second = start(victim);
+        eventually("it is up again", || (sum(&target, "hawser_peer_up") > 0.0).then_some(()));
+        assert!(seconds("down") - down_before > 1.0);
+        assert!(sum(&target, "hawser_stream_miss_ratio") > 0.01);
+    }
 }
 
 #[test]

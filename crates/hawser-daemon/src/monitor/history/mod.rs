@@ -5,6 +5,7 @@
 //! total counts anything twice. A name may pass to a successor, so each is known by its name and the time at
 //! which it was opened. It is remembered until its [`Departure`] has brought its last counters.
 
+mod availability;
 mod misses;
 mod path;
 mod peer;
@@ -21,7 +22,7 @@ use hawser::stats::{Departure, PeerSnapshot};
 use hawser_proto::{Delays, Time, TimeDelta};
 
 use super::counters::{ConnectionCounts, Messages};
-use super::status::{EndpointStatus, PeerStatus};
+use super::status::{EndpointStatus, PeerStatus, StreamSeconds};
 use crate::diagnosis::Diagnosis;
 use peer::PeerHistory;
 pub(super) use recent::{CHECKPOINT_EVERY, Recent};
@@ -38,6 +39,7 @@ pub(super) struct History {
 #[derive(Default)]
 struct Totals {
     messages: Messages,
+    seconds: StreamSeconds,
     delays: Delays,
     connections: ConnectionCounts,
     paths: PathSummaries,
@@ -51,7 +53,7 @@ impl History {
             Departure::Stream(peer, last) => {
                 let known = self.peers.get_mut(&peer).and_then(|peer| peer.take_stream(&last));
                 let mut history = known.unwrap_or_else(|| StreamHistory::new(last.opened));
-                history.update(now, &last, &mut self.totals);
+                history.update(now, &last, false, &mut self.totals);
             }
             Departure::Peer(last) => {
                 let known = self.peers.remove(&(last.name.clone(), last.opened));
@@ -80,6 +82,7 @@ impl History {
             troubles: count_each(streams().flat_map(|stream| stream.troubles.iter().copied())),
             diagnoses: Diagnosis::of_peers(snapshots),
             messages: self.totals.messages,
+            seconds: self.totals.seconds,
             counts: self.totals.connections,
             delays: self.totals.delays,
             clock_uncertainty_ms: peers

@@ -38,11 +38,13 @@ impl PeerHistory {
             paths.map(|((path, stats), uplink)| path.update(now, stats, uplink, &mut totals.paths)),
         );
 
-        peer.closing.iter().for_each(|stream| self.stream(stream).update(now, stream, totals));
+        peer.closing.iter().for_each(|stream| {
+            self.stream(stream).update(now, stream, connection.standing_by, totals)
+        });
         let mut streams = Vec::with_capacity(peer.streams.len());
         for stream in &peer.streams {
             let history = self.stream(stream);
-            history.update(now, stream, totals);
+            history.update(now, stream, connection.standing_by, totals);
             streams.push(history.status(now, stream, connection, &paths));
         }
         streams.sort_by(StreamStatus::worst_first);

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use hawser::stats::{ProtocolStats, StreamSnapshot};
 use hawser_proto::{ConnectionStats, Delays, Epoch, TargetRate, Time};
 
+use super::availability::Availability;
 use super::misses::Misses;
 use super::recent::Recent;
 use super::{Totals, millis};
@@ -21,20 +22,27 @@ const TARGET_TOLERANCE: f64 = 1.1;
 pub struct StreamHistory {
     messages: Messages,
     delays: Delays,
+    availability: Availability,
     recent: Recent<(Messages, Delays)>,
     /// The counts at each of the last checkpoints.
-    misses: VecDeque<Misses>,
+    misses: VecDeque<(Misses, Availability)>,
 }
 
 impl StreamHistory {
     pub fn new(opened: Time) -> Self {
-        let (messages, delays) = Default::default();
+        let (messages, delays, availability) = Default::default();
         let recent = Recent::new(opened, (messages, delays));
-        Self { messages, delays, recent, misses: [Misses::default()].into() }
+        Self { messages, delays, availability, recent, misses: [Default::default()].into() }
     }
 
     /// Adds what is new in the snapshot to `totals`.
-    pub fn update(&mut self, now: Time, stream: &StreamSnapshot, totals: &mut Totals) {
+    pub fn update(
+        &mut self,
+        now: Time,
+        stream: &StreamSnapshot,
+        standing_by: bool,
+        totals: &mut Totals,
+    ) {
         let (source, delays) = match &stream.protocol {
             ProtocolStats::Sender(it) => (Source::Sender((it, stream.failures)), Delays::default()),
             ProtocolStats::Receiver(it) => (Source::Receiver((it, stream.failures)), it.delays),
@@ -45,9 +53,10 @@ impl StreamHistory {
         let delays = delays.since(&self.delays);
         self.delays.add(&delays);
         totals.delays.add(&delays);
+        totals.seconds.add(&self.availability.update(stream.uptime, standing_by));
 
         if self.recent.record(now, &(self.messages, self.delays)) {
-            self.misses.push_back(Misses::new(self.messages, stream));
+            self.misses.push_back((Misses::new(self.messages, stream), self.availability));
             if self.misses.len() > MISS_CHECKPOINTS + 1 {
                 self.misses.pop_front();
             }
@@ -62,7 +71,8 @@ impl StreamHistory {
         paths: &[PathStatus],
     ) -> StreamStatus {
         let ((messages, delays), seconds) = self.recent.baseline(now);
-        let misses = Misses::new(self.messages, stream).since(&self.misses[0]);
+        let (earlier_misses, earlier_availability) = &self.misses[0];
+        let misses = Misses::new(self.messages, stream).since(earlier_misses);
         let (recent, target) = (self.messages.since(messages), target(stream));
         let bits_per_s = recent.sent_bytes as f64 * 8.0 / seconds;
         let over_target = target.is_some_and(|it| bits_per_s > it.rate.0 as f64 * TARGET_TOLERANCE);
@@ -72,10 +82,13 @@ impl StreamHistory {
             epoch: epoch(stream).map(|epoch| epoch.to_string()),
             troubles: troubles(stream, connection, paths, &misses, over_target),
             messages: self.messages,
+            seconds: self.availability.seconds,
             messages_per_s: recent.numbered() as f64 / seconds,
-            miss_ratio: misses.ratio(),
+            miss_ratio: misses.ratio().max(self.availability.down_share(earlier_availability)),
             target_bits_per_s: target.map(|target| target.rate.0),
-            receiver_miss_ratio: target.map(TargetRate::missed_share),
+            receiver_miss_ratio: target
+                .filter(|_| connection.link_up)
+                .map(TargetRate::missed_share),
             delay_p99_ms: self.delays.since(delays).quantile(0.99).map(millis),
         }
     }

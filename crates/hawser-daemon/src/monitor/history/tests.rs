@@ -1,7 +1,7 @@
 //! The history, on made-up snapshots in made-up time.
 
 use hawser::Direction;
-use hawser::stats::{ClockSettings, Failures, PeerSnapshot, ProtocolStats, StreamSnapshot};
+use hawser::stats::{ClockSettings, Failures, PeerSnapshot, ProtocolStats, StreamSnapshot, Uptime};
 use hawser_proto::{
     ConnectionId, ConnectionStats, Epoch, Obstacle, PathStats, Priority, RecvStats, Role,
     SendStats, Time, TimeDelta,
@@ -44,6 +44,7 @@ fn stream(name: &str, protocol: ProtocolStats) -> StreamSnapshot {
     StreamSnapshot {
         name: name.to_owned(),
         opened: at(0),
+        uptime: Uptime::default(),
         priority: Priority::Normal,
         clock: ClockSettings { deadline, has_min_delays: true, clock_error: None },
         protocol,
@@ -174,6 +175,34 @@ fn a_message_that_the_application_got_late_is_a_miss_too() {
     let mut crane = peer("a", |_, video| video.received = 1_000);
     crane.streams[0].failures = Failures { lost: 3, late: 2, ..Failures::default() };
     assert_eq!(History::default().update(at(1), &[crane]).peers[0].streams[0].miss_ratio, 0.005);
+}
+
+/// The stream's miss ratio and the endpoint's seconds down, after a snapshot with these seconds.
+fn after(history: &mut History, seconds: [u64; 3], standing_by: bool) -> (f64, f64) {
+    let [starting, up, down] = seconds.map(TimeDelta::from_secs);
+    let mut crane = peer("a", |it, _| it.standing_by = standing_by);
+    crane.streams[0].uptime = Uptime { starting, up, down };
+    let endpoint = history.update(at(seconds.iter().sum()), &[crane]);
+    (endpoint.peers[0].streams[0].miss_ratio, endpoint.seconds.down)
+}
+
+#[test]
+fn a_dead_peer_counts_as_missed_although_no_loss_has_a_number() {
+    let history = &mut History::default();
+    assert_eq!(after(history, [3, 0, 0], false), (1.0, 3.0));
+    assert_eq!(after(history, [4, 10, 0], false), (0.0, 4.0));
+    assert_eq!(after(history, [4, 10, 30], false), (0.75, 34.0));
+    assert_eq!(after(history, [4, 30, 30], false), (0.5, 34.0));
+    let later = Vec::from_iter((7..20).map(|step| after(history, [4, 5 * step, 30], false)));
+    assert_eq!(later.last(), Some(&(0.0, 34.0)));
+}
+
+#[test]
+fn to_stand_by_is_no_outage() {
+    let history = &mut History::default();
+    for (seconds, standing_by) in [([5, 0, 0], true), ([8, 2, 0], false), ([8, 4, 3], true)] {
+        assert_eq!(after(history, seconds, standing_by), (0.0, 0.0));
+    }
 }
 
 #[test]
