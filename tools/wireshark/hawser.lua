@@ -1,4 +1,4 @@
--- A Wireshark dissector for Hawser, version 3. docs/protocol.md and docs/coding.md name the fields.
+-- A Wireshark dissector for Hawser, version 4. docs/protocol.md and docs/coding.md name the fields.
 --
 -- It shows the fields that are not encrypted, and needs no keys. Messages and control frames are encrypted.
 
@@ -14,7 +14,7 @@ local KINDS = {
 local ROLES = { [0] = "initiator", "responder" }
 -- What a Wait has after `controller`. A Noise message is longer.
 local WAIT_REST = 9
-local VERSION, GROUP_SIZE, RECODING_REQUEST, CONTROLLER, URGENT_STREAMS, CHANGES, CONTROL_PROOF = 3, 32, 1, 2, 3, 4, 5
+local VERSION, GROUP_SIZE, RECODING_REQUEST, CONTROLLER, URGENT_STREAMS, CHANGES, CONTROL_PROOF = 4, 32, 1, 2, 3, 4, 5
 
 local HEADER, PACKET_NUMBER, RECORD_HEAD, TAG, MAC = 5, 3, 4, 8, 16
 local FIRST_RECORD_AT = HEADER + PACKET_NUMBER

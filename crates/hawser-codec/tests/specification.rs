@@ -1,4 +1,4 @@
-//! The vectors of `docs/coding.md`, and what that page claims of coefficients and numbers.
+//! The vectors of `docs/coding-vectors.txt`, and what `docs/coding.md` claims of coefficients and numbers.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,11 +9,11 @@ use hawser_codec::{
 
 /// For each line that starts with `kind`: the next word, and the rest of the line.
 fn vectors(kind: &str) -> Vec<(&'static str, &'static str)> {
-    let lines = include_str!("../../../docs/coding.md").lines();
+    let lines = include_str!("../../../docs/coding-vectors.txt").lines();
     let found: Vec<_> = lines
         .filter_map(|line| line.strip_prefix(kind)?.strip_prefix(' ')?.split_once(' '))
         .collect();
-    assert!(found.len() >= 3, "the page has lost its {kind} vectors");
+    assert!(found.len() >= 3, "the file has lost its {kind} vectors");
     found
 }
 

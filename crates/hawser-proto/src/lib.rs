@@ -44,6 +44,7 @@ pub use hawser_schedule::{PathState, Policy, Redundancy, UnknownPolicy};
 pub use hawser_trunk::{
     Backlog, Obstacle, PathConfig, Recode, Relay, RelayAddress, RelayConfig, RelayStats, Route,
 };
+pub use hawser_wire::crypto::Entropy;
 pub use hawser_wire::{
     BadKey, CONNECTION_ID_OFFSET, ConnectionId, Console, ConsoleSet, ControlState,
     DEFAULT_KEEP_ALIVE, DIRECT_KEEP_ALIVE, DropReason, Drops, Envelope, Group, KEEP_ALIVE_RANGE,

@@ -9,7 +9,7 @@
 //! accepted only after its symbol has been checked too.
 
 use hawser_codec::expand;
-use hawser_wire::crypto::{Cipher, Keyring, SHORT_TAG_LEN, Secret, TAG_LEN, tags_are_equal};
+use hawser_wire::crypto::{Keyring, SHORT_TAG_LEN, Secret, TAG_LEN, Tagger, tags_are_equal};
 use hawser_wire::format::packet::{
     ControlPacket, DATA_OVERHEAD, DataPacket, SessionTag, StreamNumber,
 };
@@ -121,8 +121,8 @@ impl PacketProtection {
     /// Decrypts a control packet's frames into `text`, if it is authentic and not a replay.
     pub fn open_control(&mut self, body: &[u8], text: &mut Vec<u8>) -> Result<(), DropReason> {
         let ControlPacket { session, packet_number, sealed } = ControlPacket::parse(body)?;
-        self.accept(session, packet_number, |cipher| {
-            cipher.open(nonce(Kind::Control, packet_number), &[], sealed, text)
+        self.accept(session, packet_number, |keys| {
+            keys.cipher(packet_number).open(nonce(Kind::Control, packet_number), &[], sealed, text)
         })
     }
 
@@ -140,7 +140,7 @@ impl PacketProtection {
         write(out);
         let content = &out[start + DATA_OVERHEAD - SHORT_TAG_LEN..];
         let tag =
-            data_tag(self.outgoing.cipher(packet_number), kind, stream, packet_number, content);
+            data_tag(self.outgoing.tagger(packet_number), kind, stream, packet_number, content);
         out.extend(tag);
     }
 
@@ -154,9 +154,11 @@ impl PacketProtection {
         is_true: impl FnOnce() -> bool,
     ) -> Result<(), DropReason> {
         let number = self.number_of(data);
-        let outcome = self.accept(data.session, number, |cipher| {
-            tags_are_equal(&data_tag(cipher, kind, stream, number, data.content), data.tag)
-                && is_true()
+        let outcome = self.accept(data.session, number, |keys| {
+            tags_are_equal(
+                &data_tag(keys.tagger(number), kind, stream, number, data.content),
+                data.tag,
+            ) && is_true()
         });
         if kind == Kind::Repair && outcome == Err(DropReason::Tampered) {
             let (key, count) = (Keyring::generation(number), self.wrong_repairs_at(number));
@@ -190,7 +192,7 @@ impl PacketProtection {
         &mut self,
         session: SessionTag,
         packet_number: u64,
-        authentic: impl FnOnce(&Cipher) -> bool,
+        authentic: impl FnOnce(&mut Keyring) -> bool,
     ) -> Result<(), DropReason> {
         if session != self.session {
             return Err(DropReason::WrongEpoch);
@@ -198,7 +200,7 @@ impl PacketProtection {
         if !self.replay_window.is_fresh(packet_number) {
             return Err(DropReason::Replayed);
         }
-        if !authentic(self.incoming.cipher(packet_number)) {
+        if !authentic(&mut self.incoming) {
             return Err(DropReason::Tampered);
         }
         self.replay_window.record(packet_number);
@@ -215,7 +217,7 @@ impl PacketProtection {
 /// The tag of a source or a repair. The key stands for the session, and the nonce for the packet number and
 /// the kind. It covers the stream's whole number, since its byte is used again for later streams.
 fn data_tag(
-    cipher: &Cipher,
+    tagger: &Tagger,
     kind: Kind,
     stream: StreamNumber,
     packet_number: u64,
@@ -230,9 +232,9 @@ fn data_tag(
             covered[8..12].copy_from_slice(number);
             covered[12..14].copy_from_slice(&(content.len() as u16).to_be_bytes());
             covered[14..].copy_from_slice(symbol_tag);
-            cipher.short_tag(nonce, &covered)
+            tagger.short_tag(nonce, &covered)
         }
-        _ => cipher.short_tag_with(nonce, content, stream),
+        _ => tagger.short_tag_with(nonce, content, stream),
     }
 }
 

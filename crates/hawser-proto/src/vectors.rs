@@ -1,4 +1,4 @@
-//! Checks the code against the test vectors of `docs/protocol.md`, which come from a separate
+//! Checks the code against the test vectors of `docs/vectors.txt`, which come from a separate
 //! implementation.
 
 use base64::Engine;

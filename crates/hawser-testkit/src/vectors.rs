@@ -1,15 +1,14 @@
-//! The test vectors of `docs/protocol.md`, which come from a separate implementation.
+//! The test vectors of `docs/vectors.txt`, which come from a separate implementation.
 
 use std::sync::LazyLock;
 
-/// It is read at run time, so that a change to the page rebuilds nothing. A test runs in its crate's folder.
-static PAGE: LazyLock<String> =
-    LazyLock::new(|| std::fs::read_to_string("../../docs/protocol.md").unwrap());
+/// It is read at run time, so that a change to the file rebuilds nothing. A test runs in its crate's folder.
+static FILE: LazyLock<String> =
+    LazyLock::new(|| std::fs::read_to_string("../../docs/vectors.txt").unwrap());
 
 /// The vector of this name.
 pub fn vector(name: &str) -> Vec<u8> {
-    let (_, page) = PAGE.split_once("<!-- vectors -->").unwrap();
-    let (_, from_value) = page.split_once(&format!("\n{name} ")).expect(name);
+    let (_, from_value) = FILE.split_once(&format!("\n{name} ")).expect(name);
     let lines = from_value.lines().take_while(|line| line.starts_with(' '));
     let digits: String = lines.flat_map(str::split_whitespace).collect();
     let byte = |at| u8::from_str_radix(&digits[at..at + 2], 16).unwrap();

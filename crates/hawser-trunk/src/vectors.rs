@@ -1,11 +1,11 @@
-//! Checks trunks and pools against the test vectors of `docs/protocol.md`.
+//! Checks trunks and pools against the test vectors of `docs/vectors.txt`.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use hawser_testkit::vectors::{key, vector, written};
-use hawser_wire::crypto::{Cipher, KeyPair, Secret, key_exchange};
+use hawser_wire::crypto::{KeyPair, Secret, Tagger, key_exchange};
 use hawser_wire::format::hop::{
     Attach, ControlProof, Cookie, HopReport, RecodingRequest, RelayStatus,
 };
@@ -98,9 +98,9 @@ fn hop_report() -> HopReport {
 
 #[test]
 fn the_length_of_its_input_decides_how_a_tag_is_made() {
-    let cipher = Cipher::new(&Secret::new(key("pool-secret")));
+    let tagger = Tagger::new(&Secret::new(key("pool-secret")));
     for len in [256, 257] {
-        let tag = cipher.short_tag_with(7, &vec![0; len], *b"text");
+        let tag = tagger.short_tag_with(7, &vec![0; len], *b"text");
         assert_eq!(tag[..], vector(&format!("tag-{len}")));
     }
 }

@@ -24,7 +24,11 @@ struct Frozen<'a> {
 
 impl TestEnd {
     /// `entropy` is 32 random bytes.
-    pub fn new(config: ConnectionConfig, entropy: [u8; 32], now: Time) -> Self {
+    pub fn new(
+        config: ConnectionConfig,
+        entropy: impl Into<hawser_proto::Entropy>,
+        now: Time,
+    ) -> Self {
         let (mut endpoint, sockets) = (Endpoint::default(), Vec::from_iter(0..config.paths.len()));
         let handle = endpoint.add(now, config, &sockets, entropy);
         Self { endpoint, handle }

@@ -6,15 +6,13 @@ use std::process::Command;
 
 use hawser_testkit::eventually;
 
-use crate::docs::blocks;
 use crate::fixture::{Fixture, output};
 use crate::lab_network::{LONG_DEADLINE, LabNetwork, readme};
 use crate::namespace::rerun_in_namespaces;
 
 const DISSECTOR: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/wireshark/hawser.lua");
 const GUIDE: &str = include_str!("../../../../docs/wireshark.md");
-const PROTOCOL: &str = include_str!("../../../../docs/protocol.md");
-const CODING: &str = include_str!("../../../../docs/coding.md");
+const CODING: &str = include_str!("../../../../docs/coding-vectors.txt");
 
 /// A line for each frame of the fixture's capture, of these fields.
 fn tshark(fixture: &Fixture, options: &[&str], fields: &[&str]) -> Vec<String> {
@@ -83,10 +81,7 @@ fn every_datagram_of_a_lab_is_recognised_and_read() {
 
 /// The hexadecimal of one of the protocol's vectors.
 fn vector(name: &str) -> String {
-    let (_, vectors) = PROTOCOL.split_once("<!-- vectors -->").unwrap();
-    let text = vectors.split_once(&format!("\n{name} ")).unwrap().1;
-    let lines = text.lines().take_while(|line| line.starts_with(' '));
-    lines.flat_map(str::split_whitespace).collect()
+    hawser_testkit::vectors::vector(name).iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 /// A datagram with one record of this kind, in a trunk of the vectors' connection and path.
@@ -117,8 +112,7 @@ fn the_specifications_datagrams_read_as_it_says() {
     let whole = |name, summary| (vector(name), summary);
     let body = |kind, name, summary| (in_trunk(kind, 0, &vector(name)), summary);
     let recoded = |name, summary| {
-        let line =
-            blocks(CODING, "text").into_iter().flat_map(str::lines).find(|l| l.contains(name));
+        let line = CODING.lines().find(|l| l.contains(name));
         let equation = String::from_iter(line.unwrap().split_whitespace().skip(2));
         (in_trunk(9, 0, &format!("d3c302{equation}")), summary)
     };

@@ -281,8 +281,8 @@ fn explain(obstacle: Obstacle) -> Cause {
         ),
         Obstacle::NoPeer => (
             Fault::NoPeer,
-            "a relay answers, but the peer is not there. Check that it runs and reaches the \
-             same relay, and that {order}",
+            "a relay answers, but the peer is not there. Check that it runs the same release \
+             and reaches the same relay, and that {order}",
         ),
         Obstacle::Taken => (
             Fault::Taken,

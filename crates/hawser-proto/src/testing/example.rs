@@ -6,7 +6,7 @@ use crate::*;
 
 const CONSOLE: Console = Console::new(2).unwrap();
 
-/// The configuration of an end in the test vectors of `docs/protocol.md`. It listens on two paths.
+/// The configuration of an end in the test vectors of `docs/vectors.txt`. It listens on two paths.
 pub fn example_config(role: Role) -> ConnectionConfig {
     let keys =
         [0x40, 0x60].map(|first| PrivateKey::from_bytes(array::from_fn(|at| first + at as u8)));

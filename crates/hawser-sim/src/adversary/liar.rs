@@ -156,7 +156,8 @@ fn tag(key: &[u8; 32], packet_number: u64, datagram: &[u8]) -> [u8; TAG_LEN] {
         read += 4 + record.body.len();
     }
     bytes.extend(&datagram[read..datagram.len() - TAG_LEN]);
-    let (gcm_key, siphash_key) = key.split_last_chunk().expect("16 bytes");
+    let keys = derive(key, "tag", &[]);
+    let (gcm_key, siphash_key) = keys.split_last_chunk().expect("16 bytes");
     if bytes.len() <= MAX_SIPHASH_INPUT {
         let input = [&packet_number.to_be_bytes(), &bytes[..]].concat();
         return SipHasher24::new_with_key(siphash_key).hash(&input).to_le_bytes();

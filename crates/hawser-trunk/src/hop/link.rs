@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use hawser_wire::crypto::{Cipher, SHORT_TAG_LEN, Secret, TAG_LEN};
+use hawser_wire::crypto::{SHORT_TAG_LEN, Secret, TAG_LEN, Tagger};
 use hawser_wire::format::hop::{ClientKey, Cookie};
 use hawser_wire::format::trunk::{
     self, RecordHead, Records, TrunkDatagram, covered_towards_client,
@@ -44,9 +44,9 @@ pub struct Link {
     is_client: bool,
     /// Ties the proof in an Attach to this trunk.
     binding: Secret,
-    outgoing: Cipher,
+    outgoing: Tagger,
     packet_number: u64,
-    incoming: Cipher,
+    incoming: Tagger,
     replay_window: ReplayWindow<REPLAY_WORDS>,
     wrong_tags: u32,
     packer: Packer,
@@ -79,7 +79,7 @@ impl Link {
     ) -> Self {
         let Opening { shared, claims, client_key, cookie, path } = opening;
         let secret = shared.derive("trunk", &[&claims.bytes(), client_key, &cookie.mac]);
-        let cipher = |towards| Cipher::new(&secret.derive("key", &[&[towards as u8]]));
+        let tagger = |towards| Tagger::new(&secret.derive("key", &[&[towards as u8]]));
         let towards = if is_client { claims.role.peer() } else { claims.role };
         let (kind, connection) = (DatagramType::Trunk, claims.connection);
         Self {
@@ -89,9 +89,9 @@ impl Link {
             header: Header { kind, towards, path: *path, connection },
             is_client,
             binding: secret.derive("binding", &[]),
-            outgoing: cipher(towards),
+            outgoing: tagger(towards),
             packet_number: 0,
-            incoming: cipher(towards.peer()),
+            incoming: tagger(towards.peer()),
             replay_window: ReplayWindow::new(0),
             wrong_tags: 0,
             packer: Packer::default(),

@@ -157,9 +157,8 @@ impl TrunkServer {
         let initial = Initial::read(&mut reader)?;
         let has_cookie = header.kind == DatagramType::InitialWithCookie;
         let with_cookie = has_cookie.then(|| InitialWithCookie::read(&mut reader)).transpose()?;
-        // An older client sends no date.
         let date =
-            (!has_cookie && self.cookie_replies.is_some()).then(|| reader.u64().unwrap_or(0));
+            (!has_cookie && self.cookie_replies.is_some()).then(|| reader.u64()).transpose()?;
         let console = initial.claims.console;
         if let (Some(limit), Some(date)) = (&self.cookie_replies, date)
             && (self.replays.is_outdated(console, date) || now < self.next_overtaking)

@@ -224,15 +224,9 @@ impl Trunk {
     ) -> Result<bool, DropReason> {
         let (signed, mac) = split_tag(datagram)?;
         let mut reader = Reader::after_header(signed)?;
-        let cookie = Cookie::read(&mut reader).and_then(|it| Ok((it, reader.array()?)));
+        let cookie @ (_, observed) = (Cookie::read(&mut reader)?, reader.array()?);
         let is_for =
             |key: &ClientKey| context.token.key.verifies("cookie reply", &[key, signed], mac);
-        // Only a server that lays the reply out differently signs one that cannot be read.
-        if cookie.is_err() && self.key.as_ref().is_some_and(|key| is_for(&key.public)) {
-            self.wrong_version = true;
-            return Err(DropReason::WrongVersion);
-        }
-        let cookie @ (_, observed) = cookie?;
         if !self.key.as_ref().is_some_and(|key| is_for(&key.public)) {
             // It is usually the answer to an Initial that was repeated while the first was in flight.
             if self.answered_key.as_ref().is_some_and(is_for) {

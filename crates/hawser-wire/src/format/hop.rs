@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// The protocol version. Every Initial carries it.
-pub const VERSION: u8 = 3;
+pub const VERSION: u8 = 4;
 
 /// The types of a hop report's fields.
 const RECODING_REQUEST: u8 = 1;

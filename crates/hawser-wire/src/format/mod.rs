@@ -37,7 +37,7 @@ pub fn wire_len(address: SocketAddr, len: usize) -> usize {
     len + if address.ip().to_canonical().is_ipv4() { 28 } else { MAX_IP_OVERHEAD }
 }
 
-/// What a datagram is. The numbers in between were packets of version 2.
+/// What a datagram is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DatagramType {
     Initial = 0,

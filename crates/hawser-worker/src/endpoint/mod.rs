@@ -112,7 +112,7 @@ struct Slot {
 }
 
 impl Endpoint {
-    /// Starts a connection, whose paths use these `sockets`. `entropy` is 32 fresh random bytes.
+    /// Starts a connection, whose paths use these `sockets`.
     ///
     /// # Panics
     ///
@@ -123,13 +123,14 @@ impl Endpoint {
         now: Time,
         config: ConnectionConfig,
         sockets: &[usize],
-        entropy: [u8; 32],
+        entropy: impl Into<hawser_proto::Entropy>,
     ) -> ConnectionHandle {
         let handle = ConnectionHandle(self.slots.vacant_key());
         let earlier = self.handles.insert((config.id, config.role), handle);
         assert!(earlier.is_none(), "an end of a connection is added only once");
         let (load, pause_times) = Default::default();
-        let connection = Box::new(Connection::new(now, config, sockets, entropy, &mut self.trunks));
+        let connection =
+            Box::new(Connection::new(now, config, sockets, entropy.into(), &mut self.trunks));
         self.slots.insert(Slot {
             connection,
             is_listed: false,

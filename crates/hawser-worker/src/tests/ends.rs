@@ -1,5 +1,6 @@
 //! Two ends in states that no short run reaches, and no outsider can set up.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
@@ -41,6 +42,19 @@ impl Ends {
     }
 
     fn with_deadline(paths: usize, streams: usize, deadline: TimeDelta) -> Self {
+        let entropy = [[3; 32], [4; 32]].map(Entropy::new);
+        let mut ends = Self::unconnected(paths, streams, deadline, entropy);
+        ends.run(300, false);
+        ends
+    }
+
+    fn unconnected(
+        paths: usize,
+        streams: usize,
+        deadline: TimeDelta,
+        entropy: [Entropy; 2],
+    ) -> Self {
+        let mut entropy = entropy.into_iter();
         let now = Time::default() + TimeDelta::from_secs(1);
         let keys = [1, 2].map(|byte| PrivateKey::from_bytes([byte; 32]));
         let mut ends = [(0, Role::Initiator), (1, Role::Responder)].map(|(end, role)| {
@@ -62,7 +76,7 @@ impl Ends {
                 keep_alive: DEFAULT_KEEP_ALIVE,
                 paths: (0..paths).map(path).collect(),
             };
-            TestEnd::new(config, [3 + end as u8; 32], now)
+            TestEnd::new(config, entropy.next().unwrap(), now)
         });
         let add = |number: usize| {
             let name = number.to_string();
@@ -74,7 +88,7 @@ impl Ends {
         };
         let streams = (0..streams).map(add).collect();
         let (delay, in_flight) = (|_, _| Some(TimeDelta::ZERO), Default::default());
-        let mut ends = Self {
+        Self {
             now,
             ends,
             streams,
@@ -84,9 +98,7 @@ impl Ends {
             delay,
             in_flight,
             is_deaf: false,
-        };
-        ends.run(300, false);
-        ends
+        }
     }
 
     /// Plays so many steps, with a message in each if it `sends`.
@@ -235,15 +247,31 @@ fn a_guess_that_succeeds_after_many_have_failed_cannot_spoil_the_epoch() {
 /// Two copies of one process's memory have the same keys and the same packet numbers.
 #[test]
 fn a_process_that_is_restored_from_a_snapshot_uses_no_nonce_again() {
-    hawser_testkit::known_bug("O8", "the same key stream", || {
-        let [one, other] = [1, 2].map(|byte| {
-            let (mut snapshot, mut sealed) = (Ends::new(1, 1), Vec::new());
-            let protection = snapshot.ends[0].protection(0);
-            protection.seal_control(&mut sealed, &[byte; 16]);
-            Vec::from_iter(sealed[10..26].iter().map(|it| it ^ byte))
-        });
-        assert_ne!(one, other, "the same key stream");
+    let [one, other] = [1, 2].map(|byte| {
+        let (mut snapshot, mut sealed) = (Ends::new(1, 1), Vec::new());
+        let protection = snapshot.ends[0].protection(0);
+        protection.seal_control(&mut sealed, &[byte; 16]);
+        Vec::from_iter(sealed[10..26].iter().map(|it| it ^ byte))
     });
+    assert_ne!(one, other, "the same key stream");
+}
+
+/// Both copies have the same memory up to the handshake. Only then do their kernels differ.
+#[test]
+fn two_copies_of_either_end_do_not_make_the_same_session() {
+    thread_local!(static KERNEL: Cell<u8> = const { Cell::new(0) });
+    let epoch = |copied: usize, kernel: u8| {
+        KERNEL.set(0);
+        let mut entropy = [[3; 32], [4; 32]].map(Entropy::new);
+        entropy[copied] = Entropy::from_source(|| [KERNEL.get(); 32]);
+        let mut ends = Ends::unconnected(1, 1, DEADLINE, entropy);
+        KERNEL.set(kernel);
+        ends.run(300, false);
+        ends.ends[0].stats().senders[0].epoch.unwrap()
+    };
+    for end in 0..2 {
+        assert!(epoch(end, 1) == epoch(end, 1) && epoch(end, 1) != epoch(end, 2), "end {end}");
+    }
 }
 
 impl Ends {
