@@ -37,7 +37,7 @@ fn an_error_names_the_key_and_the_remedy() {
         ("burst_ms = 1, burst_packets = 2", "", "keep one"),
         ("", "[[faults]]\ndo = 'cut'\npath = 'x'\nat_s = 1", "use one of: only"),
         ("", "[[faults]]\ndo = 'cut'\npath = 'only'\nat_s = 1\npps = 1", "unknown field `pps`"),
-        ("", "[[faults]]\ndo = 'chop'\nat_s = 1", "unknown variant `chop`"),
+        ("", "[[faults]]\ndo = 'chop'\nat_s = 1", ", not `chop`"),
         ("", "[[faults]]\ndo = 'kill_sender'\nstream = 1\nat_s = 1", "`faults[0].stream` is 1"),
         ("", "[expect]\nontime = 1", "unknown field `ontime`"),
         ("", "[expect]\nfrom_s = 10", "`expect.from_s` must be less than `seconds`"),

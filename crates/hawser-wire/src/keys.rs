@@ -21,7 +21,8 @@ pub struct BadKey {
 }
 
 fn from_base64<const N: usize>(text: &str, what: &'static str) -> Result<[u8; N], BadKey> {
-    let bytes = BASE64.decode(text.trim()).map(Zeroizing::new).ok();
+    // A program may pass a file's text as it read it, with a byte order mark.
+    let bytes = BASE64.decode(text.trim_start_matches('\u{feff}').trim()).map(Zeroizing::new).ok();
     bytes.and_then(|bytes| bytes[..].try_into().ok()).ok_or(BadKey { what, len: N })
 }
 

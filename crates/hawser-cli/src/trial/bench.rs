@@ -59,6 +59,7 @@ struct Relay {
     unbatched: bool,
     /// The relay's threads [default: the relay's own]
     #[arg(long, value_name = "N")]
+    #[arg(value_parser = |text: &str| text.parse::<NonZeroUsize>().or(Err("give a whole number from 1")))]
     threads: Option<NonZeroUsize>,
     /// Then offer this many packets a second for as long again, and watch the relay recover
     #[arg(long, value_name = "PPS", value_parser = positive)]

@@ -7,6 +7,7 @@ mod keygen;
 mod manuals;
 mod service;
 mod token;
+mod values;
 mod watch;
 
 use std::process::ExitCode;

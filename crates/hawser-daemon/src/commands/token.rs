@@ -28,8 +28,8 @@ pub struct Args {
     /// The most that a relay takes from that end or sends to it, such as 45Mbit/s
     #[arg(long, value_parser = Rate::parse)]
     rate: Rate,
-    /// How long it is valid for
-    #[arg(long, default_value = "1year", value_parser = humantime::parse_duration)]
+    /// How long it is valid for, such as 90days
+    #[arg(long, default_value = "1year", value_parser = super::values::lifetime)]
     valid_for: Duration,
     /// Write it to this new file, which only you can read, instead of printing it
     #[arg(long, value_name = "FILE")]

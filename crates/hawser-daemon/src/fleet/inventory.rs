@@ -65,6 +65,7 @@ pub struct Pool {
     pub min_delay: Option<TimeDelta>,
     // Off by default: `PathEntry::dscp` says why, and when to turn it on. No journal entry is about
     // it.
+    #[serde(default, deserialize_with = "text::dscp")]
     pub dscp: Option<u8>,
     pub ecn: Option<bool>,
     pub centre_interface: Option<String>,
@@ -167,6 +168,7 @@ pub struct TwoWay {
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Side {
+    #[serde(alias = "center")]
     Centre,
     Crane,
 }
@@ -225,7 +227,7 @@ impl Date {
 }
 
 impl Text for Date {
-    const EXPECTED: &str = "a date in quotes, such as \"2030-01-31\"";
+    const EXPECTED: &str = "a date as year, month and day, such as \"2030-01-31\"";
 
     fn from_text(text: &str) -> Option<Self> {
         humantime::parse_rfc3339(&format!("{text}T00:00:00Z")).ok().map(Self)

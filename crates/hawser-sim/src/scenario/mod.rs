@@ -15,7 +15,7 @@ mod thread;
 mod trace;
 
 use std::str::FromStr;
-use std::{fmt, fs, io};
+use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
 
@@ -160,9 +160,12 @@ pub enum ScenarioError {
     /// The file could not be read.
     #[error("cannot be read: {0}; check its name, which starts from the current directory")]
     Unreadable(io::Error),
+    /// It is not text that can be decoded.
+    #[error("{0}")]
+    NotText(io::Error),
     /// It is not TOML, or has a key that is unknown, missing or of the wrong type.
     #[error("{0}")]
-    Syntax(toml::de::Error),
+    Syntax(hawser_input::Mistake),
     /// A value makes no sense.
     #[error("`{key}` {remedy}")]
     Invalid {
@@ -184,7 +187,13 @@ pub enum ScenarioError {
 impl Scenario {
     /// Reads and checks a file.
     pub fn load(file: &std::path::Path) -> Result<Self, ScenarioError> {
-        let text = fs::read_to_string(file).map_err(ScenarioError::Unreadable);
+        let text =
+            hawser_input::read(file).map_err(|error| {
+                match hawser_input::is_about_contents(&error) {
+                    true => ScenarioError::NotText(error),
+                    false => ScenarioError::Unreadable(error),
+                }
+            });
         let folder = file.parent().unwrap_or(file);
         text.and_then(|text| Self::parse(&text, folder)).map_err(|error| ScenarioError::InFile {
             file: file.display().to_string(),
@@ -194,7 +203,8 @@ impl Scenario {
 
     /// Parses and checks `text`. The names of trace files start from `folder`.
     fn parse(text: &str, folder: &std::path::Path) -> Result<Self, ScenarioError> {
-        let mut scenario: Self = toml::from_str(text).map_err(ScenarioError::Syntax)?;
+        let read = hawser_input::Document::parse(text).and_then(|document| document.read());
+        let mut scenario: Self = read.map_err(ScenarioError::Syntax)?;
         for radio in scenario.paths.iter_mut().filter_map(|path| path.radio.as_mut()) {
             radio.capacity.iter_mut().chain(&mut radio.delays).for_each(|f| f.resolve(folder));
         }

@@ -55,6 +55,6 @@ mod policy_name {
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Policy>, D::Error> {
-        String::deserialize(from)?.parse().map(Some).map_err(D::Error::custom)
+        String::deserialize(from)?.to_lowercase().parse().map(Some).map_err(D::Error::custom)
     }
 }

@@ -1,8 +1,8 @@
 //! Trace files: recordings of the capacity or the delay of a real link.
 
+use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
-use std::{fmt, fs};
 
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,8 @@ pub(super) enum Format {
 pub(super) enum TraceError {
     #[error("cannot be read: {0}; its name starts from the scenario's folder")]
     Unreadable(String),
+    #[error("cannot be used: {0}")]
+    NotText(String),
     #[error("is empty; {}", .0.describe())]
     Empty(Format),
     #[error("has `{text}` on line {line}; {remedy}")]
@@ -52,8 +54,11 @@ impl TraceFile {
 
     /// The file's contents.
     pub(super) fn samples(&self, format: Format) -> Result<Samples, TraceError> {
-        let read = || match fs::read_to_string(&self.name) {
+        let read = || match hawser_input::read(&self.name) {
             Ok(text) => format.parse(&text),
+            Err(error) if hawser_input::is_about_contents(&error) => {
+                Err(TraceError::NotText(error.to_string()))
+            }
             Err(error) => Err(TraceError::Unreadable(error.to_string())),
         };
         self.samples.get_or_init(read).clone()

@@ -36,6 +36,7 @@ pub fn port_of(text: &str) -> Result<u16, String> {
 
 /// The addresses that `text` gives or names. It has a port. This blocks for as long as the DNS takes.
 pub fn look_up(text: &str) -> io::Result<Vec<SocketAddr>> {
+    let text = hawser_input::trim(text);
     port_of(text).map_err(|problem| io::Error::new(io::ErrorKind::InvalidInput, problem))?;
     text.to_socket_addrs().map(Vec::from_iter)
 }

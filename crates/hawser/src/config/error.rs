@@ -28,11 +28,8 @@ impl ConfigError {
         Self { file: Some(file.as_ref().to_owned()), ..self }
     }
 
-    /// Gives the line's number. The TOML library's own message quotes the line, secret and all.
-    pub(super) fn from_toml(key: &str, error: &toml::de::Error, text: &str) -> Self {
-        let before = error.span().and_then(|span| text.as_bytes().get(..span.start));
-        let line = before.map(|bytes| 1 + bytes.iter().filter(|&&byte| byte == b'\n').count());
-        Self { line, ..Self::new(key, error.message()) }
+    pub(super) fn of_mistake(mistake: hawser_input::Mistake) -> Self {
+        Self { line: mistake.line, ..Self::new(mistake.key, mistake.message) }
     }
 
     /// Marks a warning as an [outage](Self::is_outage).

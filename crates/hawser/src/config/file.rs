@@ -8,9 +8,7 @@ use std::path::PathBuf;
 use hawser_proto::{
     Delivery, Policy, PoolSecret, Priority, PrivateKey, PublicKey, Rate, Role, TimeDelta, Token,
 };
-use serde::de::{self, Deserializer};
-use serde::{Deserialize, Serialize, Serializer};
-use serde_untagged::UntaggedEnumVisitor;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::prefix::Prefix;
 use super::text::{self, Text};
@@ -341,6 +339,7 @@ pub struct PathEntry {
     // On, routers that honour the mark can serve this path first. The gain was not measured. It is
     // off by default, because the values belong to each network. Turn it on if the network's
     // operator gives you one. No journal entry is about it.
+    #[serde(default, deserialize_with = "text::dscp")]
     pub dscp: Option<u8>,
     /// Datagrams are sent as ECN-capable; by default true.
     pub ecn: Option<bool>,
@@ -408,11 +407,9 @@ impl Serialize for RelayEntry {
 
 impl<'de> Deserialize<'de> for RelayEntry {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        UntaggedEnumVisitor::new()
-            .expecting("\"host:port\" or { name = \"...\", address = \"host:port\" }")
-            .string(|address| Ok(address.into()))
-            .map(|map| map.deserialize().map(|NamedRelay { name, address }| Self { name, address }))
-            .deserialize(deserializer)
+        let expected = "\"host:port\" or { name = \"...\", address = \"host:port\" }";
+        let named = |NamedRelay { name, address }| Self { name, address };
+        text::text_or(deserializer, expected, |address| Some(address.into()), named)
     }
 }
 
@@ -444,6 +441,7 @@ pub struct RelayFile {
     pub recode: Option<RecodeEntry>,
     /// The DSCP to mark datagrams with, 0 to 63.
     // Off by default, as `PathEntry::dscp` is, and for the same reason. Give both the same value.
+    #[serde(default, deserialize_with = "text::dscp")]
     pub dscp: Option<u8>,
     /// Datagrams are sent as ECN-capable; by default true.
     pub ecn: Option<bool>,
@@ -513,11 +511,7 @@ impl<T: Text> Serialize for Secret<T> {
 impl<'de, T: Text> Deserialize<'de> for Secret<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let expected = format!("{}, or {{ file = \"...\" }}", T::EXPECTED);
-        let refusal = || de::Error::custom(format_args!("expected {expected}"));
-        UntaggedEnumVisitor::new()
-            .expecting(&expected)
-            .string(|text| T::from_text(text).map(Self::Inline).ok_or_else(refusal))
-            .map(|map| map.deserialize().map(|SecretFile { file }| Self::File(file)))
-            .deserialize(deserializer)
+        let inline = |text: &str| T::from_text(text).map(Self::Inline);
+        text::text_or(deserializer, &expected, inline, |SecretFile { file }| Self::File(file))
     }
 }

@@ -26,11 +26,13 @@ mod tests;
 pub mod text;
 mod tunnel;
 mod two_way;
+mod units;
 mod validate;
 mod write;
 
 use std::path::Path;
 
+use hawser_input::Document;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
@@ -89,9 +91,9 @@ impl Settings {
     pub fn parse(text: &str, host: &impl Host) -> Result<Self, ConfigError> {
         let document = parse_document(text)?;
         if is_a_relays(&document) {
-            relay_file(document, text)?.resolve(host).map(Self::Relay)
+            deserialize::<RelayFile>(&document)?.resolve(host).map(Self::Relay)
         } else {
-            endpoint_file(document, text)?.resolve(host).map(Self::Endpoint)
+            endpoint_file(&document)?.resolve(host).map(Self::Endpoint)
         }
     }
 }
@@ -119,15 +121,18 @@ impl RelaySettings {
 
 /// Reads a file that may hold secrets.
 pub fn read(file: &Path) -> Result<Zeroizing<String>, ConfigError> {
-    std::fs::read_to_string(file).map(Zeroizing::new).map_err(|error| {
-        ConfigError::new("", format!("cannot be read: {error}; check its name and permissions"))
-            .in_file(file)
+    hawser_input::read(file).map_err(|error| {
+        let message = match hawser_input::is_about_contents(&error) {
+            true => error.to_string(),
+            false => format!("cannot be read: {error}; check its name and permissions"),
+        };
+        ConfigError::new("", message).in_file(file)
     })
 }
 
 /// Parses TOML. An error gives the line and the key.
 pub fn from_toml<T: DeserializeOwned>(text: &str) -> Result<T, ConfigError> {
-    deserialize(parse_document(text)?, text)
+    deserialize(&parse_document(text)?)
 }
 
 /// Writes TOML, inline secrets included.
@@ -135,44 +140,23 @@ pub fn to_toml(file: &impl Serialize) -> Result<String, ConfigError> {
     toml::to_string(file).map_err(|error| ConfigError::new("", error.to_string()))
 }
 
-type Document<'a> = toml::Spanned<toml::de::DeTable<'a>>;
-
 fn is_a_relays(document: &Document<'_>) -> bool {
-    let has = |key| document.get_ref().contains_key(key);
-    !has("peer") && !has("stream") && (has("listen") || has("secrets"))
+    !document.has("peer") && (document.has("listen") || document.has("secrets"))
 }
 
-fn endpoint_file(document: Document<'_>, text: &str) -> Result<EndpointFile, ConfigError> {
-    if document.get_ref().contains_key("centre") {
+fn endpoint_file(document: &Document<'_>) -> Result<EndpointFile, ConfigError> {
+    if document.has("centre") {
         let message =
             "this is a fleet's inventory; `hawser fleet` checks it, and writes each host's file";
         return Err(ConfigError::new("", message));
     }
-    if document.get_ref().contains_key("stream") {
-        let message = "this file is for version 0.1; write one [[peer]] table for each other end, \
-            with `name`, `id`, `key`, `public_key` (was `peer`) and `role` (\"initiator\" at one \
-            end, \"responder\" at the other), move the paths to [[peer.path]] with `token` for \
-            `pass`, and list the streams under `send` and `receive`. See \"Converting a 0.1 file\" \
-            in docs/configuration.md";
-        return Err(ConfigError::new("stream", message));
-    }
-    deserialize(document, text)
-}
-
-fn relay_file(document: Document<'_>, text: &str) -> Result<RelayFile, ConfigError> {
-    if document.get_ref().contains_key("max_streams") {
-        let message = "this key is from version 0.1; rename it to `max_connections`";
-        return Err(ConfigError::new("max_streams", message));
-    }
-    deserialize(document, text)
+    deserialize(document)
 }
 
 fn parse_document(text: &str) -> Result<Document<'_>, ConfigError> {
-    toml::de::DeTable::parse(text).map_err(|error| ConfigError::from_toml("", &error, text))
+    Document::parse(text).map_err(ConfigError::of_mistake)
 }
 
-fn deserialize<T: DeserializeOwned>(document: Document<'_>, text: &str) -> Result<T, ConfigError> {
-    serde_path_to_error::deserialize(toml::Deserializer::from(document)).map_err(|error| {
-        ConfigError::from_toml(error.path().to_string().trim_matches('.'), error.inner(), text)
-    })
+fn deserialize<T: DeserializeOwned>(document: &Document<'_>) -> Result<T, ConfigError> {
+    document.read().map_err(ConfigError::of_mistake)
 }

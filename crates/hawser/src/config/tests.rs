@@ -238,17 +238,21 @@ fn a_crane_with_six_streams_and_three_pools_takes_at_most_50_lines() {
 }
 
 #[test]
-fn a_file_of_version_0_1_is_told_how_to_convert() {
-    let old = "[[stream]]\nname = \"video\"\nrole = \"sender\"\n[[stream.path]]\npass = \"x\"\n";
-    let error = Settings::parse(old, &TestHost).unwrap_err();
-    assert_eq!(error.key(), "stream");
-    for words in ["version 0.1", "[[peer]]", "`public_key`", "`token`", "docs/configuration.md"] {
-        assert!(error.to_string().contains(words), "{error}");
+fn usual_spellings_give_the_same_settings() {
+    let clean = edited(endpoint_text(), "budget = 2.5", "budget = 2.5\ntarget_miss = 0.0007");
+    for (from, to) in [
+        ("\"initiator\"", "\"Initiator\""),
+        ("\"lean\"", "\"LEAN\""),
+        ("45Mbit/s", "45 Mbps"),
+        ("dscp = 46", "dscp = \"ef\""),
+        ("0.0007", "\"0.07 %\""),
+        ("1280", "\"1280\""),
+        ("10.0.0.1:7300", "10.0.0.1:7300 "),
+        ("six.example:7300", " six.example:7300\t"),
+        ("[[peer.send]]", "[peer.send]"),
+    ] {
+        assert_eq!(endpoint(&edited(clean.clone(), from, to)).peers, endpoint(&clean).peers);
     }
-    let pass = ("token =", "pass =", "peer[0].path[0].pass", "`token`");
-    assert_refused(endpoint_text, &[pass]);
-    let limit = ("listen", "max_streams = 5\nlisten", "max_streams", "`max_connections`");
-    assert_refused(relay_text, &[limit]);
 }
 
 #[test]
@@ -331,13 +335,13 @@ fn a_bad_value_is_named_with_its_line() {
                 "peer[0].send[0].priority",
                 "\"high\", \"normal\" or \"low\"",
             ),
-            ("45Mbit/s", "45Mbps", "peer[0].path[0].rate", "such as \"45Mbit/s\""),
+            ("45Mbit/s", "45MBps", "peer[0].path[0].rate", "such as \"45Mbit/s\""),
             ("\"initiator\"", "\"sender\"", "peer[0].role", "\"initiator\" or \"responder\""),
             ("id = 8\n", "", "peer[1]", "missing field `id`"),
             ("127.0.0.1:7000", "7000", "peer[0].send[0].gateway", "an address and a port"),
             ("framed = true", "budget = 2", "peer[1].receive[0].budget", "unknown field"),
             ("budget = 2.5", "framed = true", "peer[0].send[0].framed", "unknown field"),
-            ("threads = 2", "threads = 0", "threads", "nonzero"),
+            ("threads = 2", "threads = 0", "threads", "from 1"),
             ("id = 7", "id = ", "", "line 9: "),
         ],
     );
@@ -532,7 +536,7 @@ fn debug_output_does_not_depend_on_the_secrets() {
 }
 
 #[test]
-fn no_value_however_extreme_causes_a_panic() {
+fn no_value_however_extreme_causes_a_panic_or_a_message_with_a_rust_type() {
     let values = [
         "0",
         "-1",
@@ -547,6 +551,11 @@ fn no_value_however_extreme_causes_a_panic() {
         "\"18446744073709551615s 1000000000ns\"",
         "\"1e308Gbit/s\"",
         "1970-01-01",
+        "true",
+        "[[1]]",
+        "{ file = 1.5 }",
+        "{ all = true }",
+        "[{ address = true }]",
     ];
     for text in [endpoint_text(), relay_text()] {
         for (line, (key, _)) in text.lines().filter_map(|l| Some((l, l.split_once(" = ")?))) {
@@ -554,6 +563,10 @@ fn no_value_however_extreme_causes_a_panic() {
                 let text = text.replacen(line, &format!("{key} = {value}"), 1);
                 if let Err(error) = Settings::parse(&text, &TestHost) {
                     assert_ne!(error.key(), "", "{key} = {value}: {error}");
+                    let of_rust = "u8 u16 u32 u64 usize i64 f64 struct enum variant map sequence";
+                    let is_of_rust = |word| of_rust.split(' ').any(|it| it == word);
+                    let message = error.to_string();
+                    assert!(!message.split([' ', ',']).any(is_of_rust), "{message}");
                 }
             }
         }

@@ -7,10 +7,11 @@ use std::marker::PhantomData;
 use std::net::{IpAddr, SocketAddr};
 
 use hawser_proto::{
-    Delivery, Epoch, Policy, PoolSecret, Priority, PrivateKey, PublicKey, Rate, Role, TimeDelta,
-    Token,
+    Delivery, Epoch, Policy, PoolSecret, Priority, PrivateKey, PublicKey, Role, TimeDelta, Token,
 };
-use serde::{Deserializer, Serializer, de};
+use serde::de::value::MapAccessDeserializer;
+use serde::{Deserialize, Deserializer, Serializer, de};
+use zeroize::Zeroizing;
 
 use super::address::leading_zeros;
 
@@ -30,62 +31,11 @@ pub trait Text: Sized {
         None
     }
 
-    /// Like [`from_text`](Self::from_text), with an error that shows no secret.
+    /// Like [`from_text`](Self::from_text), but spaces around the text do not count. The error shows no secret.
     fn parse(text: &str) -> Result<Self, String> {
+        let text = hawser_input::trim(text);
         let expected = || format!("expected {}", Self::EXPECTED);
         Self::from_text(text).ok_or_else(|| Self::cause(text).unwrap_or_else(expected))
-    }
-}
-
-/// The names of 10^9, 10^6, 10^3 and 1 of something.
-struct Units([&'static str; 4]);
-
-const TIME: Units = Units(["s", "ms", "us", "ns"]);
-const RATE: Units = Units(["Gbit/s", "Mbit/s", "kbit/s", "bit/s"]);
-
-impl Units {
-    fn scales(&self) -> impl Iterator<Item = (&'static str, f64)> {
-        self.0.into_iter().zip([1e9, 1e6, 1e3, 1.0])
-    }
-
-    /// A decimal number and a unit, in the smallest unit.
-    fn read(&self, text: &str) -> Option<u64> {
-        let scaled = |(unit, scale): (&str, f64)| {
-            Some((text.strip_suffix(unit)?.trim().parse::<f64>().ok()? * scale).round())
-        };
-        // Eleven days or a petabit a second is plenty, and within what an f64 counts exactly.
-        self.scales().find_map(scaled).filter(|n| (0.0..=1e15).contains(n)).map(|n| n as u64)
-    }
-
-    fn write(&self, amount: u64) -> String {
-        let amount = amount as f64;
-        let fitting = self.scales().find(|&(_, scale)| amount >= scale);
-        let (unit, scale) = fitting.unwrap_or((self.0[0], 1.0));
-        format!("{}{unit}", amount / scale)
-    }
-}
-
-impl Text for TimeDelta {
-    const EXPECTED: &str = "a duration in us, ms or s, such as \"60ms\"";
-
-    fn from_text(text: &str) -> Option<Self> {
-        TIME.read(text).map(Self::from_nanos)
-    }
-
-    fn to_text(&self) -> String {
-        TIME.write(self.as_nanos())
-    }
-}
-
-impl Text for Rate {
-    const EXPECTED: &str = "a rate above zero in kbit/s, Mbit/s or Gbit/s, such as \"45Mbit/s\"";
-
-    fn from_text(text: &str) -> Option<Self> {
-        RATE.read(text).filter(|&bits| bits > 0).map(Self)
-    }
-
-    fn to_text(&self) -> String {
-        RATE.write(self.0)
     }
 }
 
@@ -93,7 +43,9 @@ impl Text for Role {
     const EXPECTED: &str = "\"initiator\" or \"responder\"";
 
     fn from_text(text: &str) -> Option<Self> {
-        [Self::Initiator, Self::Responder].into_iter().find(|role| role.to_text() == text)
+        [Self::Initiator, Self::Responder]
+            .into_iter()
+            .find(|role| role.to_text().eq_ignore_ascii_case(text))
     }
 
     fn to_text(&self) -> String {
@@ -108,7 +60,9 @@ impl Text for Delivery {
     const EXPECTED: &str = "\"ordered\", \"unordered\", or a steady latency such as \"50ms\"";
 
     fn from_text(text: &str) -> Option<Self> {
-        let named = [Self::Ordered, Self::Unordered].into_iter().find(|it| it.to_text() == text);
+        let named = [Self::Ordered, Self::Unordered]
+            .into_iter()
+            .find(|it| it.to_text().eq_ignore_ascii_case(text));
         named.or_else(|| TimeDelta::from_text(text).map(Self::Steady))
     }
 
@@ -138,7 +92,7 @@ impl Text for PublicKey {
         text in a key's file is the private key, and must stay on its own host";
 
     fn from_text(text: &str) -> Option<Self> {
-        text.parse().ok().filter(Self::has_a_private_key)
+        unwrapped(text).parse().ok().filter(Self::has_a_private_key)
     }
 
     fn to_text(&self) -> String {
@@ -147,12 +101,12 @@ impl Text for PublicKey {
 }
 
 macro_rules! text_by_from_str {
-    ($($type:ty, $to_text:ident, $expected:literal $(, $cause:path)?;)*) => {$(
+    ($($type:ty, $tidy:path, $to_text:ident, $expected:literal $(, $cause:path)?;)*) => {$(
         impl Text for $type {
             const EXPECTED: &str = $expected;
 
             fn from_text(text: &str) -> Option<Self> {
-                text.parse().ok()
+                $tidy(text).parse().ok()
             }
 
             $(fn cause(text: &str) -> Option<String> {
@@ -167,13 +121,20 @@ macro_rules! text_by_from_str {
 }
 
 text_by_from_str! {
-    SocketAddr, to_string, "an address and a port, such as \"127.0.0.1:7300\" or \"[::1]:7300\". A name, such as localhost, is not taken here", leading_zeros;
-    IpAddr, to_string, "an IP address, such as \"10.0.0.1\" or \"fd00::1\"", leading_zeros;
-    Policy, to_string, "\"proportional\", \"copies\" or \"lean\"";
-    Priority, to_string, "\"high\", \"normal\" or \"low\"";
-    PrivateKey, reveal, "a private key, as `hawser keygen` writes it";
-    PoolSecret, reveal, "a pool's secret, as `hawser keygen --pool` writes it";
-    Token, reveal, "a token, as `hawser token` prints it";
+    SocketAddr, str::to_ascii_lowercase, to_string, "an address and a port, such as \"127.0.0.1:7300\" or \"[::1]:7300\". A name, such as localhost, is not taken here", leading_zeros;
+    IpAddr, str::to_ascii_lowercase, to_string, "an IP address, such as \"10.0.0.1\" or \"fd00::1\"", leading_zeros;
+    Policy, str::to_ascii_lowercase, to_string, "\"proportional\", \"copies\" or \"lean\"";
+    Priority, str::to_ascii_lowercase, to_string, "\"high\", \"normal\" or \"low\"";
+    PrivateKey, unwrapped, reveal, "a private key, as `hawser keygen` writes it";
+    PoolSecret, unwrapped, reveal, "a pool's secret, as `hawser keygen --pool` writes it";
+    Token, unwrapped, reveal, "a token, as `hawser token` prints it";
+}
+
+/// A key or a token without the line breaks that a mail or a terminal has put in.
+fn unwrapped(text: &str) -> Zeroizing<String> {
+    let mut joined = Zeroizing::new(String::with_capacity(text.len()));
+    joined.extend(text.split_whitespace());
+    joined
 }
 
 /// Checks the name of a peer, stream, path, pool or host. The error says what a name may be.
@@ -209,13 +170,91 @@ pub fn deserialize<'de, T: Text, D: Deserializer<'de>>(deserializer: D) -> Resul
     deserializer.deserialize_str(Visitor(PhantomData))
 }
 
-/// Reads a share that may be left out. It is a plain number, but people also try `"0.1%"`.
+/// Reads a share that may be left out: a plain number, or a percentage such as `"0.1%"`.
 pub fn share<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<f64>, D::Error> {
-    serde_untagged::UntaggedEnumVisitor::new()
-        .expecting("a share as a number, such as 0.001 for 0.1%")
-        .f64(|share| Ok(Some(share)))
-        .i64(|share| Ok(Some(share as f64)))
-        .deserialize(deserializer)
+    let from_text = |text: &str| match text.strip_suffix('%') {
+        Some(percent) => format!("{}e-2", percent.trim_end()).parse().ok(),
+        None => text.parse().ok(),
+    };
+    text_or(deserializer, "a share, such as 0.001 or \"0.1%\"", from_text, |share| share).map(Some)
+}
+
+/// Reads a DSCP that may be left out: a number, or its name from RFC 4594, such as `"EF"`.
+pub fn dscp<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u8>, D::Error> {
+    Dscp::deserialize(deserializer).map(|dscp| Some(dscp.0))
+}
+
+/// Reads a list of them.
+pub(super) fn dscps<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+    Ok(Vec::<Dscp>::deserialize(deserializer)?.iter().map(|dscp| dscp.0).collect())
+}
+
+struct Dscp(u8);
+
+impl<'de> Deserialize<'de> for Dscp {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let from_text = |text: &str| match *text.to_ascii_uppercase().as_bytes() {
+            [b'E', b'F'] => Some(46),
+            [b'D', b'F'] => Some(0),
+            [b'C', b'S', class @ b'0'..=b'7'] => Some(8 * (class - b'0')),
+            [b'A', b'F', class @ b'1'..=b'4', drop @ b'1'..=b'3'] => {
+                Some(8 * (class - b'0') + 2 * (drop - b'0'))
+            }
+            _ => text.parse().ok(),
+        };
+        let expected = "0 to 63, or a name such as \"EF\", \"AF41\" or \"CS5\"";
+        text_or(deserializer, expected, from_text, |number| number).map(Self)
+    }
+}
+
+/// Reads a value that is either text, or a number or a table that gives an `Other`.
+pub(super) fn text_or<'de, D: Deserializer<'de>, T, Other: Deserialize<'de>>(
+    deserializer: D,
+    expected: &str,
+    from_text: fn(&str) -> Option<T>,
+    from_other: fn(Other) -> T,
+) -> Result<T, D::Error> {
+    struct Visitor<'a, T, Other>(&'a str, fn(&str) -> Option<T>, fn(Other) -> T);
+
+    impl<'de, T, Other: Deserialize<'de>> Visitor<'_, T, Other> {
+        fn number<E: de::Error>(self, number: impl de::IntoDeserializer<'de, E>) -> Result<T, E> {
+            Other::deserialize(number.into_deserializer()).map(self.2).map_err(|_| self.refusal())
+        }
+
+        fn refusal<E: de::Error>(&self) -> E {
+            E::custom(format_args!("expected {}", self.0))
+        }
+    }
+
+    impl<'de, T, Other: Deserialize<'de>> de::Visitor<'de> for Visitor<'_, T, Other> {
+        type Value = T;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str(self.0)
+        }
+
+        fn visit_str<E: de::Error>(self, text: &str) -> Result<T, E> {
+            self.1(text).ok_or_else(|| self.refusal())
+        }
+
+        fn visit_i64<E: de::Error>(self, number: i64) -> Result<T, E> {
+            self.number(number)
+        }
+
+        fn visit_u64<E: de::Error>(self, number: u64) -> Result<T, E> {
+            self.number(number)
+        }
+
+        fn visit_f64<E: de::Error>(self, number: f64) -> Result<T, E> {
+            self.number(number)
+        }
+
+        fn visit_map<A: de::MapAccess<'de>>(self, table: A) -> Result<T, A::Error> {
+            Other::deserialize(MapAccessDeserializer::new(table)).map(self.2)
+        }
+    }
+
+    deserializer.deserialize_any(Visitor(expected, from_text, from_other))
 }
 
 /// Like [`serialize`] and [`deserialize`], for a key that may be left out; use it with `#[serde(default)]`.

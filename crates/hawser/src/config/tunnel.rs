@@ -55,7 +55,7 @@ pub struct ClassEntry {
     /// The same at both ends.
     pub name: String,
     /// It matches packets with one of these DSCPs.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "text::dscps")]
     pub dscp: Vec<u8>,
     /// It also matches TCP and UDP packets from or to one of these ports.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -25,7 +25,7 @@ pub struct Args {
     #[arg(long)]
     undo: bool,
     /// How long to wait for the last connection to leave
-    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, conflicts_with = "undo")]
+    #[arg(long, default_value = "30s", value_parser = crate::commands::values::duration, conflicts_with = "undo")]
     wait: Duration,
 }
 
