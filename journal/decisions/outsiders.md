@@ -37,6 +37,8 @@ Second senders, generations and takeovers held as written, at the relays' seats,
 
 ## A flood at real processes
 
+Nothing ran this program afterwards, so it was removed. It is in a4f87b33.
+
 ```sh
 cargo build --release --bins --example flood -p hawser-cli
 target/release/examples/flood scenarios/promises/fibre-cut.toml relay initials

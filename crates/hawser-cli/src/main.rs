@@ -1,5 +1,7 @@
 //! The whole `hawser` program: the operator's commands, and those that test Hawser.
 
+#![cfg_attr(not(test), warn(clippy::print_stdout, clippy::print_stderr))]
+
 mod trial;
 
 use std::process::ExitCode;

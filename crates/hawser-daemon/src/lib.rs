@@ -6,7 +6,9 @@
 //! - [`monitor`] serves their status and metrics, or those of any [`hawser::Endpoint`].
 //! - [`diagnosis`] names what is wrong with them.
 //! - [`log`] defines and writes their JSON lines.
-//! - [`commands`] is the command line interface.
+//! - [`commands`] is the command line interface, which prints through [`output`].
+
+#![cfg_attr(not(test), warn(clippy::print_stdout, clippy::print_stderr))]
 
 pub mod adapters;
 pub mod commands;
@@ -14,6 +16,7 @@ pub mod diagnosis;
 pub mod gateway;
 pub mod log;
 pub mod monitor;
+pub mod output;
 pub mod relay;
 
 mod cost;

@@ -3,6 +3,7 @@
 use std::env;
 use std::process::ExitCode;
 
+use hawser_daemon::outln;
 use hawser_lab::lab::{self, Settings, Summary, demo};
 
 use super::{exit_code, page};
@@ -18,10 +19,10 @@ pub struct Args {
 
 pub fn run(Args { page }: Args) -> anyhow::Result<ExitCode> {
     let (plan, settings) = (demo::plan(), Settings::new(env::current_exe()?));
-    println!("{}", demo::PROLOGUE);
-    let mut comment = |progress| println!("{}", demo::commentary(&plan.scenario, progress));
+    outln!("{}", demo::PROLOGUE)?;
+    let mut comment = |progress| _ = outln!("{}", demo::commentary(&plan.scenario, progress));
     let summary = Summary::new(&[lab::play(&plan, None, &settings, &mut comment)?])?;
-    println!("\n{}", demo::Promises(&plan.scenario, &summary));
+    outln!("\n{}", demo::Promises(&plan.scenario, &summary))?;
     page.write(&plan.scenario, &summary.report, &summary.driver())?;
     Ok(exit_code(summary.report.pass))
 }

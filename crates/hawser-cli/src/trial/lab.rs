@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use std::{env, fs};
 
 use anyhow::{Context, ensure};
+use hawser_daemon::outln;
 use hawser_lab::lab::{
     self, BareLoad, CentreRestart, Cluster, Handover, Placement, Plan, Progress, Record, Resize,
     Settings, Summary,
@@ -233,7 +234,7 @@ impl Host {
         let placement = Cluster::new(start, hosts).place(&host)?;
         fs::create_dir_all(&out).with_context(|| format!("cannot make {}", out.display()))?;
         let record = self.options.play(&self.scenario, Some(&placement), bundle_bytes)?;
-        println!("{}", record.save(&out)?.display());
+        outln!("{}", record.save(&out)?.display())?;
         Ok(())
     }
 }

@@ -9,15 +9,15 @@ mod play;
 pub mod sim;
 
 use std::fmt::Display;
-use std::io::{self, Write};
 use std::process::ExitCode;
 
+use hawser_daemon::outln;
 use serde::Serialize;
 
 /// Prints a report, as JSON or as text, and gives the exit code for it.
 fn print(json: bool, report: &(impl Display + Serialize), pass: bool) -> anyhow::Result<ExitCode> {
     let text = if json { serde_json::to_string(report)? } else { report.to_string() };
-    writeln!(io::stdout(), "{text}")?;
+    outln!("{text}")?;
     Ok(exit_code(pass))
 }
 

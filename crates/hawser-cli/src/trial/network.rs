@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::Context;
+use hawser_daemon::errln;
 use hawser_lab::lab::Settings;
 use hawser_lab::lab::emulator::{self, EmulatorEvent, UserStream};
 use hawser_sim::scenario::{Direction, Overrides, Scenario};
@@ -53,17 +54,17 @@ pub fn run(Args { scenario, forward, back, files, seconds }: Args) -> anyhow::Re
     let mut tell = |event: EmulatorEvent<'_>| match event {
         EmulatorEvent::Up(pools) => {
             for (path, pool) in scenario.paths.iter().zip(pools) {
-                pool.iter().for_each(|relay| eprintln!("{}: a relay at {relay}", path.name));
+                pool.iter().for_each(|relay| errln!("{}: a relay at {relay}", path.name));
             }
             if let Some(directory) = &files {
-                return eprintln!("near.toml and far.toml are ready in {}", directory.display());
+                return errln!("near.toml and far.toml are ready in {}", directory.display());
             }
             for UserStream { name, entry, exit, .. } in &user_streams {
-                eprintln!("{name}: send to {entry}, and receive at {exit}");
+                errln!("{name}: send to {entry}, and receive at {exit}");
             }
         }
-        EmulatorEvent::Fault(at, action) => eprintln!("{:6.1} s  {action}", as_seconds(at)),
-        EmulatorEvent::Healed(at, action) => eprintln!("{:6.1} s  over: {action}", as_seconds(at)),
+        EmulatorEvent::Fault(at, action) => errln!("{:6.1} s  {action}", as_seconds(at)),
+        EmulatorEvent::Healed(at, action) => errln!("{:6.1} s  over: {action}", as_seconds(at)),
         EmulatorEvent::Line(line) => {
             if writeln!(io::stdout(), "{line}").is_err() {
                 stop.store(true, Relaxed);
@@ -79,7 +80,7 @@ pub fn run(Args { scenario, forward, back, files, seconds }: Args) -> anyhow::Re
         &mut tell,
         &stopped,
     )? {
-        eprintln!("{} dropped {:.1}% of its datagrams", path.name, path.dropped * 100.0);
+        errln!("{} dropped {:.1}% of its datagrams", path.name, path.dropped * 100.0);
     }
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! The log's times and levels, and the trace events that `HAWSER_LOG` adds to it.
+//! What the program prints: the log's times and levels, the events that `HAWSER_LOG` adds, and closed pipes.
 
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
@@ -65,4 +65,32 @@ fn the_simulator_prints_trace_events_only_when_asked() {
     assert_eq!(stderr(""), "");
     assert!(stderr("debug").contains("fault ms="));
     assert!(stderr("hawser=loud").contains("error: HAWSER_LOG"));
+}
+
+#[test]
+fn a_command_whose_reader_has_gone_does_its_work_and_ends_as_usual() {
+    let quickstart = Quickstart::new();
+    let (fixture, _relay) = (&quickstart.fixture, quickstart.start_relay("fibre"));
+    fixture.write("crash.toml", include_str!("../../../../scenarios/faults/relay-crash.toml"));
+    let token = "token keys/5g.secret --id 1 --role initiator --rate 1Mbit/s";
+    for (arguments, status) in [
+        ("init other", 0),
+        ("check other/sender.toml", 0),
+        ("check relay-5g.toml absent.toml", 1),
+        ("keygen new.key", 0),
+        ("keygen new.key", 1),
+        (token, 0),
+        (&format!("status {}", quickstart.address(2)), 0),
+        (&format!("drain {}", quickstart.address(2)), 0),
+        ("sim crash.toml --streams 1", 0),
+        ("--help", 0),
+        ("nonsense", 2),
+    ] {
+        let (_, pipe) = std::io::pipe().unwrap();
+        let mut command = fixture.command(arguments);
+        command.stderr(pipe.try_clone().unwrap()).stdout(pipe);
+        assert_eq!(command.status().unwrap().code(), Some(status), "{arguments}");
+    }
+    let full = File::create("/dev/full").unwrap();
+    assert_eq!(fixture.command(token).stdout(full).output().unwrap().status.code(), Some(1));
 }

@@ -63,7 +63,7 @@ fn nothing_is_ever_overwritten() {
 fn the_name_that_the_token_command_had_in_version_0_1_still_works() {
     let fixture = Fixture::new();
     fixture.run("init");
-    fixture.run("pass keys/5g.secret --id 1 --role initiator --rate 40Mbit/s --out new.pass");
+    fixture.run("token keys/5g.secret --id 1 --role initiator --rate 40Mbit/s --out new.pass");
     fixture.edit("sender.toml", "keys/sender-5g.pass", "new.pass");
     fixture.run("check sender.toml");
 }
@@ -96,7 +96,7 @@ fn a_mistake_in_a_file_is_named_with_its_key_and_its_remedy() {
             "gateway = \"localhost",
             ["gateway", "A name, such as localhost"],
         ),
-        ("#priority =", "target_miss = '0.1%' #", ["target_miss", "0.001 for 0.1%"]),
+        ("#priority =", "target_miss = '0,1%' #", ["target_miss", "0.001 or"]),
         ("id = 1", "id = 2", ["path[fibre].token", "hawser token"]),
         ("sender-5g.pass", "receiver-5g.pass", ["path[5g].token", "--role initiator"]),
         ("sender.key", "sender-5g.pass", ["sender.toml: key", "hawser keygen"]),

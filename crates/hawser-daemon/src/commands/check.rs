@@ -9,6 +9,7 @@ use hawser::config::{ConfigError, EndpointSettings, Settings};
 use crate::commands::service::{warn, warn_of_host};
 use crate::cost::{self, Costs};
 use crate::diagnosis::permission_warnings;
+use crate::{errln, outln};
 
 /// Check an endpoint's or a relay's configuration without running it
 ///
@@ -46,14 +47,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         match Settings::load(file) {
             Ok(Settings::Relay(relay)) => {
                 warn(&relay.warnings);
-                println!("{}: ok, a relay on {}", file.display(), relay.listen);
+                outln!("{}: ok, a relay on {}", file.display(), relay.listen)?;
             }
             Ok(Settings::Endpoint(endpoint))
                 if !args.allow_outages && endpoint.warnings.iter().any(ConfigError::is_outage) =>
             {
                 for warning in &endpoint.warnings {
                     let severity = if warning.is_outage() { "error" } else { "warning" };
-                    eprintln!("{severity}: {warning}");
+                    errln!("{severity}: {warning}");
                 }
                 outcome = ExitCode::FAILURE;
             }
@@ -64,14 +65,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
                 }
                 // A program that links the library needs no gateway, so this is no error yet.
                 warn(endpoint.require_gateways().map_err(|e| e.in_file(file)).err().as_slice());
-                println!("{}: ok, an endpoint ({})", file.display(), contents(&endpoint));
+                outln!("{}: ok, an endpoint ({})", file.display(), contents(&endpoint))?;
                 // That takes a moment, which is too long for a fleet's files or a service's start.
                 if args.config.len() == 1 && !args.allow_outages {
-                    print_costs(&endpoint);
+                    print_costs(&endpoint)?;
                 }
             }
             Err(error) => {
-                eprintln!("error: {error}");
+                errln!("error: {error}");
                 outcome = ExitCode::FAILURE;
             }
         }
@@ -79,22 +80,23 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(outcome)
 }
 
-fn print_costs(endpoint: &EndpointSettings) {
+fn print_costs(endpoint: &EndpointSettings) -> anyhow::Result<()> {
     for group in cost::alike(&endpoint.peers) {
         let (peer, name) = (group[0], &group[0].name);
         if !Costs::can_be_found(peer) {
-            println!("Peer {name} has paths that are too slow to try. Check each `rate`.");
+            outln!("Peer {name} has paths that are too slow to try. Check each `rate`.")?;
             continue;
         }
         let others = match group.len() - 1 {
             0 => String::new(),
             more => format!(", and each of {more} more like it,"),
         };
-        println!(
+        outln!(
             "Peer {name}{others} costs this on each path, both ways together. Loss adds repairs."
-        );
-        print!("{}", Costs::of(peer));
+        )?;
+        crate::output::print(Costs::of(peer))?;
     }
+    Ok(())
 }
 
 fn contents(endpoint: &EndpointSettings) -> String {

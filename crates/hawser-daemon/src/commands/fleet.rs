@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use hawser::config;
 
 use crate::commands::service::warn;
+use crate::errln;
 use crate::fleet::{self, FleetKey, Inventory, Output};
 
 /// Make the configuration of every centre, relay and crane from one inventory
@@ -39,7 +40,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     warn(&Vec::from_iter(warnings.map(in_inventory)));
     if key.keep(&key_file)? {
         let advice = "Back it up, and copy it to no host.";
-        eprintln!("Every secret of the fleet comes from {}. {advice}", key_file.display());
+        errln!("Every secret of the fleet comes from {}. {advice}", key_file.display());
     }
     output.update(&plan.files)?;
     Ok(ExitCode::SUCCESS)

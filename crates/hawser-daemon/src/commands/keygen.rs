@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use hawser_proto::{PoolSecret, PrivateKey};
 
+use crate::outln;
 use crate::secrets::{self, PRIVATE};
 
 /// Write a new private key to a file, and print the public key that the other end needs
@@ -25,11 +26,11 @@ pub fn run(Args { file, pool, public }: Args) -> anyhow::Result<ExitCode> {
         let secret = PoolSecret::from_bytes(secrets::random()?);
         secrets::create(&file, &secrets::line(&secret), PRIVATE)?;
     } else if public {
-        println!("{}", secrets::read::<PrivateKey>(&file)?.public());
+        outln!("{}", secrets::read::<PrivateKey>(&file)?.public())?;
     } else {
         let key = PrivateKey::from_bytes(secrets::random()?);
         secrets::create(&file, &secrets::line(&key), PRIVATE)?;
-        println!("{}", key.public());
+        outln!("{}", key.public())?;
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -12,6 +12,8 @@ mod watch;
 
 use std::process::ExitCode;
 
+use crate::errln;
+
 /// One command, with its arguments.
 #[derive(clap::Subcommand)]
 #[expect(missing_docs, reason = "clap takes each command's help from its arguments' type")]
@@ -29,7 +31,6 @@ pub enum Command {
     Reload(watch::reload::Args),
     Fleet(fleet::Args),
     Keygen(keygen::Args),
-    #[command(alias = "pass")]
     Token(token::Args),
     Manuals(manuals::Args),
 }
@@ -60,7 +61,7 @@ impl Command {
 pub fn main(command: impl FnOnce() -> anyhow::Result<ExitCode>) -> ExitCode {
     hawser_io::reserve_heap();
     command().unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        errln!("error: {error:#}");
         ExitCode::FAILURE
     })
 }

@@ -53,7 +53,7 @@ pub fn run(
     let token = secrets::line(&secrets::read::<PoolSecret>(&secret_file)?.issue(claims));
     match out {
         Some(file) => secrets::create(&file, &token, PRIVATE)?,
-        None => print!("{token}"),
+        None => crate::output::print(token)?,
     }
     Ok(ExitCode::SUCCESS)
 }

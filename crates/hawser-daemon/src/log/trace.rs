@@ -41,7 +41,8 @@ impl Filter {
     /// Prints every selected event to standard error. This may block, so it is not for a service.
     pub fn print_to_stderr(self) {
         if let Some(targets) = self.0 {
-            let layer = fmt::layer().without_time().with_writer(io::stderr);
+            let layer =
+                fmt::layer().without_time().log_internal_errors(false).with_writer(io::stderr);
             tracing_subscriber::registry().with(with_spans(targets)).with(layer).init();
         }
     }

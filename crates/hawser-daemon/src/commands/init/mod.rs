@@ -12,6 +12,7 @@ use hawser::Direction;
 use hawser::config::text::Text;
 use hawser_proto::{ConnectionId, PoolSecret, PrivateKey, PublicKey, Rate, Role, TokenClaims};
 
+use crate::outln;
 use crate::secrets::{self, PRIVATE, PUBLIC};
 
 const CONNECTION: ConnectionId = ConnectionId(1);
@@ -90,19 +91,19 @@ pub fn run(
     }
 
     if tunnel {
-        tunnel::print_next_steps(&directory);
+        tunnel::print_next_steps(&directory)?;
         return Ok(ExitCode::SUCCESS);
     }
-    println!("Start each of these, in any order:\n");
+    outln!("Start each of these, in any order:\n")?;
     for (path, ..) in PATHS {
-        println!("  hawser relay {}", directory.join(format!("relay-{path}.toml")).display());
+        outln!("  hawser relay {}", directory.join(format!("relay-{path}.toml")).display())?;
     }
     for end in ["receiver.toml", "sender.toml"] {
-        println!("  hawser endpoint {}", directory.join(end).display());
+        outln!("  hawser endpoint {}", directory.join(end).display())?;
     }
-    println!("\nA datagram sent to 127.0.0.1:{port} then comes out at 127.0.0.1:{}.", port + 1);
+    outln!("\nA datagram sent to 127.0.0.1:{port} then comes out at 127.0.0.1:{}.", port + 1)?;
     if two_way {
-        println!("A reply to it goes back to its sender.");
+        outln!("A reply to it goes back to its sender.")?;
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -9,6 +9,7 @@ use hawser::config::text::Text;
 use hawser_proto::{MAX_PATHS, PrivateKey, TimeDelta};
 
 use super::File;
+use crate::outln;
 use crate::secrets::{self, PRIVATE, PUBLIC};
 
 const CENTRE_ADDRESS: &str = "10.88.0.1";
@@ -118,14 +119,14 @@ allowed = ["{allowed}"]
     Ok(files)
 }
 
-pub(super) fn print_next_steps(directory: &Path) {
-    println!(
+pub(super) fn print_next_steps(directory: &Path) -> anyhow::Result<()> {
+    outln!(
         "Give each machine its file and its key, check the paths in the files, and run as root:\n"
-    );
+    )?;
     for end in ["centre", "crane"] {
-        println!("  hawser endpoint {}", directory.join(format!("{end}.toml")).display());
+        outln!("  hawser endpoint {}", directory.join(format!("{end}.toml")).display())?;
     }
-    println!("\nThe centre is then {CENTRE_ADDRESS}, and the crane {CRANE_ADDRESS}.");
+    outln!("\nThe centre is then {CENTRE_ADDRESS}, and the crane {CRANE_ADDRESS}.")
 }
 
 fn is_ipv6(host: &str) -> bool {

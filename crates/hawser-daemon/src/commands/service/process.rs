@@ -1,7 +1,5 @@
 //! What every service process needs: signals, notifications to systemd, and standard error.
 
-use std::fmt::Display;
-use std::io::Write;
 use std::path::Path;
 use std::sync::mpsc;
 use std::thread;
@@ -13,6 +11,7 @@ use sd_notify::NotifyState;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use crate::diagnosis::host_warnings;
+use crate::errln;
 use crate::log::Changes;
 use crate::log::Event;
 use crate::monitor::SharedReloads;
@@ -88,7 +87,7 @@ pub fn reload(record: &SharedReloads, reload: impl FnOnce() -> anyhow::Result<Ch
         Ok(changes) => ("running".to_owned(), Event::Reloaded(changes)),
         Err(error) => {
             let status = format!("not reloaded, so the old configuration runs on: {error:#}");
-            print_to_stderr("error", &status);
+            errln!("error: {status}");
             // A line break would end the status and begin another assignment.
             (status.replace('\n', " "), Event::ReloadFailed { message: format!("{error:#}") })
         }
@@ -113,17 +112,12 @@ pub fn arrives_within<T>(signals: &mpsc::Receiver<T>, timeout: Duration) -> bool
 
 /// Shows a configuration's warnings.
 pub fn warn<'a>(warnings: impl IntoIterator<Item = &'a ConfigError>) {
-    warnings.into_iter().for_each(|warning| print_to_stderr("warning", warning));
+    warnings.into_iter().for_each(|warning| errln!("warning: {warning}"));
 }
 
 /// Warns of the paths that this host cannot use as it is now, or that share an interface.
 pub fn warn_of_host(file: &Path, settings: &EndpointSettings) {
     warn(&Vec::from_iter(host_warnings(&settings.peers).into_iter().map(|it| it.in_file(file))));
-}
-
-/// Unlike `eprintln!`, it does not end the service if nobody is reading.
-pub fn print_to_stderr(severity: &str, what: impl Display) {
-    std::io::stderr().write_all(format!("{severity}: {what}\n").as_bytes()).ok();
 }
 
 /// Does nothing unless systemd is listening. If it misses something, its own time-outs handle that.

@@ -9,6 +9,7 @@ use anyhow::{Context, bail};
 
 use super::{ask, local};
 use crate::monitor::{RelayStatus, Service, Status, Target};
+use crate::outln;
 
 /// A process may serve the same status for a quarter of a second.
 const ASK_EVERY: Duration = Duration::from_millis(300);
@@ -34,7 +35,7 @@ pub fn run(Args { relay, undo, wait }: Args) -> anyhow::Result<ExitCode> {
     let about = || format!("the relay on {listen}");
     target.set_draining(!undo).with_context(about)?;
     if undo {
-        println!("{} takes connections again", about());
+        outln!("{} takes connections again", about())?;
         return Ok(ExitCode::SUCCESS);
     }
     let started = Instant::now();
@@ -51,7 +52,7 @@ pub fn run(Args { relay, undo, wait }: Args) -> anyhow::Result<ExitCode> {
             _ => {}
         }
     }
-    println!("{} carries no connection, and can be stopped", about());
+    outln!("{} carries no connection, and can be stopped", about())?;
     Ok(ExitCode::SUCCESS)
 }
 

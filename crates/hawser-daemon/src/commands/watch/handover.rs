@@ -11,6 +11,7 @@ use anyhow::{Context, anyhow, bail};
 use hawser::config::text::check_name;
 
 use crate::monitor::{self, Target};
+use crate::{errln, outln};
 
 /// Once every crane has a console, the machine's other processes get this long to say that they
 /// are one too. A process that is paused must not hold up a hand-over.
@@ -77,7 +78,7 @@ impl Cranes {
         for (name, error) in consoles.set_in_control(in_control) {
             match error {
                 Some(error) => errors.push(error),
-                None => println!("this console {success} {name}"),
+                None => outln!("this console {success} {name}")?,
             }
         }
         let skipped = consoles.silent.iter().filter(|_| self.all);
@@ -113,7 +114,7 @@ impl Cranes {
             // An initiator with no list at all may be anything, such as a crane that calls its centre.
             let is_console = cranes.names.iter().any(|(_, is_listed)| *is_listed);
             if *all && !is_console && !cranes.names.is_empty() {
-                eprintln!("{} has no peer with `consoles`, and is left out", processes[index]);
+                errln!("{} has no peer with `consoles`, and is left out", processes[index]);
             }
             let is_wanted = |(name, _): &&(_, bool)| (*all && is_console) || names.contains(name);
             for (name, _) in cranes.names.iter().filter(is_wanted) {

@@ -1,6 +1,5 @@
 //! `hawser reload`
 
-use std::io::ErrorKind;
 use std::process::ExitCode;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -27,16 +26,8 @@ pub struct Args {
 pub fn run(Args { pid }: Args) -> anyhow::Result<ExitCode> {
     let about = || format!("process {pid}");
     let (target, process) = find(pid)?;
-    let before = target.reloads();
+    let before = target.reloads().with_context(about)?;
     kill_process(process, Signal::HUP).with_context(about)?;
-    let before = match before {
-        // An upgrade of the package restarts nothing.
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            eprintln!("warning: process {pid} is too old to say how its reload went; see its log");
-            return Ok(ExitCode::SUCCESS);
-        }
-        before => before.with_context(about)?,
-    };
     let started = Instant::now();
     while started.elapsed() < PATIENCE {
         thread::sleep(ASK_EVERY);

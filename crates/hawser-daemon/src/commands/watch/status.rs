@@ -1,11 +1,12 @@
 //! `hawser status`
 
-use std::io::{self, Write};
+use std::io;
 use std::process::ExitCode;
 
 use anyhow::bail;
 
 use super::{Answer, Targets, ask, table, view};
+use crate::{errln, outln};
 
 /// The peers in a table, unless the operator says.
 const USUAL_PEERS: usize = 20;
@@ -32,28 +33,23 @@ pub fn run(Args { targets, json, peers }: Args) -> anyhow::Result<ExitCode> {
     }
     let answers = ask(targets, peers.unwrap_or(if json { usize::MAX } else { USUAL_PEERS }));
     let (answered, silent): (Vec<_>, Vec<_>) = answers.into_iter().partition(|it| it.1.is_ok());
-    match print(&answered, json) {
-        // Whoever reads it, such as `head`, has had enough.
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {}
-        outcome => outcome?,
-    }
+    print(&answered, json)?;
     for (target, error) in silent.iter().filter_map(|it| Some((&it.0, it.1.as_ref().err()?))) {
         let remedy = match error.kind() {
             io::ErrorKind::ConnectionRefused => "; start it, or give its file's `metrics` address",
             _ => "",
         };
-        eprintln!("error: {target}: {}{remedy}", error.to_string().escape_debug());
+        errln!("error: {target}: {}{remedy}", error.to_string().escape_debug());
     }
     Ok(if silent.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn print(answers: &[Answer], json: bool) -> io::Result<()> {
-    let mut out = io::stdout().lock();
+fn print(answers: &[Answer], json: bool) -> anyhow::Result<()> {
     if json {
         let mut statuses = answers.iter().flat_map(|(_, status)| status);
-        return statuses.try_for_each(|it| writeln!(out, "{}", serde_json::to_string(it)?));
+        return statuses.try_for_each(|it| outln!("{}", serde_json::to_string(it)?));
     }
     let lines = table::stack(&view::tables(answers), usize::MAX);
-    lines.iter().try_for_each(|line| writeln!(out, "{}", line.to_string().trim_end()))?;
-    view::diagnoses(answers).try_for_each(|diagnosis| writeln!(out, "\n{diagnosis}"))
+    lines.iter().try_for_each(|line| outln!("{}", line.to_string().trim_end()))?;
+    view::diagnoses(answers).try_for_each(|diagnosis| outln!("\n{diagnosis}"))
 }
