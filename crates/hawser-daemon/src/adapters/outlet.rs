@@ -97,6 +97,9 @@ impl Outlet {
         let way = if socket.local_addr().ip().to_canonical().is_loopback() {
             Way::Loopback
         } else if address.ip().is_multicast() && address.ip() != socket.local_addr().ip() {
+            if let SocketAddr::V6(group) = address {
+                rustix::net::sockopt::set_ipv6_multicast_if(socket, group.scope_id())?;
+            }
             Way::Group
         } else {
             socket.let_routers_fragment()?;

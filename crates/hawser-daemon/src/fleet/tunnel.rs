@@ -21,6 +21,9 @@ pub struct Tunnel {
     crane_network_base: Option<Prefix>,
     device: Option<String>,
     mtu: Option<u16>,
+    // Off by default: `TunnelEntry::keep_tcp` says why, and when to turn it on.
+    #[serde(default)]
+    keep_tcp: bool,
     #[serde(default, rename = "class")]
     classes: Vec<ClassEntry>,
 }
@@ -61,6 +64,7 @@ impl Tunnel {
             addresses: vec![own.map_or(self.centre_address, |it| it.with_len(len))],
             device: self.device.clone(),
             mtu: self.mtu,
+            keep_tcp: self.keep_tcp,
             classes: self.classes.clone(),
             ..TunnelEntry::default()
         }

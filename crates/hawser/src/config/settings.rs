@@ -166,6 +166,13 @@ pub struct GatewaySettings {
     pub max_clients: Option<std::num::NonZeroU16>,
 }
 
+/// An IPv4 address that is written as an IPv6 one, in its plain form. A socket names a sender so, and hears an IPv4
+/// group only so.
+pub(super) fn plain(mut address: SocketAddr) -> SocketAddr {
+    address.set_ip(address.ip().to_canonical());
+    address
+}
+
 /// One end of a pair of streams that carries UDP requests and their replies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TwoWayEnd {

@@ -43,6 +43,13 @@ pub struct TunnelEntry {
     pub mtu: Option<u16>,
     /// Whether the peers' `allowed` networks are routed through the device; by default they are.
     pub routes: Option<bool>,
+    /// A TCP connection may carry data to the crane across a change of control.
+    // On, an ssh session or an upload outlives a hand-over, and a restart of a crane that lists its
+    // consoles. It is off by default, because TCP then also delivers what was written without control,
+    // however old. Turn it on at both ends, and only if nothing that moves the crane uses TCP. See
+    // journal/decisions/writes-without-control.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keep_tcp: bool,
     /// A packet is in the first class that matches it. By default they go by DSCP.
     #[serde(default, rename = "class", skip_serializing_if = "Vec::is_empty")]
     pub classes: Vec<ClassEntry>,
@@ -90,6 +97,8 @@ pub struct TunnelSettings {
     pub mtu: u16,
     /// The networks to route through the device, beside those of its addresses.
     pub routes: Vec<Prefix>,
+    /// Whether a TCP connection may carry data to the crane across a change of control.
+    pub keep_tcp: bool,
     /// The last matches every packet.
     pub classes: Vec<ClassEntry>,
     /// Which connection each range of addresses belongs to. An address belongs to the longest prefix.
@@ -154,6 +163,7 @@ impl TunnelEntry {
             addresses: self.addresses.clone(),
             mtu: self.mtu(&members)?,
             routes,
+            keep_tcp: self.keep_tcp,
             classes: self.classes(),
             allowed,
         };

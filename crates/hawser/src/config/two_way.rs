@@ -3,13 +3,11 @@
 //! Their names end in `.requests` and `.replies`. So an end that has a one-way stream of the entry's
 //! name refuses them, and never takes a flow's id for part of a datagram.
 
-use std::net::IpAddr;
-
 use hawser_proto::Redundancy;
 
 use super::error::{ConfigError, Table};
 use super::file::{DEFAULT_DEADLINE, TwoWayEntry};
-use super::settings::{Direction, GatewaySettings, StreamSettings, TwoWayEnd};
+use super::settings::{Direction, GatewaySettings, StreamSettings, TwoWayEnd, plain};
 
 /// A stream's name has at most 64 bytes, with `.requests`.
 const LONGEST_NAME: usize = 55;
@@ -30,24 +28,21 @@ impl TwoWayEntry {
                 table.error("name", format!("too long; use at most {LONGEST_NAME} letters"))
             );
         }
-        // A socket names the sender of an IPv4 reply by its plain address.
-        let forward_to = self.forward_to.map(|address| match address.ip().to_canonical() {
-            ip @ IpAddr::V4(_) => (ip, address.port()).into(),
-            IpAddr::V6(_) => address,
-        });
-        let (end, address, sends, receives) = match (self.listen, forward_to) {
-            (Some(address), None) => (TwoWayEnd::Clients, address, "requests", "replies"),
-            (None, Some(address)) if address.port() == 0 || address.ip().is_unspecified() => {
-                let message =
-                    "no reply can come from there; give the server's own address and port";
-                return Err(table.error("forward_to", message));
-            }
-            (None, Some(address)) => (TwoWayEnd::Server, address, "replies", "requests"),
-            _ => {
-                let message = "give `listen` at the clients' end, or `forward_to` at the server's";
-                return Err(table.error("listen", message));
-            }
-        };
+        let (end, address, sends, receives) =
+            match (self.listen.map(plain), self.forward_to.map(plain)) {
+                (Some(address), None) => (TwoWayEnd::Clients, address, "requests", "replies"),
+                (None, Some(address)) if address.port() == 0 || address.ip().is_unspecified() => {
+                    let message =
+                        "no reply can come from there; give the server's own address and port";
+                    return Err(table.error("forward_to", message));
+                }
+                (None, Some(address)) => (TwoWayEnd::Server, address, "replies", "requests"),
+                _ => {
+                    let message =
+                        "give `listen` at the clients' end, or `forward_to` at the server's";
+                    return Err(table.error("listen", message));
+                }
+            };
         let stream = |suffix, direction| StreamSettings {
             deadline: self.deadline.unwrap_or(DEFAULT_DEADLINE),
             gateway: Some(GatewaySettings {

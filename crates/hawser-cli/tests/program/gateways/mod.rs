@@ -1,6 +1,8 @@
-//! Gateways whose applications are on other hosts, on a real kernel.
+//! Gateways on a real kernel, most of them with applications on another host.
 
+mod control;
 mod errors;
+mod groups;
 mod receipts;
 
 use std::collections::BTreeSet;

@@ -1,7 +1,9 @@
 //! The IP and Ethernet tunnel, between network namespaces, from the files of `hawser init --tunnel`.
 
+mod control;
 mod drops;
 mod fleet;
+mod groups;
 mod many;
 mod protocols;
 

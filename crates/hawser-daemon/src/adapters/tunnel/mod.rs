@@ -7,11 +7,14 @@
 //! This file has the device and what all workers share. [`adapter`] is one worker's part.
 
 mod adapter;
+mod guard;
 mod packet;
 mod refusals;
+mod segment;
 
 use std::collections::BTreeSet;
 use std::io;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 
 use hawser::Error;
@@ -59,6 +62,9 @@ struct Table {
     /// One for each of `classes`.
     class_ids: Vec<ClassId>,
     mtu: u16,
+    keep_tcp: bool,
+    /// The broadcast addresses of the device's networks.
+    broadcasts: Vec<Ipv4Addr>,
 }
 
 /// A hash of a class's name. Unlike its place in the list, that means the same in every table, and in
@@ -174,16 +180,41 @@ impl Tunnel {
 }
 
 impl Table {
-    fn new(TunnelSettings { allowed, classes, mtu, .. }: &TunnelSettings) -> Self {
+    fn new(
+        TunnelSettings { allowed, classes, mtu, keep_tcp, addresses, .. }: &TunnelSettings,
+    ) -> Self {
         // A peer's addresses stand together.
         let mut peers = Vec::from_iter(allowed.iter().map(|&(_, peer)| peer));
         peers.dedup();
+        let broadcasts = addresses.iter().filter_map(|it| match it.ip()? {
+            IpAddr::V4(ip) if it.prefix_len() < 31 => {
+                Some(ip | Ipv4Addr::from_bits(u32::MAX >> it.prefix_len()))
+            }
+            _ => None,
+        });
         Self {
             owners: allowed.iter().copied().collect(),
             peers,
             classes: classes.clone(),
             class_ids: classes.iter().map(|class| ClassId::of(&class.name)).collect(),
             mtu: *mtu,
+            keep_tcp: *keep_tcp,
+            broadcasts: broadcasts.chain([Ipv4Addr::BROADCAST]).collect(),
+        }
+    }
+
+    /// Where a packet goes. One for a group goes to every peer, unless the group is among a peer's addresses. No peer
+    /// would take it from a link-local address.
+    fn peers_for(&self, headers: &Headers) -> &[TunnelPeer] {
+        let Some(destination) = headers.destination else { return &self.peers };
+        let is_group = || match destination.ip() {
+            Some(IpAddr::V4(ip)) => ip.is_multicast() || self.broadcasts.contains(&ip),
+            other => other.is_some_and(|ip| ip.is_multicast()) && !headers.is_from_the_link(),
+        };
+        match self.owners.get(destination) {
+            Some(owner) => std::slice::from_ref(owner),
+            None if is_group() && !headers.is_housekeeping() => &self.peers,
+            None => &[],
         }
     }
 

@@ -1,11 +1,14 @@
 //! Reads from a packet what decides its peer and its class. The bytes may be a hostile peer's.
 
+use std::net::IpAddr;
+
 use hawser::config::{ClassEntry, Prefix};
 use hawser_io::Layer;
 
 const IPV4: u16 = 0x0800;
 const IPV6: u16 = 0x86dd;
 const VLAN: u16 = 0x8100;
+const IGMP: u8 = 2;
 const TCP: u8 = 6;
 const UDP: u8 = 17;
 
@@ -21,6 +24,7 @@ pub(super) struct Headers {
     ports: Option<[u16; 2]>,
     /// The bytes of data, if it is a TCP segment.
     tcp_data: Option<usize>,
+    is_igmp: bool,
 }
 
 impl Headers {
@@ -41,6 +45,7 @@ impl Headers {
             dscp: ip.and_then(|ip| ip.dscp),
             ports: ip.and_then(|ip| ip.ports),
             tcp_data: ip.and_then(|ip| ip.tcp_data),
+            is_igmp: false,
         })
     }
 
@@ -64,12 +69,23 @@ impl Headers {
             |at: usize| packet.len().checked_sub(at + 4 * usize::from(packet.get(at + 12)? >> 4));
         Some(Self {
             tcp_data: ports_at.filter(|_| protocol == TCP).and_then(tcp_data),
+            is_igmp: protocol == IGMP,
             source: addresses[0],
             destination: Some(addresses[1]),
             ether_type: None,
             dscp: Some(traffic_class >> 2),
             ports: ports_at.and_then(|at| Some([u16_at(packet, at)?, u16_at(packet, at + 2)?])),
         })
+    }
+
+    /// Whether its source is an IPv6 address that means something only on one link.
+    pub fn is_from_the_link(&self) -> bool {
+        matches!(self.source.ip(), Some(IpAddr::V6(ip)) if ip.is_unicast_link_local() || ip.is_unspecified())
+    }
+
+    /// Whether a kernel sends it by itself on any link, as it does router solicitations and reports of its groups.
+    pub fn is_housekeeping(&self) -> bool {
+        self.is_igmp || (self.is_from_the_link() && self.ports.is_none())
     }
 
     /// Whether it looks like part of a TCP transfer: a segment that is nearly full, or one with no data. A request
@@ -99,6 +115,9 @@ fn u16_at(packet: &[u8], offset: usize) -> Option<u16> {
 
 #[cfg(test)]
 mod tests {
+    use hawser_proto::{Console, Time};
+
+    use super::super::guard::{Guard, Verdict};
     use super::*;
 
     fn class_of(layer: Layer, packet: &[u8]) -> usize {
@@ -164,7 +183,16 @@ mod tests {
             let byte = |_| [0x45, 0x4f, 0x60, 0x81, 0x08, 0, TCP, rng.u8(..)][rng.usize(..8)];
             let packet = Vec::from_iter((0..70).map(byte));
             for layer in [Layer::Ip, Layer::Ethernet] {
-                Headers::parse(layer, &packet[..rng.usize(..70)]);
+                let packet = &packet[..rng.usize(..70)];
+                Headers::parse(layer, packet);
+                let mut guard = Guard::new(layer, Some(Console::FIRST));
+                guard.set_controller(Time::default(), None);
+                if let Verdict::Reset(segment) = guard.judge(Time::default(), packet, false) {
+                    assert_eq!(
+                        segment.reset_for_source().len(),
+                        segment.reset_for_destination().len()
+                    );
+                }
             }
         }
     }

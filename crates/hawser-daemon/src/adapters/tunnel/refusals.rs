@@ -18,13 +18,19 @@ pub(super) enum Reason {
     DeviceFull,
     WorkerFull,
     NoStream,
+    NoPeer,
+    NoControl,
+    Reset,
 }
 
 /// The words for each [`Reason`], in its order.
-const WORDS: [&str; 3] = [
+const WORDS: [&str; 6] = [
     "the queue of the tunnel's device was full",
     "the tunnel's queue for a worker thread was full",
     "the tunnel's stream for them was not open",
+    "no peer of the tunnel has their destination among its `allowed` addresses",
+    "they may have been written while this console had no control",
+    "their TCP connections were reset, since they were not opened under the present control",
 ];
 
 /// The device's own counter of drops, which all workers share.

@@ -1,0 +1,138 @@
+//! Gateways at multicast and broadcast addresses.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::time::Duration;
+
+use hawser_testkit::{TIMEOUT, eventually, reserve_address};
+use socket2::{Domain, Socket, Type};
+
+use super::{Ends, ONE_WAY, TWO_WAY, lay_cable, network, socket_at_plc, switch_plc_on};
+use crate::direct::{peer, receives, sends, write_end};
+use crate::fixture::Fixture;
+use crate::namespace::run;
+use crate::test_network::CRANE;
+
+const GROUPS: [&str; 4] = ["239.1.1.1", "[ff15::1]", "10.9.0.255", "255.255.255.255"];
+
+/// A socket of the group's family at the PLC's host, which hears the group and may send to it.
+fn member(group: SocketAddr) -> UdpSocket {
+    let socket = socket_at_plc(&format!(
+        "{}:{}",
+        if group.is_ipv4() { "0.0.0.0" } else { "[::]" },
+        group.port()
+    ));
+    match group {
+        SocketAddr::V6(group) => socket.join_multicast_v6(group.ip(), 0).unwrap(),
+        SocketAddr::V4(group) if group.ip().is_multicast() => {
+            socket.join_multicast_v4(group.ip(), &[10, 9, 0, 2].into()).unwrap()
+        }
+        SocketAddr::V4(_) => socket.set_broadcast(true).unwrap(),
+    }
+    socket
+}
+
+fn application() -> UdpSocket {
+    let application = UdpSocket::bind("127.0.0.1:7301").unwrap();
+    application.set_read_timeout(Some(Duration::from_millis(50))).unwrap();
+    application
+}
+
+#[track_caller]
+fn expect_carried(group: &str, application: &UdpSocket) {
+    let camera = member(group.parse().unwrap());
+    eventually(&format!("what is sent to {group} is carried"), || {
+        camera.send_to(b"frame", group).ok();
+        application.recv(&mut [0; 8]).is_ok_and(|len| len == 5)
+    });
+}
+
+/// As on a crane, the default route leads away from the camera.
+#[test]
+fn a_gateway_takes_what_is_sent_to_its_group_also_on_an_interface_that_is_made_again() {
+    let Some(()) = network() else { return };
+    let plug_in = || {
+        switch_plc_on();
+        run("ip -n plc route add default dev far");
+    };
+    plug_in();
+    run(
+        "ip link add name modem up type veth peer name mast && ip link set dev mast up && ip route add default dev modem",
+    );
+    for group in GROUPS.map(|it| format!("{it}:7300")) {
+        let (application, _ends) =
+            (application(), Ends::start(ONE_WAY, &group, "127.0.0.1:7301", "5s"));
+        expect_carried(&group, &application);
+        run("ip link delete near");
+        lay_cable();
+        plug_in();
+        while application.recv(&mut []).is_ok() {}
+        expect_carried(&group, &application);
+    }
+}
+
+#[test]
+fn a_reload_joins_a_group_beside_a_viewer_and_only_where_a_route_for_it_leads() {
+    let Some(()) = network() else { return };
+    switch_plc_on();
+    run("ip -n plc route add default dev far && ip route add 239.0.0.0/8 dev near");
+    let viewer = Socket::new(Domain::IPV4, Type::DGRAM, None).unwrap();
+    viewer.set_reuse_address(true).unwrap();
+    viewer.bind(&"239.1.1.1:7300".parse::<SocketAddr>().unwrap().into()).unwrap();
+    let (application, ends) =
+        (application(), Ends::start(ONE_WAY, "127.0.0.1:7299", "127.0.0.1:7301", "5s"));
+    let memberships = || run("ip maddress").matches("239.1.1.1").count();
+    ends.fixture.edit("console.toml", "127.0.0.1:7299", "[::ffff:239.1.1.1]:7300");
+    ends.console.reload().unwrap();
+    expect_carried("239.1.1.1:7300", &application);
+    assert_eq!(memberships(), 1);
+    ends.fixture.edit("console.toml", "[::ffff:239.1.1.1]:7300", "127.0.0.1:7299");
+    ends.console.reload().unwrap();
+    assert_eq!(memberships(), 0);
+}
+
+#[test]
+fn a_gateway_sends_to_a_group_and_a_two_way_client_gets_a_members_reply() {
+    let Some(()) = network() else { return };
+    switch_plc_on();
+    run("ip route add default dev near");
+    eventually("the link is ready", || {
+        run("ip -6 route show table local dev near").contains("ff00::/8")
+    });
+    for group in GROUPS.map(|it| format!("{it}:7301")) {
+        for kind in [ONE_WAY, TWO_WAY] {
+            let (member, ends) =
+                (member(group.parse().unwrap()), Ends::towards(kind, &group, "5s"));
+            member.set_read_timeout(Some(TIMEOUT)).unwrap();
+            for (number, len) in [(0, 8), (1, 4_000)] {
+                ends.send(number, len);
+                let (received, gateway) = member.recv_from(&mut [0; 5_000]).expect(&group);
+                assert_eq!(received, len);
+                if kind == TWO_WAY {
+                    member.send_to(b"here", gateway).unwrap();
+                    assert_eq!(ends.client.recv(&mut [0; 8]).expect(&group), 4);
+                }
+            }
+            assert!(ends.late_and_lost().iter().all(|it| it.is_empty()));
+        }
+    }
+}
+
+#[test]
+fn a_group_that_cannot_work_is_refused_with_its_cause() {
+    let fixture = Fixture::new();
+    for (input, output, words) in [
+        ("[ff02::5]:7300", "127.0.0.1:7301", "name its interface"),
+        ("239.1.1.1:7300", "239.1.1.1:7300", "back to the peer"),
+        ("0.0.0.0:7300", "255.255.255.255:7300", "back to the peer"),
+    ] {
+        let streams =
+            [sends("in", input.parse().unwrap(), ""), receives("out", output.parse().unwrap(), "")];
+        write_end(
+            &fixture,
+            "crane.toml",
+            CRANE,
+            &peer(CRANE, "console", 1, reserve_address(), &streams),
+        );
+        fixture.refuses("check crane.toml", &["gateway", words]);
+    }
+}

@@ -1,0 +1,202 @@
+//! Nothing that was written while a console had no control reaches the crane after its next take.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::thread::sleep;
+use std::time::Duration;
+
+use hawser_daemon::log::Event;
+use hawser_testkit::{TIMEOUT, eventually};
+
+use super::{may_make_devices, on, reaches};
+use crate::fixture::{Fixture, Service};
+use crate::namespace::{run, wire, within};
+
+/// A desk and a PLC are behind the two ends of the tunnel, so their connections outlast its devices.
+const NETWORK: &str = "
+    link north 1 north crane
+    link south 2 south crane
+    link office 11 desk north
+    link cabinet 50 plc crane
+    ip -n desk route add default via 10.11.0.2
+    ip -n plc route add default via 10.50.0.2
+    for host in north crane; do ip netns exec $host sh -c 'echo 1 >/proc/sys/net/ipv4/ip_forward'; done";
+const PLC: &str = "10.50.0.1:502";
+
+/// A crane with two consoles, of which only `north` has a tunnel.
+struct Port {
+    fixture: Fixture,
+    north: Service,
+    crane: Option<Service>,
+    _south: Service,
+}
+
+impl Port {
+    fn start(tunnel_keys: &str) -> Self {
+        wire(&["north", "south", "crane", "desk", "plc"], NETWORK);
+        let fixture = Fixture::in_memory();
+        let [crane, north, south] = ["crane", "north", "south"]
+            .map(|it| fixture.run(&format!("keygen {it}.key")).trim().to_owned());
+        let consoles = format!(
+            "consoles = [{{ name = 'north', public_key = '{north}' }}, {{ name = 'south', public_key = '{south}' }}]"
+        );
+        let console = |net| {
+            format!(
+                "role = 'initiator'\npublic_key = '{crane}'\npath = [{{ name = 'fibre', connect = '10.{net}.0.2:7310' }}]"
+            )
+        };
+        let responder = "role = 'responder'\npath = [{ name = 'fibre', listen = '0.0.0.0:7310' }]";
+        let tunnel = |own| {
+            format!("[tunnel]\naddresses = ['10.88.0.{own}/24', 'fd88::{own}/64']\n{tunnel_keys}")
+        };
+        let allowed = |other, network| match tunnel_keys.contains("ethernet") {
+            true => "allowed = ['00:00:00:00:00:00/0']".to_owned(),
+            false => format!("allowed = ['10.88.0.{other}', 'fd88::{other}', '{network}']"),
+        };
+        for (host, tunnel, role, streams) in [
+            ("crane", tunnel(2), responder.to_owned(), allowed(1, "10.11.0.0/24")),
+            ("north", tunnel(1), console(1), allowed(2, "10.50.0.0/24")),
+            (
+                "south",
+                String::new(),
+                console(2),
+                "send = [{ name = 'spare', gateway = '127.0.0.1:0' }]".to_owned(),
+            ),
+        ] {
+            let peer = format!("[[peer]]\nname = 'peer'\nid = 7\n{role}\n{consoles}\n{streams}");
+            fixture.write(
+                &format!("{host}.toml"),
+                &format!("key = {{ file = '{host}.key' }}\n{tunnel}\n{peer}"),
+            );
+        }
+        let [crane, north, _south] = ["crane", "north", "south"].map(|host| start(&fixture, host));
+        let port = Self { fixture, north, crane: Some(crane), _south };
+        port.command("take", "north");
+        port
+    }
+
+    fn command(&self, command: &str, console: &str) {
+        let mut program = self.fixture.command(&format!("{command} peer"));
+        eventually(command, || within(console, || program.output().unwrap().status.success()));
+    }
+
+    fn lose_control(&self, command: &str, console: &str) {
+        let is_north = |it: &Option<String>| it.as_deref() == Some("north");
+        self.north.wait_for(|it| matches!(it, Event::Controller { console } if is_north(console)));
+        self.command(command, console);
+        self.north.wait_for(|it| matches!(it, Event::Controller { console } if !is_north(console)));
+    }
+}
+
+fn start(fixture: &Fixture, host: &str) -> Service {
+    within(host, || fixture.start(&format!("endpoint {host}.toml")))
+}
+
+/// A connection that has carried a command: its client's socket, and its server's.
+fn connect([from, to]: [&str; 2], address: &str) -> [TcpStream; 2] {
+    let server = within(to, || TcpListener::bind(address).unwrap());
+    let mut client = within(from, || TcpStream::connect(address).unwrap());
+    let mut served = server.accept().unwrap().0;
+    [&client, &served].iter().for_each(|it| it.set_read_timeout(Some(TIMEOUT)).unwrap());
+    client.write_all(b"fresh").unwrap();
+    served.read_exact(&mut [0; 5]).unwrap();
+    // The answer also acknowledges the command.
+    served.write_all(b"done").unwrap();
+    client.read_exact(&mut [0; 4]).unwrap();
+    [client, served]
+}
+
+#[track_caller]
+fn expect_reset(mut stream: TcpStream) {
+    assert_eq!(stream.read(&mut [0; 8]).map_err(|it| it.kind()), Err(ErrorKind::ConnectionReset));
+}
+
+#[test]
+fn a_console_that_has_no_control_refuses_a_tcp_write_and_a_new_connection_at_once() {
+    let Some(()) = may_make_devices() else { return };
+    let port = Port::start("");
+    for (address, command, console) in
+        [("10.88.0.2:502", "take", "south"), ("[fd88::2]:502", "release", "north")]
+    {
+        reaches("north", "10.88.0.2");
+        let [mut client, mut served] = connect(["north", "crane"], address);
+        port.lose_control(command, console);
+        client.write_all(b"stale").unwrap();
+        expect_reset(client);
+        let refusal = within("north", || TcpStream::connect(address).unwrap_err());
+        assert_eq!(refusal.kind(), ErrorKind::ConnectionRefused);
+
+        port.command("take", "north");
+        reaches("north", "10.88.0.2");
+        connect(["north", "crane"], address);
+        served.set_nonblocking(true).unwrap();
+        assert!(served.read(&mut [0; 8]).is_err());
+    }
+}
+
+#[test]
+fn the_crane_stops_a_tcp_write_of_which_no_running_process_knows_the_time() {
+    let Some(()) = may_make_devices() else { return };
+    let mut port = Port::start("");
+    for restarts_crane in [false, true] {
+        reaches("desk", "10.50.0.1");
+        let [mut client, served] = connect(["desk", "plc"], PLC);
+        run("ip -n north route add blackhole 10.50.0.1");
+        port.lose_control("take", "south");
+        client.write_all(b"stale").unwrap();
+        port.command("take", "north");
+        port.north.stop(rustix::process::Signal::TERM);
+        port.north = start(&port.fixture, "north");
+        if restarts_crane {
+            port.crane = None;
+            port.crane = Some(start(&port.fixture, "crane"));
+        }
+        reaches("north", "10.88.0.2");
+        run("ip -n north route delete blackhole 10.50.0.1");
+        [served, client].into_iter().for_each(expect_reset);
+    }
+}
+
+#[test]
+fn with_keep_tcp_a_connection_carries_data_across_hand_overs() {
+    let Some(()) = may_make_devices() else { return };
+    let port = Port::start("keep_tcp = true");
+    reaches("desk", "10.50.0.1");
+    let [mut client, mut served] = connect(["desk", "plc"], PLC);
+    port.lose_control("take", "south");
+    client.write_all(b"kept").unwrap();
+    port.command("take", "north");
+    served.read_exact(&mut [0; 4]).unwrap();
+}
+
+#[test]
+fn a_datagram_that_has_waited_for_a_mac_address_without_control_is_dropped() {
+    let Some(()) = may_make_devices() else { return };
+    let port = Port::start("ethernet = true");
+    let plc = within("crane", || UdpSocket::bind("[::]:502").unwrap());
+    let desk = within("north", || UdpSocket::bind("[::]:0").unwrap());
+    plc.set_read_timeout(Some(Duration::from_millis(50))).unwrap();
+    for (table, address) in [("arp_cache", "10.88.0.2:502"), ("ndisc_cache", "[fd88::2]:502")] {
+        on(
+            "north",
+            &format!("ip ntable change name {table} dev hawser0 retrans 100 mcast_probes 1000"),
+        );
+        reaches("north", "10.88.0.2");
+        let [mut client, _served] = connect(["north", "crane"], address);
+        port.lose_control("take", "south");
+        client.write_all(b"stale").unwrap();
+        expect_reset(client);
+
+        on("north", "ip neighbour flush dev hawser0");
+        while plc.recv(&mut []).is_ok() {}
+        desk.send_to(b"stale", address).unwrap();
+        sleep(Duration::from_millis(50));
+        port.command("take", "north");
+        let mut first = [0; 5];
+        eventually("a datagram arrives", || {
+            desk.send_to(b"fresh", address).unwrap();
+            plc.recv(&mut first).is_ok()
+        });
+        assert_eq!(&first, b"fresh");
+    }
+}

@@ -1,0 +1,50 @@
+//! Multicast and broadcast in an IP tunnel.
+
+use std::net::UdpSocket;
+use std::time::Duration;
+
+use hawser_daemon::log::Event;
+use hawser_testkit::eventually;
+
+use super::{Tunnel, may_make_devices, on, pings};
+use crate::namespace::within;
+
+#[test]
+fn a_packet_for_a_group_reaches_every_peer_and_one_for_nobody_has_a_line() {
+    let Some(()) = may_make_devices() else { return };
+    let tunnel = Tunnel::new();
+    tunnel.append("centre.toml", &tunnel.second_crane("'10.88.0.3'"));
+    tunnel.fixture.edit("centre.toml", "addresses = [", "addresses = ['fd88::1/64', ");
+    for file in ["crane.toml", "second.toml"] {
+        tunnel.fixture.edit(file, "allowed = [", "allowed = ['fd88::1', ");
+    }
+    let [centre, _crane, _second] =
+        ["centre", "crane", "second"].map(|host| tunnel.start_end(host));
+    for host in ["centre", "crane", "second"] {
+        on(host, "ip route add default dev hawser0");
+        on(host, "ip -6 route add multicast ff15::/16 dev hawser0 table local");
+    }
+    for (own, group) in [
+        ("0.0.0.0", "239.1.1.1"),
+        ("0.0.0.0", "255.255.255.255"),
+        ("0.0.0.0", "10.88.0.255"),
+        ("[::]", "[ff15::1]"),
+    ] {
+        let source = within("centre", || UdpSocket::bind(format!("{own}:0")).unwrap());
+        source.set_broadcast(true).unwrap();
+        for host in ["crane", "second"] {
+            let member = within(host, || UdpSocket::bind(format!("{own}:7400")).unwrap());
+            member.set_read_timeout(Some(Duration::from_millis(50))).unwrap();
+            match own {
+                "[::]" => member.join_multicast_v6(&"ff15::1".parse().unwrap(), 0).unwrap(),
+                _ => member.join_multicast_v4(&[239, 1, 1, 1].into(), &[0; 4].into()).unwrap(),
+            }
+            eventually(&format!("{host} hears {group}"), || {
+                source.send_to(b"who", format!("{group}:7400")).unwrap();
+                member.recv(&mut []).is_ok()
+            });
+        }
+    }
+    assert!(!pings("centre", "10.88.0.9"));
+    centre.wait_for(|it| matches!(it, Event::Refused { reason, .. } if reason.contains("no peer")));
+}
