@@ -17,4 +17,4 @@ Status: fixed
 **Limits.** The burst is not paced, so a small socket still loses messages, now by number. Pacing needs a queue and a timer in the adapter, and was not built. The room is not known for an address that is not loopback, without `udp_diag`, or if others send to the same socket. Two-way flows do not ask.
 
 **What the attack found.** A black-box test found that the check was off for `gateway = "[::ffff:127.0.0.1]:7301"`: a reader missed about 700 of 6,000 with no line. The gateway now sends to the plain address. Test: `the_room_is_known_at_a_loopback_address_in_its_ipv6_form`, which failed before.
-A black-box test then attacked this fix and that of [T21](../open/T21-waiting-for-arp.md) together, and 14 runs with IPv6, routers and rules by source held.
+A black-box test then attacked this fix and that of [T21](T21-waiting-for-arp.md) together, and 14 runs with IPv6, routers and rules by source held.

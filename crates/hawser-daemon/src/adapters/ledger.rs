@@ -14,9 +14,10 @@ use super::udp::frame::{Body, Frame};
 use crate::diagnosis::icmp_cause;
 use crate::log::StreamLog;
 
-/// While messages fail, ICMP errors come at least this often. Linux sends another host one a second, and a router
-/// takes three seconds to give up on a host.
-const ICMP_INTERVAL: TimeDelta = TimeDelta::from_secs(5);
+/// How long messages must draw no error for the alarm to end. A host says once a second that a port is closed. But a
+/// router may send only its first few errors, so the others are kept for longer than any usual scrape interval.
+const PORT_ALARM_LASTS: TimeDelta = TimeDelta::from_secs(2);
+const ALARM_LASTS: TimeDelta = TimeDelta::from_secs(60);
 
 /// A message on its way to the application.
 #[derive(Clone, Copy)]
@@ -141,7 +142,9 @@ impl Ledger {
     pub fn maintain(&mut self) {
         self.log_losses();
         self.log.poll();
-        if self.tried_at.is_some_and(|at| now() - at > ICMP_INTERVAL) {
+        let is_of_port = self.failures.icmp_error == Some(IcmpError::PortClosed);
+        let lasts = if is_of_port { PORT_ALARM_LASTS } else { ALARM_LASTS };
+        if self.tried_at.is_some_and(|at| now() - at > lasts) {
             self.failures.icmp_error = None;
             self.announced.clear();
         }
@@ -181,6 +184,21 @@ impl Ledger {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_router_that_has_stopped_sending_errors_keeps_its_alarm_for_a_minute() {
+        hawser_testkit::outlast_boot();
+        for (seconds, expected) in [(45, Some(IcmpError::NoRoute)), (61, None)] {
+            let mut ledger = Ledger::for_test();
+            ledger.note_error(IcmpError::NoRoute);
+            ledger.hand_over(
+                Message { seq: Seq(0), valid_until: now() },
+                now() - TimeDelta::from_secs(seconds),
+            );
+            ledger.maintain();
+            assert_eq!(ledger.failures.icmp_error, expected);
+        }
+    }
 
     #[test]
     fn a_datagram_that_ran_out_during_the_hand_over_is_counted_as_late() {

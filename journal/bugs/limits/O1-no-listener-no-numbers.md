@@ -1,6 +1,14 @@
 # O1. With nothing listening at a receive gateway, no message gets a `lost` line
 
-Status: fixed in part
+Status: a limit
+
+**Proof.** UDP brings nothing back, and hosts limit their ICMP errors. For a message that draws none, two runs look the same from the gateway: in one it was dropped, and in the other it was read. Any `lost` line is false in the second.
+An error that does come arrives a round trip later, and may quote no payload, so it can be about any earlier message.
+
+**The default.** Another host's error names no message. Every kind raises an alarm with its cause: see [the decision](../../decisions/gateway-receipts.md), and `gateways/errors.rs` for the tests.
+On the gateway's own host the error has come when the send returns, so there each message is a numbered loss.
+
+## Up to 0.2.0
 
 **How it showed.** 1,200 of 1,200 messages were counted as `unreachable`, and none was reported by number.
 

@@ -1,6 +1,14 @@
 # O2. A two-way reply reaches another client after a boot, or with no table of ports (with H10 and X6)
 
-Status: fixed in part
+Status: a limit
+
+**Proof.** A reply names its client only by an address and a port, and a host has finitely many. Once all have been used, a forwarder must use one again or refuse every new client for good, so no rest is long enough for every reply.
+And a process that has lost its files sees exactly what a first start sees. Either every first start serves nobody for two minutes, or this one may use an old port.
+
+**The default** is the quarantine below, whose tests stay. It is stricter than UDP itself: between plain sockets on one host, 30 to 42 of 1,000 late replies reached another client.
+A random source address in 127.0.0.0/8 gave 0 of 10,000, but was not built: it cannot help a server on another host, and breaks one that admits only 127.0.0.1. The two expected failures asked for the impossible, and have been deleted.
+
+## Up to 0.2.0
 
 **How it showed.** O2 was known from reading. In its first test, five lives of a forwarder with 200 clients each used an old port again, both with a boot between them
 and with no place for the table. A late reply to that port would have reached the new client. H10: another user filled `/dev/shm`, and 0 of 20 requests reached the server.

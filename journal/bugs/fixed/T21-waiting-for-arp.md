@@ -1,6 +1,11 @@
 # T21. Messages wait for ARP in the gateway's own socket
 
-Status: fixed in part
+Status: fixed
+
+A gateway now waits for [the kernel's receipt](../../decisions/gateway-receipts.md) of each send. The five cases that 0.2.0 left open are tests on a real kernel, in `hawser-cli/tests/program/gateways/receipts.rs`.
+The fix that is described below has been deleted.
+
+## Up to 0.2.0
 
 **Who found it.** A black-box test, on real processes.
 

@@ -1,6 +1,10 @@
 # T23. Three ways in which two-way replies never come
 
-Status: fixed in part
+Status: fixed
+
+A client is [no longer pushed out by another](../../decisions/two-way-clients.md), so the third way has gone too. `a_reply_to_the_idlest_of_257_clients_is_delivered` guards it.
+
+## Up to 0.2.0
 
 **Who found it.** A black-box test, on real processes.
 
@@ -20,7 +24,7 @@ The test is `a_request_to_a_broadcast_or_multicast_address_gets_its_reply`, whic
 300 clients asked, and the server answered a second later. 256 replies arrived, and the other 44 were in no line, although the runtime's page promised numbered losses.
 The server's end stops reading a forgotten client's socket, so the kernel discards the reply. No fix was built:
 
-- Since [T12](T12-two-way-ports-of-two-endpoints.md) that socket stays bound for two minutes, and the kernel counts what it discards. Those counts could become numbers. But the sockets belong to the whole process by then, and would have to be tied to their stream, its epoch and its worker again. This is the way left to try.
+- Since [T12](../limits/T12-two-way-ports-of-two-endpoints.md) that socket stays bound for two minutes, and the kernel counts what it discards. Those counts could become numbers. But the sockets belong to the whole process by then, and would have to be tied to their stream, its epoch and its worker again. This is the way left to try.
 - A higher bound than 256 only moves the case.
 - A numbered loss for each client that is forgotten would be false whenever the server had nothing more to say.
 

@@ -1,0 +1,26 @@
+# Nothing that was written without control arrives
+
+**The problem.** A console wrote to a PLC over TCP in the tunnel, while another console had the crane, and closed its socket. After its next take the PLC got that write, 6.6 to 14.3 s old.
+The tunnel had dropped every packet in time, but the console's kernel sent the bytes again.
+
+| option | outcome, by reasoning |
+| --- | --- |
+| destroy the host's sockets with `SOCK_DESTROY` | misses hosts behind the console, and a console that is cut off or not running |
+| remember the connections that sent without control | a repeat can wait out the whole gap, and a restart loses the list |
+| reset every older connection | safe, but ends downloads, which the manual promised would outlive a hand-over |
+| **let data pass only on a connection whose SYN was seen under the present control** | what is forgotten fails safe. Segments with no data pass, so a download goes on |
+
+Both ends apply the rule. The crane sees every change of control, and the console can fail the write at once.
+
+**It costs** a new connection after each change of control. A crane that lists its consoles cannot know what happened just before its process started, so its restart counts as such a change.
+A connection that is reset while the console has no control stays half open at the PLC, which nothing can tell. `keep_tcp` turns the rule off.
+
+## The other places where a write can wait
+
+| where | what stops it |
+| --- | --- |
+| a gateway's socket, or the device's queue, while the process stands still during a take | what came before the change of control is refused |
+| a `connect` that is still trying | it is refused at once, and a SYN that is repeated after the change is reset |
+| the kernel's queue for ARP or neighbour discovery, on an Ethernet tunnel | if the question was first asked before the change, the packets of the 50 ms after its answer are dropped |
+| the library | nothing new: a send with no epoch fails, and each message is bound to the epoch of its send |
+| QUIC, SCTP, a VPN, or an application's own retries | nothing. Only TCP is looked into, and an encrypted repeat looks like a new write |
