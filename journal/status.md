@@ -1,7 +1,7 @@
 # Status
 
 The work on correctness began at 2b92335, and has ended with version 0.2.0. The checks below ran on 437369a4. One condition has changed since, for [a release before the first session](bugs/fixed/T14-unsaved-release-is-confirmed.md#a-release-before-the-first-session). **Hawser is not ready for a port.**
-Of 170 bugs, 112 are fixed, 45 are fixed in part and 13 are open. [The index](README.md#the-bugs) has each, and the README's [known issues](../README.md#known-issues) have what is left.
+Of 170 bugs, 112 are fixed, 45 are fixed in part and 13 are open. [The index](README.md) has each, and the README's [known issues](../docs/limits.md) have what is left.
 
 **The search has not ended.** [Fresh black-box tests](reviews/black-box-tests.md) found 34 bugs on the last day, several of which gave a crane to the wrong console in plain use. Every attack on their fixes found more.
 

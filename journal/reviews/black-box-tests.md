@@ -1,7 +1,7 @@
 # What the black-box tests found
 
 On 2027-01-06, black-box tests, made apart from the code, tried to break the unchanged programs, as separate processes, through the interfaces that users have.
-They had the brief, the promises and the list of known bugs. Each find had to repeat, and to pass without its trigger. The bugs are [T1 to T34](../README.md#the-bugs).
+They had the brief, the promises and the list of known bugs. Each find had to repeat, and to pass without its trigger. The bugs are [T1 to T34](../README.md).
 
 | part | finds | what held |
 | --- | --- | --- |

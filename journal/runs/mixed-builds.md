@@ -1,6 +1,6 @@
 # Mixed builds
 
-Several fixes changed the wire format within version 3. These runs are the ground for the order of [an upgrade](../../CHANGELOG.md#upgrading).
+Several fixes changed the wire format within version 3. These runs are the ground for the order of [an upgrade](changes-of-0.2.md#upgrading).
 *Old* is 2b92335, and *new* is 68912aa6. Each case ran once, on real processes on one busy machine, and every path had relays.
 
 | case | result |

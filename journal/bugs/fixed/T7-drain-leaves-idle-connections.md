@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** At each sweep, a draining relay sends *wake* to the initiators of the connections that it carries, if they tick less often than by default. They move as a busy one does, and their reservation lapses as soon.
 The next sweep repeats a request that was lost. Connections at the default of 250 ms leave in about 2.5 s as before, and are not woken. Others are woken about 32 at a time, because thousands at once can fill a centre's thread
-([D10](../../../README.md#known-issues)). The simulator now drives a relay after a sweep that has given it something to send, as the daemon does.
+([D10](../../../docs/limits.md)). The simulator now drives a relay after a sweep that has given it something to send, as the daemon does.
 
 **Test,** which failed before: `a_drain_moves_an_idle_connection_within_5_s_and_costs_no_message`.
 

@@ -3,7 +3,7 @@
 Status: fixed in part
 
 **How it showed.** The second reading of K12's fix found it, in the simulator. With a `budget` of 1.3, the fibre loses 30% for half a second. Afterwards about 3.7% of the messages miss, on a radio that loses 5% in bursts. With a cut in place of the loss, next to none does. So this breaks P27.
-It came with the fix of [K2](../../README.md#the-bugs): 2b92335 misses 6 of 64,000, and 05bc39f0 2,527. With no budget, none is missed. The file of K12 has the other figures.
+It came with the fix of [K2](../../README.md): 2b92335 misses 6 of 64,000, and 05bc39f0 2,527. With no budget, none is missed. The file of K12 has the other figures.
 
 **Cause.** A path that has dropped much is marked for 10 s. A budget allows only one plan, so the marked path got no share while another seemed able to carry the stream. With no data, it could not show that it had healed.
 After a longer loss its loss rate marked it too, and that rate hardly falls without data.

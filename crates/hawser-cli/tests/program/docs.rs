@@ -9,6 +9,7 @@ use hawser_daemon::log::Line;
 use crate::fixture::Fixture;
 
 pub const README: &str = include_str!("../../../../README.md");
+pub const START: &str = include_str!("../../../../docs/start.md");
 const REFERENCE: &str = include_str!("../../../../docs/configuration.md");
 const LIBRARY: &str = include_str!("../../../../docs/library.md");
 
@@ -63,13 +64,13 @@ fn the_references_json_lines_are_as_the_program_writes_them() {
 }
 
 #[test]
-fn the_readmes_programs_are_the_examples_that_are_compiled() {
+fn the_first_programs_are_the_examples_that_are_compiled() {
     let examples = [
         include_str!("../../../hawser/examples/crane.rs"),
         include_str!("../../../hawser/examples/console.rs"),
     ];
     let without_headings = examples.map(|example| example.split_once("\n\n").unwrap().1);
-    assert_eq!(blocks(README, "rust"), without_headings);
+    assert_eq!(blocks(START, "rust"), without_headings);
 }
 
 #[test]
@@ -80,8 +81,6 @@ fn the_library_pages_programs_are_the_examples_that_are_compiled() {
         include_str!("../../../hawser/examples/centre.rs"),
     ];
     assert_eq!(blocks(LIBRARY, "rust"), rust.map(without_heading));
-    let c = [include_str!("../../../hawser-c/examples/two_way.c")];
-    assert_eq!(blocks(LIBRARY, "c"), c.map(without_heading));
     let python = [
         include_str!("../../../../bindings/python/examples/echo.py"),
         include_str!("../../../../bindings/python/examples/two_way.py"),

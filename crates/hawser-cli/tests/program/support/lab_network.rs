@@ -7,7 +7,7 @@ use hawser_daemon::log::{Event, Line};
 use hawser_testkit::{eventually, reserve_ports};
 use rustix::process::Signal;
 
-use crate::docs::{README, blocks};
+use crate::docs::{README, START, blocks};
 use crate::fixture::{Fixture, Program};
 
 const EXAMPLE: &str = include_str!("../../../../../examples/harbour.toml");
@@ -23,9 +23,10 @@ pub struct LabNetwork {
     lab: Program,
 }
 
-/// The README's command that holds these words.
+/// The first command of the README or of `docs/start.md` that holds these words.
 pub fn readme(words: &str) -> &'static str {
-    let mut commands = blocks(README, "sh").into_iter().flat_map(str::lines);
+    let scripts = [README, START].into_iter().flat_map(|page| blocks(page, "sh"));
+    let mut commands = scripts.flat_map(str::lines);
     commands.find(|command| command.contains(words)).expect("the README has the command")
 }
 
