@@ -12,6 +12,8 @@ It also turned another host's "port unreachable" into a `lost` line for the last
 
 It costs the batches towards another host. One message of each outage can still arrive three seconds late, with its line. Behind a router nothing is seen: of 150 messages in an outage there, 89 were late and 11 lost.
 
+On real processes, with 2,000 messages a second and three outages, each of 28,000 arrived in order or had its `lost` line. Four were named late, against 57 in 0.2.0.
+
 ## What the trial did not have
 
 - **All two-way clients share one socket,** so the rule holds for each host, and receipts are told apart by `SOF_TIMESTAMPING_OPT_ID`. Whether a send that fails takes a number depends on where it fails, so the numbers restart after one.

@@ -17,6 +17,7 @@ use hawser::runtime::backlog::{Record, StreamEvent};
 use hawser_io::{IcmpError, Notice, Outgoing, Socket};
 use hawser_proto::{DELIVERY_MARGIN, Seq, Time, TimeDelta};
 use rustc_hash::FxHashMap;
+use rustix::io::Errno;
 
 use super::ledger::{Ledger, Message};
 use super::source_for;
@@ -97,9 +98,6 @@ impl Outlet {
         let way = if socket.local_addr().ip().to_canonical().is_loopback() {
             Way::Loopback
         } else if address.ip().is_multicast() && address.ip() != socket.local_addr().ip() {
-            if let SocketAddr::V6(group) = address {
-                rustix::net::sockopt::set_ipv6_multicast_if(socket, group.scope_id())?;
-            }
             Way::Group
         } else {
             socket.let_routers_fragment()?;
@@ -235,9 +233,15 @@ impl Outlet {
             // So that no earlier receipt is taken for this one's.
             self.take_notices(socket, ledger);
         }
+        // For each send, since the interface may come later than the gateway.
+        if let (Way::Group, SocketAddr::V6(group)) = (self.way, first.to)
+            && group.scope_id() != 0
+        {
+            rustix::net::sockopt::set_ipv6_multicast_if(socket, group.scope_id())?;
+        }
         let most = if self.way == Way::Loopback { usize::MAX } else { 1 };
         let sent = socket.send_run(run.clone().take(most).map(|(_, datagram)| datagram));
-        let count = sent.or_else(|_| self.send_again(socket, first, ledger))?;
+        let count = sent.or_else(|error| self.send_again(socket, first, error, ledger))?;
 
         let receipt = self.next_receipt;
         self.next_receipt = receipt.wrapping_add(1);
@@ -286,10 +290,14 @@ impl Outlet {
         &mut self,
         socket: &Socket,
         datagram: Outgoing<'_>,
+        error: io::Error,
         ledger: &mut Ledger,
     ) -> io::Result<usize> {
-        self.take_notices(socket, ledger);
-        self.restart_receipts(socket);
+        self.restart_receipts(socket, ledger);
+        // The interface's queue is full. A listener on this host may have had its copy of a multicast.
+        if Errno::from_io_error(&error) == Some(Errno::NOBUFS) {
+            return Err(error);
+        }
         match socket.send_run([datagram]) {
             Err(error)
                 if error.kind() == io::ErrorKind::PermissionDenied && is_broadcast(datagram.to) =>
@@ -298,11 +306,13 @@ impl Outlet {
                 self.way = Way::Group;
                 socket.send_run([datagram])
             }
-            outcome => outcome.inspect_err(|_| self.restart_receipts(socket)),
+            outcome => outcome.inspect_err(|_| self.restart_receipts(socket, ledger)),
         }
     }
 
-    fn restart_receipts(&mut self, socket: &Socket) {
+    /// A send that fails may still leave a receipt.
+    fn restart_receipts(&mut self, socket: &Socket, ledger: &mut Ledger) {
+        self.take_notices(socket, ledger);
         if self.way == Way::Hosts && socket.restart_receipts().is_ok() {
             self.next_receipt = 0;
         }

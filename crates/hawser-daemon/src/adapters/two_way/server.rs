@@ -30,6 +30,7 @@ pub(super) struct Forwarder {
     /// The key of each id of this epoch. The peer chooses the ids, so the hash must withstand that.
     keys: HashMap<u64, u64>,
     last_key: u64,
+    most: Option<usize>,
     ports: Arc<Ports>,
     share: PortShare,
 }
@@ -45,7 +46,7 @@ pub(super) struct Flow {
 impl Forwarder {
     pub fn new(server: SocketAddr, most: Option<usize>, ports: Arc<Ports>) -> Self {
         let (flows, keys, last_key) = Default::default();
-        Self { server, flows, keys, last_key, ports, share: PortShare::new(most) }
+        Self { server, flows, keys, last_key, most, ports, share: PortShare::new(most) }
     }
 
     /// Returns false if the request is a new client's, for which there is no room.
@@ -75,7 +76,8 @@ impl Forwarder {
 
     /// If no port is ready, there is room all the same. That has an alarm of its own.
     fn admit(&mut self, id: u64, poller: &Poller) -> bool {
-        let has_room = self.share.has_room(self.ports.inherited_count(now()));
+        let has_room = self.most.is_none_or(|most| self.keys.len() < most)
+            && self.share.has_room(self.ports.inherited_count(now()));
         if has_room && let Ok(flow) = self.open(id, poller) {
             self.keys.insert(id, self.last_key);
             self.flows.insert(self.last_key, flow);
@@ -141,7 +143,7 @@ mod tests {
             let (state, logger) =
                 (tempfile::tempdir().unwrap(), crate::log::Log::new().0.logger.clone());
             let ports = Ports::open(Some(state.path()), logger).unwrap().into();
-            let forwarder = Forwarder::new(server.local_addr().unwrap(), Some(300), ports);
+            let forwarder = Forwarder::new(server.local_addr().unwrap(), Some(150), ports);
             let (poller, ledger) = (Poller::new().unwrap(), Ledger::for_test());
             Self { server, forwarder, poller, ledger, _state: state }
         }
@@ -170,10 +172,10 @@ mod tests {
     #[test]
     fn a_port_stays_bound_for_two_minutes_whatever_ends_and_few_close_at_a_time() {
         let (mut fixture, start) = (Fixture::new(), now());
-        let mut used = Vec::from_iter((0..299).map(|id| fixture.port_of(id)));
+        let mut used = Vec::from_iter((0..150).map(|id| fixture.port_of(id)));
         fixture.forwarder.end_epoch();
-        used.push(fixture.port_of(0));
-        assert!(!fixture.deliver((1, b"one too many"), now() + IDLE_TIMEOUT));
+        used.extend((0..150).map(|id| fixture.port_of(id)));
+        assert!(!fixture.deliver((150, b"one too many"), now() + IDLE_TIMEOUT));
 
         let is_free = |port: &SocketAddr| UdpSocket::bind(port).is_ok();
         let almost = start + IDLE_TIMEOUT - TimeDelta::from_millis(1);

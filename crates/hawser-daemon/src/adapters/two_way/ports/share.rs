@@ -23,9 +23,11 @@ pub struct PortShare {
 }
 
 impl PortShare {
-    pub fn new(own_limit: Option<usize>) -> Self {
+    pub fn new(max_clients: Option<usize>) -> Self {
         let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize);
-        let own_limit = own_limit.map(|it| it.min(files / 2));
+        // The flows of an epoch that has ended must leave room for the same clients in the next.
+        let own_limit =
+            max_clients.map(|it| (it + it.max(DEFAULT_CLIENTS)).min(files / 2).min(MOST_PORTS));
         Self { all: &SHARED, pool: (2 * DEFAULT_CLIENTS).min(files / 4), open: 0, own_limit }
     }
 
