@@ -231,6 +231,7 @@ fn a_reload_changes_the_entry_and_a_wrong_one_is_named() {
     let (server, fixture) = (socket(quickstart.address(SERVER)), &quickstart.fixture);
     let _relays = quickstart.start_relays();
     let ends = quickstart.start_ends();
+    let first_flow = ask(&client(&quickstart, 1), &server, b"before");
     for (end, file) in ends.iter().zip(["sender.toml", "receiver.toml"]) {
         fixture.edit(file, "name = \"plc\"", "name = \"plc\"\npriority = \"high\"");
         assert_eq!(end.reload().map(|it| (it.started, it.stopped)), Ok((1, 1)));
@@ -241,6 +242,7 @@ fn a_reload_changes_the_entry_and_a_wrong_one_is_named() {
             receive(&client).is_some()
         });
     }
+    UdpSocket::bind(first_flow).expect_err("the port outlasts its epoch and its entry");
 
     fixture.edit("sender.toml", "listen = \"0.0.0.0", "forward_to = \"0.0.0.0");
     fixture.refuses("check sender.toml", &["two_way[plc].forward_to", "the server's own address"]);
