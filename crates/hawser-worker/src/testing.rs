@@ -7,7 +7,7 @@ use hawser_proto::{Connection, ConnectionConfig};
 use hawser_trunk::Route;
 use hawser_wire::{DropReason, Outbox, Received, Time};
 
-use crate::{ConnectionHandle, Driver, Endpoint};
+use crate::{ConnectionHandle, Driver, Endpoint, Io};
 
 /// An [`Endpoint`] with one [`Connection`], which it stands for. The socket of each path has the path's
 /// index. The test polls the connection's events itself.
@@ -84,15 +84,17 @@ impl DerefMut for TestEnd {
     }
 }
 
-impl Driver for Frozen<'_> {
+impl Io for Frozen<'_> {
     fn now(&mut self) -> Time {
         self.now
     }
-
-    fn take_events(&mut self, _: ConnectionHandle, _: &mut Connection) {}
 
     fn send(&mut self, sent: &Outbox) {
         let outbox = self.outbox.as_mut().expect("it sends only when it is polled");
         sent.iter().for_each(|(it, bytes)| outbox.push(it.socket, it.to, it.from, bytes));
     }
+}
+
+impl Driver for Frozen<'_> {
+    fn take_events(&mut self, _: ConnectionHandle, _: &mut Connection) {}
 }

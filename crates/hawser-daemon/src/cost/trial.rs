@@ -10,7 +10,7 @@ use hawser_proto::{
     Connection, ConnectionConfig, Envelope, Outbox, PrivateKey, Received, RecvConfig, Route,
     SendConfig, StreamId, Time, TimeDelta,
 };
-use hawser_worker::{ConnectionHandle, Driver, Endpoint};
+use hawser_worker::{ConnectionHandle, Driver, Endpoint, Io, Turn};
 
 /// A path with no `min_delay` is taken to be this much slower than the one before it.
 const DELAY_STEP: TimeDelta = TimeDelta::from_millis(8);
@@ -85,8 +85,7 @@ impl Trial {
             self.deliver();
             for (index, end) in self.ends.iter_mut().enumerate() {
                 self.network.end = index;
-                end.begin_turn(self.network.now);
-                end.serve(&mut self.network);
+                Turn::run(end, &mut self.network);
             }
             let arrivals = self.network.paths.iter().filter_map(|it| Some(it.in_flight.front()?.0));
             let wakeups = self.ends.iter().filter_map(Endpoint::next_wakeup);
@@ -115,13 +114,9 @@ impl Trial {
     }
 }
 
-impl Driver for Network {
+impl Io for Network {
     fn now(&mut self) -> Time {
         self.now
-    }
-
-    fn take_events(&mut self, _: ConnectionHandle, connection: &mut Connection) {
-        while connection.poll_event(self.now).is_some() {}
     }
 
     fn send(&mut self, outbox: &Outbox) {
@@ -130,6 +125,12 @@ impl Driver for Network {
             path.bytes += datagram.len() + IP_AND_UDP_HEADERS;
             path.in_flight.push_back((self.now + path.delay, 1 - self.end, datagram.to_vec()));
         }
+    }
+}
+
+impl Driver for Network {
+    fn take_events(&mut self, _: ConnectionHandle, connection: &mut Connection) {
+        while connection.poll_event(self.now).is_some() {}
     }
 }
 

@@ -4,43 +4,54 @@ use std::io;
 use std::sync::Arc;
 
 use hawser_io::{Inbox, Poller, Socket};
-use hawser_proto::{
-    Backlog, Envelope, Outbox, Received, Relay, RelayConfig, Time, TimeDelta, addressee,
-};
+use hawser_proto::{Envelope, Outbox, Received, Relay, RelayConfig, Time, TimeDelta, addressee};
+use hawser_worker::{Batch, Io, Next, RelayNode, Turn};
 
 use super::snapshot::RelaySnapshot;
 use hawser::now;
 use hawser::runtime::clock::{Interval, WallClock, entropy};
 use hawser::runtime::packed::{BatchQueue, Packed};
-use hawser::runtime::packets::{outgoing, received};
+use hawser::runtime::packets::{batch, outgoing, received};
 use hawser::runtime::pool::{AT_ONCE, Work, owner};
 
-const SOCKET: u64 = 0;
-const QUEUE: u64 = 1;
+const SOCKET: u64 = RelayNode::SOCKET as u64;
+const QUEUE: u64 = RelayNode::QUEUE as u64;
 
-/// A turn reads no further batch after this long. Each connection has one slice in a turn, so in a much longer
-/// one an honest connection would be deferred.
-const LONGEST_READING: TimeDelta = TimeDelta::from_millis(1);
 /// The bytes that may wait to be passed to one thread: as much as waits in its socket.
 const QUEUE_BYTES: usize = 4 << 20;
 const SWEEP_EVERY: TimeDelta = TimeDelta::from_millis(100);
 
 pub(super) struct Worker {
-    pub relay: Relay,
-    place: usize,
+    pub relay: RelayNode,
     poller: Poller,
     socket: Socket,
     /// Datagrams are sent as ECN-capable.
     ecn: bool,
-    inbox: Inbox,
-    outbox: Outbox,
-    /// Every worker's queue. The kernel steers a GRO run by its first datagram, so the rest of a
-    /// run with several trunks may reach the wrong worker.
-    queues: Arc<[BatchQueue<Envelope>]>,
-    redirected: Packed<Envelope>,
+    input: Input,
     wall: WallClock,
     sweeping: Interval,
     counts: RelaySnapshot,
+}
+
+/// The buffers that a batch is read into.
+struct Input {
+    inbox: Inbox,
+    /// Every worker's queue. The kernel steers a GRO run by its first datagram, so the rest of a
+    /// run with several trunks may reach the wrong worker.
+    queues: Arc<[BatchQueue<Envelope>]>,
+    /// Which of them is this worker's.
+    place: usize,
+    redirected: Packed<Envelope>,
+}
+
+/// The worker, as the relay sees it in one turn.
+struct Host<'a> {
+    ready: &'a [u64],
+    socket: &'a mut Socket,
+    ecn: bool,
+    /// The relay has it while it takes a batch.
+    input: Option<&'a mut Input>,
+    counts: &'a mut RelaySnapshot,
 }
 
 impl Work for Worker {
@@ -59,23 +70,12 @@ impl Work for Worker {
         if self.sweeping.is_due(now) {
             self.relay.sweep(now);
         }
-        // Handle redirected datagrams first, because they are older.
-        if ready.contains(&QUEUE) {
-            self.read_queue();
+        let Self { socket, input, counts, .. } = self;
+        let mut host = Host { ready, socket, ecn: self.ecn, input: Some(input), counts };
+        match Turn::run(&mut self.relay, &mut host) {
+            Next::OnInput(timer) => timer.into_iter().fold(self.sweeping.next(), Time::min),
+            Next::AtOnce | Next::After(_) => AT_ONCE,
         }
-        // A relay that is behind needs to be told of each batch, also of an empty one.
-        let reads = ready.contains(&SOCKET) || self.relay.is_behind();
-        let mut drained = !reads || self.read_socket();
-        while !drained && hawser::now() - now < LONGEST_READING {
-            drained = self.read_socket();
-        }
-        self.relay.end_turn(hawser::now(), &mut self.outbox);
-        self.flush();
-        let done = hawser::now();
-        self.relay.note_busy_time(done, done - now);
-        let next = self.sweeping.next();
-        let next = self.relay.next_wakeup().map_or(next, |wakeup| wakeup.min(next));
-        if drained && !self.relay.is_behind() { next } else { AT_ONCE }
     }
 }
 
@@ -93,15 +93,16 @@ impl Worker {
             poller.add(&socket, SOCKET)?;
             poller.add(&queues[place], QUEUE)?;
             Ok(Self {
-                relay: Relay::new(config.clone(), entropy()?, wall.offset()),
-                place,
+                relay: RelayNode::new(Relay::new(config.clone(), entropy()?, wall.offset())),
                 poller,
                 socket,
                 ecn,
-                inbox: Inbox::new()?,
-                outbox: Outbox::default(),
-                queues: queues.clone(),
-                redirected: Packed::default(),
+                input: Input {
+                    inbox: Inbox::new()?,
+                    queues: queues.clone(),
+                    place,
+                    redirected: Packed::default(),
+                },
                 wall,
                 sweeping: Interval::new(SWEEP_EVERY),
                 counts: RelaySnapshot::default(),
@@ -117,61 +118,56 @@ impl Worker {
 
     pub fn snapshot(&self) -> RelaySnapshot {
         let mut snapshot = RelaySnapshot { protocol: self.relay.stats(), ..self.counts.clone() };
+        snapshot.shed_batches = self.relay.late_batches;
         snapshot.datagrams.add_drops(self.relay.drops());
         snapshot
     }
+}
 
-    /// Handles one batch, and returns whether it has emptied the socket.
-    fn read_socket(&mut self) -> bool {
-        // After an error the inbox is empty, and the datagrams wait for the next turn.
-        self.socket.recv(&mut self.inbox).ok();
-        let (now, datagrams) = (Time::from_nanos(self.inbox.read_at()), &mut self.counts.datagrams);
-        datagrams.overflowed += self.inbox.dropped();
-        let wait = |arrived: Option<u64>| now - arrived.map_or(now, Time::from_nanos);
-        let backlog = Backlog {
-            longest_wait: wait(self.inbox.iter().next().map(|oldest| oldest.arrived_by)),
-            waited: wait(self.inbox.last_arrived()),
-            has_more: !self.inbox.is_drained(),
-            overflowed: self.inbox.dropped(),
-        };
-        let is_late = self.relay.begin_batch(now, backlog);
-        self.counts.shed_batches += u64::from(is_late);
-        for received in self.inbox.iter().map(|datagram| received(0, datagram)) {
-            datagrams.received += 1;
-            let group = addressee(received.bytes);
-            let owner = group.map_or(self.place, |group| owner(group, self.queues.len()));
-            if owner == self.place {
-                _ = self.relay.handle_datagram(now, received, &mut self.outbox);
-            } else if self.queues[owner].push(received.envelope, received.bytes) {
-                self.counts.redirected += 1;
-            } else {
-                datagrams.overflowed += 1;
-            }
-        }
-        self.relay.poll_transmit(now, &mut self.outbox);
-        self.flush();
-        self.inbox.is_drained()
+impl Io for Host<'_> {
+    fn now(&mut self) -> Time {
+        now()
     }
 
-    fn read_queue(&mut self) {
-        self.queues[self.place].take(&mut self.redirected);
-        let now = now();
-        for (envelope, bytes) in self.redirected.iter() {
-            _ = self.relay.handle_datagram(now, Received { envelope, bytes }, &mut self.outbox);
-        }
-        self.relay.poll_transmit(now, &mut self.outbox);
-        self.flush();
+    fn readable(&mut self, note: impl FnMut(usize)) {
+        self.ready.iter().map(|&token| token as usize).for_each(note);
     }
 
-    fn flush(&mut self) {
-        let transmits = self.outbox.transmits();
-        if !transmits.is_empty() {
-            let dropped = self
-                .socket
-                .send_each(transmits.iter().map(|it| outgoing(&self.outbox, it, self.ecn)));
-            self.counts.datagrams.note_sent(transmits.len(), dropped);
+    fn read(&mut self, socket: usize, take: impl FnOnce(&mut Self, Batch<'_, '_>)) {
+        let input = self.input.take().expect("it reads one batch at a time");
+        let Input { inbox, queues, place, redirected } = input;
+        if socket == RelayNode::QUEUE {
+            queues[*place].take(redirected);
+            let datagrams =
+                &mut redirected.iter().map(|(envelope, bytes)| Received { envelope, bytes });
+            take(self, Batch { datagrams, arrived: None, has_more: false, dropped: 0 });
+        } else {
+            // After an error the inbox is empty, and the datagrams wait for the next turn.
+            self.socket.recv(inbox).ok();
+            let (mut count, mut passed, mut overflowed) = (0, 0, inbox.dropped());
+            let mut own = inbox.iter().map(|it| received(socket, it)).filter(|it| {
+                count += 1;
+                let owner = addressee(it.bytes).map_or(*place, |group| owner(group, queues.len()));
+                if owner != *place {
+                    let fits = queues[owner].push(it.envelope, it.bytes);
+                    *if fits { &mut passed } else { &mut overflowed } += 1;
+                }
+                owner == *place
+            });
+            take(self, batch(inbox, &mut own));
+            drop(own);
+            self.counts.datagrams.received += count;
+            self.counts.datagrams.overflowed += overflowed;
+            self.counts.redirected += passed;
         }
-        self.outbox.clear();
+        self.input = Some(input);
+    }
+
+    fn send(&mut self, outbox: &Outbox) {
+        let transmits = outbox.transmits();
+        let dropped =
+            self.socket.send_each(transmits.iter().map(|it| outgoing(outbox, it, self.ecn)));
+        self.counts.datagrams.note_sent(transmits.len(), dropped);
     }
 }
 

@@ -12,6 +12,7 @@ use hawser::config::{DEFAULT_DEADLINE, System};
 use hawser_lab::bench::neighbours::{Site, Target, ends, resolve};
 use hawser_proto::*;
 use hawser_worker::testing::TestEnd;
+use hawser_worker::{Batch, Io, RelayNode, Turn};
 
 /// A very slow thread, so that few connections fill it.
 const RECEIVE_TIME: TimeDelta = TimeDelta::from_micros(8);
@@ -31,7 +32,7 @@ const STRANGER: usize = 60_000;
 
 struct World {
     now: Time,
-    relay: Relay,
+    relay: RelayNode,
     relay_address: SocketAddr,
     socket: VecDeque<(Time, SocketAddr, Vec<u8>)>,
     overflowed: u64,
@@ -39,7 +40,7 @@ struct World {
     free_at: Time,
     /// Datagrams with no token that come in each step.
     junk: usize,
-    /// The most datagrams that the thread reads in one turn.
+    /// The most datagrams that the thread reads at once.
     batch: usize,
     /// The first datagram of each end, which is an Initial.
     initials: Vec<Vec<u8>>,
@@ -100,7 +101,7 @@ impl World {
         let config = site.relay().resolve(&System::beside("".as_ref())).unwrap().config;
         let mut world = Self {
             now,
-            relay: Relay::new(config, [3; 32], WallOffset(0)),
+            relay: RelayNode::new(Relay::new(config, [3; 32], WallOffset(0))),
             relay_address: site.relay().listen,
             socket: VecDeque::new(),
             overflowed: 0,
@@ -195,29 +196,19 @@ impl World {
         }
     }
 
-    /// One turn, with one batch.
     fn run_relay(&mut self) {
-        let (now, mut outbox) = (self.free_at, Outbox::default());
-        let batch = Vec::from_iter(self.socket.drain(..self.socket.len().min(self.batch)));
-        let backlog = Backlog {
-            longest_wait: now - batch[0].0,
-            waited: now - batch[batch.len() - 1].0,
-            has_more: !self.socket.is_empty(),
-            overflowed: std::mem::take(&mut self.overflowed),
+        let Self { socket, overflowed, batch, free_at, .. } = self;
+        let mut host = RelayHost {
+            now: *free_at,
+            socket,
+            overflowed,
+            batch: *batch,
+            outbox: Outbox::default(),
         };
-        self.relay.begin_batch(now, backlog);
-        for (arrived, from, datagram) in &batch {
-            _ = self.relay.handle_datagram(
-                now,
-                Received::new(*from, *arrived, datagram),
-                &mut outbox,
-            );
-        }
-        self.relay.end_turn(now, &mut outbox);
-        let busy = RECEIVE_TIME * batch.len() as u64 + SEND_TIME * outbox.transmits().len() as u64;
-        (self.free_at, self.present_counts().busy) =
-            (now + busy, self.present_counts().busy + busy);
-        self.relay.note_busy_time(self.free_at, busy);
+        Turn::run(&mut self.relay, &mut host);
+        let RelayHost { now, outbox, .. } = host;
+        let busy = now - std::mem::replace(&mut self.free_at, now);
+        self.present_counts().busy = self.present_counts().busy + busy;
         for (transmit, datagram) in outbox.iter() {
             if transmit.to == address(STRANGER) {
                 self.to_stranger.push(datagram.to_vec());
@@ -237,6 +228,42 @@ impl World {
     fn refused(&self) -> u64 {
         let drops = self.relay.drops().refused();
         drops.filter(|it| it.0 == DropReason::Overloaded).map(|(_, count)| count).sum()
+    }
+}
+
+/// The relay's thread in one turn.
+struct RelayHost<'a> {
+    now: Time,
+    socket: &'a mut VecDeque<(Time, SocketAddr, Vec<u8>)>,
+    overflowed: &'a mut u64,
+    batch: usize,
+    outbox: Outbox,
+}
+
+impl Io for RelayHost<'_> {
+    fn now(&mut self) -> Time {
+        self.now
+    }
+
+    fn readable(&mut self, mut note: impl FnMut(usize)) {
+        note(RelayNode::SOCKET);
+    }
+
+    fn read(&mut self, _: usize, take: impl FnOnce(&mut Self, Batch<'_, '_>)) {
+        let read = Vec::from_iter(self.socket.drain(..self.socket.len().min(self.batch)));
+        let batch = Batch {
+            datagrams: &mut read.iter().map(|(at, from, bytes)| Received::new(*from, *at, bytes)),
+            arrived: Some([read[0].0, read[read.len() - 1].0]),
+            has_more: !self.socket.is_empty(),
+            dropped: std::mem::take(self.overflowed),
+        };
+        take(self, batch);
+        self.now += RECEIVE_TIME * read.len() as u64;
+    }
+
+    fn send(&mut self, sent: &Outbox) {
+        self.now += SEND_TIME * sent.transmits().len() as u64;
+        sent.iter().for_each(|(it, bytes)| self.outbox.push(it.socket, it.to, it.from, bytes));
     }
 }
 

@@ -37,7 +37,7 @@ fn a_connection_whose_initial_is_replayed_returns_to_a_relay_that_has_restarted(
     let mut world = World::new(1, |_| ONLY_VIDEO);
     let site = Site::new(Ipv4Addr::LOCALHOST);
     let config = site.relay().resolve(&System::beside("".as_ref())).unwrap().config;
-    world.relay = Relay::new(config, [4; 32], WallOffset(0));
+    *world.relay = Relay::new(config, [4; 32], WallOffset(0));
     replay(&mut world, (48, STEP), SECOND / 2);
     replay(&mut world, (48, STEP), SECOND / 2);
     let [during] = world.settle(CALM);

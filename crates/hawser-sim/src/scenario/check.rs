@@ -75,6 +75,7 @@ impl Scenario {
         self.receiver_thread
             .iter()
             .try_for_each(|it| check_thread(&top.table("receiver_thread"), it))?;
+        self.relay_thread.iter().try_for_each(|it| check_thread(&top.table("relay_thread"), it))?;
         top.within("transport.budget", self.transport.budget, 1.0..=1e3)?;
         top.within("transport.target_miss", self.transport.target_miss, 1e-12..=1.0)?;
 

@@ -68,6 +68,8 @@ pub struct Scenario {
     pub sender_thread: Option<ThreadKeys>,
     /// The same for the receivers.
     pub receiver_thread: Option<ThreadKeys>,
+    /// The cost of work at each relay, which then has one thread.
+    pub relay_thread: Option<ThreadKeys>,
     /// The operator's choices, so that a file can replay a run without a command line.
     #[serde(default, skip_serializing_if = "is_default")]
     pub transport: Options,
@@ -287,7 +289,8 @@ impl Scenario {
         });
         let main = self.streams.iter().map(|group| &group.traffic);
         let mut traffic = main.chain(self.also_tables().map(|also| &also.traffic));
-        let mut threads = self.sender_thread.iter().chain(&self.receiver_thread);
+        let mut threads =
+            self.sender_thread.iter().chain(&self.receiver_thread).chain(&self.relay_thread);
         let keys = [
             ("sender_clock", !is_default(&self.sender_clock)),
             ("receiver_clock", !is_default(&self.receiver_clock)),

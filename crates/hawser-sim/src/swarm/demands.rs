@@ -4,6 +4,7 @@ use hawser_proto::Policy;
 
 use super::dice::round;
 use super::mix::{BULK, LOG};
+use super::threads::demand_only_safety;
 use crate::scenario::{AlsoExpect, DRIVER_TIMEOUT, Expect, Hop, HopKeys, Priority};
 use crate::scenario::{Room, Scenario, TrafficKeys};
 use crate::time;
@@ -62,6 +63,7 @@ pub(super) fn set_demands(scenario: &mut Scenario, least_seconds: f64) {
     let seconds = seconds + if take_may_fail { FAILED_TAKE_S } else { 0.0 };
     scenario.seconds = round(seconds.max(least_seconds));
     keep_clock_claims_true(scenario);
+    demand_only_safety(scenario);
 }
 
 /// Widens each claim of a synchronised clock until it holds for the whole run. The clock drifts while

@@ -12,6 +12,7 @@ use super::faults::draw_faults;
 use super::impairments::{impairments, real_mtu};
 use super::mix::{Mix, is_affordable};
 use super::streams;
+use super::threads::add_threads;
 use super::tight::tighten;
 use crate::scenario::{ClockKeys, Direction, Expect, Group, HopKeys};
 use crate::scenario::{Hop, Options, Path, Priority, Radio, Room, Scenario, Stalls, Swing};
@@ -22,10 +23,13 @@ const MOST_DRIFT_PPM: f64 = 100.0;
 
 /// The scenario that `seed` stands for.
 pub fn draw(seed: u64) -> Scenario {
-    tighten(draw_with_room(seed))
+    let roomy = draw_with_room(seed);
+    let tight = tighten(roomy.clone());
+    if tight == roomy { add_threads(roomy) } else { tight }
 }
 
-/// The same before its fit paths are made narrower or lose longer bursts, or their rates are kept secret.
+/// The same before its fit paths are made narrower or lose longer bursts, their rates are kept secret, or its
+/// work takes time.
 pub fn draw_with_room(seed: u64) -> Scenario {
     let mut dice = Dice(Seed(seed).named("swarm").rng());
     // Fewer candidates with many streams are viable, so their number is drawn first.
@@ -86,6 +90,7 @@ fn candidate(seed: u64, also: usize, mix: Option<Mix>, dice: &mut Dice) -> Scena
         },
         sender_thread: None,
         receiver_thread: None,
+        relay_thread: None,
         reseed: None,
         expect: Expect::default(),
     };

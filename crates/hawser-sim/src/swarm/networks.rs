@@ -34,6 +34,7 @@ pub fn draw_network(seed: u64) -> Scenario {
         transport: Default::default(),
         sender_thread: None,
         receiver_thread: None,
+        relay_thread: None,
         reseed: None,
         expect: Default::default(),
     };

@@ -34,7 +34,10 @@ const OF_ALSO: [Simplification; 6] = [
     |s, also| never_silent(&mut s.streams[0].also[also].traffic),
     |s, also| small(&mut s.streams[0].also[also].traffic),
 ];
-const OF_THE_WHOLE: [Simplification; 5] = [
+const OF_THE_WHOLE: [Simplification; 8] = [
+    |s, _| s.sender_thread = None,
+    |s, _| s.receiver_thread = None,
+    |s, _| s.relay_thread = None,
     |s, _| (s.streams[0].count, s.relay_sharers) = (1, None),
     |s, _| s.transport = Default::default(),
     |s, _| (s.sender_clock, s.receiver_clock) = (ClockKeys::default(), ClockKeys::default()),

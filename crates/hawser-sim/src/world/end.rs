@@ -8,7 +8,7 @@ use hawser_proto::{
     Connection, ConnectionConfig, ConnectionEvent, Delivery, DropReason, Epoch, Event,
 };
 use hawser_proto::{RecvConfig, Scope, SendConfig, StreamId, Time};
-use hawser_worker::{ConnectionHandle, Driver, Endpoint};
+use hawser_worker::{ConnectionHandle, Driver, Endpoint, Io, Turn};
 
 use super::clock::Clock;
 use super::diagnostics::Diagnostics;
@@ -302,9 +302,8 @@ impl EndHost {
             self.take_at = true_time;
         }
         let (streams, send, handle) = (&mut self.streams[..], &mut send, &mut handle);
-        process.endpoint.begin_turn(now);
         let disk = (&mut self.disk, true_time);
-        process.endpoint.serve(&mut SimDriver { now, disk, streams, send, handle });
+        Turn::run(&mut process.endpoint, &mut SimDriver { now, disk, streams, send, handle });
         let wakeup = process.endpoint.next_wakeup();
         wakeup.map_or(NEVER, |wakeup| self.host.clock.when(wakeup))
     }
@@ -317,20 +316,22 @@ impl Process {
     }
 }
 
-impl Driver for SimDriver<'_> {
+impl Io for SimDriver<'_> {
     fn now(&mut self) -> Time {
         self.now
     }
 
+    fn send(&mut self, outbox: &Outbox) {
+        (self.send)(outbox);
+    }
+}
+
+impl Driver for SimDriver<'_> {
     fn take_events(&mut self, _: ConnectionHandle, connection: &mut Connection) {
         self.disk.0.poll((self.disk.1, self.now), connection);
         while let Some((scope, event)) = connection.poll_event(self.now) {
             take_event(self.streams, scope, event, &mut self.handle);
         }
-    }
-
-    fn send(&mut self, outbox: &Outbox) {
-        (self.send)(outbox);
     }
 }
 

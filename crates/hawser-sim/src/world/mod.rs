@@ -21,6 +21,7 @@ mod end;
 mod history;
 mod host;
 mod network;
+mod processor;
 mod relay;
 mod stream;
 mod thread;
@@ -86,7 +87,6 @@ pub struct World {
     next_sweep: Nanos,
     diagnostics: Diagnostics,
     history: Option<History>,
-    outbox: Outbox,
     arrivals: Arrivals,
 }
 
@@ -143,7 +143,6 @@ impl World {
             history: None,
             next_sweep: SWEEP,
             diagnostics: Diagnostics::default(),
-            outbox: Outbox::default(),
             arrivals: Arrivals::default(),
         };
         let provisioner = Provisioner::new(scenario, streams.start);
@@ -152,6 +151,7 @@ impl World {
             let host = |&address| RelayHost::new(path, address, provisioner.relay(path), &mut rng);
             world.relays.extend(world.network.pool(path).iter().map(host));
         }
+        world.relays.iter_mut().for_each(|relay| relay.thread_keys = scenario.relay_thread);
         let mut bottlenecks = Bottlenecks::default();
         for number in streams.clone() {
             let (connection, ends) = (world.connections.len(), world.ends.len());
@@ -285,7 +285,7 @@ impl World {
                 self.ends[end].receive(now, arrived, route, datagram)
             }
             Node::Relay(relay) => {
-                self.relays[relay].receive(now, arrived, route, datagram, &mut self.outbox)
+                self.relays[relay].receive(now, arrived, route, datagram, &mut self.diagnostics)
             }
         }
     }
@@ -301,7 +301,7 @@ impl World {
     fn drive_relay(&mut self, relay: usize) {
         let (now, host) = (self.now.at, &mut self.relays[relay]);
         let send = |to, datagram: &[u8]| self.network.send_from_relay(now, relay, to, datagram);
-        self.relay_wakeups.set(relay, host.poll(now, &mut self.outbox, send));
+        self.relay_wakeups.set(relay, host.poll(self.now, send));
     }
 
     /// Gives the protocol's trace events the scenario's time and their host.

@@ -3,20 +3,23 @@
 use std::net::SocketAddr;
 
 use fastrand::Rng;
-use hawser_proto::{DropReason, Outbox, Relay, RelayConfig};
+use hawser_proto::{DropReason, Outbox, Relay, RelayConfig, Time};
+use hawser_worker::{Batch, Io, Next, RelayNode, Turn};
 
+use super::Now;
 use super::diagnostics::Diagnostics;
-use super::host::Host;
+use super::host::{Host, Waiting};
 use super::network::Route;
+use super::processor::Processor;
 use super::timers::NEVER;
 use crate::adversary::{Liar, kind};
-use crate::scenario::ClockKeys;
+use crate::scenario::{ClockKeys, ThreadKeys};
 use crate::time::Nanos;
 
 /// One relay of a path's pool.
 pub struct RelayHost {
     /// Its clock and its process.
-    pub host: Host<Relay>,
+    pub host: Host<RelayNode>,
     /// The path that it serves.
     pub path: usize,
     /// Where the ends reach it.
@@ -24,7 +27,19 @@ pub struct RelayHost {
     /// What the process is given when it starts.
     pub config: RelayConfig,
     liar: Option<Liar>,
+    /// What its work costs, from its next start. With none, it takes no time.
+    pub thread_keys: Option<ThreadKeys>,
+    thread: Option<RelayThread>,
 }
+
+struct RelayThread {
+    processor: Processor,
+    /// What the last turn has asked for.
+    next: Next,
+}
+
+/// A host on which no time passes.
+struct Instant<Send>(Time, Send);
 
 impl RelayHost {
     pub(super) fn new(
@@ -34,7 +49,7 @@ impl RelayHost {
         rng: &mut Rng,
     ) -> Self {
         let host = Host::new(ClockKeys::default(), rng);
-        Self { host, path, address, config, liar: None }
+        Self { host, path, address, config, liar: None, thread_keys: None, thread: None }
     }
 
     /// Gives an attacker control of the relay. This must come before its first start.
@@ -49,11 +64,15 @@ impl RelayHost {
 
     pub(super) fn start(&mut self) {
         let (entropy, wall) = (self.host.entropy(), self.host.clock.wall_offset());
-        self.host.start(Relay::new(self.config.clone(), entropy, wall));
+        self.host.start(RelayNode::new(Relay::new(self.config.clone(), entropy, wall)));
+        let processor = self.thread_keys.map(|keys| Processor::new(keys, self.host.clock, 1));
+        self.thread =
+            processor.map(|processor| RelayThread { processor, next: Next::OnInput(None) });
     }
 
     /// Ends the process, and adds its counters to `diagnostics`.
     pub(super) fn kill(&mut self, diagnostics: &mut Diagnostics) {
+        diagnostics.thread_busy_ns += self.thread.take().map_or(0, |it| it.processor.ran);
         if let Some(relay) = self.host.kill() {
             diagnostics.add_relay(self.path, &relay.stats());
             diagnostics.add_drops("relay", relay.drops());
@@ -66,40 +85,39 @@ impl RelayHost {
         arrived: Nanos,
         route: Route,
         datagram: &[u8],
-        outbox: &mut Outbox,
+        diagnostics: &mut Diagnostics,
     ) -> Result<(), DropReason> {
         let [now, stamp] = [now, arrived].map(|at| self.host.clock.read(at));
         let Some(relay) = self.host.takes(arrived, route, datagram) else { return Ok(()) };
-        let outcome = relay.handle_datagram(now, route.received(0, stamp, datagram), outbox);
         self.liar.iter_mut().for_each(|liar| liar.overhear(route.from, datagram));
-        outcome
+        let Some(thread) = &mut self.thread else {
+            return relay.inject(now, route.received(RelayNode::SOCKET, stamp, datagram));
+        };
+        let waiting = Waiting { arrived, route, datagram: datagram.to_vec() };
+        thread.processor.receive((0, RelayNode::SOCKET), waiting, diagnostics);
+        Ok(())
     }
 
-    /// Lets the relay add recoded packets to `outbox`, and passes what leaves the host to `send`.
-    /// Returns when it or an attacker has more to send.
-    pub(super) fn poll(
-        &mut self,
-        now: Nanos,
-        outbox: &mut Outbox,
-        mut send: impl FnMut(SocketAddr, &[u8]),
-    ) -> Nanos {
-        let local = self.host.clock.read(now);
-        let mut wakeup = None;
-        if let Some(relay) = self.host.running() {
-            relay.end_turn(local, outbox);
-            while relay.is_behind() {
-                relay.end_turn(local, outbox);
+    /// Lets the relay work, and passes what leaves the host to `send`. Returns when it or an attacker has more to do.
+    pub(super) fn poll(&mut self, time: Now, mut send: impl FnMut(SocketAddr, &[u8])) -> Nanos {
+        let (now, clock) = (time.at, self.host.clock);
+        let leave = |to, datagram: &[u8]| match self
+            .liar
+            .as_mut()
+            .filter(|_| datagram[0] >> 4 == kind::TRUNK)
+        {
+            Some(liar) => liar.intercept(now, to, datagram),
+            None => send(to, datagram),
+        };
+        let wakeup = match (self.host.running(), &mut self.thread) {
+            (None, _) => NEVER,
+            (Some(relay), Some(thread)) => thread.run(relay, time, leave),
+            (Some(relay), None) => {
+                let mut host = Instant(clock.read(now), leave);
+                while Turn::run(relay, &mut host) == Next::AtOnce {}
+                relay.next_wakeup().map_or(NEVER, |at| clock.when(at).max(now + 1))
             }
-            wakeup = relay.next_wakeup();
-        }
-        let wakeup = wakeup.map_or(NEVER, |at| self.host.clock.when(at).max(now + 1));
-        for (transmit, datagram) in outbox.iter() {
-            match self.liar.as_mut().filter(|_| datagram[0] >> 4 == kind::TRUNK) {
-                Some(liar) => liar.intercept(now, transmit.to, datagram),
-                None => send(transmit.to, datagram),
-            }
-        }
-        outbox.clear();
+        };
         let Some(liar) = &mut self.liar else { return wakeup };
         while let Some((to, datagram)) = liar.poll(now) {
             send(to, &datagram);
@@ -113,7 +131,62 @@ impl RelayHost {
         self.host.running().is_some_and(|relay| {
             let before = relay.next_wakeup();
             relay.sweep(now);
-            relay.next_wakeup() != before
+            let has_more = relay.next_wakeup() != before;
+            self.thread.iter_mut().for_each(|it| it.processor.has_input |= has_more);
+            has_more
         })
+    }
+}
+
+impl RelayThread {
+    /// Sends what is due, and runs the next step if the thread is free. Returns when there is more to do.
+    fn run(
+        &mut self,
+        relay: &mut RelayNode,
+        now: Now,
+        mut send: impl FnMut(SocketAddr, &[u8]),
+    ) -> Nanos {
+        while let Some(due) = self.processor.poll_sent(now.at) {
+            send(due.to, &due.datagram);
+        }
+        if self.processor.next_step_at(self.next, 0) <= now.at {
+            let (mut turn, paid) = (self.processor.turn, relay.work());
+            self.processor.time = now;
+            self.next = turn.step(relay, self).unwrap_or(Next::AtOnce);
+            self.processor.turn = turn;
+            self.processor
+                .spend((relay.work().0 - paid.0) as f64 * self.processor.keys.work_ns / 1e3);
+        }
+        self.processor.next_step_at(self.next, 0).min(self.processor.next_sent_at()).max(now.at)
+    }
+}
+
+impl Io for RelayThread {
+    fn now(&mut self) -> Time {
+        self.processor.now()
+    }
+
+    fn readable(&mut self, note: impl FnMut(usize)) {
+        self.processor.begin_turn(note);
+    }
+
+    fn read(&mut self, socket: usize, take: impl FnOnce(&mut Self, Batch<'_, '_>)) {
+        let read = self.processor.read(socket);
+        read.give(|batch| take(self, batch));
+        self.processor.spend(self.processor.keys.packet_us * read.datagrams.len() as f64);
+    }
+
+    fn send(&mut self, outbox: &Outbox) {
+        self.processor.send(outbox);
+    }
+}
+
+impl<Send: FnMut(SocketAddr, &[u8])> Io for Instant<Send> {
+    fn now(&mut self) -> Time {
+        self.0
+    }
+
+    fn send(&mut self, outbox: &Outbox) {
+        outbox.iter().for_each(|(transmit, datagram)| self.1(transmit.to, datagram));
     }
 }

@@ -42,6 +42,11 @@ impl Relay {
         self.admission.overload.note_turn(now, busy);
     }
 
+    /// The work of recoding that it has counted since its start.
+    pub fn work(&self) -> hawser_codec::Work {
+        self.stats.work
+    }
+
     fn has_many_deferred(&self) -> bool {
         self.fair_queue.deferred_count() >= MANY_DEFERRED
     }

@@ -6,7 +6,6 @@
 //! They then only get their numbers, and [`overload`](super::overload) pauses it. Even to read them may take too long.
 //! Its socket then only stops filling, and what that drops is counted.
 
-use hawser_proto::Connection;
 use hawser_proto::for_worker::Demand;
 use hawser_wire::{Priority, StreamId, TICK, Time, TimeDelta};
 
@@ -82,9 +81,8 @@ struct Waiting {
 }
 
 impl Endpoint {
-    /// Says that a send stream has messages waiting. It is enough to say so once: [`feed_next`](Self::feed_next)
-    /// asks for them in this turn or a later one.
-    pub fn note_messages(&mut self, handle: ConnectionHandle, stream: StreamId) {
+    /// Says that a send stream has messages waiting.
+    pub(super) fn note_messages(&mut self, handle: ConnectionHandle, stream: StreamId) {
         let Some(demand) = self.connection(handle).demand(self.clock, stream) else { return };
         let (priority, since) = (demand.priority, self.turn_began - self.feeds.last_turn);
         let waiting = Waiting { handle, stream, priority, since, stall: TimeDelta::ZERO };
@@ -104,17 +102,13 @@ impl Endpoint {
         }
     }
 
-    /// Lets `feed` give one connection the messages of some streams, one stream in each call. It transmits them at
+    /// Lets the driver give one connection the messages of some streams, one stream in each call. It transmits them at
     /// once, while its encoding windows are in the cache. Returns false when this turn takes no more.
     /// It may ask for a stream that has none.
     ///
     /// Decoding and delivery, whose cost the peer decides, wait for [`serve`](Self::serve). So does the transmission,
     /// if the peer is missing.
-    pub fn feed_next<D: Driver>(
-        &mut self,
-        driver: &mut D,
-        mut feed: impl FnMut(&mut D, ConnectionHandle, &mut Connection, StreamId, Portion),
-    ) -> bool {
+    pub(super) fn feed_one(&mut self, driver: &mut impl Driver) -> bool {
         self.put_feeds_in_order();
         let Some(&Waiting { handle, priority, .. }) = self.feeds.waiting.last() else {
             return false;
@@ -146,7 +140,7 @@ impl Endpoint {
                 self.overload.note_starved(handle, next.priority);
             }
             let portion = if chosen == Some(Feed::Count) { Portion::Count } else { Portion::All };
-            let mut feed = |it: &mut _| feed(driver, handle, it, next.stream, portion);
+            let mut feed = |it: &mut _| driver.feed(handle, it, next.stream, portion);
             match chosen {
                 Some(_) if is_shed => connection.while_shedding(next.stream, feed),
                 Some(_) => feed(connection),

@@ -437,14 +437,16 @@ mod tests {
     /// A host that never lets the thread run.
     struct Stopped;
 
-    impl Driver for Stopped {
+    impl crate::Io for Stopped {
         fn now(&mut self) -> Time {
             Time::default()
         }
 
-        fn take_events(&mut self, _: ConnectionHandle, _: &mut Connection) {}
-
         fn send(&mut self, _: &Outbox) {}
+    }
+
+    impl Driver for Stopped {
+        fn take_events(&mut self, _: ConnectionHandle, _: &mut Connection) {}
     }
 
     #[test]

@@ -23,7 +23,7 @@ use hawser_proto::{Connection, ConnectionConfig};
 use hawser_trunk::Route;
 use hawser_trunk::fair_queue::FairQueue;
 use hawser_trunk::hop::Trunks;
-use hawser_wire::{ConnectionId, Drops, Outbox, Role, Time, TimeDelta, WallOffset};
+use hawser_wire::{ConnectionId, Drops, Role, StreamId, Time, TimeDelta, WallOffset};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
@@ -34,11 +34,16 @@ use self::overload::{Overload, PauseTimes};
 use self::read::Reads;
 use self::shed::Absence;
 use self::timers::Timers;
+use crate::Io;
 
-/// What an [`Endpoint`] needs from its host during a turn.
-pub trait Driver {
-    /// Reads the monotonic clock. The endpoint measures each connection's share of the thread by it.
-    fn now(&mut self) -> Time;
+/// What an [`Endpoint`] needs from its host besides sockets: mainly the applications.
+pub trait Driver: Io {
+    /// Names the send streams that have new messages. It is enough to name one once: [`feed`](Self::feed) is called
+    /// for it in this turn or a later one.
+    fn waiting_streams(&mut self, _note: impl FnMut(ConnectionHandle, StreamId)) {}
+
+    /// Gives a connection the messages of one stream, which may have none.
+    fn feed(&mut self, _: ConnectionHandle, _: &mut Connection, _: StreamId, _: Portion) {}
 
     /// How long the thread has run on a processor so far, if the host can tell. It is less than the time in
     /// its turns when other programs share its core. The endpoint asks 40 times a second.
@@ -48,9 +53,6 @@ pub trait Driver {
 
     /// Calls [`Connection::poll_event`] until it returns `None`, and gives the events to the application.
     fn take_events(&mut self, handle: ConnectionHandle, connection: &mut Connection);
-
-    /// Sends the datagrams.
-    fn send(&mut self, outbox: &Outbox);
 
     /// The datagram that is being handled came to this `socket`, and is a new and authentic one from the
     /// server that is called at `address`. Its source address may be another.
@@ -166,7 +168,7 @@ impl Endpoint {
         &self.slots[handle.0].connection
     }
 
-    /// A connection, to change. The next call of [`serve`](Self::serve) serves it.
+    /// A connection, to change. The next turn serves it.
     pub fn connection_mut(&mut self, handle: ConnectionHandle) -> &mut Connection {
         self.list(handle);
         let connection = &mut self.slots[handle.0].connection;

@@ -42,7 +42,7 @@ struct Unread {
 
 impl Endpoint {
     /// Says that a path's socket has datagrams. `key` is whatever the host knows it by.
-    pub fn note_readable(&mut self, key: usize) {
+    pub(super) fn note_readable(&mut self, key: usize) {
         if self.reads.unread.iter().all(|it| it.key != key) {
             self.reads.unread.push(Unread { key, read_to: None, batches: 0 });
         }
@@ -50,7 +50,7 @@ impl Endpoint {
 
     /// The socket to read a batch from, if this turn is to read more. Give the batch to
     /// [`handle_datagrams`](Self::handle_datagrams), and then call [`note_read`](Self::note_read).
-    pub fn next_to_read(&mut self) -> Option<usize> {
+    pub(super) fn next_to_read(&mut self) -> Option<usize> {
         let reads = &mut self.reads;
         let is_swamped = self.load.is_swamped();
         let is_backlog =
@@ -66,7 +66,7 @@ impl Endpoint {
     }
 
     /// Says when the last datagram of a socket's batch arrived, or that the socket is now empty.
-    pub fn note_read(&mut self, key: usize, unread_from: Option<Time>) {
+    pub(super) fn note_read(&mut self, key: usize, unread_from: Option<Time>) {
         self.reads.unread.retain_mut(|it| {
             if it.key == key {
                 (it.read_to, it.batches) = (unread_from, it.batches + 1);

@@ -9,6 +9,7 @@ use hawser_wire::{Time, TimeDelta};
 
 use super::load::WATCH_FROM;
 use super::{ConnectionHandle, Driver, Endpoint};
+use crate::{Next, Node};
 
 /// A turn leaves the remaining timers to the next turn after this long, or after as long as its
 /// other work took. Many timers can be due together, as when the peers all fall silent.
@@ -39,9 +40,50 @@ const HIGH_FROM: f64 = 0.9;
 /// A connection's need for short turns is remembered for this long, since its next message may have it too.
 const NEED_LASTS: TimeDelta = TimeDelta::from_millis(250);
 
+impl<Host: Driver> Node<Host> for Endpoint {
+    fn begin(&mut self, host: &mut Host) {
+        self.begin_turn(host.now());
+        host.readable(|socket| self.note_readable(socket));
+    }
+
+    fn read_next(&mut self, host: &mut Host) -> bool {
+        let Some(socket) = self.next_to_read() else {
+            host.waiting_streams(|handle, stream| self.note_messages(handle, stream));
+            return false;
+        };
+        let mut unread_from = None;
+        host.read(socket, |host, batch| {
+            self.note_overflow(batch.dropped);
+            _ = self.handle_datagrams(host, batch.datagrams);
+            let last = batch.arrived.map_or(self.clock, |[_, last]| last);
+            unread_from = batch.has_more.then_some(last);
+        });
+        self.note_read(socket, unread_from);
+        true
+    }
+
+    fn feed_next(&mut self, host: &mut Host) -> bool {
+        self.feed_one(host)
+    }
+
+    fn end(&mut self, host: &mut Host) -> Next {
+        self.serve(host);
+        self.next()
+    }
+}
+
 impl Endpoint {
+    /// When its next turn should begin.
+    pub fn next(&self) -> Next {
+        match self.rests_until() {
+            _ if self.is_behind() => Next::AtOnce,
+            Some(until) => Next::After(until),
+            None => Next::OnInput(self.earliest_timer()),
+        }
+    }
+
     /// Starts a turn, in which each connection that is not deferred has a new slice.
-    pub fn begin_turn(&mut self, now: Time) {
+    pub(super) fn begin_turn(&mut self, now: Time) {
         self.note_late_start(now);
         self.feeds.begin_turn(now, self.clock - self.turn_began, self.overload.is_full());
         (self.turn_began, self.clock) = (now, now);
@@ -80,7 +122,7 @@ impl Endpoint {
 
     /// Ends the turn: serves the connections that have had input or whose timers are due, and sends
     /// all that they have written.
-    pub fn serve(&mut self, driver: &mut impl Driver) {
+    pub(super) fn serve(&mut self, driver: &mut impl Driver) {
         self.read_clock(driver);
         self.reads.end_feeding(self.clock);
         let mut listed = std::mem::take(&mut self.listed);
@@ -126,7 +168,7 @@ impl Endpoint {
     }
 
     /// Whether the last turn has left work waiting. The next one should begin at once.
-    pub fn is_behind(&self) -> bool {
+    pub(super) fn is_behind(&self) -> bool {
         self.fair_queue.is_busy()
             || !self.feeds.is_empty()
             || self.reads.has_unread()

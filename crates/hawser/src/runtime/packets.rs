@@ -1,13 +1,24 @@
 //! Datagrams as the sockets have them, and as the protocol has them.
 
-use hawser_io::{Datagram, Ecn, Outgoing};
+use hawser_io::{Datagram, Ecn, Inbox, Outgoing};
 use hawser_proto::{Envelope, Outbox, Received, Time, Transmit};
+use hawser_worker::Batch;
 
 /// A datagram from the socket with this number, for the protocol.
 pub fn received(socket: usize, datagram: Datagram<'_>) -> Received<'_> {
     let Datagram { bytes, from, to, arrived, ecn, .. } = datagram;
     let (arrived, congested) = (Time::from_nanos(arrived), ecn == Ecn::Ce);
     Received { envelope: Envelope { socket, from, to, arrived, congested }, bytes }
+}
+
+/// What `inbox` has read, of which the protocol gets `datagrams`.
+pub fn batch<'a, 'bytes>(
+    inbox: &Inbox,
+    datagrams: &'a mut dyn Iterator<Item = Received<'bytes>>,
+) -> Batch<'a, 'bytes> {
+    let ends = inbox.iter().next().zip(inbox.last_arrived());
+    let arrived = ends.map(|(first, last)| [first.arrived_by, last].map(Time::from_nanos));
+    Batch { datagrams, arrived, has_more: !inbox.is_drained(), dropped: inbox.dropped() }
 }
 
 /// One of the datagrams in `outbox`, for a socket. With `ecn`, a router may mark it in place of

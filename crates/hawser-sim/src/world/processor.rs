@@ -1,0 +1,176 @@
+//! A thread whose work takes time, and the sockets in which its input waits. Ends and relays both run on one.
+//!
+//! Each step of a [`Turn`] runs at one instant of the world, on a clock that moves ahead of the world by the step's
+//! cost. The next step begins when the world has caught up. So a step finds all that has arrived meanwhile, and a
+//! datagram leaves only once its cost has been paid.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use hawser_proto::{Outbox, Time};
+use hawser_worker::{Batch, Next, Turn};
+
+use super::Now;
+use super::clock::Clock;
+use super::diagnostics::Diagnostics;
+use super::host::{BATCH, DATAGRAM_OVERHEAD, Waiting};
+use super::timers::NEVER;
+use crate::scenario::ThreadKeys;
+use crate::time::Nanos;
+
+/// A thread that is not behind begins a turn no more often than this.
+const SHORTEST_TURN: Nanos = 250_000;
+/// Waiting for input to gather makes no timer later than this.
+const TIMER_SLACK: Nanos = 500_000;
+/// The cost of a turn with nothing to do.
+const TURN_US: f64 = 2.0;
+
+pub(super) struct Processor {
+    pub keys: ThreadKeys,
+    pub clock: Clock,
+    /// The true time up to which it is busy.
+    pub time: Now,
+    /// The time that it has spent on work.
+    pub ran: Nanos,
+    pub turn: Turn,
+    turn_began: Nanos,
+    /// Something has come since this turn began.
+    pub has_input: bool,
+    sockets: Vec<PathSocket>,
+    /// Oldest first.
+    unsent: VecDeque<Outgoing>,
+}
+
+/// A datagram that leaves at `at`.
+pub(super) struct Outgoing {
+    at: Nanos,
+    pub socket: usize,
+    pub to: SocketAddr,
+    pub datagram: Vec<u8>,
+}
+
+#[derive(Default)]
+struct PathSocket {
+    /// Each with the number by which the protocol knows its socket.
+    waiting: VecDeque<(usize, Waiting)>,
+    bytes: usize,
+    /// The datagrams that it has dropped since it was last read.
+    dropped: u64,
+}
+
+/// A batch that has been read, and paid for.
+pub(super) struct Read {
+    pub datagrams: Vec<(usize, Waiting)>,
+    dropped: u64,
+    clock: Clock,
+}
+
+impl Processor {
+    pub fn new(keys: ThreadKeys, clock: Clock, sockets: usize) -> Self {
+        Self {
+            keys,
+            clock,
+            time: Now { at: 0, origin: NEVER },
+            ran: 0,
+            turn: Turn::Begin,
+            turn_began: 0,
+            has_input: false,
+            sockets: (0..sockets).map(|_| PathSocket::default()).collect(),
+            unsent: VecDeque::new(),
+        }
+    }
+
+    pub fn now(&self) -> Time {
+        self.clock.read(self.time.at)
+    }
+
+    pub fn spend(&mut self, micros: f64) {
+        let nanos = (micros * 1e3) as Nanos;
+        self.time.at += nanos;
+        self.ran += nanos;
+        self.time.at += self.keys.preempted.map_or(0, |it| it.wait(self.time.elapsed()));
+    }
+
+    /// Puts a datagram into a socket, unless that is full. The protocol will see it as from socket `number`.
+    pub fn receive(
+        &mut self,
+        (socket, number): (usize, usize),
+        waiting: Waiting,
+        diagnostics: &mut Diagnostics,
+    ) {
+        let socket = &mut self.sockets[socket];
+        if socket.bytes >= self.keys.socket_kib << 10 {
+            diagnostics.socket_overflows += 1;
+            socket.dropped += 1;
+            return;
+        }
+        socket.bytes += waiting.datagram.len() + DATAGRAM_OVERHEAD;
+        socket.waiting.push_back((number, waiting));
+        self.has_input = true;
+    }
+
+    /// Pays for the start of a turn, and names the sockets that have datagrams.
+    pub fn begin_turn(&mut self, note: impl FnMut(usize)) {
+        (self.turn_began, self.has_input) = (self.time.at, false);
+        self.spend(TURN_US);
+        (0..self.sockets.len()).filter(|&it| self.sockets[it].bytes > 0).for_each(note);
+    }
+
+    pub fn read(&mut self, socket: usize) -> Read {
+        let PathSocket { waiting, bytes, dropped } = &mut self.sockets[socket];
+        let datagrams = Vec::from_iter(waiting.drain(..waiting.len().min(BATCH)));
+        *bytes -= datagrams.iter().map(|it| it.1.datagram.len() + DATAGRAM_OVERHEAD).sum::<usize>();
+        let read = Read { datagrams, dropped: std::mem::take(dropped), clock: self.clock };
+        self.spend(self.keys.read_us * read.datagrams.len() as f64);
+        read
+    }
+
+    pub fn send(&mut self, outbox: &Outbox) {
+        for (transmit, datagram) in outbox.iter() {
+            self.spend(self.keys.send_us);
+            let (at, socket, to) = (self.time.at, transmit.socket, transmit.to);
+            self.unsent.push_back(Outgoing { at, socket, to, datagram: datagram.to_vec() });
+        }
+    }
+
+    /// The next datagram whose cost has been paid by `now`.
+    pub fn poll_sent(&mut self, now: Nanos) -> Option<Outgoing> {
+        self.unsent.pop_front_if(|first| first.at <= now)
+    }
+
+    /// When [`poll_sent`](Self::poll_sent) has more.
+    pub fn next_sent_at(&self) -> Nanos {
+        self.unsent.front().map_or(NEVER, |first| first.at)
+    }
+
+    /// When its next step begins. Input may gather for `spare_time` from the start of the last turn.
+    pub fn next_step_at(&self, next: Next, spare_time: Nanos) -> Nanos {
+        let wanted = match next {
+            _ if self.turn != Turn::Begin => 0,
+            Next::AtOnce => 0,
+            Next::After(until) => self.clock.when(until),
+            Next::OnInput(timer) => {
+                let timer = timer.map_or(NEVER, |at| self.clock.when(at));
+                let spared = (self.turn_began + spare_time).min(timer.saturating_add(TIMER_SLACK));
+                let wanted = if self.has_input { 0 } else { timer };
+                wanted.max(spared).max(self.turn_began + SHORTEST_TURN)
+            }
+        };
+        wanted.max(self.time.at)
+    }
+}
+
+impl Read {
+    pub fn give(&self, take: impl FnOnce(Batch<'_, '_>)) {
+        let arrived = |it: &(usize, Waiting)| self.clock.read(it.1.arrived);
+        let mut datagrams =
+            self.datagrams.iter().map(|it| it.1.route.received(it.0, arrived(it), &it.1.datagram));
+        let ends = self.datagrams.first().zip(self.datagrams.last());
+        take(Batch {
+            datagrams: &mut datagrams,
+            arrived: ends.map(|(first, last)| [first, last].map(arrived)),
+            has_more: self.datagrams.len() == BATCH,
+            dropped: self.dropped,
+        });
+    }
+}
