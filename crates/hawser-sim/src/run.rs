@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use crate::priority::harm_by_others;
 use crate::recovery::excess_misses;
-use crate::report::Report;
+use crate::report::{Limit, Report};
 use crate::scenario::{DRIVER_TIMEOUT, Scenario};
 use crate::time::SECOND;
 use crate::world::{Diagnostics, Played, World};
@@ -44,26 +44,27 @@ pub fn run(scenario: &Scenario) -> Outcome {
         ));
     }
     let alarms = sum.diagnostics.blaming_alarms;
-    if let Some(most) = scenario.expect.blaming_alarms.filter(|&most| alarms > most) {
-        report.fail(format!("blaming_alarms is {alarms}, above {most}"));
+    if let Some(most) = scenario.expect.blaming_alarms {
+        let reason = format!("blaming_alarms is {alarms}, above {most}");
+        report.demand(None, ("blaming_alarms", alarms as f64, Limit::Most(most as f64)), reason);
     }
-    // The reruns cost time, and a run that has failed already does not need them.
-    if scenario.expect.recovers_fully
-        && report.pass
-        && let Some([with, without]) = excess_misses(scenario, &sum.verdict, |it| play(it).verdict)
-    {
-        report.fail(format!(
+    let replay = |scenario: &Scenario| play(scenario).verdict;
+    if scenario.expect.recovers_fully {
+        // The reruns cost time, and a run that has failed already does not need them.
+        let excess = report.pass.then(|| excess_misses(scenario, &sum.verdict, replay));
+        let [with, without] = excess.flatten().unwrap_or_default();
+        let reason = format!(
             "more was missed after healing than without the faults (on average {with:.1} against {without:.1})"
-        ));
+        );
+        report.demand(None, ("recovers_fully", with - without, Limit::Most(0.0)), reason);
     }
     for (table, also) in scenario.also_tables().enumerate() {
-        let harm = harm_by_others(scenario, table, &sum.verdict, |it| play(it).verdict);
-        if let Some([with, without]) = harm {
-            report.fail(format!(
-                "also.{}: the other streams cost it its share (outside faults, {with:.6} on time against {without:.6} alone)",
-                also.name
-            ));
-        }
+        let harm = harm_by_others(scenario, table, &sum.verdict, replay);
+        let [with, without] = harm.unwrap_or_default();
+        let reason = format!(
+            "the other streams cost it its share (outside faults, {with:.6} on time against {without:.6} alone)"
+        );
+        report.demand(Some(&also.name), ("as_if_alone", without - with, Limit::Most(0.0)), reason);
     }
     let sim_cpu_us_per_packet = sum.cpu_time.as_secs_f64() * 1e6 / report.sent.max(1) as f64;
     Outcome { report, diagnostics: sum.diagnostics, sim_cpu_us_per_packet }

@@ -1,115 +1,111 @@
 //! Plays whole folders of scenario files, so that a new file is tested from the start.
 //!
-//! Every file must pass, unless `known-failures.txt` lists it. Then it must fail as the list says.
+//! Each file is judged by the rule of [`hawser_testkit::seeds`], with the ceilings in
+//! `known-failures.txt`. `HAWSER_FILES=a,b` plays only the files whose names contain `a` or `b`.
+
+mod demands;
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::env;
+use std::path::Path;
 
-use hawser_sim::report::Report;
 use hawser_sim::scenario::Scenario;
+use hawser_testkit::seeds::{Run, judge, runs};
 use rayon::prelude::*;
 
 /// The folders that are played, from this crate's directory.
-const CONGESTION: &str = "../../scenarios/congestion";
-const CRANE: &str = "../../scenarios/crane";
-const FOUND: &str = "tests/found";
-const OPEN: &str = "tests/open";
-const REPORTED: &str = "tests/reported";
-const REPORTED_SEEDS: &str = "tests/reported/swarm";
+const FOLDERS: [&str; 6] = [
+    "../../scenarios/congestion",
+    "../../scenarios/crane",
+    "tests/found",
+    "tests/open",
+    "tests/reported",
+    "tests/reported/swarm",
+];
 
 #[test]
-fn links_that_carry_less_than_they_were_said_to() {
-    play(CONGESTION);
-}
+fn every_file_keeps_its_limits_or_its_ceilings() {
+    let wanted = env::var("HAWSER_FILES").unwrap_or_default();
+    let mut files = Vec::from_iter(files());
+    files.retain(|(name, _)| wanted.split(',').any(|part| name.contains(part)));
+    assert!(!files.is_empty(), "HAWSER_FILES matches no file");
+    // With the longest first, no core is idle until the end.
+    files.sort_by_cached_key(|(name, _)| std::cmp::Reverse(cpu_ms(name).unwrap_or(u64::MAX)));
 
-#[test]
-fn the_streams_of_a_crane_share_its_links() {
-    let report = &play(CRANE)["crane/three-streams.toml"];
-    assert!(report.also.values().map(|also| also.sent).eq([144_000; 2]), "{report}");
-}
-
-#[test]
-fn the_reported_bugs_stay_fixed() {
-    play(REPORTED);
-}
-
-#[test]
-fn the_reported_seeds_stay_fixed() {
-    play(REPORTED_SEEDS);
-}
-
-#[test]
-fn what_the_swarm_once_found_stays_fixed() {
-    play(FOUND);
-}
-
-#[test]
-fn the_open_bugs_still_show() {
-    play(OPEN);
+    let jobs = files.iter().flat_map(|(name, scenario)| {
+        runs([scenario.seed]).into_iter().map(move |run| (name, scenario, run))
+    });
+    let played = jobs
+        .par_bridge()
+        .map(|(name, scenario, run)| (name, run.play(|run| play(name, scenario, run))));
+    let mut runs = BTreeMap::<_, Vec<_>>::new();
+    for (name, run) in played.collect::<Vec<_>>() {
+        runs.entry(name).or_default().push(run);
+    }
+    let complaints = Vec::from_iter(runs.iter().flat_map(|(name, runs)| judge(name, runs)));
+    assert!(complaints.is_empty(), "{}", complaints.join("\n"));
 }
 
 #[test]
 fn every_known_failure_is_played() {
-    let played = [CONGESTION, CRANE, FOUND, OPEN, REPORTED, REPORTED_SEEDS].map(files);
-    for name in known_failures().keys() {
-        assert!(played.iter().any(|files| files.contains_key(*name)), "{name} is not played");
+    let files = files();
+    for KnownFailure { file, .. } in known_failures() {
+        assert!(files.contains_key(file), "{file} is not played");
     }
 }
 
-#[test]
-fn a_known_failure_must_fail_and_only_as_listed() {
-    let [late, wrong] = ["on_time is 0.5", "wrong bytes"].map(String::from);
-    assert!(complaint(&[], None).is_none());
-    assert!(complaint(&[], Some("on_time")).is_some());
-    let failures = [late, wrong];
-    assert!(complaint(&failures[..1], None).is_some());
-    assert!(complaint(&failures[..1], Some("on_time")).is_none());
-    assert!(complaint(&failures, Some("on_time")).is_some());
-    assert!(complaint(&failures, Some("on_time | bytes")).is_none());
-}
-
-/// Plays every file in `folder`, and panics with all that did not do as expected. Returns the
-/// reports of the files that could be played.
-fn play(folder: &str) -> BTreeMap<String, Report> {
-    let run = |file: &Path| Scenario::load(file).map(|scenario| hawser_sim::run(&scenario).report);
-    let results: Vec<_> =
-        files(folder).into_par_iter().map(|(name, file)| (name, run(&file))).collect();
-    let known = known_failures();
-    let complaints = results.iter().filter_map(|(name, result)| {
-        let failures = match result {
-            Ok(report) => report.failures.clone(),
-            Err(error) => vec![error.to_string()],
-        };
-        complaint(&failures, known.get(name.as_str()).copied()).map(|it| format!("{name} {it}"))
+fn play(name: &str, scenario: &Scenario, run: &mut Run) {
+    let report = hawser_sim::run(&Scenario { seed: run.seed, ..scenario.clone() }).report;
+    let mut known = Vec::from_iter(known_failures().filter(|known| known.file == name));
+    demands::state(run, &report, |key, figure| {
+        for KnownFailure { bug, ceiling, seeds, .. } in known.extract_if(.., |it| it.key == key) {
+            let bug = figure.known_bug(bug, ceiling);
+            if let Some(seeds) = seeds {
+                bug.on_at_most(seeds);
+            }
+        }
     });
-    let complaints: Vec<_> = complaints.collect();
-    assert!(complaints.is_empty(), "{}", complaints.join("\n"));
-    results.into_iter().filter_map(|(name, result)| Some((name, result.ok()?))).collect()
-}
-
-/// What is wrong with a run that had these `failures`. `known` is its entry in the list.
-fn complaint(failures: &[String], known: Option<&str>) -> Option<String> {
-    if failures.is_empty() {
-        return known.map(|_| "passes now; remove it from tests/known-failures.txt".into());
+    assert!(known.is_empty(), "it has no figure named {}", known[0].key);
+    if name == "crane/three-streams.toml" {
+        assert!(report.also.values().map(|also| also.sent).eq([144_000; 2]), "{report}");
     }
-    let is_known = |failure: &String| {
-        known.is_some_and(|list| list.split(" | ").any(|words| failure.contains(words)))
-    };
-    (!failures.iter().all(is_known)).then(|| format!("fails: {failures:?}"))
 }
 
-/// The files in `folder`, by the name that the list would give them.
-fn files(folder: &str) -> BTreeMap<String, PathBuf> {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join(folder);
-    let files = folder.read_dir().unwrap().map(|file| file.unwrap().path());
-    let name = |file: &Path| file.strip_prefix(folder.parent().unwrap()).unwrap().to_owned();
-    let files = files.filter(|file| file.is_file());
-    files.map(|file| (name(&file).display().to_string(), file)).collect()
+/// Each file's scenario, by its folder and name.
+fn files() -> BTreeMap<String, Scenario> {
+    let mut files = BTreeMap::new();
+    for folder in FOLDERS.map(|folder| Path::new(env!("CARGO_MANIFEST_DIR")).join(folder)) {
+        let entries = folder.read_dir().unwrap().map(|entry| entry.unwrap().path());
+        for file in entries.filter(|entry| entry.is_file()) {
+            let name = file.strip_prefix(folder.parent().unwrap()).unwrap().display().to_string();
+            files.insert(name, Scenario::load(&file).unwrap_or_else(|error| panic!("{error}")));
+        }
+    }
+    files
 }
 
-/// Each listed file, and the words that its failures contain.
-fn known_failures() -> BTreeMap<&'static str, &'static str> {
+/// How long one run of a file took when the baseline was recorded.
+fn cpu_ms(name: &str) -> Option<u64> {
+    let (_, name) = name.split_once('/')?;
+    let (_, rest) = include_str!("baseline.tsv").split_once(&format!("\n{name}\tcpu_ms\t"))?;
+    rest.split_whitespace().next()?.parse().ok()
+}
+
+/// A line of `known-failures.txt`, which describes its columns.
+struct KnownFailure {
+    bug: &'static str,
+    file: &'static str,
+    key: &'static str,
+    ceiling: f64,
+    seeds: Option<usize>,
+}
+
+fn known_failures() -> impl Iterator<Item = KnownFailure> {
     let lines = include_str!("known-failures.txt").lines();
-    let entries = lines.filter(|line| !line.is_empty() && !line.starts_with('#'));
-    entries.map(|line| line.split_once(": ").expect("a file, a colon and words")).collect()
+    lines.filter(|line| !line.is_empty() && !line.starts_with('#')).map(|line| {
+        let mut words = line.split_whitespace();
+        let [bug, file, key, ceiling] = [(); 4].map(|()| words.next().expect(line));
+        let seeds = words.next().map(|seeds| seeds.parse().expect(line));
+        KnownFailure { bug, file, key, ceiling: ceiling.parse().expect(line), seeds }
+    })
 }

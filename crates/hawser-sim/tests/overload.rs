@@ -3,11 +3,13 @@
 //! The threads here are three times slower than a real core, so that fewer cranes fill one. Each test
 //! first finds out how many that is, since it changes with the protocol.
 
+mod demands;
+
 use std::sync::LazyLock;
 
 use hawser_sim::Outcome;
 use hawser_sim::scenario::{End, Expect, Scenario, Shape};
-use rayon::prelude::*;
+use hawser_testkit::seeds::{Run, on_seeds};
 
 /// The most cranes that each end's thread carries whole.
 static CAPACITY: LazyLock<[usize; 2]> = LazyLock::new(|| {
@@ -36,10 +38,17 @@ fn port(end: End, count: usize, streams: &str, rest: &str) -> Scenario {
 
 const FADES: &str = "loss = 0.05, burst_packets = 20, burst_shape = 'fixed'";
 
-/// A run passes if it keeps the promises of safety, and reports every loss in time.
-fn play(scenario: &Scenario) -> Outcome {
-    let outcome = hawser_sim::run(scenario);
-    assert!(outcome.report.pass, "{outcome}");
+/// Demands only the promises of safety.
+fn play_safely(run: &Run, scenario: &Scenario) -> Outcome {
+    let outcome = hawser_sim::run(&Scenario { seed: run.seed, ..scenario.clone() });
+    assert_eq!(outcome.report.breaches, 0, "{outcome}");
+    outcome
+}
+
+/// Also demands what the scenario expects, and that every loss is reported in time.
+fn play(run: &mut Run, scenario: &Scenario) -> Outcome {
+    let outcome = play_safely(run, scenario);
+    demands::state(run, &outcome.report, |_, _| {});
     outcome
 }
 
@@ -54,9 +63,11 @@ fn capacity(end: End) -> usize {
     count
 }
 
-fn at_both_ends(test: impl Fn(End, usize) + Sync) {
+fn at_both_ends(test: impl Fn(&mut Run, End, usize) + Sync) {
     let capacity = *CAPACITY;
-    End::BOTH.into_par_iter().for_each(|end| test(end, capacity[end as usize]));
+    on_seeds([1], |run| {
+        End::BOTH.into_iter().for_each(|end| test(run, end, capacity[end as usize]))
+    });
 }
 
 fn alarms(outcome: &Outcome, words: &str) -> u64 {
@@ -66,15 +77,15 @@ fn alarms(outcome: &Outcome, words: &str) -> u64 {
 
 #[test]
 fn at_twice_its_capacity_a_thread_keeps_most_of_it_in_whole_connections() {
-    at_both_ends(|end, capacity| {
-        let [full, outcome] = [1, 2].map(|times| play(&port(end, times * capacity, "", "")));
+    at_both_ends(|run, end, capacity| {
+        let [full, outcome] = [1, 2].map(|times| play(run, &port(end, times * capacity, "", "")));
         let report = &outcome.report;
         let carried = report.on_time * report.streams as f64;
         // The aim is 85% at a real core's speed. Here one crane more or less is over 5% of either figure.
-        assert!(carried >= 0.75 * capacity as f64, "{end}, capacity {capacity}: {outcome}");
-        assert!(report.whole_streams as f64 >= 0.9 * carried, "{end}: {outcome}");
+        run.at_least("carried", carried / capacity as f64, 0.75);
+        run.at_least("whole", report.whole_streams as f64 / carried, 0.9);
         // With twice the messages, the same bytes on the wire give half the ratio.
-        assert!(report.sender_ratio <= 0.7 * full.report.sender_ratio, "{end}: {outcome}");
+        run.at_most("bytes", report.sender_ratio / full.report.sender_ratio, 0.7);
         assert!(alarms(&outcome, "this host is overloaded") >= capacity as u64, "{outcome}");
         assert_eq!(alarms(&outcome, "the peer is overloaded") > 0, end == End::Receiver);
     });
@@ -84,9 +95,9 @@ fn at_twice_its_capacity_a_thread_keeps_most_of_it_in_whole_connections() {
 fn every_cranes_commands_go_before_any_video() {
     let commands = "[[streams.also]]\nname = 'commands'\npriority = 'high'
         traffic = 'steady'\npps = 50\nbytes = 64\nexpect = { worst_stream_on_time = 0.999 }";
-    at_both_ends(|end, capacity| {
-        let outcome = play(&port(end, 2 * capacity, commands, ""));
-        assert!(outcome.report.whole_streams >= capacity as u64 / 2, "{end}: {outcome}");
+    at_both_ends(|run, end, capacity| {
+        let outcome = play(run, &port(end, 2 * capacity, commands, ""));
+        run.at_least("whole", outcome.report.whole_streams as f64, (capacity / 2) as f64);
     });
 }
 
@@ -94,12 +105,12 @@ fn every_cranes_commands_go_before_any_video() {
 fn a_few_long_messages_count_as_many_packets() {
     let commands = "[[streams.also]]\nname = 'commands'\npriority = 'high'
         traffic = 'steady'\npps = 50\nbytes = 64\nexpect = { worst_stream_on_time = 0.999 }";
-    at_both_ends(|end, capacity| {
+    at_both_ends(|run, end, capacity| {
         let mut scenario = port(end, 3 * capacity, commands, "");
         let traffic = &mut scenario.streams[0].traffic;
         (traffic.shape, traffic.pps, traffic.bytes) = (Shape::Steady, 60.0, 40_000);
-        let outcome = play(&scenario);
-        assert!(outcome.report.whole_streams >= capacity as u64 / 2, "{end}: {outcome}");
+        let outcome = play(run, &scenario);
+        run.at_least("whole", outcome.report.whole_streams as f64, (capacity / 2) as f64);
     });
 }
 
@@ -107,24 +118,24 @@ fn a_few_long_messages_count_as_many_packets() {
 fn uploads_are_paused_before_any_video() {
     let upload = "[[streams.also]]\nname = 'upload'\npriority = 'low'
         traffic = 'steady'\npps = 4000\nbytes = 300";
-    at_both_ends(|end, capacity| {
-        let outcome = play(&port(end, capacity * 2 / 3, upload, ""));
-        assert!(outcome.report.on_time >= 0.999, "{end}: {outcome}");
+    at_both_ends(|run, end, capacity| {
+        let outcome = play(run, &port(end, capacity * 2 / 3, upload, ""));
+        run.share("on_time", outcome.report.on_time, 0.999);
         assert!(alarms(&outcome, "this host is overloaded") > 0, "{end}: {outcome}");
     });
 }
 
 #[test]
 fn it_recovers_within_a_second() {
-    at_both_ends(|end, capacity| {
+    at_both_ends(|run, end, capacity| {
         let (staying, leaving) = (capacity * 85 / 100, capacity * 115 / 100);
         let others = format!(
             "[[streams]]\ncount = {leaving}\ntraffic = 'console'\npps = 2000\nbytes = 1200\nuntil_s = 2"
         );
         let mut scenario = port(end, staying, &others, "");
         scenario.expect.from_s = Some(3.0);
-        let outcome = play(&scenario);
-        assert!(outcome.report.on_time >= 0.999, "{end}: {outcome}");
+        let outcome = play(run, &scenario);
+        run.share("on_time", outcome.report.on_time, 0.999);
     });
 }
 
@@ -133,16 +144,18 @@ fn it_recovers_within_a_second() {
 #[test]
 fn a_sender_that_is_always_busy_recovers_too() {
     let (end, capacity) = (End::Sender, CAPACITY[End::Sender as usize]);
-    let (staying, leaving) = (capacity * 65 / 100, capacity * 135 / 100);
-    let others = format!(
-        "[[streams]]\ncount = {leaving}\ntraffic = 'console'\npps = 2000\nbytes = 1200\nuntil_s = 1"
-    );
-    let mut scenario = port(end, staying, &others, "batch_us = 100");
-    scenario.expect.from_s = Some(2.0);
-    let outcome = hawser_sim::run(&scenario);
-    assert!(outcome.diagnostics.thread_busy_ns > 3_400_000_000, "{end}: {outcome}");
-    assert!(alarms(&outcome, "this host is overloaded") > 0, "{end}: {outcome}");
-    assert!(outcome.report.breaches == 0 && outcome.report.on_time >= 0.999, "{end}: {outcome}");
+    on_seeds([1], |run| {
+        let (staying, leaving) = (capacity * 65 / 100, capacity * 135 / 100);
+        let others = format!(
+            "[[streams]]\ncount = {leaving}\ntraffic = 'console'\npps = 2000\nbytes = 1200\nuntil_s = 1"
+        );
+        let mut scenario = port(end, staying, &others, "batch_us = 100");
+        scenario.expect.from_s = Some(2.0);
+        let outcome = play_safely(run, &scenario);
+        assert!(outcome.diagnostics.thread_busy_ns > 3_400_000_000, "{end}: {outcome}");
+        assert!(alarms(&outcome, "this host is overloaded") > 0, "{end}: {outcome}");
+        run.share("on_time", outcome.report.on_time, 0.999);
+    });
 }
 
 #[test]
@@ -151,11 +164,11 @@ fn stalls_a_cut_and_a_flood_pause_nothing_on_a_thread_that_has_room() {
     let cut = "[[faults]]\ndo = 'cut'\npath = 'fibre'\nat_s = 1";
     let flood = "[[faults]]\ndo = 'garbage'\npath = 'microwave'\nat_s = 1\npps = 20000
         [[faults]]\ndo = 'garbage'\npath = 'microwave'\nhop = 'near'\nat_s = 1\npps = 20000";
-    at_both_ends(|end, capacity| {
+    at_both_ends(|run, end, capacity| {
         for trouble in [stalls, cut, flood] {
             let scenario = Scenario { seconds: 2.1, ..port(end, capacity * 85 / 100, "", trouble) };
-            let outcome = hawser_sim::run(&scenario);
-            assert_eq!(alarms(&outcome, "this host"), 0, "{end}, {trouble}: {outcome}");
+            let outcome = play_safely(run, &scenario);
+            run.at_most("alarms", alarms(&outcome, "this host") as f64, 0.0);
         }
     });
 }
@@ -165,98 +178,110 @@ const SMALL_SOCKETS: &str = "socket_kib = 70";
 
 #[test]
 fn bursts_that_overflow_small_sockets_pause_nothing_on_a_thread_that_has_room() {
-    let trouble = format!("{SMALL_SOCKETS}\npreempted = {{ for_ms = 2, every_ms = 20 }}");
     let capacity = CAPACITY[End::Receiver as usize];
-    let outcome = hawser_sim::run(&port(End::Receiver, capacity * 65 / 100, "", &trouble));
-    assert!(outcome.diagnostics.socket_overflows > 1_000, "{outcome}");
-    assert_eq!(alarms(&outcome, "this host"), 0, "{outcome}");
+    on_seeds([1], |run| {
+        let trouble = format!("{SMALL_SOCKETS}\npreempted = {{ for_ms = 2, every_ms = 20 }}");
+        let outcome = play_safely(run, &port(End::Receiver, capacity * 65 / 100, "", &trouble));
+        assert!(outcome.diagnostics.socket_overflows > 1_000, "{outcome}");
+        run.at_most("alarms", alarms(&outcome, "this host") as f64, 0.0);
+    });
 }
 
 #[test]
 fn a_receiver_with_small_sockets_recovers_too() {
     let capacity = CAPACITY[End::Receiver as usize];
-    let (staying, leaving) = (capacity * 65 / 100, capacity * 135 / 100);
-    let others = format!(
-        "[[streams]]\ncount = {leaving}\ntraffic = 'console'\npps = 2000\nbytes = 1200\nuntil_s = 2"
-    );
-    let mut scenario = port(End::Receiver, staying, &others, SMALL_SOCKETS);
-    scenario.expect.from_s = Some(3.0);
-    let outcome = hawser_sim::run(&scenario);
-    assert!(alarms(&outcome, "this host is overloaded") > 0, "{outcome}");
-    assert!(outcome.report.breaches == 0 && outcome.report.on_time >= 0.999, "{outcome}");
+    on_seeds([1], |run| {
+        let (staying, leaving) = (capacity * 65 / 100, capacity * 135 / 100);
+        let others = format!(
+            "[[streams]]\ncount = {leaving}\ntraffic = 'console'\npps = 2000\nbytes = 1200\nuntil_s = 2"
+        );
+        let mut scenario = port(End::Receiver, staying, &others, SMALL_SOCKETS);
+        scenario.expect.from_s = Some(3.0);
+        let outcome = play_safely(run, &scenario);
+        assert!(alarms(&outcome, "this host is overloaded") > 0, "{outcome}");
+        run.share("on_time", outcome.report.on_time, 0.999);
+    });
 }
 
 #[test]
 fn costly_cranes_that_claim_high_priority_get_no_neighbour_paused() {
-    for costly in [1, 3] {
-        let pps = 60_000 / costly;
-        let others = format!(
+    on_seeds([1], |run| {
+        for costly in [1, 3] {
+            let pps = 60_000 / costly;
+            let others = format!(
             "[[streams]]\ncount = {costly}\ntraffic = 'steady'\npps = 1\nbytes = 64\nuntil_s = 1
             [[streams.also]]\nname = 'costly'\npriority = 'high'
             traffic = 'steady'\npps = {pps}\nbytes = 64"
         );
-        let mut scenario = port(End::Receiver, 5, &others, "");
-        scenario.paths.iter_mut().for_each(|path| path.rate_mbit = 200.0);
-        let outcome = hawser_sim::run(&scenario);
-        assert!(outcome.report.on_time >= 0.999, "{costly}: {outcome}");
-        assert!(alarms(&outcome, "this host is overloaded") >= costly, "{costly}: {outcome}");
-    }
+            let mut scenario = port(End::Receiver, 5, &others, "");
+            scenario.paths.iter_mut().for_each(|path| path.rate_mbit = 200.0);
+            let outcome = play_safely(run, &scenario);
+            run.share("on_time", outcome.report.on_time, 0.999);
+            assert!(alarms(&outcome, "this host is overloaded") >= costly, "{costly}: {outcome}");
+        }
+    });
 }
 
 #[test]
 fn a_receiver_does_not_sleep_through_a_tight_deadline() {
-    let text = "about = 'A test.'\nseed = 1\nseconds = 2\ndeadline_ms = 9.2
+    on_seeds([1], |run| {
+        let text = "about = 'A test.'\nseed = 1\nseconds = 2\ndeadline_ms = 9.2
         [[streams]]\ncount = 1\ntraffic = 'steady'\npps = 3000\nbytes = 200
         [[paths]]\nname = 'fibre'\nrate_mbit = 45\nnear = { delay_ms = 2 }\nfar = { delay_ms = 6 }
         [expect]\nfrom_s = 0.5\non_time = 0.999
         [receiver_thread]";
-    play(&text.parse().unwrap_or_else(|error| panic!("{error}")));
+        play(run, &text.parse().unwrap_or_else(|error| panic!("{error}")));
+    });
 }
 
 #[test]
 fn a_receiver_that_loses_half_of_its_core_reports_losses_in_time() {
     let capacity = CAPACITY[End::Receiver as usize];
-    (1..=4).into_par_iter().for_each(|seed| {
+    on_seeds(1..=4, |run| {
         let scenario =
             port(End::Receiver, capacity, "", "preempted = { for_ms = 3, every_ms = 6 }");
-        play(&Scenario { seed, seconds: 2.1, ..scenario });
+        play(run, &Scenario { seconds: 2.1, ..scenario });
     });
 }
 
 #[test]
 fn the_last_stream_is_never_paused() {
-    let mut scenario = port(End::Sender, 1, "", "");
-    scenario.sender_thread.as_mut().unwrap().message_us = 1_000.0;
-    let outcome = hawser_sim::run(&scenario);
-    assert!(outcome.report.breaches == 0 && outcome.diagnostics.paused == 0, "{outcome}");
-    assert!(alarms(&outcome, "this host is overloaded") > 0, "{outcome}");
+    on_seeds([1], |run| {
+        let mut scenario = port(End::Sender, 1, "", "");
+        scenario.sender_thread.as_mut().unwrap().message_us = 1_000.0;
+        let outcome = play_safely(run, &scenario);
+        assert!(outcome.diagnostics.paused == 0, "{outcome}");
+        assert!(alarms(&outcome, "this host is overloaded") > 0, "{outcome}");
 
-    // Beside a second one, the count does show a pause.
-    scenario.streams[0].count = 2;
-    assert!(hawser_sim::run(&scenario).diagnostics.paused > 0);
+        // Beside a second one, the count does show a pause.
+        scenario.streams[0].count = 2;
+        assert!(play_safely(run, &scenario).diagnostics.paused > 0);
+    });
 }
 
 #[test]
 fn filler_after_a_cut_takes_only_the_time_that_a_thread_has() {
     let cut = "[[faults]]\ndo = 'cut'\npath = 'fibre'\nat_s = 1";
-    at_both_ends(|end, capacity| {
+    at_both_ends(|run, end, capacity| {
         let mut scenario = port(end, 4 * capacity, "", cut);
         let traffic = &mut scenario.streams[0].traffic;
         (traffic.shape, traffic.pps, traffic.bytes) = (Shape::Steady, 200.0, 64);
-        let outcome = play(&scenario);
-        assert_eq!(alarms(&outcome, "this host"), 0, "{end}: {outcome}");
-        assert!(outcome.report.on_time >= 0.997, "{end}: {outcome}");
+        let outcome = play(run, &scenario);
+        run.at_most("alarms", alarms(&outcome, "this host") as f64, 0.0);
+        run.share("on_time", outcome.report.on_time, 0.997);
     });
 }
 
 /// Filler is many times the packets of these streams, so even a thread that was mostly idle has no time for all of it.
 #[test]
 fn filler_does_not_swamp_a_thread_that_had_a_light_load() {
-    let cut = "[[faults]]\ndo = 'cut'\npath = 'fibre'\nat_s = 2";
-    let mut scenario = Scenario { seconds: 6.0, ..port(End::Receiver, 80, "", cut) };
-    let traffic = &mut scenario.streams[0].traffic;
-    (traffic.shape, traffic.pps, traffic.bytes) = (Shape::Steady, 50.0, 64);
-    let outcome = play(&scenario);
-    assert_eq!(alarms(&outcome, "this host"), 0, "{outcome}");
-    assert!(outcome.report.on_time >= 0.997, "{outcome}");
+    on_seeds([1], |run| {
+        let cut = "[[faults]]\ndo = 'cut'\npath = 'fibre'\nat_s = 2";
+        let mut scenario = Scenario { seconds: 6.0, ..port(End::Receiver, 80, "", cut) };
+        let traffic = &mut scenario.streams[0].traffic;
+        (traffic.shape, traffic.pps, traffic.bytes) = (Shape::Steady, 50.0, 64);
+        let outcome = play(run, &scenario);
+        run.at_most("alarms", alarms(&outcome, "this host") as f64, 0.0);
+        run.share("on_time", outcome.report.on_time, 0.997);
+    });
 }

@@ -1,6 +1,7 @@
 //! The protocol keeps its promises in virtual time, and the simulator can be trusted to say so.
 
 mod common;
+mod demands;
 
 use std::path::{Path, PathBuf};
 
@@ -8,6 +9,7 @@ use hawser_proto::Policy;
 use hawser_sim::report::Report;
 use hawser_sim::scenario::{Overrides, Scenario};
 use hawser_sim::swarm;
+use hawser_testkit::seeds::on_seeds;
 use rayon::prelude::*;
 
 fn in_crate(path: &str) -> PathBuf {
@@ -156,18 +158,30 @@ fn each_path_carries_its_share_of_the_rates() {
 #[test]
 fn ecn_marks_from_either_hop_stop_the_repairs_before_a_short_queue_overflows() {
     for hop in ["near", "far"] {
-        let overflowed = |marks: &str| {
-            let text = format!(
-                "about = ''\nseed = 1\nseconds = 10\ndeadline_ms = 100\nexpect = {{}}
+        on_seeds([1], |run| {
+            let seed = run.seed;
+            let mut overflowed = |marks: &str| {
+                let text = format!(
+                "about = ''\nseed = {seed}\nseconds = 10\ndeadline_ms = 100\nexpect = {{}}
                 streams = [{{ count = 4, traffic = 'steady', pps = 1000, bytes = 1200 }}]
                 faults = [{{ do = 'degrade', path = 'a', hop = '{hop}', at_s = 0, set.rate_mbit = 16 }}]
                 [[paths]]\nname = 'a'\nrate_mbit = 40\nqueue_ms = 8\n{marks}
                 near = {{ delay_ms = 5 }}\nfar = {{ delay_ms = 5, loss = 0.05, burst_ms = 20 }}"
             );
-            assert_passes(&text.parse().unwrap()).paths[0].overflowed
-        };
-        let (with, without) = (overflowed("mark_ms = 4"), overflowed(""));
-        assert!(with * 2 < without, "{hop}: {with} datagrams dropped, and {without} with no marks");
+                let report = hawser_sim::run(&text.parse().unwrap()).report;
+                demands::state(run, &report, |key, figure| {
+                    if (hop, key) == ("near", "loss_overdue") {
+                        figure.known_bug("S8", 34.0).on_at_most(7);
+                    }
+                });
+                report.paths[0].overflowed
+            };
+            let (with, without) = (overflowed("mark_ms = 4"), overflowed(""));
+            assert!(
+                with * 2 < without,
+                "{hop}: {with} datagrams dropped, and {without} with no marks"
+            );
+        });
     }
 }
 

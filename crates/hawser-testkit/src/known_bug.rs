@@ -1,11 +1,13 @@
 //! Expected failures: a test that shows an open bug runs with all the others.
 
+use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 /// Runs `test`, which asserts the right behaviour and fails because `bug` is still open.
 ///
 /// The failure's message must contain `words`, so that another failure is not taken for the bug.
-/// Whoever fixes the bug removes this call, and the bug's line in the README's known issues.
+/// Whoever fixes the bug removes this call. If the bug spoils a figure, or shows on some seeds only,
+/// give it a [ceiling](crate::seeds::Figure::known_bug) instead.
 ///
 /// # Panics
 ///
@@ -13,11 +15,15 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 #[track_caller]
 pub fn known_bug(bug: &str, words: &str, test: impl FnOnce()) {
     let Err(failure) = catch_unwind(AssertUnwindSafe(test)) else {
-        panic!("the test of {bug} passes now; remove `known_bug` and the README's known issue");
+        panic!("the test of {bug} passes now; remove `known_bug` and the entry in docs/limits.md");
     };
-    let formatted = failure.downcast_ref::<String>().map(String::as_str);
-    let message = formatted.or(failure.downcast_ref::<&str>().copied()).unwrap_or_default();
+    let message = message(&*failure);
     assert!(message.contains(words), "the test of {bug} fails for another reason: {message}");
+}
+
+pub(crate) fn message(panic: &(dyn Any + Send)) -> &str {
+    let formatted = panic.downcast_ref::<String>().map(String::as_str);
+    formatted.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default()
 }
 
 #[cfg(test)]

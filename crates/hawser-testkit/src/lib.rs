@@ -6,12 +6,14 @@
 //!
 //! `journal/test-isolation.md` has the failure that led to this.
 //!
-//! Any test, also one in virtual time, is marked as an expected failure with [`known_bug()`].
+//! A test in virtual time is judged over several [`seeds`]. One that no seed changes is marked as an
+//! expected failure with [`known_bug()`].
 
 mod author;
 mod known_bug;
 mod namespace;
 mod ports;
+pub mod seeds;
 pub mod vectors;
 
 use std::io::Write;

@@ -32,8 +32,8 @@ fn expected_to_fail() -> BTreeSet<String> {
     let mut bugs = BTreeSet::new();
     let sources = ["bindings", "crates", "tests"].map(|it| files(&Path::new(ROOT).join(it)));
     for file in sources.as_slice().concat() {
-        let name = file.to_str().unwrap();
-        if name.ends_with(".rs") && !name.ends_with("known_bug.rs") && !name.ends_with(file!()) {
+        let name = file.strip_prefix(ROOT).unwrap().to_str().unwrap();
+        if name.ends_with(".rs") && !name.contains("crates/hawser-testkit/") {
             let text = read(&file);
             let calls = text.split("known_bug(").skip(1);
             bugs.extend(calls.flat_map(|call| ids(call.split(',').next().unwrap())));
@@ -41,8 +41,7 @@ fn expected_to_fail() -> BTreeSet<String> {
     }
     let list = read("crates/hawser-sim/tests/known-failures.txt");
     for line in list.lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
-        let name = line.split(':').next().unwrap().rsplit('/').next().unwrap().to_uppercase();
-        bugs.insert(ids(&name).next().unwrap_or_else(|| panic!("{line} names no bug")));
+        bugs.extend(words(line).next());
     }
     bugs
 }

@@ -58,10 +58,17 @@ pub enum Offence {
 }
 
 impl Offence {
+    /// Those that are no breach of safety, with their names in a report.
+    pub(crate) const LAPSES: [(Self, &str); 3] = [
+        (Self::NeedlessHandover, "needless_handover"),
+        (Self::LossOverdue, "loss_overdue"),
+        (Self::BlackoutUnreported, "blackout_unreported"),
+    ];
+
     /// Whether it breaches a safety promise, which holds however slow the machine. The others are
     /// lapses: they fail a run too, but a starved process cannot help them.
     pub fn is_breach(self) -> bool {
-        !matches!(self, Self::NeedlessHandover | Self::LossOverdue | Self::BlackoutUnreported)
+        Self::LAPSES.iter().all(|&(lapse, _)| lapse != self)
     }
 }
 

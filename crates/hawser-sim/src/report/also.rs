@@ -58,8 +58,8 @@ impl Report {
         for (also, verdict) in scenario.also_tables().zip(&verdict.also) {
             let (figures, expect) = (AlsoReport::new(verdict), also.expect);
             let healed_on_time = verdict.on_time_since(scenario, scenario.also_recovered_at(also));
-            let prefix = format!("also.{}: ", also.name);
-            self.check_offences(&prefix, verdict);
+            let name = Some(also.name.as_str());
+            self.check_offences(name, verdict);
             let shares = [
                 ("on_time", figures.on_time, expect.on_time),
                 ("worst_stream_on_time", figures.worst_stream_on_time, expect.worst_stream_on_time),
@@ -71,7 +71,7 @@ impl Report {
                 ("heal_ms", as_millis(verdict.heal), expect.heal_ms),
                 ("stall_ms", as_millis(verdict.stall), expect.stall_ms),
             ];
-            self.check_limits(&prefix, &shares, &times);
+            self.check_limits(name, &shares, &times);
         }
     }
 

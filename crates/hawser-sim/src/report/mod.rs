@@ -2,6 +2,7 @@
 
 mod also;
 mod chart;
+mod demand;
 mod page;
 mod promise;
 mod text;
@@ -12,6 +13,7 @@ use std::fmt;
 use serde::Serialize;
 
 pub use self::also::AlsoReport;
+pub use self::demand::{Demand, Limit};
 pub use self::page::Page;
 pub use self::promise::{Promise, PromiseStatus};
 use crate::checker::{Offence, Verdict};
@@ -31,6 +33,9 @@ pub struct Report {
     pub pass: bool,
     /// Each reason why not.
     pub failures: Vec<String>,
+    /// What was demanded beside safety, so that tests can judge several runs together.
+    #[serde(skip)]
+    pub demands: Vec<Demand>,
     /// The scenario's own line.
     pub about: String,
     /// The seed that was played.
@@ -176,6 +181,7 @@ impl Report {
         let mut report = Self {
             pass: true,
             failures: Vec::new(),
+            demands: Vec::new(),
             about: scenario.about.clone(),
             seed: scenario.seed,
             seconds: scenario.seconds,
@@ -222,19 +228,25 @@ impl Report {
         self.failures.push(reason);
     }
 
-    fn check_offences(&mut self, prefix: &str, verdict: &Verdict) {
-        for (offence, count) in &verdict.offences {
+    fn check_offences(&mut self, also: Option<&str>, verdict: &Verdict) {
+        let mut counts = BTreeMap::from(Offence::LAPSES.map(|(lapse, _)| (lapse, 0)));
+        counts.extend(&verdict.offences);
+        for (offence, &count) in &counts {
             let example = verdict.examples.iter().find(|example| example.offence == *offence);
             let first = example.map_or(String::new(), |example| {
                 let at = as_seconds(example.at);
                 format!("; stream {} at {at:.4} s: {}", example.stream, example.detail)
             });
-            self.fail(format!("{prefix}{offence} ({count} in all{first})"));
+            let reason = format!("{offence} ({count} in all{first})");
+            match Offence::LAPSES.iter().find(|(lapse, _)| lapse == offence) {
+                Some((_, key)) => self.demand(also, (key, count as f64, Limit::Most(0.0)), reason),
+                None => self.fail_in(also, reason),
+            }
         }
     }
 
     fn check_promises(&mut self, verdict: &Verdict) {
-        self.check_offences("", verdict);
+        self.check_offences(None, verdict);
         let sent: u64 = verdict.parts().map(|part| part.sent).sum();
         if self.late_reported as f64 > MOST_LATE * sent as f64 {
             self.fail(format!("{} were handed over late: over 1 in 100,000", self.late_reported));
@@ -265,25 +277,27 @@ impl Report {
             ("heal_ms", self.heal_ms, expect.heal_ms),
             ("stall_ms", self.stall_ms, expect.stall_ms),
         ];
-        self.check_limits("", &lower_limits, &upper_limits);
+        self.check_limits(None, &lower_limits, &upper_limits);
     }
 
-    fn check_limits(&mut self, prefix: &str, lower: &[Limit], upper: &[Limit]) {
+    fn check_limits(&mut self, also: Option<&str>, lower: &[Expected], upper: &[Expected]) {
         for &(key, value, least) in lower {
-            if let Some(least) = least.filter(|&least| value < least) {
-                self.fail(format!("{prefix}{key} is {value:.6}, below {least}"));
+            if let Some(least) = least {
+                let reason = format!("{key} is {value:.6}, below {least}");
+                self.demand(also, (key, value, Limit::Least(least)), reason);
             }
         }
         for &(key, value, most) in upper {
-            if let Some(most) = most.filter(|&most| value > most) {
-                self.fail(format!("{prefix}{key} is {value:.3}, above {most}"));
+            if let Some(most) = most {
+                let reason = format!("{key} is {value:.3}, above {most}");
+                self.demand(also, (key, value, Limit::Most(most)), reason);
             }
         }
     }
 }
 
 /// A key of `expect`, the run's figure, and the limit if the scenario gives one.
-type Limit = (&'static str, f64, Option<f64>);
+type Expected = (&'static str, f64, Option<f64>);
 
 /// The full rate is that of the same traffic when it is given no target.
 fn rate_share(scenario: &Scenario, verdict: &Verdict) -> f64 {

@@ -1,0 +1,21 @@
+# D13. Near its capacity, a thread that stalls pauses too much or too little
+
+Status: open
+
+**How it shows.** These tests of `hawser-sim/tests/stalls.rs` passed on their own seeds. [On others](../../decisions/seeds.md), a4f87b33 breaks their limits. No run broke safety.
+
+| case | limit | seeds that break it | worst |
+| --- | --- | --- | --- |
+| a receiver that is all but full, and stalls for 30 ms in 450 | pauses nothing | **18 of 20** | 31 alarms |
+| a receiver with 16 cranes that stalls for 45 ms in 200, and misses 12% | an alarm within 2 s | 8 of 24 | none |
+| the same with 17 cranes | an alarm within 2 s | 1 of 24 | none |
+| the same, after 2 s | 96% of the commands | 6 of 20 | 87.3% |
+| an overloaded receiver that also stalls | 1.5 times the alarms | 2 of 20 | 1.58 |
+| a sender that is just full, and stalls for 95 ms in 700 | 81% on time | 8 of 20 | 75.5% |
+| an overloaded sender with those stalls | 0.05% of the messages reported late | 2 of 20 | 0.17% |
+| video of high priority at the start of a sender's overload | 99.9% on time | 10 of 20 | 99.63% |
+| a stream beside one that takes all of the connection's time | no loss reported late | 3 of 20 | 4 |
+
+**Cause.** Not looked for. In the first row the test's own seed was the exception, so that behaviour was never really there.
+
+**Tests.** Each has a ceiling for D13 in `stalls.rs`, but for the third row, which the rule allows.

@@ -1,0 +1,24 @@
+# K14. Some scheduler fixes hold on most seeds, but not on all
+
+Status: open
+
+**How it shows.** Each of these files passes on its own seed. [On other seeds](../../decisions/seeds.md), a4f87b33 breaks its limit. No run broke safety.
+
+| file | figure | limit | seeds that break it | worst |
+| --- | --- | --- | --- | --- |
+| `reported/light-streams-beside-a-high-priority` | on time | 100% | 11 of 66 | 0% |
+| `reported/video-beside-three-bursty-transfers` | on time | 100% | 18 of 66 | 99.13% |
+| `reported/light-streams-beside-frames-that-just-fit` | on time | 100% | 6 of 66 | 99.97% |
+| `reported/transfers-with-different-deadlines` | the later transfer on time | 99.9% | 6 of 66 | 98.6% |
+| `reported/transfer-with-repairs-beside-a-flood` | on time | 99.9% | 3 of 66 | 99.25% |
+| `reported/transfer-falls-silent` | on time | 99.97% | 1 of 66 | 99.91% |
+| `reported/narrow-path-at-a-nearly-full-thread` | on time | 99.9% | 1 of 32 | 98.75% |
+| `found/last-path-keeps-its-repairs` | on time | 99.99% | 7 of 59 | 99.96% |
+| `found/S17-the-same-at-normal-priority` | further misses after healing | none | 2 of 8 | 95 |
+| `congestion/tight-radios` | wire ratio | 2.3 | 1 of 8 | 2.301 |
+
+The first file counts only four messages of a stream that sends one a second. They wait behind bursts of high priority that come three times a second, so probably the seed's phase decides all four at once.
+
+**Cause.** Not looked for. Most files have several streams that share paths with little room.
+
+**Tests.** Each file has a ceiling in `known-failures.txt`. `HAWSER_SEEDS=64 HAWSER_FILES=NAME scripts/test --test folders -- --nocapture` prints each seed's figure, and `hawser sim FILE --seed N` replays one.

@@ -1,0 +1,10 @@
+# X8. In heavy loss, a stream may briefly use a lying relay again
+
+Status: open
+
+**How it shows.** Every path loses 10% in fades of 20 ms, and one relay of a pool of two lies. From a second later, the stream should send it nothing for 20 s.
+On 2 of 17 [seeds](../../decisions/seeds.md), in one of eight cases each, the liar got 423 and 481 datagrams. It dropped all data in one, and sent false equations in the other. No wrong byte was delivered.
+
+**Cause.** Not looked for. The test does not tell a return to the liar from a late departure.
+
+**Test.** `liars::a_stream_leaves_a_liar_for_an_honest_relay_of_the_same_pool` has a ceiling. Seed 8811 shows it, so play `HAWSER_SEEDS=12`.

@@ -1,0 +1,60 @@
+# Tests that do not depend on one seed
+
+[The manual](../../docs/testing.md#seeds) has the rule, and `hawser-testkit/src/seeds.rs` its code. Unless said otherwise, the figures here are of a4f87b33.
+
+## The problem
+
+Each scenario file and each test of a thread was played on one seed. On seeds 8801 and 8802, ten of the 253 passing files failed, and one missed 3.7% where 0.1% is allowed. Four of the 56 tests of `stalls.rs` failed on one other seed.
+So a change that only shifts the random numbers broke several tests, and nobody could tell that from a regression. An expected failure could get worse without end, and broke the tests when it passed by luck.
+
+## What was measured
+
+The common seeds, 8801 to 8807, were fixed before any further run. They begin with the two on which files were known to fail.
+All 288 files were played on the eight seeds, and the 253 that take under 4 s on up to 67: 15,000 runs. `stalls.rs` and `idle_peers.rs` were played on 20 seeds. **No run broke safety.**
+
+The failures were of three kinds.
+
+- **Noise around a good mean.** `busy-host`, `jitter-spells`, `slow-catch-up`, `shared-radios` and others miss by a hair on one seed in eight. The mean of eight keeps the limit.
+- **A fix that holds mainly on its own seed.** These are open bugs now: [K14](../bugs/open/K14-fixes-that-hold-on-most-seeds.md), [D13](../bugs/open/D13-overload-rules-depend-on-the-seed.md), [X8](../bugs/open/X8-stream-returns-to-a-liar.md), and the table below.
+- **Rare events.** Five files broke a limit that is no share on exactly one seed of 66. Each was another file, so more such files must be unseen.
+
+| bug | file or test | figure | limit | seeds that break it | worst |
+| --- | --- | --- | --- | --- | --- |
+| S7 | `S7-video-is-paced-at-the-links-rate` | on time | 99.9% | 38 of 66 | 82.3% |
+| S7 | `S7-long-messages-under-copies` | stall | 500 ms | 11 of 66 | 3,289 ms |
+| S7 | `S7-limit-that-is-not-filled` | further misses after healing | none | 5 of 66 | 23 |
+| S8 | `S8-first-queue-seed-401358191` | losses reported late | none | 8 of 66 | 135 |
+| S8 | `ecn_marks_from_either_hop…`, the near hop | losses reported late | none | 25 of 64 | 30 |
+| S11 | `S11-only-copy` | further misses after healing | none | 4 of 66 | 19 |
+| S15 | `S15-upload-with-no-rate-on-a-short-queue` | on time | 99.9% | 40 of 67 | 99.07% |
+| K10 | `k10-fades-of-20-ms` | on time | 99.9% | 1 of 8 | 99.87% |
+| K13 | `k13-longer-loss-under-a-budget` | on time | 99.9% | 38 of 66 | 99.15% |
+
+## The options
+
+**Every limit on every seed.** 19 passing files then fail on the eight seeds, five of them congestion files that miss by a hair. It is eight times as sensitive to a shift as one seed is.
+
+**Shares by their mean, and every other limit on every seed.** This was built first, on the wrong guess that stalls and late reports are either absent or frequent.
+The five rare events say otherwise. By the Good-Turing estimate, a new seed shows one more with a chance of 5 in 66. So eight shifted seeds would break a test about every second time.
+
+**Any one seed may break a limit.** That is less strict than before: a file from the swarm often shows its bug on its own seed alone.
+
+**Chosen: shares by their mean, and other limits on the own seeds and all but one of the common ones.** For these limits, whatever failed before still fails, and so does what shows on two other seeds. The one exception is printed.
+A rare event can still strike a test's own seed after a shift. It is then a real lapse, and `HAWSER_SEEDS=64` on both commits tells whether the change made it more frequent.
+
+The worst seed may miss three times as much. The mean alone would allow eight times. The factor applies to the odds of a miss, since three times the misses is no limit for a share under two thirds.
+
+**An expected failure that passes on all eight seeds** fails the test, but only if the bug shows on most seeds. `S19-pause-begins-in-congestion` shows on one seed in 22, so it would be called fixed after most shifts. Such a bug has a most number of seeds, and prints a note.
+
+## The ceilings
+
+A figure got a ceiling if it fails on the eight seeds, or if eight seeds drawn from all its runs fail in over 3 cases of 100. So some files have one although they pass today. Each has broken its limit on a real seed.
+For those, the ceiling is looser than the old test on its one seed. `scripts/compare-scenarios` still holds them to the spread of a4f87b33.
+
+A share's ceiling is 3.5 standard errors beyond its mean, or what lets the worst seed seen pass with two standard deviations to spare. Another figure's is 3.5 standard deviations beyond its mean, or a little beyond the worst seen.
+The most number of seeds is passed by chance in about 1 case of 500. A few were then set tighter. Where an old test had a bound of its own, that is the ceiling. A ceiling of zero means that the figure already reaches its worst.
+
+## The cost
+
+The folders take 11 core-minutes for each seed, and `stalls.rs` 5. All runs of the folders go into one queue, longest first by the recorded times.
+A profile showed no cheap gain: `memmove` has 8%, and no other function has 3%.
