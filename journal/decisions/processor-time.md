@@ -4,7 +4,7 @@
 never ran there. Its worst bug, a livelock of the fair queue, needed a nearly full thread, and no test had one.
 
 ## The design
-A scenario can put several connections on one thread, and give each kind of work a cost ([the keys](../../docs/scenarios.md#processor-time)).
+A scenario can put several connections on one thread, and give each kind of work a cost ([the keys](../../scenarios/README.md#processor-time)).
 The thread drives the same `Endpoint` as a worker of the services.
 
 | option | why not, or why |

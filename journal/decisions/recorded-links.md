@@ -20,7 +20,7 @@ Runs without a `radio` did not change: `promises/fibre-cut` and `faults/hostile`
 ## The model against the review
 
 Missed, in %, with the sender of 0.1.0: `hawser sim FILE`, with and without `--policy copies`. The files of `recorded/`
-are not in this repository, because of the recordings' licences; [`docs/scenarios.md`](../../docs/scenarios.md) names the sources.
+are not in this repository, because of the recordings' licences; [`docs/testing.md`](../../docs/testing.md) names the sources.
 
 | file | copies: review | here | default: review | here |
 | --- | --- | --- | --- | --- |

@@ -5,7 +5,7 @@ The first part is the swarm of 0.1. [The stricter swarm](#the-stricter-swarm) fo
 ## The problem
 The first protocol passed fifteen of the sixteen scenarios in `promises/` and `faults/` at its first try. They
 all use the same three paths, and mostly one fault at a time, so that said little about the rest.
-`hawser sim --swarm` draws everything else ([`docs/scenarios.md`](../../docs/scenarios.md)). A run costs about
+`hawser sim --swarm` draws everything else ([`docs/testing.md`](../../docs/testing.md)). A run costs about
 14 ms of processor, so 100,000 take under two minutes on 20 free cores.
 
 ## What it found in the protocol
@@ -109,7 +109,7 @@ off: 48 to 72 MiB, and 14 to 23.
 ## The problem
 A review of 0.1 found ways to stop a stream that a million runs had passed over. The swarm demanded the 500 ms resumption only when
 no path had a fault, and only half on time after healing. It had one stream, no rival, no wrong MTU and no queue over 50 ms. A 3 s
-outage after a restart scored 100%. [`docs/scenarios.md`](../../docs/scenarios.md) has the present draws and demands.
+outage after a restart scored 100%. [`docs/testing.md`](../../docs/testing.md) has the present draws and demands.
 
 ## "Whenever any path works"
 | option | why not, or why |

@@ -9,7 +9,7 @@ At most 0.001% missed, and a cut cost 0.001 to 0.002%. No liar has been measured
 
 **Cause.** Not explained. The host stalled during those runs, which may explain the misses, but hardly the higher wire ratios of two files.
 
-**Lead.** Run the seven files on a quiet machine, and trace the misses as `docs/lab.md` says.
+**Lead.** Run the seven files on a quiet machine, and trace the misses as `docs/testing.md` says.
 
 No test shows the seven files' failures, which need real time on a quiet machine.
 

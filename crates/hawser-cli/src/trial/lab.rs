@@ -186,7 +186,7 @@ struct Options {
     /// Give each endpoint a monotonic clock of its own, in a time namespace
     // On, a run shows any code that compares the clocks of two hosts. It has no gain to measure. It
     // is off by default, because it needs Linux 6.2, and root or user namespaces. Turn it on after
-    // a change to the clock bound. No journal entry is about it; see docs/lab.md.
+    // a change to the clock bound. No journal entry is about it; see docs/testing.md.
     #[arg(long)]
     own_clocks: bool,
     /// Give an endpoint a thread for each so many messages a second of its streams, and a relay

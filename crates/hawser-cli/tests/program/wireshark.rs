@@ -11,7 +11,7 @@ use crate::lab_network::{LONG_DEADLINE, LabNetwork, readme};
 use crate::namespace::rerun_in_namespaces;
 
 const DISSECTOR: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/wireshark/hawser.lua");
-const GUIDE: &str = include_str!("../../../../docs/wireshark.md");
+const GUIDE: &str = include_str!("../../../../docs/testing.md");
 const CODING: &str = include_str!("../../../../docs/coding-vectors.txt");
 
 /// A line for each frame of the fixture's capture, of these fields.
@@ -157,7 +157,8 @@ fn the_specifications_datagrams_read_as_it_says() {
     }
     assert!(shown[3].starts_with("40000000\t5000000000\t3\t1400\t33000\t3\t"), "{}", shown[3]);
 
-    let filters = GUIDE.lines().filter_map(|line| line.strip_prefix("| `")?.split_once('`'));
+    let (_, section) = GUIDE.split_once("## Wireshark").unwrap();
+    let filters = section.lines().filter_map(|line| line.strip_prefix("| `")?.split_once('`'));
     let any = Vec::from_iter(filters.map(|(filter, _)| format!("({filter})"))).join(" || ");
     let found = dissect(&datagrams, &["-Y", &any], &["frame.number"]);
     assert_eq!(found.join(" "), "1 7 12 13 14 15 16 17 18 19 20 21 22");

@@ -9,7 +9,7 @@
 //! have their sending application at the crane's host, and their checker at the centre's.
 //!
 //! Each host plays its share and writes a [`Record`], and the records add up to a [`Summary`]. A
-//! lab on one machine is one host with every role. `docs/lab.md` says how to run both kinds.
+//! lab on one machine is one host with every role. `docs/testing.md` says how to run both kinds.
 
 mod cluster;
 mod config_files;

@@ -25,7 +25,7 @@ use crate::traffic::Traffic;
 /// A run fails if more than this share of its messages is handed over late, even if reported.
 const MOST_LATE: f64 = 1e-5;
 
-/// The outcome of a run. `docs/scenarios.md` describes the keys. Offences, late hand-overs and
+/// The outcome of a run. `scenarios/README.md` describes the keys. Offences, late hand-overs and
 /// wire ratios count all streams. The other figures count only main streams.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Report {

@@ -1,6 +1,6 @@
 //! The scenario file: what the consoles send, what the network does to it and what breaks when.
 //!
-//! `scenarios/README.md` defines the format, and `docs/scenarios.md` our additions to it.
+//! `scenarios/README.md` defines the format.
 
 mod check;
 mod fault;
