@@ -1,0 +1,1 @@
+"""The cases: each module plays some faults, and judges the record."""

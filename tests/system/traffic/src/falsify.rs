@@ -1,0 +1,179 @@
+//! Shows that the checker can fail: the true record of `self-test` is falsified, and each lie must be caught.
+
+use crate::judge::{Finding, Judge, Verdict};
+use crate::plan::{Case, Node};
+use crate::record::*;
+use crate::sys::MS;
+
+/// The sinks of crane 1's ordered video and its unordered camera, and of crane 2's video.
+const VIDEO: usize = 0;
+const OTHER_VIDEO: usize = 1;
+const CAMERA: usize = 2;
+
+/// A sink's frames, and the place of the first one of a kind after a time.
+fn find(record: &mut Record, sink: usize, kind: u8, ms: u64) -> (&mut Vec<Frame>, usize) {
+    let (from, frames) = (record.start + ms * MS, &mut record.sinks[sink].frames);
+    let place = frames
+        .iter()
+        .position(|frame| frame.kind == kind && frame.at > from)
+        .expect("the true record has such a frame");
+    (frames, place)
+}
+
+fn frame(record: &mut Record, sink: usize, kind: u8, ms: u64) -> &mut Frame {
+    let (frames, place) = find(record, sink, kind, ms);
+    &mut frames[place]
+}
+
+fn next_message(frames: &[Frame], place: usize) -> usize {
+    (place + 1..).find(|next| frames[*next].kind == MESSAGE).unwrap()
+}
+
+fn remove(record: &mut Record, sink: usize, kind: u8, ms: u64) {
+    let (frames, place) = find(record, sink, kind, ms);
+    frames.remove(place);
+}
+
+/// Turns the video's messages of a time into numbered losses.
+fn lose(record: &mut Record, from: u64, until: u64) {
+    let span = record.start + from * MS..record.start + until * MS;
+    for frame in record.sinks[VIDEO]
+        .frames
+        .iter_mut()
+        .filter(|frame| frame.kind == MESSAGE && span.contains(&frame.at))
+    {
+        (frame.kind, frame.value) = (LOST, 1);
+    }
+}
+
+fn centre(record: &mut Record) -> &mut Life {
+    record.lives.iter_mut().find(|life| life.node == Node::Centre(0)).unwrap()
+}
+
+type Lie = (&'static str, u32, fn(&mut Record));
+
+const LIES: [Lie; 23] = [
+    ("a changed byte", 1, |record| frame(record, VIDEO, MESSAGE, 1000).hash ^= 1),
+    ("a repeated message", 1, |record| {
+        let (frames, place) = find(record, CAMERA, MESSAGE, 1000);
+        frames.insert(place + 50, frames[place]);
+    }),
+    ("two messages swapped", 1, |record| {
+        let (frames, place) = find(record, VIDEO, MESSAGE, 1000);
+        let next = next_message(frames, place);
+        frames.swap(place, next);
+    }),
+    ("another crane's message", 1, |record| {
+        let other = *frame(record, OTHER_VIDEO, MESSAGE, 1000);
+        let own = frame(record, VIDEO, MESSAGE, 1000);
+        (own.source, own.index, own.hash) = (other.source, other.index, other.hash);
+    }),
+    ("a message 0.1 ms late, with no report", 2, |record| {
+        record.sinks[VIDEO].frames.retain(|frame| frame.kind != LATE);
+        let Frame { source, index, .. } = *frame(record, VIDEO, MESSAGE, 1000);
+        frame(record, VIDEO, MESSAGE, 1000).at =
+            record.sources[source as usize].sends[index as usize].after + 60 * MS + MS / 10;
+    }),
+    ("the last messages vanish", 2, |record| {
+        let frames = &mut record.sinks[VIDEO].frames;
+        frames.truncate(frames.iter().rposition(|frame| frame.kind == MESSAGE).unwrap());
+    }),
+    ("0.3% are lost during a cut", 3, |record| lose(record, 1000, 1013)),
+    ("an old epoch's message after the new epoch", 5, |record| {
+        let old = *frame(record, VIDEO, MESSAGE, 2000);
+        let (frames, place) = find(record, VIDEO, MESSAGE, 4000);
+        frames.insert(place, old);
+    }),
+    ("an epoch that is used again", 5, |record| {
+        let (old, new) =
+            (frame(record, VIDEO, MESSAGE, 0).epoch, frame(record, VIDEO, MESSAGE, 4000).epoch);
+        record.sinks[VIDEO]
+            .frames
+            .iter_mut()
+            .filter(|frame| frame.epoch == new)
+            .for_each(|frame| frame.epoch = old);
+    }),
+    ("a message vanishes", 12, |record| remove(record, VIDEO, MESSAGE, 1000)),
+    ("a loss report vanishes", 12, |record| remove(record, VIDEO, LOST, 5000)),
+    ("two messages change numbers", 12, |record| {
+        let (frames, place) = find(record, CAMERA, MESSAGE, 1000);
+        let next = next_message(frames, place);
+        (frames[place].number, frames[next].number) = (frames[next].number, frames[place].number);
+    }),
+    ("a valid_until 10 ms too late", 13, |record| {
+        frame(record, VIDEO, MESSAGE, 1000).value += 10 * MS
+    }),
+    ("a loss is reported 120 ms after its deadline", 14, |record| {
+        let frame = frame(record, VIDEO, MESSAGE, 1000);
+        (frame.kind, frame.at, frame.value) = (LOST, frame.value + 122 * MS, 1);
+    }),
+    ("a blackout is not reported", 15, |record| remove(record, VIDEO, LINK_DOWN, 4900)),
+    ("an unordered stream ends uncleanly with a gap", 17, |record| {
+        remove(record, CAMERA, MESSAGE, 2000)
+    }),
+    ("refusals are not logged", 19, |record| {
+        centre(record).lines.retain(|line| line.text("event") != "refused")
+    }),
+    ("an honest relay is blamed", 22, |record| {
+        centre(record).lines.push(Line(r#"{"alarm":"relay_quarantined"}"#.into()))
+    }),
+    ("a restart takes 600 ms", 23, |record| lose(record, 3200, 3800)),
+    ("the survivor reports no end", 24, |record| remove(record, CAMERA, EPOCH_ENDED, 3000)),
+    ("an end names the wrong number", 24, |record| {
+        frame(record, CAMERA, EPOCH_ENDED, 3000).number += 1
+    }),
+    ("SIGTERM ends an epoch uncleanly", 25, |record| {
+        frame(record, VIDEO, EPOCH_ENDED, 7000).value = 0
+    }),
+    ("a relay crashes", 30, |record| record.lives[0].signalled = None),
+];
+
+/// One finding for each lie, which is broken if the lie was not caught.
+pub fn findings(case: &Case, record: &Record) -> Vec<Finding> {
+    // The machine's own stalls must not excuse a lie.
+    let mut calm =
+        Record { clients: Timing::default(), canaries: Timing::default(), ..record.clone() };
+    calm.wire.timing = Timing::default();
+    let count = |record: &Record, promise, verdict| -> u64 {
+        let findings = Judge::new(case, record).findings;
+        findings
+            .iter()
+            .filter(|finding| finding.promise == promise && finding.verdict == verdict)
+            .map(|finding| finding.bad)
+            .sum()
+    };
+    let mut all = Vec::new();
+    let mut say = |caught: bool, promise, about: &str| {
+        let verdict = if caught { Verdict::Held } else { Verdict::Broken };
+        // On a busy machine the true record may have missed these rates and times already.
+        let is_timed = matches!(promise, 3 | 14 | 15 | 23 | 25);
+        all.push(Finding {
+            promise,
+            verdict,
+            is_timed,
+            bad: u64::from(!caught),
+            text: format!("the judge must catch this: {about}"),
+        });
+    };
+    for (about, promise, lie) in LIES {
+        let mut false_record = calm.clone();
+        lie(&mut false_record);
+        say(
+            count(&false_record, promise, Verdict::Broken) > count(&calm, promise, Verdict::Broken),
+            promise,
+            about,
+        );
+    }
+    let mut stalled = calm.clone();
+    lose(&mut stalled, 1000, 1013);
+    frame(&mut stalled, CAMERA, MESSAGE, 1000).hash ^= 1;
+    stalled.wire.timing.stalls.push((record.start + 990 * MS, record.start + 1010 * MS));
+    let spoiled = Judge::new(case, &stalled).timing().0 && count(&stalled, 3, Verdict::Spoiled) > 0;
+    say(spoiled, 3, "losses while a proxy has stalled, which are `spoiled`");
+    say(
+        count(&stalled, 1, Verdict::Broken) > 0,
+        1,
+        "a changed byte at that time, which still counts",
+    );
+    all
+}

@@ -1,0 +1,390 @@
+//! Safety: what one client got, against what was sent. No starvation excuses any of this.
+
+use std::collections::HashSet;
+
+use super::{Epoch, Fate, Judge, outages};
+use crate::limits::{CLOCK_SLACK, RESUME};
+use crate::plan::Node;
+use crate::record::*;
+use crate::sys::{MS, SIGKILL};
+
+impl<'a> Judge<'a> {
+    /// The frames that a gateway without frames would have sent, from its log. Such a case has one epoch.
+    fn frames_from_log(&self, sink: &Sink) -> Vec<Frame> {
+        let lines: Vec<_> = self
+            .lives(sink.node)
+            .flat_map(|life| self.lines(life, sink.stream, sink.crane))
+            .collect();
+        let of = |event: &'static str, kind, number: &'static str| {
+            lines.iter().filter(move |line| line.text("event") == event).map(move |line| Frame {
+                at: line.number("time_ns"),
+                kind,
+                epoch: line.epoch(),
+                number: line.number(number),
+                value: line.number("count") + u64::from(line.text("clean") == "true"),
+                ..Frame::default()
+            })
+        };
+        let mut frames: Vec<_> = of("new_epoch", NEW_EPOCH, "").collect();
+        let (epoch, mut losses) = (frames[0].epoch, of("lost", LOST, "first").peekable());
+        for message in &sink.frames {
+            frames.extend(std::iter::from_fn(|| {
+                losses.next_if(|lost| lost.number < message.index.into())
+            }));
+            frames.push(Frame {
+                epoch,
+                number: message.index.into(),
+                value: message.at,
+                ..*message
+            });
+        }
+        frames.extend(losses.chain(of("late", LATE, "first")).chain(of(
+            "epoch_ended",
+            EPOCH_ENDED,
+            "next",
+        )));
+        frames
+    }
+
+    fn epochs(&mut self, sink: &Sink, frames: &[Frame]) -> Vec<Epoch> {
+        let mut epochs: Vec<Epoch> = Vec::new();
+        for &frame in frames {
+            let place = |judge: &Self| judge.place(sink.stream, sink.crane, frame.at);
+            let open = epochs.last().filter(|epoch| epoch.end.is_none());
+            match frame.kind {
+                NEW_EPOCH => {
+                    self.check(
+                        5,
+                        "epochs had been used before",
+                        epochs.iter().all(|epoch| epoch.id != frame.epoch),
+                        place,
+                    );
+                    if let Some(last) = epochs.last() {
+                        let restarted = self
+                            .lives(sink.node)
+                            .any(|life| (last.began..frame.at).contains(&life.started));
+                        let good = open.is_none() || restarted || sink.overflows > 0;
+                        self.check(
+                            24,
+                            "old epochs had no end, though the receiver lived",
+                            good,
+                            place,
+                        );
+                    }
+                    epochs.push(Epoch {
+                        id: frame.epoch,
+                        began: frame.at,
+                        frames: Vec::new(),
+                        end: None,
+                    });
+                }
+                MESSAGE | LOST | EPOCH_ENDED => {
+                    let good = open.is_some_and(|epoch| epoch.id == frame.epoch);
+                    self.check(5, "frames were not of the open epoch", good, place);
+                    match epochs.last_mut() {
+                        Some(epoch) if good && frame.kind == EPOCH_ENDED => epoch.end = Some(frame),
+                        Some(epoch) if good => epoch.frames.push(frame),
+                        _ => {}
+                    }
+                }
+                _ => {}
+            }
+        }
+        epochs
+    }
+
+    /// The life of the sender that logged an epoch.
+    fn sender_of(&self, sink: &Sink, epoch: u64) -> Option<&'a Life> {
+        let sources = self
+            .record
+            .sources
+            .iter()
+            .filter(|source| (source.stream, source.crane) == (sink.stream, sink.crane));
+        let mut lives = sources.flat_map(|source| self.lives(source.node));
+        lives.find(|life| {
+            self.lines(life, sink.stream, sink.crane)
+                .any(|line| line.text("event") == "new_epoch" && line.epoch() == epoch)
+        })
+    }
+
+    /// Whether a node was killed so soon after a time that it may not have said all that it knew.
+    fn killed_soon(&self, node: Node, time: u64) -> bool {
+        self.lives(node).any(|life| {
+            life.signalled
+                .is_some_and(|(at, signal)| signal == SIGKILL && at.abs_diff(time) < 100 * MS)
+        })
+    }
+
+    pub(super) fn frames(&mut self, sink: &Sink) {
+        let from_log = self.case.from_init.then(|| self.frames_from_log(sink));
+        let frames = from_log.as_ref().unwrap_or(&sink.frames);
+        let late: Vec<_> = frames.iter().filter(|frame| frame.kind == LATE).collect();
+        let mut newest = vec![None; self.record.sources.len()];
+        for epoch in self.epochs(sink, frames) {
+            let sender = self.sender_of(sink, epoch.id);
+            let origin = self.messages(sink, &epoch, sender, &late, &mut newest);
+            let delivered = self.numbers(sink, &epoch, origin);
+            self.ends(sink, &epoch, sender, &delivered);
+        }
+    }
+
+    /// Checks each message. Returns the epoch's source, and the place among its sends of the number 0.
+    fn messages(
+        &mut self,
+        sink: &Sink,
+        epoch: &Epoch,
+        sender: Option<&Life>,
+        late: &[&Frame],
+        newest: &mut [Option<u32>],
+    ) -> Option<(usize, i64)> {
+        let (stream, mut origin) = (self.stream(sink.stream), None);
+        let deadline = stream.deadline_ms * MS + CLOCK_SLACK;
+        for frame in epoch.frames.iter().filter(|frame| frame.kind == MESSAGE) {
+            let place = |judge: &Self| {
+                format!(
+                    "number {} of {}",
+                    frame.number,
+                    judge.place(sink.stream, sink.crane, frame.at)
+                )
+            };
+            let (id, index) = (frame.source as usize, frame.index as usize);
+            let source = self
+                .record
+                .sources
+                .get(id)
+                .filter(|source| (source.stream, source.crane) == (sink.stream, sink.crane));
+            let sent = source.and_then(|source| {
+                Some((source, source.sends.get(index).filter(|send| send.hash == frame.hash)?))
+            });
+            self.check(1, "deliveries had other bytes than were sent", sent.is_some(), place);
+            let Some((source, send)) = sent else { continue };
+
+            let in_order = stream.delivery == "unordered" || newest[id] < Some(frame.index);
+            self.check(
+                1,
+                "deliveries were repeated or out of order",
+                in_order && self.fates[id][index] == Fate::Unknown,
+                place,
+            );
+            newest[id] = newest[id].max(Some(frame.index));
+
+            let own = (id, index as i64 - frame.number as i64);
+            self.check(
+                12,
+                "messages had a number that was not their place",
+                *origin.get_or_insert(own) == own,
+                place,
+            );
+            let of_that_life = sender.is_none_or(|life| {
+                life.node == source.node
+                    && life.started < send.after
+                    && life.exited.is_none_or(|(at, _)| send.before < at)
+            });
+            self.check(
+                5,
+                "messages came from another sender than their epoch's",
+                of_that_life,
+                place,
+            );
+
+            let in_time = frame.at <= send.after + deadline;
+            let reported = |judge: &Self| {
+                late.iter().any(|late| {
+                    late.epoch == epoch.id
+                        && (late.number..late.number + late.value).contains(&frame.number)
+                }) || judge.killed_soon(sink.node, frame.at)
+                    || sink.overflows > 0
+            };
+            if !self.record.clock_stepped {
+                let age = |judge: &Self| {
+                    format!("{}, {:.3} ms old", place(judge), (frame.at - send.after) as f64 / 1e6)
+                };
+                self.check(2, "deliveries were silently late", in_time || reported(self), age);
+                let true_limit = frame.value <= send.after + deadline
+                    && (frame.at <= frame.value + CLOCK_SLACK || reported(self));
+                self.check(
+                    13,
+                    "had a valid_until beyond their deadline, or came silently after it",
+                    true_limit || !in_time && self.case.from_init,
+                    place,
+                );
+            }
+            let proper =
+                self.in_charge(sink.node, frame.at) && self.in_charge(source.node, send.after);
+            self.fates[id][index] =
+                if in_time && proper { Fate::OnTime(frame.at) } else { Fate::Late(frame.at) };
+        }
+        origin
+    }
+
+    /// Checks that each number is accounted for once. Returns those that were delivered.
+    fn numbers(
+        &mut self,
+        sink: &Sink,
+        epoch: &Epoch,
+        origin: Option<(usize, i64)>,
+    ) -> HashSet<u64> {
+        let ordered = self.stream(sink.stream).delivery != "unordered";
+        let promise = if self.case.from_init {
+            20
+        } else if ordered {
+            12
+        } else {
+            17
+        };
+        let sources = self
+            .record
+            .sources
+            .iter()
+            .filter(|source| (source.stream, source.crane) == (sink.stream, sink.crane));
+        let most = origin.map_or(
+            sources.map(|source| source.sends.len() as i64).max().unwrap(),
+            |(id, first)| self.fates[id].len() as i64 - first,
+        );
+        let (mut seen, mut next, mut delivered) =
+            (vec![false; most.max(0) as usize], 0, HashSet::new());
+        for frame in &epoch.frames {
+            let place = |judge: &Self| {
+                format!(
+                    "number {} of {}",
+                    frame.number,
+                    judge.place(sink.stream, sink.crane, frame.at)
+                )
+            };
+            let numbers = frame.number..frame.number.saturating_add(if frame.kind == LOST {
+                frame.value
+            } else {
+                1
+            });
+            let fresh = numbers.end <= seen.len() as u64
+                && numbers
+                    .clone()
+                    .all(|number| !std::mem::replace(&mut seen[number as usize], true));
+            let in_turn = !ordered || numbers.start == next || sink.overflows > 0;
+            self.check(
+                promise,
+                "frames skipped, repeated or invented a number",
+                fresh && in_turn,
+                place,
+            );
+            next = next.max(numbers.end);
+            match origin {
+                _ if frame.kind == MESSAGE => drop(delivered.insert(frame.number)),
+                Some((id, first)) if fresh => {
+                    for index in
+                        numbers.filter_map(|number| usize::try_from(first + number as i64).ok())
+                    {
+                        let once = self.fates[id][index] == Fate::Unknown;
+                        self.check(
+                            promise,
+                            "lost messages had been accounted for already",
+                            once,
+                            place,
+                        );
+                        self.fates[id][index] = Fate::Lost(frame.at);
+                    }
+                }
+                _ => {}
+            }
+        }
+        if let Some(end) = epoch.end.filter(|_| sink.overflows == 0) {
+            let gaps = seen.iter().take(next as usize).filter(|seen| !**seen).count();
+            let place = |judge: &Self| judge.place(sink.stream, sink.crane, end.at);
+            self.check(promise, "epochs ended with gaps", gaps == 0, |judge| {
+                format!("{gaps} numbers of {}", place(judge))
+            });
+            self.check(24, "ends named the wrong number", end.number == next, |judge| {
+                format!("{} for {next}, {}", end.number, place(judge))
+            });
+        }
+        delivered
+    }
+
+    /// Checks an epoch against what its sender logged, and against the faults.
+    fn ends(
+        &mut self,
+        sink: &Sink,
+        epoch: &Epoch,
+        sender: Option<&'a Life>,
+        delivered: &HashSet<u64>,
+    ) {
+        let restarts = self.outages[sink.crane].restarts(self.stream(sink.stream).way);
+        let place = |judge: &Self| {
+            judge.place(sink.stream, sink.crane, epoch.end.map_or(epoch.began, |end| end.at))
+        };
+        let unsaid = || {
+            [Node::Crane(sink.crane), Node::Centre(0), Node::Centre(1)]
+                .iter()
+                .any(|node| self.killed_soon(*node, epoch.began))
+        };
+        // A sender hears of its epoch after the receiver, and may have ended by then.
+        let unused = epoch.frames.is_empty()
+            && outages::overlap(&restarts, (epoch.began, epoch.began + RESUME)) > 0;
+        self.check_unless_slow(
+            !restarts.is_empty(),
+            24,
+            "epochs were unknown to their sender",
+            sender.is_some() || unused || unsaid(),
+            place,
+        );
+        if let Some(end) = epoch.end.filter(|end| end.at < self.record.shutdown) {
+            self.check_unless_slow(
+                !restarts.is_empty(),
+                24,
+                "epochs ended with no restart",
+                outages::holds(&restarts, end.at),
+                place,
+            );
+        }
+        let Some(sender) = sender else { return };
+        let mut sent = None;
+        for line in
+            self.lines(sender, sink.stream, sink.crane).filter(|line| line.epoch() == epoch.id)
+        {
+            let (first, count) = (line.number("first"), line.number("count"));
+            match line.text("event") {
+                "epoch_ended" => sent = Some(line),
+                "shed" => {
+                    let came = (first..first + count)
+                        .filter(|number| delivered.contains(number))
+                        .count() as u64;
+                    self.check(
+                        19,
+                        "shed lines named messages that were delivered",
+                        came + line.number("shed") <= count,
+                        place,
+                    );
+                }
+                _ => {}
+            }
+        }
+        if let (Some(end), Some(sent)) = (epoch.end, sent) {
+            let good = if end.value == 1 {
+                end.number == sent.number("next")
+            } else {
+                end.number <= sent.number("next")
+            };
+            self.check(24, "ends disagreed with their sender's", good, place);
+        }
+
+        // A sender that is told to stop while its peer is there closes the epoch.
+        let Some((at, _)) = sender.signalled.filter(|(_, signal)| *signal != SIGKILL) else {
+            return;
+        };
+        let first_to_stop = self.lives(sink.node).all(|life| {
+            life.signalled.is_none_or(|(other, _)| !(epoch.began..at + 150 * MS).contains(&other))
+        });
+        let outages = &self.outages[sink.crane];
+        let heard = outages.alone(at, (at, at + 1000 * MS))
+            && outages::overlap(&outages.dark_either_way, (at - 100 * MS, at + 200 * MS)) == 0;
+        if first_to_stop && heard && epoch.end.is_none_or(|end| end.at > at) {
+            self.check_unless_slow(
+                true,
+                25,
+                "epochs did not end cleanly on SIGTERM",
+                epoch.end.is_some_and(|end| end.value == 1),
+                place,
+            );
+        }
+    }
+}

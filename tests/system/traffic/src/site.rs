@@ -1,0 +1,320 @@
+//! The program's files and processes. The files are what `hawser fleet` or `hawser init` writes, with other addresses.
+
+use std::fmt::Write;
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use crate::plan::{Case, Node, Way};
+use crate::record::{Life, Line};
+use crate::sys::{self, now};
+
+pub struct Site<'a> {
+    pub case: &'a Case,
+    pub hawser: PathBuf,
+    pub dir: PathBuf,
+    pub cores: Vec<usize>,
+    pub centre_cores: Vec<usize>,
+    pub lives: Vec<Life>,
+    pub children: Vec<Child>,
+}
+
+/// Stands for each crane's own address in the inventory.
+const ANY_CRANE: usize = 254;
+
+pub fn name(node: Node) -> String {
+    match node {
+        Node::Centre(host) => format!("centre-{}", host + 1),
+        Node::Crane(crane) => format!("crane-{crane:04}"),
+        Node::Relay(path, relay) => format!("relay-{path}-{}", relay + 1),
+    }
+}
+
+impl Site<'_> {
+    fn address(&self, kind: u8, host: usize, port: usize) -> SocketAddrV4 {
+        SocketAddrV4::new(Ipv4Addr::new(127, 10, kind, host as u8), port as u16)
+    }
+
+    pub fn relay(&self, path: usize, relay: usize) -> SocketAddrV4 {
+        self.address(3, 1, 7001 + path * 10 + relay)
+    }
+
+    /// Where a crane, or the centre, dials a relay.
+    pub fn front(&self, crane: Option<usize>, path: usize, relay: usize) -> SocketAddrV4 {
+        match crane {
+            Some(crane) => self.address(1, crane, 7001 + path * 10 + relay),
+            None if self.case.large => self.relay(path, relay),
+            None => self.address(4, 1, 7001 + path * 10 + relay),
+        }
+    }
+
+    pub fn gateway(&self, node: Node, stream: usize, crane: usize) -> SocketAddrV4 {
+        match node {
+            Node::Centre(host) => self.address(2, host + 1, 10_000 + stream * 1000 + crane),
+            _ => self.address(1, crane, 6000 + stream),
+        }
+    }
+
+    pub fn nodes(&self) -> Vec<Node> {
+        let relays = (0..self.case.paths.len())
+            .flat_map(|path| (0..self.case.relays).map(move |relay| Node::Relay(path, relay)));
+        relays
+            .chain((1..=self.case.cranes).map(Node::Crane))
+            .chain((0..self.case.hosts()).map(Node::Centre))
+            .collect()
+    }
+
+    pub fn state(&self, node: Node) -> PathBuf {
+        self.dir.join(format!("{}.state", name(node)))
+    }
+
+    fn tool(&self, arguments: &[&str]) {
+        let output = Command::new(&self.hawser)
+            .args(arguments)
+            .current_dir(&self.dir)
+            .output()
+            .expect("the program runs");
+        assert!(
+            output.status.success(),
+            "hawser {arguments:?}: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+    }
+
+    fn edit(&self, from: &str, node: Node, change: impl Fn(String) -> String) {
+        let text = fs::read_to_string(self.dir.join(from))
+            .unwrap_or_else(|error| panic!("{from}: {error}"));
+        fs::write(self.dir.join(name(node) + ".toml"), change(text)).unwrap();
+    }
+
+    pub fn write_files(&self) {
+        if self.case.from_init { self.write_init() } else { self.write_fleet() }
+    }
+
+    fn write_init(&self) {
+        self.tool(&["init", "."]);
+        let readdress = |text: String, node, crane: Option<usize>| {
+            let gateway = if crane.is_some() { "127.0.0.1:7301" } else { "127.0.0.1:7300" };
+            let text = text.replace(gateway, &self.gateway(node, 0, 1).to_string());
+            let relay = |text: String, path| {
+                text.replace(
+                    &format!("127.0.0.1:{}", 7302 + path),
+                    &self.front(crane, path, 0).to_string(),
+                )
+            };
+            (0..3).fold(text, relay).replace("127.0.0.1:735", "127.10.5.1:735")
+        };
+        self.edit("sender.toml", Node::Centre(0), |text| readdress(text, Node::Centre(0), None));
+        self.edit("receiver.toml", Node::Crane(1), |text| readdress(text, Node::Crane(1), Some(1)));
+        for (path, about) in self.case.paths.iter().enumerate() {
+            self.edit(&format!("relay-{}.toml", about.name), Node::Relay(path, 0), |text| {
+                let text = text.replace(
+                    &format!("127.0.0.1:{}", 7302 + path),
+                    &self.relay(path, 0).to_string(),
+                );
+                text.replace("127.0.0.1:735", "127.10.5.1:735")
+            });
+        }
+    }
+
+    fn inventory(&self) -> String {
+        let case = self.case;
+        let mut text = String::from("tokens_expire = \"2099-01-01\"\n");
+        for (path, about) in case.paths.iter().enumerate() {
+            let (name, mbit, delay) = (about.name, about.mbit, about.near_ms + about.far_ms);
+            writeln!(
+                text,
+                "[[pool]]\nname = \"{name}\"\nrate = \"{mbit}Mbit/s\"\nmin_delay = \"{delay}ms\"\nthreads = 1\nrelays = ["
+            )
+            .unwrap();
+            for relay in 0..case.relays {
+                let (centre, crane) =
+                    (self.front(None, path, relay), self.front(Some(ANY_CRANE), path, relay));
+                let (number, listen) = (relay + 1, self.relay(path, relay));
+                writeln!(
+                    text,
+                    "{{ numbers = \"{number}\", address = \"{centre}\", crane_address = \"{crane}\", listen = \"{listen}\" }},"
+                )
+                .unwrap();
+            }
+            text += "]\n";
+        }
+        for (i, stream) in case.streams.iter().enumerate() {
+            let from = if stream.way == Way::ToCrane { "centre" } else { "crane" };
+            writeln!(
+                text,
+                "[[stream]]\nname = \"{}\"\nfrom = \"{from}\"\nframed = true",
+                stream.name
+            )
+            .unwrap();
+            writeln!(
+                text,
+                "priority = \"{}\"\ndeadline = \"{}ms\"",
+                stream.priority, stream.deadline_ms
+            )
+            .unwrap();
+            writeln!(text, "delivery = \"{}\"", stream.delivery).unwrap();
+            writeln!(text, "crane_gateway = \"{}\"", self.gateway(Node::Crane(0), i, ANY_CRANE))
+                .unwrap();
+            writeln!(text, "centre_gateway_base = \"{}\"", self.gateway(Node::Centre(0), i, 0))
+                .unwrap();
+        }
+        writeln!(text, "[centre.port]\nthreads = 1\nhosts.centre-1 = \"1-{}\"", case.cranes)
+            .unwrap();
+        if case.standby {
+            writeln!(text, "standby.centre-2 = \"1-{}\"", case.cranes).unwrap();
+        }
+        text
+    }
+
+    /// Takes out the streams that a crane does not have, and any claim that it must not make.
+    fn trim(&self, text: &str, mut crane: usize) -> String {
+        let mut keep = |line: &str| {
+            if let Some(number) = line.strip_prefix("name = \"crane-") {
+                crane = number.trim_end_matches('"').parse().unwrap();
+            }
+            let mut absent =
+                self.case.streams.iter().filter(|stream| !stream.cranes.contains(&crane));
+            let claim = line.starts_with("min_delay")
+                && (self.case.no_claim.contains(&crane) || crane > self.case.proxied);
+            !claim
+                && !absent.any(|stream| {
+                    line.trim_start()
+                        .starts_with(&format!("{{ name = \"{}\", gateway", stream.name))
+                })
+        };
+        text.lines().filter(|line| keep(line)).map(|line| format!("{line}\n")).collect()
+    }
+
+    fn write_fleet(&self) {
+        fs::write(self.dir.join("inventory.toml"), self.inventory()).unwrap();
+        self.tool(&["fleet", "inventory.toml", "--out", "fleet"]);
+        let host = |kind, host| format!("\"{}:", self.address(kind, host, 0).ip());
+        for node in self.nodes() {
+            match node {
+                Node::Relay(path, relay) => self.edit(
+                    &format!("fleet/relays/{}-{}.toml", self.case.paths[path].name, relay + 1),
+                    node,
+                    |text| text,
+                ),
+                Node::Centre(number) => {
+                    self.edit(&format!("fleet/centres/port/{}.toml", name(node)), node, |text| {
+                        self.trim(&text, 0).replace(&host(2, 1), &host(2, number + 1))
+                    })
+                }
+                Node::Crane(crane) => {
+                    self.edit(&format!("fleet/cranes/{}.toml", name(node)), node, |text| {
+                        let state = format!(
+                            "state_directory = \"{}\"\nconsoles = [",
+                            self.state(node).display()
+                        );
+                        let relays =
+                            if crane > self.case.proxied { host(3, 1) } else { host(1, crane) };
+                        let text = text.replace(
+                            &format!("address = {}", host(1, ANY_CRANE)),
+                            &format!("address = {relays}"),
+                        );
+                        self.trim(&text, crane)
+                            .replace(&host(1, ANY_CRANE), &host(1, crane))
+                            .replace("consoles = [", &state)
+                    })
+                }
+            }
+        }
+    }
+
+    fn log(&self, life: usize, ending: &str) -> PathBuf {
+        self.dir.join(format!("{}.{life}.{ending}", name(self.lives[life].node)))
+    }
+
+    pub fn start(&mut self, node: Node) {
+        let life = self.lives.len();
+        self.lives.push(Life {
+            node,
+            started: now(),
+            signalled: None,
+            exited: None,
+            pauses: Vec::new(),
+            lines: Vec::new(),
+        });
+        let cores = if node == Node::Centre(0) { &self.centre_cores } else { &self.cores };
+        let cores: Vec<_> = cores.iter().map(usize::to_string).collect();
+        let child = Command::new("taskset")
+            .args(["--cpu-list", &cores.join(",")])
+            .arg(&self.hawser)
+            .arg(if matches!(node, Node::Relay(..)) { "relay" } else { "endpoint" })
+            .arg(self.dir.join(name(node) + ".toml"))
+            .stdin(Stdio::null())
+            .stdout(fs::File::create(self.log(life, "json")).unwrap())
+            .stderr(fs::File::create(self.log(life, "err")).unwrap())
+            .spawn();
+        self.children.push(child.expect("taskset runs"));
+    }
+
+    /// The node's present life, unless it has been told to end or has exited.
+    pub fn running(&self, node: Node) -> Option<usize> {
+        self.lives
+            .iter()
+            .position(|life| life.node == node && life.signalled.is_none() && life.exited.is_none())
+    }
+
+    /// Starts `hawser take --all` for a centre.
+    pub fn take(&self, life: usize) -> Child {
+        let arguments = ["take", "--all", "--pid", &self.children[life].id().to_string()];
+        Command::new(&self.hawser)
+            .args(arguments)
+            .stdout(Stdio::null())
+            .spawn()
+            .expect("the program runs")
+    }
+
+    pub fn end(&mut self, life: usize, signal: i32) {
+        self.lives[life].signalled = Some((now(), signal));
+        sys::signal(self.children[life].id(), signal);
+    }
+
+    pub fn has_exited(&mut self, life: usize) -> bool {
+        if self.lives[life].exited.is_none() {
+            self.lives[life].exited =
+                self.children[life].try_wait().unwrap().map(|status| (now(), status.success()));
+        }
+        self.lives[life].exited.is_some()
+    }
+
+    pub fn lines(&self, life: usize) -> Vec<Line> {
+        let text = fs::read_to_string(self.log(life, "json")).unwrap_or_default();
+        text.lines().filter(|line| line.ends_with('}')).map(|line| Line(line.into())).collect()
+    }
+
+    pub fn errors(&self, life: usize) -> String {
+        fs::read_to_string(self.log(life, "err")).unwrap_or_default()
+    }
+
+    /// The processor time of a life's threads, in nanoseconds.
+    pub fn processor_time(&self, life: usize) -> u64 {
+        let tasks = fs::read_dir(format!("/proc/{}/task", self.children[life].id()))
+            .into_iter()
+            .flatten()
+            .flatten();
+        tasks
+            .filter_map(|task| {
+                fs::read_to_string(task.path().join("schedstat"))
+                    .ok()?
+                    .split(' ')
+                    .next()?
+                    .parse::<u64>()
+                    .ok()
+            })
+            .sum()
+    }
+}
+
+impl Drop for Site<'_> {
+    fn drop(&mut self) {
+        for child in &mut self.children {
+            let _ = child.kill();
+            let _ = child.wait();
+        }
+    }
+}
