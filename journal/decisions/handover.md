@@ -5,7 +5,7 @@
 To move a crane to another console, an operator edited two files and raised a `generation`. All consoles shared one key, so the crane could not say which one it obeyed. A relay had one place for the
 console and gave it away on a rival's own claim, and a standby took over after any pause of 150 ms.
 
-This is the first design. The rules about a crane's restart have since been replaced: see [H1](../bugs/open/H1-confirmed-before-saved.md) and [H2](../bugs/open/H2-old-or-empty-disk.md).
+This is the first design. All that it says about a crane's start, its disk and the consoles' memory is **replaced** by [Only a take gives control](only-a-take-gives-control.md).
 
 ## The design
 

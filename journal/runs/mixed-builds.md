@@ -12,6 +12,6 @@ Several fixes changed the wire format within version 3. These runs are the groun
 | Old relays, and new ends | no message arrived. Both ends logged `wrong_version`, as [T18](../bugs/fixed/T18-two-false-obstacles.md) intends |
 | The new `status`, `take`, `drain`, `drain --undo` and `release --all`, with old services | all succeeded |
 
-[X4](../bugs/open/X4-standby-takes-the-hop.md) has a mix with 05bc39f0, also on direct paths. [H2](../bugs/open/H2-old-or-empty-disk.md) has a crane that is upgraded together with its consoles, which needs a take.
+[X4](../bugs/open/X4-standby-takes-the-hop.md) has a mix with 05bc39f0, also on direct paths. [H2](../bugs/fixed/H2-old-or-empty-disk.md) has a crane that is upgraded together with its consoles, which needs a take.
 
 **Not tried:** the final commit, and 2b92335 with a direct path, the tunnel, two-way UDP, `same_host` or over three paths.

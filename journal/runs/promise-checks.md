@@ -810,7 +810,7 @@ The machine was so busy that only 7 of the 24 restarts in `takeovers-` were read
 
 ## 2027-01-06, at 068133d9
 
-A separate review ran both checks once more, after a last change to a crane's state directory. **That change was then undone** ([T15](../bugs/open/T15-new-id-moves-the-crane.md)), which left the programs as they were at 437369a4.
+A separate review ran both checks once more, after a last change to a crane's state directory. **That change was then undone** ([T15](../bugs/fixed/T15-new-id-moves-the-crane.md)), which left the programs as they were at 437369a4.
 
 **Safety held in all 35 cases.** 22 held in all, and 13 were broken. Timing was good in 16. The load was 33 to 131, since builds and the swarm ran on the other cores. All 42 cases of the hand-over check and its five seeds held.
 

@@ -103,7 +103,7 @@ number("current", 8, "Current session", base.HEX)
 number("intent", 1, "Intent", base.DEC, { [0] = "resume", "stand by", "take", "watch" })
 number("term", 4, "Term")
 number("controller", 1, "Controller, or 255 for none, or 254 in a Wait")
-number("unheard", 1, "Consoles that the crane waits for, one bit each")
+number("wait_reason", 1, "The crane waits for: 0 its disk, 1 a take, 2 its challenge")
 number("challenge", 8, "Challenge", base.HEX)
 bytes("id", 8, "Initiation id")
 bytes("noise", nil, "Noise message")
@@ -328,7 +328,7 @@ local BODIES = {
     [RESPONSE] = function(r)
         r:fields("id", "generation", "term", "controller")
         if r:left() == WAIT_REST + MAC then
-            r:fields("unheard", "challenge", "mac")
+            r:fields("wait_reason", "challenge", "mac")
             return "wait"
         end
         local busy = r:left() == MAC

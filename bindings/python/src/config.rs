@@ -31,9 +31,9 @@ pub struct PeerConfig<'py> {
     // journal/clock-claims.md.
     same_host: bool,
     consoles: Vec<Bound<'py, PyAny>>,
-    // Off by default: `PeerEntry::standby` says why, and when to turn it on. See
-    // journal/handover.md.
     standby: Option<bool>,
+    // Off by default: `PeerEntry::take_waiting` says why, and when to turn it on.
+    take_waiting: bool,
     // Off by default: `PeerEntry::takeover_after` says why, and when to turn it on. See
     // journal/handover.md.
     takeover_after: Option<f64>,
@@ -114,7 +114,11 @@ impl PeerConfig<'_> {
             let ConsoleConfig { name, public_key, number } = console.extract()?;
             peer = peer.console(number.unwrap_or(place), &name, parse(&public_key, "public_key")?);
         }
-        peer = self.standby.into_iter().fold(peer, PeerBuilder::standby);
+        peer = self
+            .standby
+            .into_iter()
+            .fold(peer, PeerBuilder::standby)
+            .take_waiting(self.take_waiting);
         peer = time(self.takeover_after, "takeover_after")?.fold(peer, PeerBuilder::takeover_after);
         peer = self.state_directory.into_iter().fold(peer, PeerBuilder::state_directory);
         peer = peer.generation(self.generation);

@@ -62,6 +62,7 @@ class SeveralConsoles(unittest.TestCase):
                 state_directory=state.name,
             )
             events = peer.receiver("commands")
+            self.assertIsNone(next(it for it in events if isinstance(it, hawser.Controller)).console)
             for endpoint, (name, key) in zip([north, south], keys.items()):
                 console = add_crane(endpoint, [Send("commands", deadline=DEADLINE)], key=key, consoles=consoles)
                 console.take()

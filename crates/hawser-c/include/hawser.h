@@ -213,11 +213,11 @@ typedef struct hawser_peer_config {
   const struct hawser_console_config *consoles;
   // How many.
   size_t console_count;
-  // At a console: 1 to start as a standby, and -1 not to. By default all but the first in the list do.
+  // At a console: 1 to be a standby, and -1 not to. By default all but the first in the list do.
   int32_t standby;
   // At the responder: a standby takes over once the controller has been silent for this many microseconds.
   uint32_t takeover_after_us;
-  // Where a responder saves who is in control, and a console its term. A responder with several consoles needs one.
+  // Where a responder saves a release, and each end its peer's generation.
   const char *state_directory;
 } hawser_peer_config;
 
@@ -373,8 +373,7 @@ enum hawser_status hawser_remove_stream(const struct hawser_endpoint *endpoint,
                                         const char *stream);
 
 // Takes control of `peer`, with all its streams, from whichever of its `consoles` has it. It waits until the peer
-// has confirmed that, and gives HAWSER_FAILED within three seconds otherwise. It also gives that if this console
-// cannot save its term, although it is then in control: `hawser_error` says so, and the events name the controller.
+// has confirmed that, and gives HAWSER_FAILED within three seconds otherwise.
 enum hawser_status hawser_take(const struct hawser_endpoint *endpoint,
                                const char *peer);
 

@@ -53,15 +53,13 @@ pub struct hawser_peer_config {
     pub consoles: *const hawser_console_config,
     /// How many.
     pub console_count: usize,
-    /// At a console: 1 to start as a standby, and -1 not to. By default all but the first in the list do.
-    // Off by default: `PeerEntry::standby` says why, and when to turn it on. See
-    // journal/handover.md.
+    /// At a console: 1 to be a standby, and -1 not to. By default all but the first in the list do.
     pub standby: i32,
     /// At the responder: a standby takes over once the controller has been silent for this many microseconds.
     // Off by default: `PeerEntry::takeover_after` says why, and when to turn it on. See
     // journal/handover.md.
     pub takeover_after_us: u32,
-    /// Where a responder saves who is in control, and a console its term. A responder with several consoles needs one.
+    /// Where a responder saves a release, and each end its peer's generation.
     pub state_directory: *const c_char,
 }
 

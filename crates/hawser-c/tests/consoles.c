@@ -10,7 +10,7 @@ static void expect_controller(hawser_receiver *receiver, const char *name) {
         assert(hawser_recv(receiver, &event, 30000) == HAWSER_OK);
         if (event->kind == HAWSER_CONTROLLER) break;
     }
-    assert(!strcmp(event->text, name));
+    assert(!strcmp(event->text ? event->text : "", name));
     hawser_event_free(event);
 }
 
@@ -36,7 +36,6 @@ int main(int argc, char **argv) {
     };
     assert(hawser_add_peer(ends[CRANE], &peer) == HAWSER_FAILED && strstr(hawser_error(), "takeover_after"));
     peer.takeover_after_us = 0;
-    assert(hawser_add_peer(ends[CRANE], &peer) == HAWSER_FAILED && strstr(hawser_error(), "state_directory"));
     peer.state_directory = argv[2];
     assert(hawser_add_peer(ends[CRANE], &peer) == HAWSER_OK);
     hawser_receiver *commands;
@@ -44,13 +43,13 @@ int main(int argc, char **argv) {
 
     peer.state_directory = NULL, path.listen = NULL, path.connect = argv[1], stream.direction = "send";
     peer.name = "crane", peer.role = "initiator", peer.public_key = public_key[CRANE];
+    expect_controller(commands, "");
     for (int end = NORTH; end <= SOUTH; end++) {
         peer.key = key[end];
         assert(hawser_add_peer(ends[end], &peer) == HAWSER_OK);
+        assert(hawser_take(ends[end], "crane") == HAWSER_OK);
+        expect_controller(commands, consoles[end].name);
     }
-    expect_controller(commands, "north");
-    assert(hawser_take(ends[SOUTH], "crane") == HAWSER_OK);
-    expect_controller(commands, "south");
 
     hawser_receiver_free(commands);
     for (int end = 0; end < 3; end++) hawser_close(ends[end]);

@@ -42,6 +42,8 @@ struct World {
     /// The consoles that have a reason to get control.
     may_get: [bool; CONSOLES],
     has_takeovers: bool,
+    /// No console has had the crane since its boot.
+    is_untaken: bool,
     /// The epochs that have begun at the crane, and how many of them have not ended.
     epochs: HashSet<Epoch>,
     open: usize,
@@ -63,14 +65,15 @@ impl World {
             .for_each(|it| (it.min_delay, it.min_delay_back) = Default::default());
         let takeover_after = tape.flag().then_some(TimeDelta::from_millis(500));
         let mut crane = mirror(&first);
-        crane.handover = Some(Handover { standby: false, takeover_after });
+        crane.handover = Some(Handover { takeover_after, ..Handover::default() });
         crane.peers.clear();
         let mut configs = Vec::from_iter((0..CONSOLES as u8).map(|number| {
             let mut config = routed(&first, &Route::Connect(address(CRANE)));
             let console = Console::new(number).expect("there may be eight");
             (config.key, config.peers[0].console) =
                 (PrivateKey::from_bytes([10 + number; 32]), console);
-            config.handover = Some(Handover { standby: number > 0, takeover_after: None });
+            config.handover =
+                Some(Handover { standby: number > 0, take_waiting: true, takeover_after: None });
             crane.peers.push(PeerKey { console, key: config.key.public() });
             config
         }));
@@ -89,6 +92,7 @@ impl World {
             record: Vec::new(),
             controller: None,
             may_get: Default::default(),
+            is_untaken: true,
             has_takeovers: takeover_after.is_some(),
             epochs: HashSet::new(),
             open: 0,
@@ -109,13 +113,19 @@ impl World {
         }
     }
 
-    /// A crane that `boots` cannot prove that its disk is current, and asks its consoles.
+    /// A crane that `boots` has only its disk, and the first console may take it by itself.
     fn restart(&mut self, index: usize, boots: bool) {
         self.wait(TimeDelta::from_millis(1));
         let old = &self.ends[index].end;
         let (saved, mut new) = (old.control_record(), End::start(self.now, old.config().clone()));
-        let saved = saved.map(|it| ControlRecord { is_current: it.is_current && !boots, ..it });
-        saved.into_iter().for_each(|record| new.end.restore_control_record(record));
+        if saved.is_some() {
+            new.end.restore_control_record(ControlRecord::recover(
+                true,
+                saved,
+                saved.filter(|_| !boots),
+            ));
+            self.is_untaken |= boots;
+        }
         self.ends[index] = new;
         self.open = if index == CRANE { 0 } else { self.open };
     }
@@ -190,7 +200,7 @@ impl World {
     fn check(&mut self, index: usize) {
         let (end, is_crane) = (&mut self.ends[index].end, index == CRANE);
         while end.poll_control_record(self.now).is_some() {
-            end.note_control_record_saved(self.now);
+            end.note_control_record_saved();
         }
         if matches!(end.poll_outcome(), Some(Err(_))) {
             self.may_get[index] = false;
@@ -206,7 +216,7 @@ impl World {
                     assert_eq!(self.open, 0, "epochs are open at a hand-over");
                     let new = new.map(|it| usize::from(it.number()));
                     if let Some(console) = new.filter(|_| new != self.controller) {
-                        let is_first = self.epochs.is_empty() && console == 0;
+                        let is_first = std::mem::take(&mut self.is_untaken) && console == 0;
                         let had_reason = std::mem::take(&mut self.may_get[console]);
                         assert!(
                             had_reason || is_first || self.has_takeovers,

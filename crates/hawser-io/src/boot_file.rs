@@ -11,10 +11,11 @@ pub fn boot_id() -> Option<u128> {
     u128::from_str_radix(&text.trim().replace('-', ""), 16).ok()
 }
 
-/// Opens or makes this user's file of this name, in systemd's `RuntimeDirectory` or else in `/dev/shm`.
-pub fn open_boot_file(name: &str) -> io::Result<File> {
+/// Opens this user's file of this name, in systemd's `RuntimeDirectory` or else in `/dev/shm`.
+/// With `create` it makes the file if need be, and without it only reads.
+pub fn open_boot_file(name: &str, create: bool) -> io::Result<File> {
     let mut options = File::options();
-    options.read(true).write(true).create(true).mode(0o600);
+    options.read(true).write(create).create(create).mode(0o600);
     // Any user can make files there, and hold a lease on them.
     let file = options.custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(path(name))?;
     let metadata = file.metadata()?;
@@ -27,10 +28,20 @@ pub fn remove_boot_file(name: &str) {
     fs::remove_file(path(name)).ok();
 }
 
+/// The names of those files, among others that only look like this user's.
+pub fn boot_files() -> impl Iterator<Item = String> {
+    let (entries, suffix) = (fs::read_dir(directory()), format!("-{}", user()));
+    let name = move |it: fs::DirEntry| Some(it.file_name().to_str()?.strip_suffix(&suffix)?.into());
+    entries.into_iter().flatten().flatten().filter_map(name)
+}
+
 fn path(name: &str) -> PathBuf {
+    directory().join(format!("{name}-{}", user()))
+}
+
+fn directory() -> PathBuf {
     let given = env::var_os("RUNTIME_DIRECTORY").and_then(|it| env::split_paths(&it).next());
-    let directory = given.filter(|it| it.is_absolute()).unwrap_or("/dev/shm".into());
-    directory.join(format!("{name}-{}", user()))
+    given.filter(|it| it.is_absolute()).unwrap_or("/dev/shm".into())
 }
 
 fn user() -> u32 {

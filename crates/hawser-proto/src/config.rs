@@ -54,10 +54,11 @@ impl From<PublicKey> for PeerKey {
 /// How an end takes part in hand-overs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Handover {
-    /// At a console: it starts as a standby, and so does not ask for control until it is commanded to.
-    // Off by default: `PeerEntry::standby` says why, and when to turn it on. See
-    // journal/handover.md.
+    /// At a console: a crane that waits for a take is left to another console.
     pub standby: bool,
+    /// At a console that is no standby: it takes a crane that has booted, with no command.
+    // Off by default: `PeerEntry::take_waiting` says why, and when to turn it on.
+    pub take_waiting: bool,
     /// At the responder: a standby gets control by itself once the controller has been silent for this long.
     // Off by default: `PeerEntry::takeover_after` says why, and when to turn it on. See
     // journal/handover.md.

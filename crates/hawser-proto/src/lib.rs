@@ -38,7 +38,7 @@ pub use config::*;
 pub use connection::{Connection, DELIVERY_MARGIN};
 pub use delays::Delays;
 pub use event::*;
-pub use handover::{ControlRecord, HandoverError, TAKE_ENDS_WITHIN};
+pub use handover::{ControlRecord, HandoverError, Standing, TAKE_ENDS_WITHIN};
 pub use hawser_codec::Work;
 pub use hawser_schedule::{PathState, Policy, Redundancy, UnknownPolicy};
 pub use hawser_trunk::{
@@ -46,11 +46,11 @@ pub use hawser_trunk::{
 };
 pub use hawser_wire::crypto::Entropy;
 pub use hawser_wire::{
-    BadKey, CONNECTION_ID_OFFSET, ConnectionId, Console, ConsoleSet, ControlState,
-    DEFAULT_KEEP_ALIVE, DIRECT_KEEP_ALIVE, DropReason, Drops, Envelope, Group, KEEP_ALIVE_RANGE,
-    MAX_MESSAGE, MAX_PATHS, MAX_STREAMS, MTU_RANGE, Outbox, PROTOCOL_VERSION, PoolSecret, Priority,
-    PrivateKey, PublicKey, Rate, Received, Role, Seq, StreamId, Term, Time, TimeDelta, Token,
-    TokenClaims, Transmit, UnknownPriority, WallOffset, addressee,
+    BadKey, CONNECTION_ID_OFFSET, ConnectionId, Console, ControlState, DEFAULT_KEEP_ALIVE,
+    DIRECT_KEEP_ALIVE, DropReason, Drops, Envelope, Group, KEEP_ALIVE_RANGE, MAX_MESSAGE,
+    MAX_PATHS, MAX_STREAMS, MTU_RANGE, Outbox, PROTOCOL_VERSION, PoolSecret, Priority, PrivateKey,
+    PublicKey, Rate, Received, Role, Seq, StreamId, Term, Time, TimeDelta, Token, TokenClaims,
+    Transmit, UnknownPriority, WallOffset, addressee,
 };
 pub use stats::*;
 

@@ -51,9 +51,7 @@ fn a_session() {
     assert_eq!(initiation.request, request);
     let released = ControlState { term: Term(6), controller: None };
     assert_eq!(pair.busy(&responder, &initiation, released), vector("busy"));
-    let (consoles, challenge) =
-        (hawser_wire::ConsoleSet(0b1001), hawser_wire::format::packet::SessionId(7));
-    let wait = handshake::Wait::Unheard { consoles, challenge };
+    let wait = handshake::Wait::ForTake(hawser_wire::format::packet::SessionId(7));
     assert_eq!(pair.wait(&responder, &initiation, wait), vector("wait"));
     assert_eq!(initiator.verify(&own, &vector("wait")).unwrap().wait, Some(wait));
     let seed = Secret::new(key("responder-seed"));

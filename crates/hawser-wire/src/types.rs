@@ -70,38 +70,6 @@ impl Console {
     }
 }
 
-/// Some of a crane's consoles.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ConsoleSet(#[doc(hidden)] pub u8);
-
-impl ConsoleSet {
-    /// Whether it has this console.
-    pub fn contains(self, console: Console) -> bool {
-        self.0 >> console.0 & 1 != 0
-    }
-
-    /// Whether it has none.
-    pub fn is_empty(self) -> bool {
-        self.0 == 0
-    }
-
-    /// Its consoles, by rising number.
-    pub fn iter(self) -> impl Iterator<Item = Console> {
-        (0..Console::COUNT).map(Console).filter(move |&console| self.contains(console))
-    }
-
-    #[doc(hidden)]
-    pub fn without(self, console: Console) -> Self {
-        Self(self.0 & !(1 << console.0))
-    }
-}
-
-impl FromIterator<Console> for ConsoleSet {
-    fn from_iter<T: IntoIterator<Item = Console>>(consoles: T) -> Self {
-        Self(consoles.into_iter().fold(0, |bits, console| bits | 1 << console.0))
-    }
-}
-
 impl fmt::Display for ConnectionId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)

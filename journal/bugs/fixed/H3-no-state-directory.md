@@ -7,7 +7,7 @@ Status: fixed
 **The cause.** There was no default.
 
 **The fix.** After `state_directory` and `$STATE_DIRECTORY` comes `NAME.state` beside the file. A crane with a list that has no good file and cannot make one does not start. In the library, several consoles with no directory are an error.
-The container has `/var/lib/hawser`. A crane that knows nothing no longer confirms a release: see [H2](../open/H2-old-or-empty-disk.md).
+The container has `/var/lib/hawser`. A crane that knows nothing no longer confirms a release: see [H2](H2-old-or-empty-disk.md).
 
 **The tests.** `a_crane_saves_its_controller_beside_its_file_by_default`, which fails with the old program, `a_crane_with_several_consoles_and_nowhere_to_save_does_not_start`, and the test of the container.
 
@@ -21,7 +21,7 @@ Each of a lab's services now has a temporary directory of its own, which is remo
 
 ## The attack
 
-A separate review covered the fix and its tests, and ran those again, but played no new case. The C and Python tests only gained a state directory, and are as strict as before. A second process with the same directory is in [H2](../open/H2-old-or-empty-disk.md#the-attack).
+A separate review covered the fix and its tests, and ran those again, but played no new case. The C and Python tests only gained a state directory, and are as strict as before. A second process with the same directory is in [H2](H2-old-or-empty-disk.md#the-attack).
 
 **A third review** found that only the lab was mended. A user's crane still took `/dev/stdin.state`, and `state_directory = "state"` meant `/dev/state`. Now a file has a directory beside it only if it is a regular file,
 and is not named through `/dev` or `/proc`, since `/dev/stdin` may lead to a regular file. With such a name, relative names start from the working directory. This is decided when the file is read, so a file that is removed later changes nothing.

@@ -16,4 +16,4 @@ Status: fixed
 
 ## The attack
 
-A separate review covered the fix and its tests, and ran those again, but played no new case. It showed no fault here. Two other ways for a failed take to act are in [H1](../open/H1-confirmed-before-saved.md#the-attack).
+A separate review covered the fix and its tests, and ran those again, but played no new case. It showed no fault here. Two other ways for a failed take to act are in [H1](H1-confirmed-before-saved.md#the-attack).

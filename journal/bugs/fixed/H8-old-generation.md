@@ -6,7 +6,7 @@ Status: fixed
 
 **The cause.** The highest generation was not saved.
 
-**The fix.** It is in the crane's record, for each console's key. A responder with no list makes its file when it first has a generation above 0. A replaced process does not count as heard in [an inquiry](../open/H2-old-or-empty-disk.md).
+**The fix.** It is in the crane's record, for each console's key. A responder with no list makes its file when it first has a generation above 0. A replaced process does not count as heard in [an inquiry](H2-old-or-empty-disk.md).
 
 **The tests.** `a_replaced_process_does_not_get_a_crane_that_restarts_or_boots`, and `a_lower_generation_does_not_get_a_crane_that_restarts_with_or_without_a_list`, which fails with the old program.
 

@@ -17,4 +17,4 @@ The trial patch made the list itself wait, which would have held up the take of 
 
 ## The attack
 
-A separate review covered the fix and its tests, and ran those again, but played no new case. It showed no fault. A take that a reload interrupts is in [H1](../open/H1-confirmed-before-saved.md#the-attack).
+A separate review covered the fix and its tests, and ran those again, but played no new case. It showed no fault. A take that a reload interrupts is in [H1](H1-confirmed-before-saved.md#the-attack).

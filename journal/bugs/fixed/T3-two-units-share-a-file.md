@@ -29,5 +29,5 @@ Not covered: `hawser check` does not compare two units' ids, and two endpoints o
 
 ## The second attack
 
-A third black-box test found that both of those faults are mended. **But the fix had come undone for a crane with no list whose directory did not exist yet,** when [T15](../open/T15-new-id-moves-the-crane.md) stopped making it. The test had been given the directory, which hid that.
+A third black-box test found that both of those faults are mended. **But the fix had come undone for a crane with no list whose directory did not exist yet,** when [T15](T15-new-id-moves-the-crane.md) stopped making it. The test had been given the directory, which hid that.
 The test is as it was again, and the directory is made, unless its name ends in `.state`: such a one belongs to one file. Two units that name the same missing `NAME.state` are not kept apart at their first start.

@@ -45,6 +45,7 @@ class Endpoint:
         same_host: bool = False,
         consoles: Iterable[Console] = (),
         standby: bool | None = None,
+        take_waiting: bool = False,
         takeover_after: float | None = None,
         state_directory: str | PathLike[str] | None = None,
     ) -> "Peer":
@@ -67,6 +68,7 @@ class Endpoint:
             same_host=same_host,
             consoles=list(consoles),
             standby=standby,
+            take_waiting=take_waiting,
             takeover_after=takeover_after,
             state_directory=state_directory,
         )
@@ -137,8 +139,6 @@ class Peer:
 
     def take(self) -> None:
         """Takes control of the peer from whichever of its consoles has it, and waits until it has confirmed that.
-
-        It also raises an error if this console cannot save its term, although it is then in control. The message says so.
         """
         self._native.take()
 

@@ -80,7 +80,7 @@ fn the_images_relay_carries_a_stream_with_the_pods_files_and_drains_when_it_is_s
     assert!(pod["hostNetwork"] == true && process["user"]["uid"].as_u64() > Some(0));
     assert!(list(&process["env"]).any(|it| it == "STATE_DIRECTORY=/var/lib/hawser"));
     let state = fixture.path("bundle/rootfs/var/lib/hawser").metadata().unwrap();
-    assert_eq!(state.mode() & 0o777, 0o777, "a crane in the container can save its controller");
+    assert_eq!(state.mode() & 0o777, 0o777, "a crane in the container can save a release");
     let mut command = shell("exec chroot bundle/rootfs \"$@\"");
     command.arg("-").args(list(&process["args"]).map(text)).current_dir(fixture.path(""));
     let mut relay = Service::start(&mut command);

@@ -4,11 +4,11 @@ use std::fs;
 
 use hawser::PrivateKey;
 use hawser_daemon::log::Event;
-use hawser_testkit::{eventually, known_bug};
+use hawser_testkit::eventually;
 use rustix::process::Signal;
 
 use crate::fixture::{Fixture, Program};
-use crate::handover::{expect_named, guides_files, next_named, start_guides};
+use crate::handover::{expect_named, expect_waiting, guides_files, next_named, start_guides};
 use crate::handover_state::{FILE, command, wait_until_saved, with_only_north};
 use crate::namespace::in_own_network;
 
@@ -61,14 +61,11 @@ fn new_keys_undo_no_release_of_a_crane_with_no_list() {
     assert!(is_refused(), "the restart has undone the release");
 }
 
-/// The consoles still have their lines from under the old key, in which north is in control.
 #[test]
 fn a_backup_from_before_a_change_of_keys_undoes_no_take() {
     let Some(()) = in_own_network() else { return };
     let (fixture, services) = start_guides(&["takeover_after"]);
-    wait_until_saved(&fixture, FILE, &fixture.read("north.public"));
-    wait_until_saved(&fixture, "north.state/terms", "control");
-    wait_until_saved(&fixture, "south.state/terms", "standby");
+    wait_until_saved(&fixture, FILE, "none");
     let files = [FILE, "crane.key", "north.toml", "south.toml"];
     let backup = files.map(|it| fixture.read(it));
     drop(services);
@@ -129,7 +126,7 @@ fn a_release_that_a_crane_with_no_list_cannot_save_is_not_confirmed() {
     fs::remove_dir(fixture.path(FILE)).unwrap();
     wait_until_saved(&fixture, FILE, "released");
     fixture.run(&command("take", &north));
-    assert!(fixture.read(FILE).contains(fixture.read("north.public").trim()));
+    assert!(fixture.read(FILE).contains("none"));
 }
 
 #[test]
@@ -144,9 +141,7 @@ fn a_new_id_gives_the_crane_to_no_other_console_and_nor_does_the_old_one_afterwa
             fixture.edit(&format!("{file}.toml"), &format!("id = {from}"), &format!("id = {to}"));
             service.reload().unwrap();
         }
-        let first =
-            crane.wait_for(|it| matches!(it, Event::Alarm { .. } | Event::Controller { .. }));
-        assert!(!matches!(first, Event::Controller { console: Some(_) }), "{first:?}");
+        expect_waiting(crane);
     }
 }
 
@@ -177,23 +172,20 @@ fn write_twin(fixture: &Fixture) {
 }
 
 #[test]
-fn another_id_that_runs_beside_a_crane_or_was_only_tried_does_not_release_it() {
+fn another_id_that_runs_beside_a_crane_or_fails_to_start_does_not_release_it() {
     let Some(()) = in_own_network() else { return };
-    for is_beside in [true, false] {
-        let (fixture, [crane, _north, south]) = start_guides(&["takeover_after"]);
-        fixture.run(&command("take", &south));
-        write_twin(&fixture);
-        let crane = is_beside.then_some(crane);
-        drop(fixture.start("endpoint twin.toml"));
-        drop(crane);
-        assert_eq!(next_named(&fixture.start("endpoint crane.toml")).as_deref(), Some("south"));
-        assert!(fixture.read("state/controller-18").contains("released"));
+    let (fixture, [crane, _north, south]) = start_guides(&["takeover_after"]);
+    fixture.run(&command("take", &south));
+    write_twin(&fixture);
+    drop((fixture.start("endpoint twin.toml"), crane));
+    let twins_port = std::net::UdpSocket::bind("127.0.0.1:7420").unwrap();
+    fixture.refuses("endpoint twin.toml", &["7420"]);
+    assert_eq!(next_named(&fixture.start("endpoint crane.toml")).as_deref(), Some("south"));
 
-        // Nor is a third id a new crane.
-        fixture.edit("twin.toml", "id = 18", "id = 19");
-        drop(fixture.start("endpoint twin.toml"));
-        assert!(fixture.read("state/controller-19").contains("released"));
-    }
+    // One that runs in its place may be the same crane, and may be taken.
+    drop(twins_port);
+    drop(fixture.start("endpoint twin.toml"));
+    expect_waiting(&fixture.start("endpoint crane.toml"));
 }
 
 #[test]
@@ -225,7 +217,44 @@ fn a_new_id_undoes_no_release_of_a_crane_with_no_list() {
     fixture.run(&command("release", &north));
     fixture.edit("crane.toml", "id = 17", "id = 18");
     crane.reload().unwrap();
-    assert!(fixture.read("crane.state/controller-18").contains("released"));
+    wait_until_saved(&fixture, "crane.state/controller-18", "released");
+    drop((crane, north));
+    fixture.edit("crane.toml", "id = 18", "id = 19");
+    fixture.edit("north.toml", "id = 17", "id = 19");
+    assert!(!is_obeyed(&fixture, "crane"));
+}
+
+/// Starts a crane and north, and returns whether north gets it with no command.
+fn is_obeyed(fixture: &Fixture, crane: &str) -> bool {
+    let [_crane, north] = [crane, "north"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
+    let first =
+        north.wait_for(|it| matches!(it, Event::Controller { .. } | Event::NewEpoch { .. }));
+    first != Event::Controller { console: None }
+}
+
+#[test]
+fn a_damaged_file_undoes_no_release_and_one_of_a_later_version_is_refused() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = files_with_no_list();
+    assert!(is_obeyed(&fixture, "crane"));
+    let only_file_is = |text: &str| {
+        fs::remove_dir_all(fixture.path("state")).unwrap();
+        fs::create_dir(fixture.path("state")).unwrap();
+        fixture.write(FILE, text);
+    };
+    for damaged in ["", &"\0".repeat(512), "17 none", "17 rele"] {
+        only_file_is(damaged);
+        assert!(!is_obeyed(&fixture, "crane"), "{damaged:?}");
+    }
+    let services = ["crane", "north"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
+    expect_waiting(&services[0]);
+    fixture.run(&command("take", &services[1]));
+    drop(services);
+    fixture.boot();
+    assert!(is_obeyed(&fixture, "crane"));
+
+    only_file_is("a\nb\nversion 3 f67cbf68d90863e7\n");
+    fixture.refuses("endpoint crane.toml", &["controller-17 has format 3", "later version"]);
 }
 
 /// Such a crane has no file until it is released itself, so a missing file does not show that its id is new.
@@ -238,31 +267,35 @@ fn a_twins_release_does_not_release_a_crane_with_no_list_at_its_restart() {
         ["crane", "twin", "north"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
     crane.wait_for(|it| matches!(it, Event::NewEpoch { .. }));
     fixture.run(&command("release", &north));
-    drop(twin);
-    let _twin = fixture.start("endpoint twin.toml");
-    let is_released = fixture.path("state/controller-18").exists();
-    known_bug("T15", "released too", || assert!(!is_released, "the twin is released too"));
+    drop((twin, north));
+    fixture.write(
+        "north.toml",
+        &fixture.read("north.toml").replace("id = 17", "id = 18").replace(":73", ":74"),
+    );
+    assert!(is_obeyed(&fixture, "twin"), "the twin is released too");
 }
 
-/// An id that has run beside another is taken for a connection of its own, whose file is still right.
+/// South is paused and north has restarted, so no console knows of the take.
 #[test]
 fn an_earlier_id_undoes_no_take_although_a_twin_has_run() {
     let Some(()) = in_own_network() else { return };
-    let (fixture, services) = start_guides(&["takeover_after"]);
-    wait_until_saved(&fixture, FILE, &fixture.read("north.public"));
+    let (fixture, [crane, north, south]) = start_guides(&["takeover_after"]);
     write_twin(&fixture);
-    drop(fixture.start("endpoint twin.toml"));
-    let change_id = |from, to| {
-        for (file, service) in ["crane", "north", "south"].into_iter().zip(&services) {
-            fixture.edit(&format!("{file}.toml"), from, to);
-            service.reload().unwrap();
-        }
-    };
-    change_id("id = 17", "id = 19");
-    fixture.run(&command("take", &services[2]));
-    change_id("id = 19", "id = 17");
-    let is_norths = fixture.read(FILE).contains(fixture.read("north.public").trim());
-    known_bug("T15", "north has", || assert!(!is_norths, "north has the crane again"));
+    drop((fixture.start("endpoint twin.toml"), north));
+    for (file, service) in [("crane.toml", &crane), ("south.toml", &south)] {
+        fixture.edit(file, "id = 17", "id = 19");
+        service.reload().unwrap();
+    }
+    fixture.run(&command("take", &south));
+    expect_named(&crane, Some("south"));
+    crane.wait_for(|it| matches!(it, Event::NewEpoch { .. }));
+    south.signal(Signal::STOP);
+    let _north = fixture.start("endpoint north.toml");
+    // The disk must not be what prevents it.
+    fixture.edit("crane.toml", "\"state\"", "'other'");
+    fixture.edit("crane.toml", "id = 19", "id = 17");
+    crane.reload().unwrap();
+    expect_waiting(&crane);
 }
 
 /// The console repeats its release until the crane answers, and that answer confirms it.

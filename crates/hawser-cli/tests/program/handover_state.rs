@@ -4,7 +4,7 @@ use std::fs;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use hawser::{Endpoint, Event as Told, PathBuilder, PeerBuilder, PrivateKey, StreamBuilder};
+use hawser::{Endpoint, Event as Told, PrivateKey, StreamBuilder};
 use hawser_daemon::diagnosis::Fault;
 use hawser_daemon::log::Event;
 use hawser_daemon::monitor::Target;
@@ -12,21 +12,15 @@ use hawser_testkit::{TIMEOUT, eventually};
 use rustix::process::Signal;
 
 use crate::fixture::{Fixture, Program, Service};
-use crate::handover::{expect_named, guides_files, next_named, start_guides};
+use crate::handover::{
+    expect_named, expect_waiting, guides_files, next_alarm, next_named, start_guides,
+};
 use crate::namespace::{in_own_network, rerun_in_namespaces, run, shell};
 
 pub const FILE: &str = "state/controller-17";
 
 pub fn command(verb: &str, console: &Service) -> String {
     format!("{verb} crane-17 --pid {}", console.pid())
-}
-
-/// The message of the next such alarm.
-fn next_alarm(service: &Service, wanted: Fault) -> String {
-    match service.wait_for(|it| matches!(it, Event::Alarm { alarm, .. } if *alarm == wanted)) {
-        Event::Alarm { message, .. } => message,
-        _ => unreachable!(),
-    }
 }
 
 pub fn wait_until_saved(fixture: &Fixture, file: &str, words: &str) {
@@ -44,26 +38,12 @@ pub fn with_only_north(fixture: &Fixture) -> String {
 }
 
 #[test]
-fn a_crane_saves_its_controller_beside_its_file_by_default() {
+fn a_crane_saves_a_release_beside_its_file_by_default() {
     let Some(()) = in_own_network() else { return };
-    let (fixture, _services) = start_guides(&["state_directory", "takeover_after"]);
-    wait_until_saved(&fixture, "crane.state/controller-17", &fixture.read("north.public"));
-}
-
-#[test]
-fn a_crane_with_several_consoles_and_nowhere_to_save_does_not_start() {
-    let Some(()) = in_own_network() else { return };
-    let fixture = guides_files();
-    fixture.write("state", "this is no directory");
-    fixture.refuses("endpoint crane.toml", &["state_directory", "cannot write in"]);
-
-    let [crane, north, south] = [1, 2, 3].map(|byte| PrivateKey::from_bytes([byte; 32]));
-    let peer = PeerBuilder::for_consoles("centre", 17, &crane)
-        .console(0, "north", north.public())
-        .console(1, "south", south.public())
-        .path(PathBuilder::listen("fibre", "127.0.0.1:7320"));
-    let error = Endpoint::new().unwrap().add_peer(peer).unwrap_err().to_string();
-    assert!(error.contains("state_directory: missing"), "{error}");
+    let (fixture, services) = start_guides(&["state_directory", "takeover_after"]);
+    wait_until_saved(&fixture, "crane.state/controller-17", "none");
+    fixture.run(&command("release", &services[1]));
+    wait_until_saved(&fixture, "crane.state/controller-17", "released");
 }
 
 /// Unrelated cranes would share `/dev/stdin.state`.
@@ -76,15 +56,18 @@ fn a_crane_whose_file_is_a_pipe_or_a_descriptor_has_no_directory_beside_it() {
     let keys = format!("file = \"{}/", fixture.path("").display());
     fixture.write("bare.toml", &crane.replace("state_directory", "#").replace("file = \"", &keys));
     for script in [
-        "$H /dev/stdin <bare.toml",
-        "cat bare.toml | $H /dev/stdin",
-        "$H /dev/fd/3 3<bare.toml",
-        "mkfifo fifo.toml; cat bare.toml >fifo.toml & $H fifo.toml",
+        "exec $H /dev/stdin <bare.toml",
+        "exec $H /dev/stdin <<END\n$(cat bare.toml)\nEND",
+        "exec $H /dev/fd/3 3<bare.toml",
+        "mkfifo fifo.toml; cat bare.toml >fifo.toml & exec $H fifo.toml",
     ] {
-        let hawser = format!("timeout 30 {} endpoint", env!("CARGO_BIN_EXE_hawser"));
-        let output = shell(script).env("H", hawser).current_dir(fixture.path("")).output().unwrap();
-        let errors = String::from_utf8_lossy(&output.stderr);
-        assert!(errors.contains("state_directory: missing"), "{script}: {errors}");
+        let (mut start, hawser) =
+            (shell(script), format!("{} endpoint", env!("CARGO_BIN_EXE_hawser")));
+        let _crane = Service::start(start.env("H", hawser).current_dir(fixture.path("")));
+        let north = fixture.start("endpoint north.toml");
+        expect_named(&north, None);
+        ["take", "release"].into_iter().for_each(|verb| _ = fixture.run(&command(verb, &north)));
+        run(&format!("! ls /dev {} | grep state", fixture.path("").display()));
     }
 
     let file = fs::File::open(fixture.path("crane.toml")).unwrap();
@@ -93,61 +76,66 @@ fn a_crane_whose_file_is_a_pipe_or_a_descriptor_has_no_directory_beside_it() {
 }
 
 #[test]
-fn a_disk_that_fails_makes_a_take_fail_and_the_crane_keeps_its_controller_through_a_reload() {
+fn a_disk_that_fails_holds_up_no_take_and_the_crane_keeps_its_controller_through_a_reload_and_a_restart()
+ {
     let Some(()) = in_own_network() else { return };
     let (fixture, [crane, _north, south]) = start_guides(&["takeover_after"]);
-    wait_until_saved(&fixture, FILE, &fixture.read("north.public"));
     // Not even root can write this.
     eventually("the file is a directory", || {
         fs::remove_file(fixture.path(FILE))
             .and_then(|()| fs::create_dir(fixture.path(FILE)))
             .is_ok()
     });
-    eventually("a take says why it fails", || {
-        let refusal = fixture.command(&command("take", &south)).output().unwrap();
-        assert!(!refusal.status.success());
-        String::from_utf8_lossy(&refusal.stderr).contains("cannot save")
-    });
+    fixture.run(&command("take", &south));
     next_alarm(&crane, Fault::StateNotSaved);
 
     fixture.edit("crane.toml", "id = 17", "id = 17\nkeep_alive = '200ms'");
     crane.reload().unwrap();
-    assert_eq!(next_named(&crane).as_deref(), Some("north"));
-    fixture.edit("crane.toml", "\"state\"", "'crane.key'");
-    assert!(crane.reload().unwrap_err().contains("cannot write in"));
-
-    fs::remove_dir(fixture.path(FILE)).unwrap();
-    wait_until_saved(&fixture, FILE, &fixture.read("north.public"));
-    fixture.run(&command("take", &south));
     assert_eq!(next_named(&crane).as_deref(), Some("south"));
+    drop(crane);
+    let crane = fixture.start("endpoint crane.toml");
+    assert_eq!(next_named(&crane).as_deref(), Some("south"));
+    fs::remove_dir(fixture.path(FILE)).unwrap();
+    wait_until_saved(&fixture, FILE, "none");
 }
 
 #[test]
-fn only_a_file_that_is_provably_current_spares_the_wait_for_a_missing_console() {
+fn with_any_disk_a_restart_keeps_the_controller_and_a_boot_needs_a_take() {
     let Some(()) = in_own_network() else { return };
-    let (fixture, [crane, north, south]) = start_guides(&["takeover_after"]);
-    wait_until_saved(&fixture, FILE, &fixture.read("north.public"));
-    let old = fixture.read(FILE);
-    drop((crane, south));
-    let mut crane = fixture.start("endpoint crane.toml");
-    assert_eq!(next_named(&crane).as_deref(), Some("north"));
+    let (fixture, mut services) = start_guides(&["takeover_after"]);
+    wait_until_saved(&fixture, FILE, "none");
+    let start =
+        || ["crane", "north", "south"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
+    for disk in [None, Some(fixture.read(FILE)), Some(String::new())] {
+        fixture.run(&command("take", &services[2]));
+        drop(services);
+        disk.iter().for_each(|text| fixture.write(FILE, text));
+        assert_eq!(next_named(&start()[0]).as_deref(), Some("south"));
 
-    for boots in [true, false] {
-        drop(crane);
-        if boots {
-            fixture.boot()
-        } else {
-            fixture.write(FILE, &old)
-        }
-        crane = fixture.start("endpoint crane.toml");
-        let first =
-            crane.wait_for(|it| matches!(it, Event::Alarm { .. } | Event::Controller { .. }));
-        assert!(matches!(first, Event::Alarm { alarm: Fault::ControllerUnknown, .. }), "{first:?}");
-        let message = next_alarm(&north, Fault::ControllerUnknown);
-        assert!(message.contains("south;") && message.contains("hawser take"), "{message}");
-        fixture.run(&command("take", &north));
-        expect_named(&crane, Some("north"));
+        disk.iter().for_each(|text| fixture.write(FILE, text));
+        fixture.boot();
+        services = start();
+        expect_waiting(&services[0]);
+        assert!(next_alarm(&services[1], Fault::ControllerUnknown).contains("hawser take"));
     }
+}
+
+/// A service and a trial by hand have different places in memory.
+#[test]
+fn a_copy_that_has_missed_a_take_on_its_own_host_grants_nothing() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, [crane, _north, south]) = start_guides(&["takeover_after"]);
+    wait_until_saved(&fixture, FILE, "none");
+    let before = fixture.read(FILE);
+    drop(crane);
+    let trial = Service::start(
+        fixture.command("endpoint crane.toml").env("RUNTIME_DIRECTORY", fixture.path("")),
+    );
+    expect_named(&south, None);
+    fixture.run(&command("take", &south));
+    eventually("its term is saved", || fixture.read(FILE) != before);
+    drop((trial, south));
+    expect_waiting(&fixture.start("endpoint crane.toml"));
 }
 
 #[test]
@@ -158,7 +146,7 @@ fn removing_the_list_and_giving_it_again_moves_no_crane() {
         let (listed, unlisted) = (fixture.read("crane.toml"), with_only_north(&fixture));
         fixture.run(&command("take", &south));
         expect_named(&north, Some("south"));
-        // The crane's state directory changes too, and the old one goes on naming south.
+        // The crane's state directory changes too.
         fixture.write("crane.toml", &unlisted);
         crane.reload().unwrap();
         assert_eq!(next_named(&north), None);
@@ -171,7 +159,8 @@ fn removing_the_list_and_giving_it_again_moves_no_crane() {
         } else {
             crane.reload().unwrap();
         }
-        assert_eq!(next_named(&crane).as_deref(), Some("north"));
+        // With no list it has kept no copy in memory.
+        assert_eq!(next_named(&crane).as_deref(), (!restarts).then_some("north"));
     }
 }
 
@@ -257,6 +246,7 @@ fn a_stream_that_starts_later_is_told_the_controller_and_the_others_lose_nothing
     let (centre, hoist) =
         (crane.peer("centre").unwrap(), north.peer("crane-17").unwrap().sender("hoist").unwrap());
     let mut unread = centre.receiver("hoist").unwrap();
+    north.peer("crane-17").unwrap().take().unwrap();
     hoist.wait_for_epoch(TIMEOUT).unwrap();
     hoist.send(b"up").unwrap();
     eventually("it has arrived", || centre.stream("hoist").unwrap().stats().unwrap().received == 1);
@@ -305,32 +295,19 @@ fn a_crane_that_a_reload_is_restarting_is_still_listed_and_released() {
     expect_named(&crane, None);
 }
 
-#[test]
-fn consoles_that_reload_while_the_crane_is_off_still_correct_its_old_disk() {
-    let Some(()) = in_own_network() else { return };
-    let (fixture, [crane, north, south]) = start_guides(&["takeover_after"]);
-    wait_until_saved(&fixture, FILE, &fixture.read("north.public"));
-    let old = fixture.read(FILE);
-    fixture.run(&command("take", &south));
-    drop(crane);
-    for (file, console) in [("north.toml", &north), ("south.toml", &south)] {
-        fixture.edit(file, "id = 17", "id = 17\nkeep_alive = '200ms'");
-        console.reload().unwrap();
-    }
-    fixture.write(FILE, &old);
-    fixture.boot();
-    assert_eq!(next_named(&fixture.start("endpoint crane.toml")).as_deref(), Some("south"));
-}
-
 /// It would keep the controller that it read at its start, and obey that one when the first process had gone.
 #[test]
-fn a_second_process_does_not_start_with_the_file_of_a_crane_that_runs() {
+fn a_second_process_does_not_start_with_the_file_or_the_key_and_id_of_a_crane_that_runs() {
     let Some(()) = in_own_network() else { return };
     let (fixture, [crane, _north, _south]) = start_guides(&["takeover_after"]);
     fixture.write("twin.toml", &fixture.read("crane.toml").replace(":7320", ":7321"));
     let mut twin = Program(fixture.command("endpoint twin.toml").spawn().unwrap());
     eventually("it gives up", || twin.has_ended());
     fixture.refuses("endpoint twin.toml", &["state_directory", "another process"]);
+    fixture.edit("twin.toml", "\"state\"", "'twin'");
+    let mut twin = Program(fixture.command("endpoint twin.toml").spawn().unwrap());
+    eventually("it gives up with a disk of its own too", || twin.has_ended());
+    fixture.refuses("endpoint twin.toml", &["the same key and id"]);
     drop(crane);
     fixture.start("endpoint twin.toml");
 }
@@ -353,7 +330,7 @@ fn a_console_that_restarts_does_not_serve_a_crane_that_a_higher_generation_has_r
     });
 }
 
-/// The crane may have the take on its way to a slow disk.
+/// The take's last packet may still be on its way.
 #[test]
 fn a_take_whose_console_reloads_or_dies_is_not_said_to_have_failed_while_it_could_still_act() {
     let Some(()) = in_own_network() else { return };
@@ -377,79 +354,45 @@ fn a_take_whose_console_reloads_or_dies_is_not_said_to_have_failed_while_it_coul
     }
 }
 
-/// The crane is out of reach on another port, and its twin has a disk of its own.
+/// The crane is out of reach on another port, and its twin has a disk and a memory of its own, as on another host.
 #[test]
-fn a_crane_that_another_process_has_stood_in_for_does_not_obey_its_old_controller() {
+fn a_crane_that_another_host_has_stood_in_for_does_not_obey_its_old_controller() {
     let Some(()) = in_own_network() else { return };
     let (fixture, [crane, north, south]) = start_guides(&["takeover_after"]);
     let usual = fixture.read("crane.toml");
     fixture.write("twin.toml", &usual.replace("\"state\"", "'twin'"));
     fixture.edit("crane.toml", ":7320", ":7321");
     crane.reload().unwrap();
-    let twin = fixture.start("endpoint twin.toml");
-    expect_named(&twin, Some("north"));
+    let twin = Service::start(
+        fixture.command("endpoint twin.toml").env("RUNTIME_DIRECTORY", fixture.path("")),
+    );
+    expect_named(&south, None);
     fixture.run(&command("take", &south));
     expect_named(&north, Some("south"));
     drop(twin);
     fixture.write("crane.toml", &usual);
     crane.reload().unwrap();
-    expect_named(&crane, Some("south"));
-    // North is told of this release next, so it has not had the crane meanwhile.
-    fixture.run(&command("release", &south));
-    assert_eq!(next_named(&north), None);
+    expect_waiting(&crane);
 }
 
 #[test]
-fn consoles_that_are_killed_after_a_command_still_correct_an_old_disk() {
+fn a_crane_that_restarts_with_a_new_key_keeps_its_controller_and_the_old_key_brings_back_no_other()
+{
     let Some(()) = in_own_network() else { return };
-    for (verb, giver, controller) in [("take", 2, Some("south")), ("release", 1, None)] {
-        let (fixture, services) = start_guides(&["takeover_after"]);
-        wait_until_saved(&fixture, FILE, &fixture.read("north.public"));
-        let old = fixture.read(FILE);
-        fixture.run(&command(verb, &services[giver]));
-        services.iter().for_each(|it| it.signal(Signal::KILL));
+    let (fixture, mut services) = start_guides(&["takeover_after"]);
+    let first = (fixture.read("crane.key"), fixture.read("crane.public"));
+    let second = PrivateKey::from_bytes([9; 32]);
+    let second = (second.reveal().to_string(), second.public().to_string());
+    for (old, new, taker, name) in [(&first, &second, 2, "south"), (&second, &first, 1, "north")] {
+        fixture.run(&command("take", &services[taker]));
         drop(services);
-        fixture.write(FILE, &old);
-        fixture.boot();
-        let [crane, _north, _south] =
-            ["crane", "north", "south"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
-        assert_eq!(next_named(&crane).as_deref(), controller);
-    }
-}
-
-#[test]
-fn a_command_is_not_confirmed_until_its_console_has_saved_the_term() {
-    let Some(()) = in_own_network() else { return };
-    let (fixture, [crane, _north, south]) = start_guides(&["takeover_after"]);
-    wait_until_saved(&fixture, "south.state/terms", "standby");
-    let obstacle = fixture.path("south.state/terms.new");
-    eventually("no write can succeed", || fs::create_dir(&obstacle).is_ok());
-    fixture.refuses(&command("take", &south), &["this console cannot save"]);
-    expect_named(&crane, Some("south"));
-    fs::remove_dir(obstacle).unwrap();
-    fixture.run(&command("take", &south));
-    assert!(fixture.read("south.state/terms").contains("control"));
-}
-
-/// A new crane gets the id of one that south had taken. With the old disk it is that crane, with a new key.
-#[test]
-fn a_saved_term_gives_a_standby_no_crane_with_another_key() {
-    let Some(()) = in_own_network() else { return };
-    for (keeps_disk, controller) in [(false, None), (true, Some("south"))] {
-        let (fixture, services) = start_guides(&["takeover_after"]);
-        fixture.run(&command("take", &services[2]));
-        drop(services);
-        let (old, new) = (fixture.read("crane.public"), PrivateKey::from_bytes([9; 32]));
-        fixture.write("crane.key", &new.reveal());
+        fixture.write("crane.key", &new.0);
         for file in ["north.toml", "south.toml"] {
-            fixture.edit(file, old.trim(), &new.public().to_string());
+            fixture.edit(file, old.1.trim(), new.1.trim());
         }
-        if !keeps_disk {
-            fs::remove_file(fixture.path(FILE)).unwrap();
-        }
-        fixture.boot();
-        let [crane, _north, _south] =
+        fs::remove_dir_all(fixture.path("state")).unwrap();
+        services =
             ["crane", "north", "south"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
-        assert_eq!(next_named(&crane).as_deref(), controller);
+        services.iter().for_each(|it| assert_eq!(next_named(it).as_deref(), Some(name)));
     }
 }

@@ -76,6 +76,7 @@ fn write_files(cranes: u16) -> Fixture {
     });
     let inventory = format!(
         "tokens_expire = '2100-01-01'
+        take_waiting = true
         pool = [{}]
         stream = [
           {{ name = 'commands', from = 'centre', centre_gateway_base = '127.0.0.1:10000', crane_gateway = '127.0.0.9:9000', framed = true }},

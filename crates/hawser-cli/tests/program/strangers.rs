@@ -13,6 +13,7 @@ use crate::namespace::{is_permitted, shell};
 
 const INVENTORY: &str = "
     tokens_expire = '2100-01-01'
+    take_waiting = true
     pool = [{ name = 'fibre', rate = '20Mbit/s', relays = [{ numbers = '1', address = '127.0.0.1:7301' }] }]
     stream = [{ name = 'commands', from = 'centre', port_step = 1, centre_gateway_base = '127.0.0.1:8000', crane_gateway = '127.0.0.1:7310' }]
     centre.north.hosts.a = '1'
@@ -35,9 +36,6 @@ fn start() -> Option<(Fixture, [Service; 3])> {
         "endpoint out/centres/north/a",
     ];
     let services = services.map(|it| fixture.start(&format!("{it}.toml")));
-    // A new crane obeys nobody until it has heard every console. The standby stops again when this function returns.
-    fixture.edit("out/centres/south/b.toml", "127.0.0.1:8001", "127.0.0.1:8101");
-    let _standby = fixture.start("endpoint out/centres/south/b.toml");
     services[2].wait_for(|event| matches!(event, Event::Controller { console: Some(_) }));
     Some((fixture, services))
 }

@@ -159,7 +159,7 @@ impl Fault {
             Alarm::PeerTaken => Self::PeerTaken,
             Alarm::Overloaded => Self::Overloaded,
             Alarm::PeerOverloaded => Self::PeerOverloaded,
-            Alarm::ControllerUnknown { .. } => Self::ControllerUnknown,
+            Alarm::ControllerUnknown => Self::ControllerUnknown,
             Alarm::StateNotSaved => Self::StateNotSaved,
         }
     }

@@ -304,9 +304,8 @@ fn explain(obstacle: Obstacle) -> Cause {
         ),
         Obstacle::ControllerUnknown => (
             Fault::ControllerUnknown,
-            "the crane's saved state may be old, so it waits to hear all its consoles. Its alarm \
-             names those that are missing or have lost their state. Start them with their state \
-             directories, or run `hawser take` at one console",
+            "the crane obeys no console until one takes it, as after each boot. Run `hawser take` at \
+             the console that is to have it",
         ),
         Obstacle::MtuTooHigh => (
             Fault::MtuTooHigh,

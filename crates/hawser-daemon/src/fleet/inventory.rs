@@ -28,6 +28,10 @@ pub struct Inventory {
     pub clock_error: Option<TimeDelta>,
     #[serde(default, with = "text::optional")]
     pub keep_alive: Option<TimeDelta>,
+    /// A crane's own host takes it by itself after its boot. Only a crane that has a standby needs that.
+    // Off by default: `PeerEntry::take_waiting` says why, and when to turn it on.
+    #[serde(default)]
+    pub take_waiting: bool,
     /// For the cranes that have a standby.
     // Off by default: `PeerEntry::takeover_after` says why, and when to turn it on. See
     // journal/handover.md.

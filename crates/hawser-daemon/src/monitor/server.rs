@@ -206,6 +206,7 @@ impl Handler {
 
     /// A GET gives the [`Cranes`] of this console. The other methods take or release those in the query, which is
     /// that answer's time and then their names, with commas between. They give each one's error, or null.
+    /// A POST takes those that wait for it, and gives their names with their errors.
     fn control(&self, method: &str, query: &str) -> Answer {
         let Subject::Endpoint(control) = &self.subject else {
             return plain("404 Not Found", "only an endpoint can be a console");
@@ -216,6 +217,12 @@ impl Handler {
         let outcomes = match method {
             "GET" => return json(&Cranes { listed_at: now().as_nanos(), names: control.cranes() }),
             "PUT" if self.trusted => control.take(&cranes, Some(start_by)),
+            "POST" if self.trusted => {
+                let taken = control.take_waiting(Some(start_by)).into_iter();
+                return json(&Vec::from_iter(
+                    taken.map(|(name, it)| (name, it.err().map(|it| it.to_string()))),
+                ));
+            }
             "DELETE" if self.trusted => control.release(&cranes),
             _ => return plain("403 Forbidden", "only root or the endpoint's user, on its machine"),
         };

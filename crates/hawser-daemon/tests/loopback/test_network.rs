@@ -132,6 +132,7 @@ pub fn peer(id: u32, role: Role, paths: &[Path]) -> PeerSettings {
     };
     let direction = if role == Role::Initiator { Direction::Send } else { Direction::Receive };
     PeerSettings {
+        file: None,
         name: name(id),
         consoles: Default::default(),
         config: ConnectionConfig {

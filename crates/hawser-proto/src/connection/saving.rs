@@ -1,13 +1,13 @@
 //! How far a crane's driver has got with saving its [`ControlRecord`].
 
-use hawser_wire::{Console, Time, TimeDelta};
+use hawser_wire::{Time, TimeDelta};
 
 use super::lasting_alarm::LastingAlarm;
 use crate::Alarm;
 use crate::event_queue::EventQueue;
 use crate::handover::ControlRecord;
 
-/// Less than an offer lasts, so that each take which the disk has made fail comes with an alarm.
+/// Less than a command lasts, so that each one which the disk has made fail comes with an alarm.
 const ALARM_AFTER: TimeDelta = TimeDelta::from_millis(750);
 /// A command may be waiting for the disk, so the connection has its driver look this often, for this long.
 const LOOK_EVERY: TimeDelta = TimeDelta::from_millis(1);
@@ -15,12 +15,12 @@ const LOOK_FOR: TimeDelta = TimeDelta::from_secs(1);
 
 #[derive(Default)]
 pub struct Saving {
-    /// Commands wait for the disk. At a responder that lists no consoles, the first release makes that so.
-    is_needed: bool,
+    /// A crane that lists its consoles needs a take after a boot whatever its disk has, so no command waits for that.
+    is_listed: bool,
     /// The last record that the driver was given.
     given: Option<ControlRecord>,
-    /// The controller that the disk names.
-    saved_controller: Option<Console>,
+    /// The disk may have a record that forbids.
+    may_forbid: bool,
     /// When the driver was given that record, unless the record is on the disk.
     unsaved_since: Option<Time>,
     look_at: Option<Time>,
@@ -28,12 +28,8 @@ pub struct Saving {
 }
 
 impl Saving {
-    pub fn new(is_needed: bool) -> Self {
-        Self { is_needed, ..Self::default() }
-    }
-
-    pub fn is_needed(&self) -> bool {
-        self.is_needed
+    pub fn new(is_listed: bool) -> Self {
+        Self { is_listed, ..Self::default() }
     }
 
     /// Returns the record if the driver has not had it yet.
@@ -43,7 +39,7 @@ impl Saving {
         record: ControlRecord,
         events: &mut EventQueue,
     ) -> Option<ControlRecord> {
-        self.is_needed |= record.control.is_some_and(|it| it.controller.is_none());
+        self.may_forbid |= record.standing.forbids();
         let is_new = self.given.replace(record) != Some(record);
         if is_new {
             self.unsaved_since = Some(now);
@@ -58,24 +54,21 @@ impl Saving {
     /// The last record that the driver was given is on the disk.
     pub fn note_saved(&mut self) {
         (self.unsaved_since, self.look_at, self.alarm) = Default::default();
-        self.saved_controller = self.given.and_then(|it| it.control?.controller);
+        self.may_forbid = self.given.is_some_and(|it| it.standing.forbids());
     }
 
-    /// Whether a loss of power could cost this controller the crane.
-    pub fn lacks(&self, controller: Option<Console>) -> bool {
-        self.is_needed && self.saved_controller != controller
+    /// Whether a restart could undo the take that has followed a release.
+    pub fn holds_up_take(&self) -> bool {
+        !self.is_listed && self.may_forbid
     }
 
-    pub fn is_saved(&self, record: ControlRecord) -> bool {
-        self.unsaved_since.is_none() && self.given == Some(record)
-    }
-
-    /// Whether this record has yet to reach the disk. With no list, a driver that takes no records has none.
-    pub fn is_behind(&self, record: ControlRecord) -> bool {
-        (self.is_needed || self.given.is_some()) && !self.is_saved(record)
+    /// Whether a restart could undo the release in this record. A driver that takes no records has no disk.
+    pub fn holds_up_release(&self, record: ControlRecord) -> bool {
+        let is_unsaved = |given| given != record || self.unsaved_since.is_some();
+        !self.is_listed && record.standing.forbids() && self.given.is_some_and(is_unsaved)
     }
 
     pub fn look_at(&self) -> Option<Time> {
-        self.look_at.filter(|_| self.is_needed)
+        self.look_at.filter(|_| self.holds_up_take())
     }
 }

@@ -4,6 +4,7 @@ use hawser_wire::Console;
 use hawser_wire::format::handshake::{ControlState, Intent, Request, Term};
 
 use super::HandoverError;
+use crate::Handover;
 
 /// What one console wants of its crane, and knows of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -17,8 +18,10 @@ pub struct Candidate {
     /// It has released control, but the crane still names it and has lost the session that could carry the
     /// Release frame.
     needs_session: bool,
-    /// See [`recall_foreign`](Self::recall_foreign).
-    foreign: Option<Term>,
+    /// The crane has last said that it waits for a take.
+    crane_waits: bool,
+    /// It then asks for the crane with no command.
+    takes_waiting: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -26,7 +29,7 @@ enum Command {
     /// `from` is the controller that it knew of first. After it has stopped asking, it only waits to hear
     /// whether its last offer was confirmed.
     Take { from: Option<Option<Console>>, is_asking: bool },
-    /// A take has had its effect, but a loss of power could still undo it.
+    /// A take has had its effect. A crane with no list confirms it once its disk has dropped the release.
     AwaitDisk,
     /// Only the crane knows whether this console has control: an answer may have been lost, or have gone to an
     /// earlier process. So it is always asked.
@@ -37,7 +40,7 @@ enum Command {
 pub type Outcome = Result<(), HandoverError>;
 
 impl Candidate {
-    pub fn new(own: Console, standby: bool) -> Self {
+    pub fn new(own: Console, Handover { standby, take_waiting, .. }: Handover) -> Self {
         let intent = if standby { Intent::StandBy } else { Intent::Resume };
         Self {
             own,
@@ -45,7 +48,8 @@ impl Candidate {
             known: None,
             command: None,
             needs_session: false,
-            foreign: None,
+            crane_waits: false,
+            takes_waiting: take_waiting && !standby,
         }
     }
 
@@ -56,16 +60,10 @@ impl Candidate {
         (term != Term::NONE).then_some(ControlState { term, controller })
     }
 
-    /// Goes on from an earlier candidate's [memory](Self::memory), which a crane with an old disk will need.
+    /// Goes on from an earlier candidate's [memory](Self::memory).
     pub fn recall(&mut self, ControlState { term, controller }: ControlState) {
         let intent = if controller == Some(self.own) { Intent::Resume } else { Intent::StandBy };
         self.usual = Request { intent, term };
-    }
-
-    /// Goes on from a term that may be another crane's. So it does not ask for control, and names that term only in an
-    /// inquiry: a crane that runs would take it for a hand-over that it has missed, and stop.
-    pub fn recall_foreign(&mut self, term: Term) {
-        (self.usual.intent, self.foreign) = (Intent::StandBy, Some(term));
     }
 
     /// The fields of its next Initiation. When they change, it needs a new ephemeral key.
@@ -78,6 +76,9 @@ impl Candidate {
             Some(Command::Take { is_asking: true, .. }) => {
                 Request { intent: Intent::Take, ..self.usual }
             }
+            None if self.crane_waits && self.takes_waiting && !self.has_released() => {
+                Request { intent: Intent::TakeWaiting, ..self.usual }
+            }
             None | Some(Command::AwaitDisk) => self.usual,
             Some(_) => Request { intent: Intent::Watch, ..self.usual },
         }
@@ -87,6 +88,12 @@ impl Candidate {
     /// carries the Release frame.
     pub fn has_released(&self) -> bool {
         self.usual.intent == Intent::Watch && !self.is_taking()
+    }
+
+    /// Whether its Initiation may repeat the crane's challenge. A *watch* that does is a release, and a take that has
+    /// stopped asking is none.
+    pub fn answers_challenges(&self) -> bool {
+        self.request().intent != Intent::Watch || self.has_released()
     }
 
     pub fn is_taking(&self) -> bool {
@@ -132,7 +139,7 @@ impl Candidate {
     }
 
     /// The Busy that a Response stands for, if it would displace a controller that this console does not know of.
-    /// The terms cannot show that, since a crane that has lost its disk may use one twice.
+    /// The terms cannot show that, since a crane that has booted may use one twice.
     pub fn refusal_in(
         &self,
         ControlState { controller, .. }: ControlState,
@@ -150,7 +157,7 @@ impl Candidate {
         &mut self,
         ControlState { term, controller }: ControlState,
     ) -> Option<Outcome> {
-        self.known = Some(controller);
+        (self.known, self.crane_waits) = (Some(controller), false);
         self.needs_session = controller == Some(self.own) && self.has_released();
         if self.needs_session {
             self.usual.term = term;
@@ -179,25 +186,22 @@ impl Candidate {
         Some(outcome)
     }
 
-    /// Takes in a Wait from a crane that does not know who is in control.
-    pub fn handle_inquiry(&mut self) {
-        // A take would end the inquiry, so it must not be sent only to carry a Release frame.
+    /// Takes in a Wait from a crane that waits for a take. The term stays, since it may be news to another host.
+    pub fn handle_waiting(&mut self) -> Option<Outcome> {
+        let outcome = self.handle_busy(ControlState { term: self.usual.term, controller: None });
+        self.crane_waits = true;
+        outcome
+    }
+
+    /// Takes in a Wait that only brings a challenge.
+    pub fn handle_challenge(&mut self) {
+        // A take with the challenge may get a waiting crane, so it must not be sent only to carry a Release frame.
         self.needs_session = false;
-        // Its own memory may be from before a change of the crane's key that a backup has undone.
-        let is_news = |it: &Term| self.usual.term == Term::NONE || it.is_after(self.usual.term);
-        if let Some(term) = self.foreign.filter(is_news) {
-            let is_outdated = self.usual.intent == Intent::Resume;
-            let intent = if is_outdated { Intent::StandBy } else { self.usual.intent };
-            self.usual = Request { intent, term };
-        }
-        if let Some(Command::Take { from, .. }) = &mut self.command {
-            from.get_or_insert(None);
-        }
     }
 
     /// Takes in the crane's first control packet of a session. A Response alone is only an offer.
     pub fn handle_confirmation(&mut self, term: Term) {
-        self.known = Some(Some(self.own));
+        (self.known, self.crane_waits) = (Some(Some(self.own)), false);
         if self.has_released() {
             return;
         }

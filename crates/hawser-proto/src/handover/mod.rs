@@ -5,8 +5,7 @@
 //! | part | at | decides |
 //! | --- | --- | --- |
 //! | [`Arbiter`] | the crane | whether a console may start a session, and in which term |
-//! | [`Inquiry`](inquiry::Inquiry) | a crane whose disk may be old | who had control last, by the word of all its consoles |
-//! | [`ControlRecord`] | the crane's disk | whether what is there is current |
+//! | [`ControlRecord`] | a crane that starts | what it may believe of its memory and its disk |
 //! | [`Candidate`] | a console | what it asks for, and what a refusal means |
 //!
 //! None has a clock or a key, so that the model checker in `model.rs` can run them through every order of
@@ -14,7 +13,6 @@
 
 mod arbiter;
 mod candidate;
-mod inquiry;
 #[cfg(test)]
 mod model;
 mod record;
@@ -24,7 +22,7 @@ mod tests;
 pub use arbiter::{Arbiter, Grounds};
 pub use candidate::Candidate;
 use hawser_wire::TimeDelta;
-pub use record::ControlRecord;
+pub use record::{ControlRecord, Standing};
 
 /// For how long a crane keeps an offer that would give it to a console that was commanded to take it.
 pub const TAKE_OFFER_LASTS: TimeDelta = TimeDelta::from_secs(1);
@@ -36,8 +34,8 @@ pub const SEED_LASTS: TimeDelta = TimeDelta::from_millis(500);
 /// it is sent, those two times, and 100 ms.
 pub const TAKE_ENDS_WITHIN: TimeDelta = TimeDelta::from_millis(2_600);
 
-/// Consoles that are in reach have all been heard within this time, so a longer inquiry needs an operator.
-pub const INQUIRY_ALARM_AFTER: TimeDelta = TimeDelta::from_secs(2);
+/// A console that takes a waiting crane by itself has done so within this time, so a longer wait needs an operator.
+pub const WAIT_ALARM_AFTER: TimeDelta = TimeDelta::from_secs(2);
 
 /// Why a command to take or to release a crane has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
@@ -57,22 +55,16 @@ pub enum HandoverError {
         "another console has just taken control; give the command again to take it from that one"
     )]
     Overtaken,
-    /// The crane's answer has not come. It may have been lost after the command had its effect, or the crane's
-    /// disk may have failed just then.
+    /// The crane's answer has not come. It may have been lost after the command had its effect, or the disk of
+    /// a crane with no list may have failed just then.
     #[error("the peer has not confirmed it in time; its status will show who is in control")]
     NoAnswer,
-    /// The crane's disk has failed or is too slow. A take has had no effect. After a release the crane obeys
-    /// no console, but may forget that at a boot.
+    /// The disk of a crane with no list of consoles has failed or is too slow. A take has had no effect. After a
+    /// release the crane obeys no console, but may forget that when it restarts.
     #[error(
         "the crane cannot save the change in its state directory; repair its disk, and give the command again"
     )]
     NotSaved,
-    /// The command has had its effect, but the console's own disk has failed or is too slow. It could be undone
-    /// if the console restarts and the crane's disk is replaced.
-    #[error(
-        "the command has had its effect, but this console cannot save that in its state directory; repair its disk, or give it a `state_directory` that it may write in"
-    )]
-    NotSavedAtConsole,
     /// The console was held up, so whoever gave the command may have been told that it failed.
     #[error(
         "the command was too old when the console read it, and has had no effect; give it again"

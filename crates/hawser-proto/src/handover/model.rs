@@ -9,15 +9,13 @@
 //! | [`Breach::EpochTwice`] | a session, and so the epochs that are derived from it, starts at most once |
 //! | [`Breach::FalseControl`] | a console is told that it has control only in a session that the crane has started |
 //! | [`Breach::FailedTake`] | a take that was reported as failed never takes effect afterwards |
-//! | [`Breach::UnsavedTake`] | a take succeeds only when the disk names its console |
 //! | [`Breach::WrongVictim`] | a command displaces only the controller that its console knew of |
 //! | [`Breach::NeedlessTakeover`] | a standby displaces only a controller that is silent, and never follows a release |
-//! | [`Breach::TakenBack`] | a console never resumes after a take or a release that was confirmed |
-//! | [`Breach::LaterRefused`] | nor is it refused in favour of one that got control earlier |
+//! | [`Breach::TakenBack`] | a console resumes only if the last change was its own take or takeover, and no boot has followed |
+//! | [`Breach::UndoneRelease`] | no console takes a crane by itself after a release that the disk has, or if one has had it since the boot |
+//! | [`Breach::LostControl`] | a controller loses the crane only by a command, a takeover, a boot or a clock that went back |
 //!
-//! They hold across the crane's restarts, with each kind of [`Disk`]. A slow disk finishes a write at any time or never,
-//! which covers one that fails. A console that saves its terms has such a disk too. One that does not may restart beside an
-//! old disk, but not beside an empty one: that looks like a new crane.
+//! They hold across the crane's restarts and boots, with each kind of [`Disk`], and across the consoles' restarts.
 
 mod runs;
 
@@ -28,7 +26,7 @@ use hawser_wire::format::handshake::{ControlState, Intent, Request, Term};
 use stateright::{Model, Property};
 
 use super::candidate::Outcome;
-use super::{Arbiter, Candidate, ControlRecord, Grounds, HandoverError};
+use super::{Arbiter, Candidate, ControlRecord, Grounds, HandoverError, Standing};
 
 /// What may happen in one run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -47,7 +45,7 @@ enum Disk {
     /// Only the process has ended, so the copy in memory is there too.
     #[default]
     SameBoot,
-    /// What was synced.
+    /// What was last saved.
     NewBoot,
     /// The record of the first controller.
     Old,
@@ -60,9 +58,7 @@ struct Handover {
     budget: Budget,
     /// At the last restart but one, and at the last.
     disks: [Disk; 2],
-    is_disk_slow: bool,
-    /// A command then counts as confirmed only when its console's disk has the term.
-    consoles_save_terms: bool,
+    take_waiting: bool,
     /// The crane's wall clock after a restart, if it does not go on. It may be the very second of an earlier term.
     wrong_clock: Option<Term>,
     bug: Option<Bug>,
@@ -75,18 +71,11 @@ enum Bug {
     SeedOutlivesOffer,
     NoCheckAtConfirmation,
     ResponseMeansControl,
-    SavedStateIsIgnored,
-    TakeIsNotReserved,
-    ReservationNamesTheConsole,
-    TakeIsConfirmedUnsaved,
-    ReleaseIsConfirmedUnsaved,
-    AnyDiskIsBelieved,
-    ReplayIsBelieved,
-    AllTermsAreOrdered,
+    CopyIsIgnored,
+    DiskGrants,
+    FirstStartNeedsNoTake,
+    DiskDoesNotForbid,
     TermsAreUnique,
-    ConfirmedBeforeTermIsSaved,
-    SavedTermIsIgnored,
-    ForgetfulConsoleIsHeard,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -94,11 +83,11 @@ enum Breach {
     EpochTwice,
     FalseControl,
     FailedTake,
-    UnsavedTake,
     WrongVictim,
     NeedlessTakeover,
     TakenBack,
-    LaterRefused,
+    UndoneRelease,
+    LostControl,
 }
 
 /// Stands for a session's keys, which come from the Initiation and the crane's seed.
@@ -108,20 +97,13 @@ struct Keys {
     seed: u8,
 }
 
-/// A term, and the true order of the grant that it stands for. Only the checks see that order.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Tenure {
-    term: Term,
-    order: u8,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Initiation {
     id: u8,
     console: Console,
     request: Request,
     current: Option<Keys>,
-    /// It has the challenge of the crane's present inquiry.
+    /// It has the crane's present challenge.
     is_fresh: bool,
     /// For the checks: what its console knew, and whether its command has been reported as failed.
     knew: Option<Console>,
@@ -132,29 +114,25 @@ struct Initiation {
 enum Message {
     Initiation(Initiation),
     Response { keys: Keys, control: ControlState },
-    Busy { id: u8, control: ControlState, release: u8 },
+    Busy { id: u8, control: ControlState },
     ToCrane { keys: Keys, release: bool },
-    ToConsole { keys: Keys, tenure: Tenure, is_saved: bool },
+    ToConsole { keys: Keys, term: Term },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Crane {
     arbiter: Arbiter,
     offers: BTreeSet<(Keys, Term)>,
-    reservation: Option<(Keys, Term)>,
     session: Option<Keys>,
     controller_is_silent: bool,
 }
 
-/// For the checks: the takes, takeovers and releases, numbered in their true order from 1.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-struct Changes {
-    count: u8,
-    /// The last that gave each console control, the last release, and the last that its console has heard of.
-    grants: [u8; 3],
-    release: u8,
-    confirmed: u8,
-    /// The crane's present process has been released.
+/// For the checks: what has really happened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Truth {
+    /// The console whose take or takeover is the last change, unless the crane has booted or stopped since.
+    rightful: Option<Console>,
+    /// The last change is a release, and the disk has not been replaced since.
     is_released: bool,
 }
 
@@ -164,11 +142,8 @@ struct Process {
     attempt: Option<u8>,
     session: Option<Keys>,
     is_confirmed: bool,
-    /// What its disk has.
-    saved: Option<ControlState>,
-    /// For the checks: the controller that it knows of, and the last of its own changes that it has heard of.
+    /// For the checks: the controller that it knows of.
     knew: Option<Console>,
-    heard_of: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -179,13 +154,11 @@ struct State {
     left: Budget,
     seed: u8,
     clock: Term,
-    synced: Option<ControlRecord>,
-    copy: Option<ControlRecord>,
     /// What a disk that will be old holds.
     backup: Option<ControlRecord>,
     /// For the checks: the sessions that have started.
     started: BTreeSet<Keys>,
-    changes: Changes,
+    truth: Truth,
     breach: Option<Breach>,
 }
 
@@ -199,20 +172,20 @@ enum Action {
     StopAsking(Console),
     GiveUp(Console),
     RestartConsole(Console),
-    SaveTerm(Console),
     RestartCrane,
-    /// The disk finishes a write, and the crane hears of that.
-    Sync,
-    NoteSaved,
     FallSilent,
 }
 
 impl Process {
     /// Console 0 is the primary.
-    fn new(console: Console) -> Self {
-        let candidate = Candidate::new(console, console != Console::FIRST);
-        let (attempt, session, is_confirmed, saved, knew, heard_of) = Default::default();
-        Self { candidate, attempt, session, is_confirmed, saved, knew, heard_of }
+    fn new(console: Console, take_waiting: bool) -> Self {
+        let standby = console != Console::FIRST;
+        let candidate = Candidate::new(
+            console,
+            crate::Handover { standby, take_waiting, takeover_after: None },
+        );
+        let (attempt, session, is_confirmed, knew) = Default::default();
+        Self { candidate, attempt, session, is_confirmed, knew }
     }
 }
 
@@ -249,6 +222,13 @@ impl State {
         self.seed += u8::from(sessions.chain(messages).any(|keys| keys.seed == self.seed));
     }
 
+    fn new_challenge(&mut self) {
+        for old in Vec::from_iter(self.initiations()) {
+            self.network.remove(&Message::Initiation(old));
+            self.network.insert(Message::Initiation(Initiation { is_fresh: false, ..old }));
+        }
+    }
+
     /// As `InitiatorState::update` does.
     fn update(&mut self, console: Console, change: impl FnOnce(&mut Candidate) -> Option<Outcome>) {
         let process = self.console(console);
@@ -266,7 +246,7 @@ impl State {
     }
 
     /// Drops what can have no effect any more, so that equivalent states are equal.
-    fn forget(&mut self, keeps_replays: bool) {
+    fn forget(&mut self) {
         let Self { consoles, crane, seed, network, started, .. } = self;
         let is_attempt = |id| consoles.iter().any(|it| it.attempt == Some(id));
         let is_held = |keys| consoles.iter().any(|it| it.session == Some(keys));
@@ -289,10 +269,7 @@ impl State {
             may_start(id)
                 || consoles.iter().any(|it| it.session.is_some_and(|keys| keys.initiation == id))
         };
-        // An old request to resume can still raise the term.
-        let matters = |it: Initiation| {
-            keeps_replays || is_in_use(it.id) || it.request.intent == Intent::Resume
-        };
+        let matters = |it: Initiation| it.is_fresh || is_in_use(it.id);
         network.retain(|message| !matches!(*message, Message::Initiation(it) if !matters(it)));
         started.retain(|&keys| can_open(keys) || is_held(keys));
         crane.offers.retain(|(keys, _)| may_start(keys.initiation));
@@ -304,46 +281,16 @@ impl Handover {
         self.bug == Some(bug)
     }
 
-    fn record(&self, state: &State) -> ControlRecord {
-        let next = |(keys, term): (Keys, Term)| (state.initiation(keys.initiation).console, term);
-        let next = state.crane.reservation.map(next);
-        let mut record = state.crane.arbiter.record(next);
-        if let Some((console, term)) = next.filter(|_| self.has(Bug::ReservationNamesTheConsole)) {
-            record.control = Some(ControlState { term, controller: Some(console) });
-            record.reserved = None;
-        }
-        record
-    }
-
-    fn is_saved(&self, state: &State) -> bool {
-        state.synced == Some(self.record(state))
-    }
-
-    fn is_named_on_disk(&self, state: &State, console: Console) -> bool {
-        !self.is_disk_slow || state.synced.and_then(|it| it.control?.controller) == Some(console)
-    }
-
-    /// A console has heard that the crane has made its take, its takeover or its release.
-    fn hear_of(&self, state: &mut State, console: Console, change: u8) {
-        let waits = self.consoles_save_terms && !self.has(Bug::ConfirmedBeforeTermIsSaved);
-        let last =
-            if waits { &mut state.console(console).heard_of } else { &mut state.changes.confirmed };
-        *last = change.max(*last);
-    }
-
     fn answer(&self, state: &mut State, initiation: Initiation) {
-        let Initiation { id, console, mut request, current, is_fresh, .. } = initiation;
-        if self.has(Bug::ForgetfulConsoleIsHeard) && state.crane.arbiter.unheard().is_some() {
-            // It is before every term that the crane gives out.
-            request.term = request.term.later(Term(1));
-        }
-        let is_believed = is_fresh || self.has(Bug::ReplayIsBelieved);
-        if (current.is_some() && current == state.crane.session)
-            || (state.crane.arbiter.unheard().is_some() && !is_believed)
-        {
+        let Initiation { id, console, request, current, is_fresh, .. } = initiation;
+        let before = state.crane.arbiter;
+        let is_challenged = before.is_waiting() || before.is_news(request);
+        if (current.is_some() && current == state.crane.session) || (is_challenged && !is_fresh) {
             return;
         }
-        if state.crane.arbiter.hear(console, request, state.clock) {
+        state.crane.arbiter.hear(request, state.clock);
+        if before.is_news(request) && !before.is_waiting() {
+            state.truth.rightful.take_if(|_| self.wrong_clock.is_some());
             self.start_again(state, None);
         }
         if state.crane.offers.iter().any(|&(keys, _)| Some(keys) == current) {
@@ -359,79 +306,44 @@ impl Handover {
             state.network.insert(Message::Response { keys, control });
             return;
         }
-        state.crane.arbiter.refuse(console, request);
-        let arbiter = state.crane.arbiter;
-        let is_unsaved = self.is_disk_slow && arbiter.is_released() && !self.is_saved(state);
-        let is_commanded = matches!(request.intent, Intent::Take | Intent::Watch);
-        if arbiter.unheard().is_some()
-            || (is_commanded && is_unsaved && !self.has(Bug::ReleaseIsConfirmedUnsaved))
-        {
-            return;
+        if !state.crane.arbiter.is_waiting() {
+            state.network.insert(Message::Busy { id, control: state.crane.arbiter.control() });
         }
-        let (control, Changes { grants, confirmed, release, .. }) =
-            (arbiter.control(), &state.changes);
-        let own = grants[usize::from(console.number())];
-        let is_later = |it: Console| grants[usize::from(it.number())] < own && own <= *confirmed;
-        let is_later = request.intent == Intent::Resume && control.controller.is_some_and(is_later);
-        let release = if control.controller.is_none() { *release } else { 0 };
-        state.check(!is_later, Breach::LaterRefused);
-        state.network.insert(Message::Busy { id, control, release });
     }
 
     fn confirm(&self, state: &mut State, keys: Keys) -> Option<()> {
         let &(_, offered) = state.crane.offers.iter().find(|(it, _)| *it == keys)?;
-        let (Initiation { console, request, .. }, term) = self.judge_again(state, keys, offered)?;
-        if state.crane.arbiter.must_reserve(console, request) && !self.has(Bug::TakeIsNotReserved) {
-            state.crane.reservation.get_or_insert((keys, term));
-        } else {
-            self.accept(state, keys, term);
-        }
-        Some(())
-    }
-
-    fn judge_again(&self, state: &State, keys: Keys, offered: Term) -> Option<(Initiation, Term)> {
-        let initiation @ Initiation { console, request, .. } = state.initiation(keys.initiation);
-        let judged = state.crane.arbiter.judge(console, request, state.grounds(offered));
-        Some((initiation, if self.has(Bug::NoCheckAtConfirmation) { offered } else { judged? }))
-    }
-
-    fn note_saved(&self, state: &mut State) -> Option<()> {
-        self.is_saved(state).then_some(())?;
-        let (keys, term) = state.crane.reservation.take()?;
-        if self.judge_again(state, keys, term).is_some_and(|(_, judged)| judged == term) {
-            self.accept(state, keys, term);
-        }
-        Some(())
-    }
-
-    fn accept(&self, state: &mut State, keys: Keys, term: Term) {
         let Initiation { console, request, knew, has_failed, .. } =
             state.initiation(keys.initiation);
-        let (old, index) =
-            (state.crane.arbiter.control().controller, usize::from(console.number()));
-        let Changes { count, grants, release, confirmed, is_released } = state.changes;
-        let is_grant = request.intent != Intent::Resume && old != Some(console);
-        if is_grant {
-            let is_take = request.intent == Intent::Take;
-            let is_released = is_released || (release > 0 && [count, confirmed] == [release; 2]);
-            state.check(!has_failed, Breach::FailedTake);
-            state.check(!is_take || old.is_none() || old == knew, Breach::WrongVictim);
-            let is_due = state.crane.controller_is_silent && !is_released;
-            state.check(is_take || is_due, Breach::NeedlessTakeover);
-            state.changes.count += 1;
-            (state.changes.grants[index], state.changes.is_released) = (count + 1, false);
-        } else {
-            state.check(grants[index] > 0 || console == Console::FIRST, Breach::FailedTake);
-            state.check(grants[index] >= confirmed && !is_released, Breach::TakenBack);
+        let judged = state.crane.arbiter.judge(console, request, state.grounds(offered));
+        let term = if self.has(Bug::NoCheckAtConfirmation) { offered } else { judged? };
+        let Truth { rightful, is_released } = state.truth;
+        match request.intent {
+            _ if rightful == Some(console) => {}
+            Intent::Take => {
+                state.check(!has_failed, Breach::FailedTake);
+                state.check(rightful.is_none() || rightful == knew, Breach::WrongVictim);
+            }
+            Intent::TakeWaiting => {
+                state.check(rightful.is_none() && !is_released, Breach::UndoneRelease)
+            }
+            Intent::StandBy => {
+                let is_due = state.crane.controller_is_silent && rightful.is_some();
+                state.check(is_due, Breach::NeedlessTakeover);
+            }
+            Intent::Resume | Intent::Watch => state.check(false, Breach::TakenBack),
         }
+        state.truth = Truth { rightful: Some(console), is_released: false };
         let is_new = state.started.insert(keys);
         state.check(is_new, Breach::EpochTwice);
         state.crane.arbiter.accept(console, term);
         self.start_again(state, Some(keys));
+        Some(())
     }
 
     fn start_again(&self, state: &mut State, session: Option<Keys>) {
         state.crane = Crane { arbiter: state.crane.arbiter, session, ..Crane::default() };
+        state.new_challenge();
         if !self.has(Bug::SeedOutlivesSession) {
             state.new_seed();
         }
@@ -439,46 +351,35 @@ impl Handover {
 
     fn restart_crane(&self, state: &mut State) {
         let disk = self.disks[1 - usize::from(state.left.crane_restarts)];
-        (state.synced, state.copy) = match disk {
-            Disk::SameBoot => (state.synced, state.copy),
-            Disk::NewBoot => (state.synced, None),
+        let last = Some(state.crane.arbiter.record());
+        let (saved, copy) = match disk {
+            Disk::SameBoot => (last, last),
+            Disk::NewBoot => (last, None),
             Disk::Old => (state.backup, None),
             Disk::Empty => (None, None),
         };
-        let mut record = ControlRecord::recover(state.synced, state.copy);
-        match self.bug {
-            Some(Bug::SavedStateIsIgnored) => record.control = None,
-            Some(Bug::AnyDiskIsBelieved) => record.is_current = true,
-            Some(Bug::AllTermsAreOrdered) => record.unordered = Default::default(),
-            _ => {}
-        }
-        let listed = (0..self.consoles).filter_map(Console::new).collect();
-        state.crane = Crane { arbiter: Arbiter::restored(record, listed), ..Crane::default() };
-        state.changes.is_released &= disk == Disk::SameBoot;
-        for old in Vec::from_iter(state.initiations()) {
-            state.network.remove(&Message::Initiation(old));
-            state.network.insert(Message::Initiation(Initiation { is_fresh: false, ..old }));
-        }
+        let record = match self.bug {
+            Some(Bug::CopyIsIgnored) => ControlRecord::recover(true, saved, None),
+            Some(Bug::DiskDoesNotForbid) => ControlRecord::recover(true, None, copy),
+            Some(Bug::DiskGrants) => saved.unwrap_or_default(),
+            _ => ControlRecord::recover(true, saved, copy),
+        };
+        state.crane = Crane { arbiter: Arbiter::new(true, record), ..Crane::default() };
+        state.truth.rightful.take_if(|_| disk != Disk::SameBoot);
+        state.truth.is_released &= saved == last;
         state.clock = self.wrong_clock.unwrap_or(Term(2 * state.clock.0));
+        state.new_challenge();
         state.new_seed();
     }
 
-    /// What the driver does after each step. It keeps only what a restart can still read.
-    fn save(&self, state: &mut State) {
-        if !self.is_disk_slow {
-            state.synced = Some(self.record(state));
-            self.note_saved(state);
-            state.synced = Some(self.record(state));
-        }
-        let (record, may_restart) = (self.record(state), state.left.crane_restarts > 0);
-        let reads = |disk| may_restart && self.disks.contains(&disk);
-        state.copy = Some(record).filter(|it| it.is_current).or(state.copy);
-        state.copy.take_if(|_| !reads(Disk::SameBoot));
-        state.backup = state.backup.or(state.synced.filter(|it| it.control.is_some()));
-        state.backup.take_if(|_| !reads(Disk::Old));
-        if state.left.console_restarts == 0 {
-            state.consoles.iter_mut().for_each(|it| it.saved = None);
-        }
+    /// It keeps only what a restart can still read.
+    fn back_up(&self, state: &mut State) {
+        let record = Some(state.crane.arbiter.record());
+        state.backup =
+            state.backup.or(record.filter(|it| matches!(it.standing, Standing::Held(_))));
+        state
+            .backup
+            .take_if(|_| state.left.crane_restarts == 0 || !self.disks.contains(&Disk::Old));
     }
 
     fn deliver(&self, state: &mut State, message: Message) {
@@ -488,20 +389,12 @@ impl Handover {
                 self.confirm(state, keys);
                 if state.crane.session == Some(keys) && release {
                     state.crane.arbiter.release(state.clock);
-                    let changes = &mut state.changes;
-                    changes.count += 1;
-                    (changes.release, changes.is_released) = (changes.count, true);
+                    state.truth = Truth { rightful: None, is_released: true };
                     self.start_again(state, None);
                 } else if state.crane.session == Some(keys) {
                     state.crane.controller_is_silent = false;
-                    let console = state.initiation(keys.initiation).console;
-                    let tenure = Tenure {
-                        term: state.crane.arbiter.control().term,
-                        order: state.changes.grants[usize::from(console.number())],
-                    };
-                    let is_saved = self.is_named_on_disk(state, console)
-                        || self.has(Bug::TakeIsConfirmedUnsaved);
-                    state.network.insert(Message::ToConsole { keys, tenure, is_saved });
+                    let term = state.crane.arbiter.control().term;
+                    state.network.insert(Message::ToConsole { keys, term });
                 }
             }
             Message::Response { keys, control } => {
@@ -509,21 +402,17 @@ impl Handover {
                 let process = state.console(console);
                 if let Some(control) = process.candidate.refusal_in(control) {
                     process.attempt = None;
-                    return self.deliver(
-                        state,
-                        Message::Busy { id: keys.initiation, control, release: 0 },
-                    );
+                    return self.deliver(state, Message::Busy { id: keys.initiation, control });
                 }
                 (process.attempt, process.session, process.is_confirmed) =
                     (None, Some(keys), false);
                 let release = process.candidate.has_released();
                 state.network.insert(Message::ToCrane { keys, release });
                 if self.has(Bug::ResponseMeansControl) {
-                    let tenure = Tenure { term: control.term, order: 0 };
-                    self.deliver(state, Message::ToConsole { keys, tenure, is_saved: true });
+                    self.deliver(state, Message::ToConsole { keys, term: control.term });
                 }
             }
-            Message::Busy { id, control, release } => {
+            Message::Busy { id, control } => {
                 let console = state.initiation(id).console;
                 let process = state.console(console);
                 if process.session.take().is_some() {
@@ -532,29 +421,21 @@ impl Handover {
                 if control.controller != Some(console) {
                     process.knew = control.controller;
                 }
-                let mut outcome = None;
-                state.update(console, |it| *outcome.insert(it.handle_busy(control)));
-                if outcome == Some(Some(Ok(()))) {
-                    self.hear_of(state, console, release);
-                }
+                state.update(console, |it| it.handle_busy(control));
             }
-            Message::ToConsole { keys, tenure, is_saved } => {
+            Message::ToConsole { keys, term } => {
                 let console = state.initiation(keys.initiation).console;
                 state.check(state.started.contains(&keys), Breach::FalseControl);
                 let process = state.console(console);
                 let is_first = !std::mem::replace(&mut process.is_confirmed, true);
                 process.knew = Some(console);
-                self.hear_of(state, console, tenure.order);
-                let mut outcome = None;
                 state.update(console, |it| {
                     if is_first {
-                        it.handle_confirmation(tenure.term);
+                        it.handle_confirmation(term);
                     }
-                    it.handle_term(tenure.term);
-                    *outcome.insert(is_saved.then(|| it.handle_saved()).flatten())
+                    it.handle_term(term);
+                    it.handle_saved()
                 });
-                let is_last = outcome.flatten().is_some() && tenure.order == state.changes.count;
-                state.check(!is_last || self.is_named_on_disk(state, console), Breach::UnsavedTake);
             }
         }
     }
@@ -568,21 +449,27 @@ impl Model for Handover {
     type State = State;
     type Action = Action;
 
+    /// At a first start, and when the first console has just taken the crane.
     fn init_states(&self) -> Vec<State> {
-        vec![State {
-            crane: Crane::default(),
-            consoles: (0..self.consoles).filter_map(Console::new).map(Process::new).collect(),
+        let arbiter = Arbiter::new(!self.has(Bug::FirstStartNeedsNoTake), ControlRecord::default());
+        let consoles = (0..self.consoles).filter_map(Console::new);
+        let new = State {
+            crane: Crane { arbiter, ..Crane::default() },
+            consoles: consoles.map(|it| Process::new(it, self.take_waiting)).collect(),
             network: BTreeSet::new(),
             left: self.budget,
             seed: 0,
             clock: Term(100),
-            synced: Some(Arbiter::default().record(None)),
-            copy: Some(Arbiter::default().record(None)),
             backup: None,
             started: BTreeSet::new(),
-            changes: Changes::default(),
+            truth: Truth::default(),
             breach: None,
-        }]
+        };
+        let mut taken = new.clone();
+        taken.crane.arbiter.accept(Console::FIRST, Term(1));
+        taken.truth.rightful = Some(Console::FIRST);
+        self.back_up(&mut taken);
+        vec![new, taken]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -590,11 +477,11 @@ impl Model for Handover {
         actions.extend(state.network.iter().copied().map(Deliver));
         for console in (0..self.consoles).filter_map(Console::new) {
             actions.extend(
-                [Ask, Take, Release, StopAsking, GiveUp, RestartConsole, SaveTerm]
+                [Ask, Take, Release, StopAsking, GiveUp, RestartConsole]
                     .map(|action| action(console)),
             );
         }
-        actions.extend([RestartCrane, FallSilent, Sync, NoteSaved]);
+        actions.extend([RestartCrane, FallSilent]);
     }
 
     fn next_state(&self, last: &State, action: Action) -> Option<State> {
@@ -605,11 +492,16 @@ impl Model for Handover {
                 spend(&mut state.left.initiations)?;
                 let id = state.left.initiations;
                 // The console has first had a Wait, with the challenge.
-                let is_fresh = state.crane.arbiter.unheard().is_some();
+                let arbiter = state.crane.arbiter;
+                let is_fresh = arbiter.is_waiting()
+                    || arbiter.is_news(state.console(console).candidate.request());
+                if arbiter.is_waiting() {
+                    state.update(console, Candidate::handle_waiting);
+                }
                 let process = state.console(console);
                 if is_fresh {
                     (process.attempt, process.session) = (None, None);
-                    process.candidate.handle_inquiry();
+                    process.candidate.handle_challenge();
                 }
                 process.attempt.replace(id).is_none().then_some(())?;
                 let Process { candidate, session: current, knew, .. } = *process;
@@ -645,41 +537,31 @@ impl Model for Handover {
                 let candidate = state.console(console).candidate;
                 (candidate.is_taking() || candidate.awaits_disk()).then_some(())?;
                 state.update(console, |it| it.give_up(HandoverError::NoAnswer));
-                (state.crane.offers, state.crane.reservation) = Default::default();
+                state.crane.offers.clear();
                 if !self.has(Bug::SeedOutlivesOffer) {
                     state.new_seed();
                 }
             }
             Action::RestartConsole(console) => {
                 spend(&mut state.left.console_restarts)?;
-                let process = state.console(console);
-                *process = Process { saved: process.saved, ..Process::new(console) };
-                let saved = process.saved.filter(|_| !self.has(Bug::SavedTermIsIgnored));
-                saved.into_iter().for_each(|it| process.candidate.recall(it));
-            }
-            Action::SaveTerm(console) => {
-                self.consoles_save_terms.then_some(())?;
-                let process = state.console(console);
-                process.saved = process.candidate.memory();
-                let heard_of = std::mem::take(&mut process.heard_of);
-                state.changes.confirmed = state.changes.confirmed.max(heard_of);
+                *state.console(console) = Process::new(console, self.take_waiting);
             }
             Action::RestartCrane => {
                 spend(&mut state.left.crane_restarts)?;
                 self.restart_crane(&mut state);
             }
-            Action::Sync => {
-                (!self.is_saved(&state)).then_some(())?;
-                state.synced = Some(self.record(&state));
-            }
-            Action::NoteSaved => self.note_saved(&mut state)?,
             Action::FallSilent => {
                 spend(&mut state.left.silences)?;
                 state.crane.controller_is_silent = true;
             }
         }
-        self.save(&mut state);
-        state.forget(self.has(Bug::ReplayIsBelieved));
+        let controller = state.crane.arbiter.control().controller;
+        state.check(
+            state.truth.rightful.is_none_or(|it| controller == Some(it)),
+            Breach::LostControl,
+        );
+        self.back_up(&mut state);
+        state.forget();
         Some(state)
     }
 

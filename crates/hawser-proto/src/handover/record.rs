@@ -1,44 +1,72 @@
-//! What a crane keeps across a restart.
+//! What a crane keeps across a restart, and what it may believe of that.
 
-use hawser_wire::format::handshake::{ControlState, Term};
-use hawser_wire::{Console, ConsoleSet};
+use hawser_wire::Console;
+use hawser_wire::format::handshake::Term;
 
-/// What a crane keeps across a restart. Its driver saves it on the disk. While it
-/// [is current](Self::is_current), the driver also keeps a copy that lasts until the next boot.
+/// Whom a crane obeys, or why it obeys nobody.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Standing<Controller = Console> {
+    /// No console has had it since its host booted. If it lists its consoles, it waits for a take.
+    #[default]
+    Untaken,
+    /// It may have missed or forgotten a command. It waits for a take, and
+    /// [`take_waiting`](crate::Handover::take_waiting) is not enough.
+    Stopped,
+    /// Its controller has given it up.
+    Released,
+    /// It obeys this console.
+    Held(Controller),
+}
+
+/// What a crane keeps across a restart. Its driver keeps a copy in memory that lasts until the next boot, and
+/// saves [a part](Self::for_disk) on the disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct ControlRecord {
-    /// There is none before the first controller.
-    pub control: Option<ControlState>,
-    /// The term that another console is about to get. It gets it only once this is on the disk, so the disk
-    /// never names a controller that has lost the crane, nor one whose take has failed.
-    pub reserved: Option<Term>,
-    /// The consoles that were out of reach when a take ended the wait for them. Their terms may look later
-    /// than that take's, and be older.
-    pub unordered: ConsoleSet,
-    /// At a console with no term: one that it was told under another key of the crane, or by another crane with this id.
-    pub foreign: Option<Term>,
+    /// The last term that it knows of.
+    pub term: Term,
+    /// Whom it obeys.
+    pub standing: Standing,
     /// The highest generation that has had a session, by the console's number.
     pub generations: [u32; Console::COUNT as usize],
-    /// Nothing has happened since. Otherwise the crane must ask its consoles.
-    pub is_current: bool,
+}
+
+impl<Controller> Standing<Controller> {
+    /// The console that it obeys.
+    pub fn controller(self) -> Option<Controller> {
+        if let Self::Held(controller) = self { Some(controller) } else { None }
+    }
+
+    /// Whether only a command can give the crane to a console.
+    pub fn forbids(&self) -> bool {
+        matches!(self, Self::Stopped | Self::Released)
+    }
 }
 
 impl ControlRecord {
-    /// What to start from, given what is on the disk, and the copy from this boot. A disk may have been
-    /// replaced or restored, so only the copy can show that it is current.
-    pub fn recover(disk: Option<Self>, copy: Option<Self>) -> Self {
-        let unproven = Self { is_current: false, ..disk.unwrap_or_default() };
-        // The copy shows whether a reserved term was given or not.
-        let Some(copy) = copy.map(|it| Self { reserved: None, ..it }) else { return unproven };
-        let is_current = disk
-            .is_some_and(|disk| disk.control == copy.control || disk.reserved == Some(copy.term()));
-        if !is_current && unproven.term().is_after(copy.term()) {
-            return unproven;
-        }
-        Self { is_current, ..copy }
+    /// The record without its controller. A disk may be restored from a backup, so it may forbid and never grant.
+    pub fn for_disk(self) -> Self {
+        if self.standing.forbids() { self } else { Self { standing: Standing::Untaken, ..self } }
     }
 
-    fn term(&self) -> Term {
-        self.control.unwrap_or_default().term
+    /// What a crane starts from, given its disk and its memory from this boot.
+    pub fn recover(is_listed: bool, disk: Option<Self>, memory: Option<Self>) -> Self {
+        let disk = disk.unwrap_or_default().for_disk();
+        // A later term on the disk is from a process that did not share this memory.
+        match memory.filter(|it| !disk.term.is_after(it.term)) {
+            Some(memory) => {
+                let higher = |it: usize| memory.generations[it].max(disk.generations[it]);
+                Self { generations: std::array::from_fn(higher), ..memory }
+            }
+            None if is_listed && disk.standing.forbids() => {
+                Self { standing: Standing::Stopped, ..disk }
+            }
+            None => disk,
+        }
+    }
+
+    /// A disk's record, with what the disk says of the same crane under another id.
+    pub fn joined_with(self, other: Self) -> Self {
+        let standing = if self.standing.forbids() { self } else { other.for_disk() }.standing;
+        Self { term: self.term.later(other.term), standing, ..self }
     }
 }

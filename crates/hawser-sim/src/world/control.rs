@@ -8,7 +8,6 @@ use hawser_proto::{Obstacle, PeerKey, PrivateKey, TokenClaims};
 
 use super::World;
 use super::agenda::Step;
-use super::disk::Disk;
 use super::end::EndHost;
 use super::history::{Datagram, History, Tap};
 use super::host::random_bytes;
@@ -182,10 +181,9 @@ impl World {
         let console = Console::new(1).expect("a crane may have eight");
         let key = PrivateKey::from_bytes(random_bytes(&mut ends.rng));
         self.ends[crane].config.peers.push(PeerKey { console, key: key.public() });
-        // The rival starts late, and a crane with an empty disk would wait for it.
-        self.ends[crane].disk = Disk::installed();
         for (end, standby) in [(first, false), (crane, false), (rival, true)] {
-            self.ends[end].config.handover = Some(Handover { standby, takeover_after: None });
+            self.ends[end].config.handover =
+                Some(Handover { standby, take_waiting: true, takeover_after: None });
         }
         let EndHost { config, is_to_take, .. } = &mut self.ends[rival];
         (config.key, config.peers[0].console, *is_to_take) = (key, console, true);

@@ -38,7 +38,7 @@ pub struct EndHost {
     /// Only a crane that lists its consoles uses it.
     pub disk: Disk,
     /// It is a console whose operator gives the command to take the crane, again and again until that succeeds.
-    pub(super) is_to_take: bool,
+    pub is_to_take: bool,
     /// When the present command was given, and the times of one that has just failed.
     take_at: Nanos,
     pub(super) failed_take: Option<Range<Nanos>>,

@@ -4,12 +4,12 @@
 //! Initiation  generation:4  current session:8  intent:1  term:4    noise( e, es, ss, Offer )  mac:16
 //! Response    initiation id:8  generation:4  term:4  controller:1  noise( e, ee, se, Offer )  mac:16
 //! Busy        initiation id:8  generation:4  term:4  controller:1                             mac:16
-//! Wait        initiation id:8  generation:4  0:4     254:1         unheard:1  challenge:8     mac:16
+//! Wait        initiation id:8  generation:4  0:4     254:1         reason:1  challenge:8      mac:16
 //! ```
 
 use super::packet::{SessionId, max_symbol};
 use super::{Reader, duration_bytes, write_field};
-use crate::{Console, ConsoleSet, DropReason, MTU_RANGE, Rate, TimeDelta};
+use crate::{Console, DropReason, MTU_RANGE, Rate, TimeDelta};
 
 /// The types of an offer's fields.
 const CLOCK_ERROR: u8 = 1;
@@ -61,6 +61,8 @@ pub enum Intent {
     Take = 2,
     /// It only asks who is in control.
     Watch = 3,
+    /// It takes the crane with no command, but only if no console has had or released it since its boot.
+    TakeWaiting = 4,
 }
 
 /// What a console asks for. The term is the one in which it had control, or else the last that it was told.
@@ -79,13 +81,15 @@ pub struct ControlState {
     pub controller: Option<Console>,
 }
 
-/// Why a crane cannot tell a console yet who is in control.
+/// Why a crane names no controller. An Initiation that has the challenge as its `current` is no replay from
+/// before the crane's start, or from before its last change of control.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {
-    /// Its disk may be old, and it has not heard these consoles. It believes only an Initiation that has the
-    /// challenge as its `current`, since any other may be from before its start.
-    Unheard { consoles: ConsoleSet, challenge: SessionId },
-    /// Its disk has not taken the change that this console has asked for.
+    /// It obeys nobody until a take that has this challenge.
+    ForTake(SessionId),
+    /// The request would stop or release the crane, so it must come again with this challenge.
+    Challenge(SessionId),
+    /// It lists no consoles, and its disk does not have the release yet.
     NotSaved,
 }
 
@@ -127,6 +131,7 @@ impl<'a> Initiation<'a> {
             0 => Intent::Resume,
             1 => Intent::StandBy,
             2 => Intent::Take,
+            4 => Intent::TakeWaiting,
             _ => Intent::Watch,
         };
         let request = Request { intent, term: Term(reader.u32()?) };
@@ -157,11 +162,12 @@ impl<'a> Response<'a> {
 
     /// A whole Wait.
     pub fn wait_bytes(id: [u8; 8], generation: u32, wait: Wait) -> Vec<u8> {
-        let (unheard, challenge) = match wait {
-            Wait::Unheard { consoles, challenge } => (consoles.0, challenge.0),
+        let (reason, challenge) = match wait {
             Wait::NotSaved => (0, 0),
+            Wait::ForTake(challenge) => (1, challenge.0),
+            Wait::Challenge(challenge) => (2, challenge.0),
         };
-        [&id[..], &generation.to_be_bytes(), &[0, 0, 0, 0, WAIT, unheard], &challenge.to_be_bytes()]
+        [&id[..], &generation.to_be_bytes(), &[0, 0, 0, 0, WAIT, reason], &challenge.to_be_bytes()]
             .concat()
     }
 
@@ -173,11 +179,10 @@ impl<'a> Response<'a> {
         if controller != WAIT {
             return Ok(Self { id, generation, control, wait: None, message: reader.rest() });
         }
-        let (consoles, challenge) = (ConsoleSet(reader.u8()?), SessionId(reader.u64()?));
-        let wait = if consoles.is_empty() {
-            Wait::NotSaved
-        } else {
-            Wait::Unheard { consoles, challenge }
+        let wait = match (reader.u8()?, SessionId(reader.u64()?)) {
+            (0, _) => Wait::NotSaved,
+            (1, challenge) => Wait::ForTake(challenge),
+            (_, challenge) => Wait::Challenge(challenge),
         };
         Ok(Self { id, generation, control, wait: Some(wait), message: &[] })
     }

@@ -440,7 +440,7 @@ fn a_crane_calls_its_controller_after_stale_packets_whichever_thread_is_full() {
     for full in 0..2 {
         let mut ends = Ends::woken_with_a_full_thread(full);
         let takeover_after = Some(TimeDelta::from_millis(500));
-        ends.ends[1].force_handover(Handover { standby: false, takeover_after });
+        ends.ends[1].force_handover(Handover { takeover_after, ..Handover::default() });
         let delay = std::mem::replace(&mut ends.delay, |_, _| Some(TimeDelta::from_millis(400)));
         ends.run(400, false);
         ends.delay = delay;

@@ -81,9 +81,14 @@ impl PeerBuilder {
         self
     }
 
-    /// At a console: whether it starts without asking for control. By default all but the first do.
-    // Off by default: `PeerEntry::standby` says why, and when to turn it on. See
-    // journal/handover.md.
+    /// At a console that is no standby: it takes the crane by itself after the crane's first start and each boot.
+    // Off by default: `PeerEntry::take_waiting` says why, and when to turn it on.
+    pub fn take_waiting(mut self, take_waiting: bool) -> Self {
+        self.entry.take_waiting = take_waiting;
+        self
+    }
+
+    /// At a console: whether it leaves a crane that waits for a take to another. By default all but the first do.
     pub fn standby(mut self, standby: bool) -> Self {
         self.entry.standby = Some(standby);
         self
@@ -97,9 +102,8 @@ impl PeerBuilder {
         self
     }
 
-    /// At the responder: where it saves who is in control, so that no other console gets control after its
-    /// restart. By default it is systemd's `StateDirectory`, if the service has one. With several consoles and
-    /// neither, adding the peer fails. Each console should have one too, where it saves its last term.
+    /// Where a responder saves a release, and each end its peer's generation, so that a boot undoes neither. By
+    /// default it is systemd's `StateDirectory`, if the service has one.
     pub fn state_directory(mut self, directory: impl AsRef<Path>) -> Self {
         self.entry.state_directory = Some(directory.as_ref().to_owned());
         self

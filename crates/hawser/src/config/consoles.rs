@@ -41,7 +41,8 @@ impl Consoles {
             _ => Ok(()),
         };
         misplaced("standby", entry.standby.is_some(), Role::Initiator, "set this at the console")?;
-        let takeover_after = entry.takeover_after;
+        let PeerEntry { take_waiting, takeover_after, .. } = *entry;
+        misplaced("take_waiting", take_waiting, Role::Initiator, "set this at the console")?;
         misplaced(
             "takeover_after",
             takeover_after.is_some(),
@@ -77,7 +78,8 @@ impl Consoles {
             (None, ..) => return Err(table.error("public_key", "missing; give the other end's")),
         };
         let standby = entry.standby.unwrap_or(own_entry.is_some_and(|it| *it != listed[0]));
-        let handover = (!listed.is_empty()).then_some(Handover { standby, takeover_after });
+        let handover =
+            (!listed.is_empty()).then_some(Handover { standby, take_waiting, takeover_after });
         Ok(Self { peers, handover, names })
     }
 }

@@ -82,12 +82,15 @@ pub struct PeerEntry {
     /// The consoles that may control the responder. It is the same list at the responder and at each of them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub consoles: Vec<ConsoleEntry>,
-    /// At a console: it waits for a command, or for a takeover. By default all but the first in the list do.
-    // On, the first console too leaves the crane to whoever has it, and waits. The gain was not
-    // measured. It is off for the first console, so that a new crane has a controller with no
-    // command. Turn it on where a person must always give the first `take`. See
-    // journal/handover.md.
+    /// At a console: `hawser take --waiting` and `take_waiting` leave this crane to another console. By default all but
+    /// the first in the list are standbys.
     pub standby: Option<bool>,
+    /// At a console that is no standby: it takes the crane by itself after the crane's first start and each boot.
+    // On, a crane that has booted has its streams back within 500 ms, with no command. It is off by
+    // default, because this console then also gets a crane that another had taken before the boot.
+    // Turn it on if that is always safe. See journal/decisions/only-a-take-gives-control.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub take_waiting: bool,
     /// At the responder: a standby takes over once the controller has been silent for this long.
     // On, a crane whose console has died gets a standby about 0.3 to 0.6 s after this time, with no
     // command, or up to a `keep_alive` later if it was idle. It is off by default, because the
@@ -96,7 +99,7 @@ pub struct PeerEntry {
     // journal/bug-T28-restart-races-the-takeover.md.
     #[serde(default, with = "text::optional")]
     pub takeover_after: Option<TimeDelta>,
-    /// Where a responder saves who is in control, and a console its term. By default systemd's `StateDirectory`, or else
+    /// Where a responder saves a release, and each end its peer's generation. By default systemd's `StateDirectory`, or else
     /// `NAME.state` beside the file `NAME.toml`.
     pub state_directory: Option<PathBuf>,
     /// The interval between packets on an idle connection; by default
@@ -148,6 +151,7 @@ impl PeerEntry {
             public_key: public_key.into(),
             consoles: Vec::new(),
             standby: None,
+            take_waiting: false,
             takeover_after: None,
             state_directory: None,
             keep_alive: None,

@@ -42,8 +42,9 @@ pub struct PeerSettings {
     pub config: ConnectionConfig,
     /// The names of the consoles that may control the responder.
     pub consoles: ConsoleNames,
-    /// Where a responder saves who is in control. One with several consoles must have it. An initiator saves its
-    /// peer's generation there, and its term.
+    /// The file that it is from, as an absolute path. A responder knows its own state by it when its id or key changes.
+    pub file: Option<PathBuf>,
+    /// Where a responder saves a release, and each end its peer's generation.
     pub state_directory: Option<PathBuf>,
     /// `config.clock_error` is about this host's monotonic clock, not the wall clock. The claim
     /// holds if the other end runs on this host too, and is found to be false otherwise.

@@ -104,15 +104,12 @@ impl Peer {
     ///
     /// It waits until the peer has confirmed it, which takes two or three round trips. It fails within three
     /// seconds if the peer does not, or if another console has just taken control.
-    ///
-    /// After [`NotSavedAtConsole`](crate::HandoverError::NotSavedAtConsole) this console **is** in control.
     pub fn take(&self) -> Result<(), Error> {
         self.control()?.take(&[self.name()], None).remove(0)
     }
 
     /// Gives control of the peer up. The epochs of its streams end at once. The peer then has no console
-    /// until one [takes](Self::take) it. This waits for the peer to confirm it and for this console's disk,
-    /// for three seconds at most.
+    /// until one [takes](Self::take) it. This waits for the peer to confirm it, for three seconds at most.
     pub fn release(&self) -> Result<(), Error> {
         self.control()?.release(&[self.name()]).remove(0)
     }
@@ -138,10 +135,6 @@ impl Peer {
 
     pub(super) fn path_name(&self, index: usize) -> &str {
         &self.0.paths[index]
-    }
-
-    pub(super) fn console_name(&self, console: Console) -> String {
-        self.0.consoles.of(console)
     }
 
     pub(super) fn controller_event(&self, controller: Option<Console>) -> Event {

@@ -58,7 +58,16 @@ impl EndpointControl {
 impl PeerSettings {
     /// Whether the two differ in their streams at most.
     pub(super) fn has_same_connection(&self, other: &Self) -> bool {
-        let Self { name, config, consoles, state_directory, same_host, sockets, streams: _ } = self;
+        let Self {
+            name,
+            config,
+            consoles,
+            state_directory,
+            same_host,
+            sockets,
+            file: _,
+            streams: _,
+        } = self;
         (name, config, consoles, same_host, sockets)
             == (&other.name, &other.config, &other.consoles, &other.same_host, &other.sockets)
             && *state_directory == other.state_directory

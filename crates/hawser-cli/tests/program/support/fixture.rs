@@ -44,6 +44,11 @@ impl Fixture {
         fs::create_dir(&self.runtime).unwrap();
     }
 
+    /// Where its services keep what lasts until a boot.
+    pub fn runtime_directory(&self) -> PathBuf {
+        self.runtime.path().into()
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.files.path().join(name)
     }

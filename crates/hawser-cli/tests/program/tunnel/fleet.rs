@@ -34,6 +34,7 @@ const NETWORK: &str = "
 const INVENTORY: &str = r#"
 tokens_expire = "2100-01-01"
 clock_error = "1ms"
+take_waiting = true
 pool = [
   { name = "fibre", rate = "20Mbit/s", relays = [{ numbers = "1", address = "10.9.0.1:7301" }] },
   { name = "5g", rate = "20Mbit/s", relays = [{ numbers = "1", address = "10.9.0.1:7302" }] },

@@ -27,6 +27,9 @@ const ALL_WAIT: Duration = Duration::from_secs(1);
 pub struct Take {
     #[command(flatten)]
     cranes: Cranes,
+    /// Every crane that waits for a take, as after its boot, unless this console is its standby
+    #[arg(long, group = "which")]
+    waiting: bool,
 }
 
 /// Give up control of cranes, which then have no console until one takes them
@@ -40,12 +43,13 @@ pub struct Release {
 }
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("which").required(true))]
 struct Cranes {
     /// Each crane's `name` in the console's file
-    #[arg(value_name = "CRANE", required_unless_present = "all")]
+    #[arg(value_name = "CRANE", group = "which")]
     names: Vec<String>,
     /// Every crane of this machine's consoles. An endpoint is one if any of its peers has `consoles`
-    #[arg(long, conflicts_with = "names")]
+    #[arg(long, group = "which")]
     all: bool,
     /// The endpoint's process id; needed only if this machine runs several consoles of one crane, or if its user is
     /// not yours, root or `hawser`
@@ -59,36 +63,31 @@ struct Consoles {
     of_crane: BTreeMap<String, usize>,
     /// What each process has answered, by its index.
     listed: BTreeMap<usize, monitor::Cranes>,
-    /// Those that have not answered.
+    /// Those that have not answered, and may have cranes that the command is for.
     silent: Vec<Target>,
 }
 
-pub fn take(Take { cranes }: Take) -> anyhow::Result<ExitCode> {
-    cranes.command(true, "is in control of")
+/// A crane's name, and its error.
+type Outcome = (String, Option<String>);
+
+pub fn take(Take { cranes, waiting }: Take) -> anyhow::Result<ExitCode> {
+    let consoles = cranes.find_consoles(waiting)?;
+    let outcomes = if waiting { consoles.take_waiting() } else { consoles.set_in_control(true) };
+    if outcomes.is_empty() {
+        errln!("no crane in reach waits for this console");
+    }
+    consoles.report(outcomes, "is in control of")
 }
 
 pub fn release(Release { cranes }: Release) -> anyhow::Result<ExitCode> {
-    cranes.command(false, "has released")
+    let consoles = cranes.find_consoles(false)?;
+    consoles.report(consoles.set_in_control(false), "has released")
 }
 
 impl Cranes {
-    fn command(&self, in_control: bool, success: &str) -> anyhow::Result<ExitCode> {
-        let consoles = self.find_consoles()?;
-        let mut errors = Vec::new();
-        for (name, error) in consoles.set_in_control(in_control) {
-            match error {
-                Some(error) => errors.push(error),
-                None => outln!("this console {success} {name}")?,
-            }
-        }
-        let skipped = consoles.silent.iter().filter(|_| self.all);
-        errors
-            .extend(skipped.map(|it| format!("{it} does not answer, so its cranes were left out")));
-        if errors.is_empty() { Ok(ExitCode::SUCCESS) } else { Err(anyhow!(errors.join("\n"))) }
-    }
-
-    /// Nothing is commanded unless each crane has exactly one console here.
-    fn find_consoles(&self) -> anyhow::Result<Consoles> {
+    /// Nothing is commanded unless each crane has exactly one console here. For the cranes that are `waiting`, each
+    /// console decides by itself.
+    fn find_consoles(&self, waiting: bool) -> anyhow::Result<Consoles> {
         let Self { names, all, pid } = self;
         for name in names {
             check_name(name).map_err(|problem| anyhow!("`{name}`: {problem}"))?;
@@ -105,7 +104,8 @@ impl Cranes {
         drop(answer);
         let (mut of_crane, mut listed, mut silent) =
             (BTreeMap::new(), BTreeMap::new(), processes.clone());
-        let mut until = all.then(|| Instant::now() + ALL_WAIT);
+        let needs_all = *all || waiting;
+        let mut until = needs_all.then(|| Instant::now() + ALL_WAIT);
         while let Some((index, cranes)) = match until {
             Some(until) => answers.recv_timeout(until - Instant::now()).ok(),
             None => answers.recv().ok(),
@@ -129,7 +129,8 @@ impl Cranes {
             }
         }
         let missing = names.iter().find(|&name| !of_crane.contains_key(name));
-        if missing.is_some() || of_crane.is_empty() {
+        let may_wait = waiting && listed.values().any(|it| !it.names.is_empty());
+        if missing.is_some() || (of_crane.is_empty() && !may_wait) {
             let crane =
                 missing.map_or("a crane with `consoles`".into(), |name| format!("`{name}`"));
             bail!(
@@ -137,6 +138,7 @@ impl Cranes {
                  Another user's endpoint must be named with --pid"
             );
         }
+        silent.retain(|_| needs_all);
         Ok(Consoles { processes, of_crane, listed, silent })
     }
 }
@@ -153,26 +155,49 @@ fn cranes_of(process: &Target, named: Option<u32>) -> Option<monitor::Cranes> {
 }
 
 impl Consoles {
-    /// Commands all the processes at once. Returns each crane with its error.
-    fn set_in_control(&self, in_control: bool) -> Vec<(&str, Option<String>)> {
+    fn set_in_control(&self, in_control: bool) -> Vec<Outcome> {
         let mut by_process = BTreeMap::<_, Vec<&str>>::new();
         self.of_crane.iter().for_each(|(name, &it)| by_process.entry(it).or_default().push(name));
-        let command = |index: usize, names: &[&str]| {
-            self.processes[index]
-                .set_in_control(&self.listed[&index], names, in_control)
+        at_once(by_process, |(index, names)| {
+            let errors = self.processes[index]
+                .set_in_control(&self.listed[&index], &names, in_control)
                 .unwrap_or_else(|error| {
                     names.iter().map(|name| Some(format!("peer `{name}`: {error}"))).collect()
-                })
-        };
-        thread::scope(|scope| {
-            let start = |(&index, names): (&usize, _)| {
-                let names: &Vec<_> = names;
-                scope.spawn(move || command(index, names))
-            };
-            let threads = Vec::from_iter(by_process.iter().map(start));
-            let errors =
-                threads.into_iter().flat_map(|it| it.join().expect("asking does not panic"));
-            by_process.values().flatten().copied().zip(errors).collect()
+                });
+            names.into_iter().map(str::to_owned).zip(errors).collect()
         })
     }
+
+    fn take_waiting(&self) -> Vec<Outcome> {
+        at_once(self.listed.iter().filter(|(_, it)| !it.names.is_empty()), |(&index, listed)| {
+            let process = &self.processes[index];
+            let failure = |error| vec![(String::new(), Some(format!("{process}: {error}")))];
+            process.take_waiting(listed).unwrap_or_else(failure)
+        })
+    }
+
+    fn report(&self, outcomes: Vec<Outcome>, success: &str) -> anyhow::Result<ExitCode> {
+        let mut errors = Vec::new();
+        for (name, error) in outcomes {
+            match error {
+                Some(error) => errors.push(error),
+                None => outln!("this console {success} {name}")?,
+            }
+        }
+        let skipped = self.silent.iter();
+        errors
+            .extend(skipped.map(|it| format!("{it} does not answer, so its cranes were left out")));
+        if errors.is_empty() { Ok(ExitCode::SUCCESS) } else { Err(anyhow!(errors.join("\n"))) }
+    }
+}
+
+/// Commands each process on a thread of its own.
+fn at_once<T: Send>(
+    processes: impl IntoIterator<Item = T>,
+    command: impl Fn(T) -> Vec<Outcome> + Sync,
+) -> Vec<Outcome> {
+    thread::scope(|scope| {
+        let threads = Vec::from_iter(processes.into_iter().map(|it| scope.spawn(|| command(it))));
+        threads.into_iter().flat_map(|it| it.join().expect("asking does not panic")).collect()
+    })
 }

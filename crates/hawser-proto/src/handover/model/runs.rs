@@ -22,12 +22,8 @@ fn model(
     Handover { consoles: 2, budget, disks: [disk; 2], ..Handover::default() }
 }
 
-fn slow(disk: Disk, counts: [u8; 5]) -> Handover {
-    Handover { is_disk_slow: true, ..model(disk, counts) }
-}
-
-fn with_saved_terms(disk: Disk, counts: [u8; 5]) -> Handover {
-    Handover { consoles_save_terms: true, ..model(disk, counts) }
+fn taking_waiting(disk: Disk, counts: [u8; 5]) -> Handover {
+    Handover { take_waiting: true, ..model(disk, counts) }
 }
 
 /// The crane loses its disk, its clock goes back, and it is taken and boots again.
@@ -49,31 +45,22 @@ fn no_order_of_events_breaks_a_property() {
 }
 
 #[test]
-fn a_crane_that_saves_its_state_is_not_taken_back_after_a_restart() {
-    assert_eq!(check(model(NewBoot, [1, 1, 0, 1, 4])), None);
-    assert_eq!(check(slow(SameBoot, [1, 1, 0, 1, 3])), None);
-    assert_eq!(check(slow(NewBoot, [1, 1, 1, 0, 4])), None);
-    assert_eq!(check(slow(NewBoot, [1, 1, 0, 0, 5])), None);
-}
-
-#[test]
-fn a_crane_with_an_old_or_empty_disk_is_not_taken_back() {
-    for model in [model(Old, [1, 1, 0, 1, 4]), model(Empty, [1, 1, 0, 1, 4]), with_a_wrong_clock()]
-    {
-        assert_eq!(check(model), None);
+fn no_disk_gives_a_crane_that_has_booted_to_any_console() {
+    for disk in [NewBoot, Old, Empty] {
+        for counts in [[1, 1, 0, 1, 4], [1, 1, 1, 0, 4]] {
+            assert_eq!(check(model(disk, counts)), None);
+        }
     }
+    assert_eq!(check(model(NewBoot, [1, 1, 0, 0, 5])), None);
+    assert_eq!(check(with_a_wrong_clock()), None);
 }
 
 #[test]
-fn no_disk_undoes_a_command_whose_console_saves_its_term() {
-    for disk in [Old, Empty] {
-        assert_eq!(check(with_saved_terms(disk, [1, 1, 1, 0, 4])), None);
+fn a_console_that_takes_waiting_cranes_displaces_nobody_and_undoes_no_release() {
+    for disk in [SameBoot, NewBoot] {
+        assert_eq!(check(taking_waiting(disk, [1, 1, 1, 0, 4])), None);
     }
-}
-
-#[test]
-fn an_old_disk_undoes_no_command_whose_console_forgets_its_term() {
-    assert_eq!(check(model(Old, [1, 1, 1, 0, 4])), None);
+    assert_eq!(check(taking_waiting(SameBoot, [2, 0, 0, 0, 4])), None);
 }
 
 #[test]
@@ -89,8 +76,8 @@ fn no_order_of_more_events_breaks_a_property() {
         assert_eq!(check(model(NewBoot, counts)), None);
     }
     for disk in [Old, Empty] {
-        assert_eq!(check(with_saved_terms(disk, [1, 1, 2, 0, 5])), None);
-        assert_eq!(check(with_saved_terms(disk, [2, 1, 1, 0, 4])), None);
+        assert_eq!(check(model(disk, [1, 1, 2, 0, 5])), None);
+        assert_eq!(check(model(disk, [2, 1, 1, 0, 4])), None);
     }
 }
 
@@ -101,27 +88,14 @@ fn each_planted_bug_is_found() {
         (Bug::SeedOutlivesOffer, model(SameBoot, [1, 0, 0, 0, 2]), Breach::FailedTake),
         (Bug::NoCheckAtConfirmation, model(SameBoot, [0, 0, 0, 1, 3]), Breach::NeedlessTakeover),
         (Bug::ResponseMeansControl, model(SameBoot, [0, 0, 0, 0, 1]), Breach::FalseControl),
-        (Bug::SavedStateIsIgnored, model(SameBoot, [1, 1, 0, 0, 2]), Breach::TakenBack),
-        (Bug::TakeIsNotReserved, slow(NewBoot, [1, 1, 1, 0, 3]), Breach::TakenBack),
-        (Bug::ReservationNamesTheConsole, slow(NewBoot, [1, 1, 0, 0, 5]), Breach::FailedTake),
-        (Bug::TakeIsConfirmedUnsaved, slow(NewBoot, [1, 0, 0, 0, 2]), Breach::UnsavedTake),
+        (Bug::CopyIsIgnored, model(SameBoot, [0, 1, 0, 0, 0]), Breach::LostControl),
+        (Bug::DiskGrants, model(Old, [1, 1, 0, 0, 2]), Breach::TakenBack),
+        (Bug::FirstStartNeedsNoTake, model(Empty, [0, 0, 0, 0, 1]), Breach::TakenBack),
+        (Bug::DiskDoesNotForbid, taking_waiting(NewBoot, [1, 1, 1, 0, 2]), Breach::UndoneRelease),
         (Bug::TermsAreUnique, with_a_term_twice(), Breach::WrongVictim),
-        (Bug::ReleaseIsConfirmedUnsaved, slow(NewBoot, [1, 1, 1, 0, 4]), Breach::TakenBack),
-        (Bug::AnyDiskIsBelieved, model(Empty, [1, 1, 0, 0, 2]), Breach::TakenBack),
-        (Bug::ReplayIsBelieved, model(Empty, [1, 1, 0, 0, 3]), Breach::TakenBack),
-        (Bug::AllTermsAreOrdered, with_a_wrong_clock(), Breach::TakenBack),
-        (
-            Bug::ConfirmedBeforeTermIsSaved,
-            with_saved_terms(Empty, [1, 1, 1, 0, 4]),
-            Breach::TakenBack,
-        ),
-        (Bug::SavedTermIsIgnored, with_saved_terms(Empty, [1, 1, 1, 0, 4]), Breach::TakenBack),
-        (Bug::ForgetfulConsoleIsHeard, model(Old, [1, 1, 1, 0, 4]), Breach::TakenBack),
     ];
     for (bug, model, breach) in bugs {
         let found = check(Handover { bug: Some(bug), ..model });
-        // A console that has lost the crane to an old one is also refused, and either may be seen first.
-        let same = |it| if it == Breach::LaterRefused { Breach::TakenBack } else { it };
-        assert_eq!(found.as_ref().map(|found| same(found.0)), Some(breach), "{bug:?}: {found:?}");
+        assert_eq!(found.as_ref().map(|found| found.0), Some(breach), "{bug:?}: {found:?}");
     }
 }

@@ -34,7 +34,7 @@ fn with_a_stale_console(setup: Setup) -> Port {
 }
 
 #[test]
-fn the_first_console_gets_control_and_the_standbys_disturb_nothing() {
+fn the_first_console_takes_control_and_the_standbys_disturb_nothing() {
     for via in VIAS {
         let mut port = Port::open(lossless(1).all_via(via), 8, Some(500 * MS));
         port.run(3 * SECOND);
@@ -362,10 +362,6 @@ fn an_old_term_never_beats_a_later_command_even_if_the_cranes_clock_went_back() 
         port.step_wall_clock(CRANE, step);
         port.boot_from(None);
         assert_eq!(port.take(C), Ok(()));
-        // With a wrong clock, the crane must hear the old console once. The answer need not arrive.
-        port.partition(B, [step == 0, true]);
-        port.run(SECOND);
-        port.partition(B, CUT);
         if keeps_disk {
             port.boot()
         } else {
@@ -373,8 +369,9 @@ fn an_old_term_never_beats_a_later_command_even_if_the_cranes_clock_went_back() 
         }
         port.run(2 * SECOND);
         [A, B].into_iter().for_each(|end| port.partition(end, WHOLE));
+        port.expect_controller(None);
+        assert_eq!(port.take(C), Ok(()), "{step}, {keeps_disk}");
         port.expect_controller(Some(C));
-        assert_eq!(port.controllers(CRANE), [A, B, C, C].map(Some), "{step}, {keeps_disk}");
     }
 }
 

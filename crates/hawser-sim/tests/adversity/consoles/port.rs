@@ -3,7 +3,7 @@
 //! The judge reads only what the applications were told and what the test did to them.
 
 use std::collections::HashMap;
-use std::ops::{Deref, DerefMut, Range};
+use std::ops::{Deref, DerefMut};
 
 use hawser_proto::{Connection, ConnectionEvent, Console, Handover, HandoverError, PeerKey};
 use hawser_proto::{ControlRecord, PrivateKey, Route, TimeDelta, TokenClaims};
@@ -25,12 +25,11 @@ pub struct Port {
     takes: Vec<(Nanos, usize, Nanos)>,
     releases: Vec<(Nanos, usize)>,
     starts: Vec<(Nanos, usize)>,
-    /// When a command succeeded, and at which end.
-    successes: Vec<(Nanos, usize)>,
-    /// When the crane booted with a disk that did not have its last state.
-    bad_boots: Vec<Nanos>,
-    /// When its disk was first replaced.
-    replaced_at: Nanos,
+    boots: Vec<Nanos>,
+    /// How many events there had been at each restart of the crane. A new process has its first at that very time.
+    events_at_restarts: Vec<usize>,
+    /// How often a console's later term may stop the crane, because the test has set its clock back or has cloned it.
+    pub allowed_stops: usize,
 }
 
 impl Deref for Port {
@@ -48,7 +47,7 @@ impl DerefMut for Port {
 }
 
 impl Port {
-    /// Every console sends commands all the time, and would take video. Console 0 gets control.
+    /// Every console sends commands all the time, and would take video. Console 0 takes control.
     pub fn open(setup: Setup, count: u8, takeover_after: Option<Nanos>) -> Self {
         let mut rig = setup.streams(1, 250).also(Direction::Back, Priority::Normal).build();
         rig.expect_handovers();
@@ -61,7 +60,7 @@ impl Port {
             listed.push(PeerKey { console, key: key.public() });
             let mut config = rig.ends[end].config.clone();
             (config.key, config.peers[0].console) = (key, console);
-            config.handover = Some(Handover { standby: number > 0, takeover_after: None });
+            config.handover = Some(Handover { standby: number > 0, ..Handover::default() });
             for (index, path) in config.paths.iter_mut().enumerate() {
                 if let Route::Relays { token, .. } = &path.route {
                     path.route = rig.route(index, TokenClaims { console, ..token.claims() });
@@ -73,10 +72,13 @@ impl Port {
         crane.peers = listed;
         crane.handover = Some(Handover {
             standby: false,
+            take_waiting: false,
             takeover_after: takeover_after.map(TimeDelta::from_nanos),
         });
-        let (takes, releases, starts, successes, bad_boots) = Default::default();
-        let (rig, replaced_at) = (rig.open(), Nanos::MAX);
+        rig.ends[CONSOLE].is_to_take = true;
+        let (takes, releases, starts, boots, events_at_restarts, allowed_stops) =
+            Default::default();
+        let rig = rig.open();
         Self {
             rig,
             consoles,
@@ -84,9 +86,9 @@ impl Port {
             takes,
             releases,
             starts,
-            successes,
-            bad_boots,
-            replaced_at,
+            boots,
+            events_at_restarts,
+            allowed_stops,
         }
     }
 
@@ -111,7 +113,6 @@ impl Port {
         {
             *failed_at = self.rig.now().min(*failed_at);
         }
-        self.successes.extend(outcome.ok().map(|()| (self.rig.now(), end)));
         Some(outcome)
     }
 
@@ -134,6 +135,7 @@ impl Port {
     /// Starts an end, or kills it and starts it again.
     pub fn start(&mut self, end: usize) {
         self.starts.push((self.rig.now(), end));
+        self.events_at_restarts.extend((end == CRANE).then_some(self.rig.history().events.len()));
         self.rig.start(end);
     }
 
@@ -141,37 +143,15 @@ impl Port {
         &mut self.rig.ends[CRANE].disk
     }
 
-    /// Gives each console a state directory.
-    pub fn with_saved_terms(mut self) -> Self {
-        for end in self.consoles.clone() {
-            let record = self.connection(end).console_record();
-            let disk = &mut self.ends[end].disk;
-            (disk.saves_terms, disk.synced) = (true, record);
-        }
-        self
-    }
-
-    /// The crane starts from an earlier disk and its copy in memory, so it is like a process that another has stood in for.
-    pub fn go_back_to(&mut self, disk: Disk) {
-        self.bad_boots.push(self.rig.now());
-        self.replaced_at = self.replaced_at.min(self.rig.now());
-        *self.disk() = disk;
-        self.start(CRANE);
-    }
-
     /// The crane loses power, and starts again.
     pub fn boot(&mut self) {
-        if !self.disk().is_settled() {
-            self.bad_boots.push(self.rig.now());
-        }
+        self.boots.push(self.rig.now());
         self.disk().lose_power();
         self.start(CRANE);
     }
 
     /// The crane boots with a disk that has this on it.
     pub fn boot_from(&mut self, record: Option<ControlRecord>) {
-        self.bad_boots.push(self.rig.now());
-        self.replaced_at = self.replaced_at.min(self.rig.now());
         self.disk().synced = record;
         self.boot();
     }
@@ -181,14 +161,14 @@ impl Port {
         (0..self.ends[end].config.paths.len()).for_each(|path| self.set_cut(end, path, cut));
     }
 
-    /// When an end told its application of each controller, and that controller's end.
+    /// When an end told its application of each controller, and that controller's end. It begins with the first take.
     pub fn told(&self, end: usize) -> Vec<(Nanos, Option<usize>)> {
         let events = self.history().events.iter().filter(|it| it.end == end);
         let controller = |told: &hawser_sim::world::ToldEvent| match told.event {
             ConnectionEvent::Controller(console) => Some((told.at, self.end_of(console))),
             _ => None,
         };
-        events.filter_map(controller).collect()
+        events.filter_map(controller).skip_while(|it| it.1.is_none()).collect()
     }
 
     pub fn controllers(&self, end: usize) -> Vec<Option<usize>> {
@@ -244,13 +224,12 @@ impl Port {
     /// At any time, all of the crane's epochs are with the one console that it has named, and no other console ever has them.
     fn expect_one_controller_at_a_time(&self) {
         let (mut controller, mut open, mut owners) = (None, 0, HashMap::new());
-        let (events, mut life) = (&self.history().events, 0);
-        for told in events.iter().filter(|it| it.end == CRANE) {
-            let started = self.started_at(CRANE, told.at);
-            if std::mem::replace(&mut life, started) != started {
+        for (index, told) in self.history().events.iter().enumerate() {
+            if self.events_at_restarts.contains(&index) {
                 (controller, open) = (None, 0);
             }
             match told.event {
+                _ if told.end != CRANE => {}
                 ConnectionEvent::Controller(console) => {
                     assert_eq!(open, 0, "epochs are open at the hand-over {told:?}");
                     controller = self.end_of(console);
@@ -270,32 +249,13 @@ impl Port {
         }
     }
 
-    /// Whether a take or a release that the crane made in this time was confirmed, and is known at its end: to the
-    /// disk, or if that has been replaced, to its console.
-    fn knows_of_a_command(&self, Range { start, end: until }: Range<Nanos>) -> bool {
-        let mut changes = self.told(CRANE).into_iter().filter(|it| start < it.0 && it.0 < until);
-        let takes = self.takes.iter().map(|&(since, end, _)| (since, end, Some(end)));
-        let commands =
-            Vec::from_iter(takes.chain(self.releases.iter().map(|it| (it.0, it.1, None))));
-        let is_known = |&(since, end, _): &(Nanos, usize, _), at: Nanos| {
-            let next =
-                commands.iter().filter(|it| it.1 == end && it.0 > since).map(|it| it.0).min();
-            let times = at..=next.unwrap_or(until).min(until);
-            since <= at
-                && self.successes.iter().any(|it| it.1 == end && times.contains(&it.0))
-                && (until < self.replaced_at
-                    || self.ends[end].disk.saves_terms
-                    || self.started_at(end, until) <= since)
-        };
-        changes.any(|(at, new)| commands.iter().any(|it| it.2 == new && is_known(it, at)))
-    }
-
-    /// Each change of controller follows a command or a long silence, and a restart is no reason. Only a boot with a
-    /// disk that is behind may lose the controller, or undo a change that nobody knows of.
+    /// Each change of controller follows a command or a long silence, and a restart is no reason. Each boot leaves the
+    /// crane with no controller, whatever its disk has.
     fn expect_a_reason_for_each_change(&self) {
         let told = self.told(CRANE);
         assert_eq!(told.first().map(|it| it.1), Some(Some(CONSOLE)));
-        for (index, (&(before, old), &(at, new))) in told.iter().zip(&told[1..]).enumerate() {
+        let mut stops = 0;
+        for (&(before, old), &(at, new)) in told.iter().zip(&told[1..]) {
             let started = self.started_at(CRANE, at + 1);
             let is_recent = |since: Nanos| (since..since + COMMAND_TIME).contains(&at);
             let taken = self.takes.iter().any(|&(since, end, failed_at)| {
@@ -311,16 +271,20 @@ impl Port {
             let silence = at - last_heard.unwrap_or(0).max(started);
             let is_silent = self.takeover_after.is_some_and(|limit| silence >= limit);
             let taken_over = old.is_some() && new.is_some() && is_silent;
-            let last_named = |it: &dyn Fn(Option<usize>) -> bool| {
-                told[..=index].iter().rfind(|told| it(told.1)).map(|told| told.0)
-            };
-            let may_be_forgotten = |since| !self.knows_of_a_command(since..at);
-            let forgotten = self.bad_boots.iter().any(|boot| (before..=at).contains(boot))
-                && (new.is_none()
-                    || last_named(&|it| it == new).is_some_and(may_be_forgotten)
-                    || (is_silent && last_named(&|it| it.is_some()).is_some_and(may_be_forgotten)));
+            let is_boot =
+                |boot: &Nanos| self.started_at(CRANE, before + 1) < *boot && *boot <= started;
+            let booted = self.boots.iter().any(is_boot);
+            assert!(!booted || new.is_none(), "at {at} ns, {new:?} has a crane that has booted");
+            let takes_waiting =
+                |end: usize| self.ends[end].config.handover.is_some_and(|it| it.take_waiting);
+            let taken = taken
+                || (old.is_none()
+                    && self.boots.contains(&before)
+                    && new.is_some_and(takes_waiting));
+            let has_reason = new == old || booted || taken || released || taken_over;
+            stops += usize::from(!has_reason);
             assert!(
-                new == old || taken || released || taken_over || forgotten,
+                has_reason || (new.is_none() && stops <= self.allowed_stops),
                 "at {at} ns, from {old:?} to {new:?}, after a silence of {silence} ns"
             );
         }

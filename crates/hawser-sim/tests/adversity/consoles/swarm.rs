@@ -1,13 +1,12 @@
 //! Random commands, partitions, pauses and restarts of every party, which overlap freely and then heal. In the
 //! second test the crane's disk is also slow or fails, and the crane boots with it, or with an old or empty one.
-//! In the third the consoles save their terms too, so the judge lets no restart of theirs excuse anything.
 //!
 //! `CONSOLE_SEEDS=1000..9000` plays other seeds.
 
 use std::panic::catch_unwind;
 
 use fastrand::Rng;
-use hawser_proto::{Alarm, ConnectionEvent, Console, ControlRecord};
+use hawser_proto::ControlRecord;
 use rayon::prelude::*;
 
 use super::port::{COMMAND_TIME, Port};
@@ -20,7 +19,6 @@ const STEPS: usize = 40;
 enum Disks {
     Good,
     Faulty,
-    FaultyWithSavedTerms,
 }
 
 #[test]
@@ -33,11 +31,6 @@ fn no_disk_gives_the_crane_to_a_console_that_has_lost_it_or_whose_take_has_faile
     play_all(Disks::Faulty);
 }
 
-#[test]
-fn no_disk_undoes_a_command_whose_console_saves_its_term() {
-    play_all(Disks::FaultyWithSavedTerms);
-}
-
 /// The checker once took those numbers for another epoch's.
 #[test]
 fn a_console_that_wakes_may_lose_its_copies_of_messages_that_another_has_delivered() {
@@ -47,7 +40,7 @@ fn a_console_that_wakes_may_lose_its_copies_of_messages_that_another_has_deliver
 /// The checker once took that epoch for the crane's present one.
 #[test]
 fn a_console_that_wakes_may_lose_the_messages_of_an_epoch_that_the_crane_has_left() {
-    play(73211, Disks::FaultyWithSavedTerms);
+    play(73211, Disks::Faulty);
 }
 
 fn play_all(disks: Disks) {
@@ -73,9 +66,6 @@ fn play(seed: u64, disks: Disks) -> usize {
     });
     let takeover_after = rng.bool().then(|| rng.u64(500 * MS..2 * SECOND));
     let mut port = Port::open(setup, rng.u8(2..=4), takeover_after);
-    if disks == Disks::FaultyWithSavedTerms {
-        port = port.with_saved_terms();
-    }
     let mut backups = vec![None];
     for _ in 0..STEPS {
         if disks != Disks::Good {
@@ -90,8 +80,7 @@ fn play(seed: u64, disks: Disks) -> usize {
     heal(&mut port);
     play_on(&mut port, COMMAND_TIME + 2 * SECOND);
     let controller = port.controller_at(CRANE);
-    let may_wait = disks == Disks::Faulty && waits_for_consoles_with_no_term(&mut port);
-    assert!(port.has_decided() || may_wait, "seed {seed}");
+    assert!(port.has_decided(), "seed {seed}");
     port.expect_controller(controller);
 
     let (last, since) = (port.consoles[rng.usize(..port.consoles.len())], port.now());
@@ -99,22 +88,6 @@ fn play(seed: u64, disks: Disks) -> usize {
     port.expect_controller(Some(last));
     assert!(port.moved_after(since, last) <= 300 * MS);
     port.told(CRANE).len()
-}
-
-/// Such a console may have forgotten a command, so only a take ends the wait. The crane's present process must
-/// have said so, and must wait for no other console.
-fn waits_for_consoles_with_no_term(port: &mut Port) -> bool {
-    let started = port.started_at(CRANE, Nanos::MAX);
-    let told = port.history().events.iter().filter(|it| it.end == CRANE && it.at >= started);
-    let named = told.rev().find_map(|told| match told.event {
-        ConnectionEvent::Alarm(Alarm::ControllerUnknown { unheard }) => Some(unheard),
-        _ => None,
-    });
-    let has_no_term = |console: Console| {
-        let end = port.consoles[usize::from(console.number())];
-        port.connection(end).console_record().is_some_and(|it| it.control.is_none())
-    };
-    named.is_some_and(|named| !named.is_empty() && named.iter().all(has_no_term))
 }
 
 /// Notes each command's outcome soon after it is known.

@@ -82,12 +82,6 @@ impl Claim {
         Ok(Self { locks, byte })
     }
 
-    /// Whether another process runs any crane with this id from the same directory.
-    pub fn is_held_by_another(&self, id: u32) -> bool {
-        let first = i64::from(id) * KEYS;
-        is_locked_by_another(&self.locks.file, first..first + KEYS).unwrap_or(false)
-    }
-
     fn is_contested(&self) -> bool {
         let first = self.byte - self.byte % KEYS;
         let mut others = [first..self.byte, self.byte + 1..first + KEYS].into_iter();

@@ -1,9 +1,8 @@
-//! The file in which a crane remembers its controller. A thread of its own writes it, so that no packet waits
-//! for the disk.
+//! A [`Line`] in the state directory. A thread of its own writes it, so that no packet waits for the disk.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
-use std::os::unix::fs::{FileExt, OpenOptionsExt, symlink};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -11,7 +10,7 @@ use std::{io, thread};
 
 use parking_lot::Mutex;
 
-use super::line::Line;
+use super::line::{Line, Unreadable};
 
 /// A write that has failed is repeated at this interval.
 pub const RETRY_EVERY: Duration = Duration::from_millis(100);
@@ -30,12 +29,9 @@ pub struct StateFile {
 #[derive(Default)]
 struct State {
     /// What the file holds, or is about to.
-    line: Option<Line>,
+    line: Option<Result<Line, Unreadable>>,
     is_unsaved: bool,
     has_thread: bool,
-    are_names_synced: bool,
-    /// A link to the file, which the next write makes.
-    link: Option<PathBuf>,
 }
 
 impl StateFile {
@@ -44,9 +40,7 @@ impl StateFile {
         if let Some(file) = OPEN.lock().get(&path).and_then(Weak::upgrade) {
             return file;
         }
-        let text = fs::read(&path).unwrap_or_default();
-        let state =
-            State { line: Line::parse(&String::from_utf8_lossy(&text)), ..State::default() };
+        let state = State { line: read(&path), ..State::default() };
         let file =
             Arc::new(Self { path: path.clone(), state: state.into(), lock: OnceLock::new() });
         OPEN.lock().insert(path, Arc::downgrade(&file));
@@ -62,41 +56,29 @@ impl StateFile {
         }
         // A disk that fails must not keep the crane from starting.
         let Ok(lock) = open_lock(&path) else { return Some(Self::open(path)) };
-        (0..LOCK_TRIES).find(|_| {
-            let is_held = matches!(lock.try_lock(), Err(TryLockError::WouldBlock));
-            thread::sleep(if is_held { RETRY_EVERY } else { Duration::ZERO });
-            !is_held
-        })?;
-        let file = Self::open(path);
+        let file = lock_soon(&lock).then(|| Self::open(path))?;
         file.lock.set(lock).ok();
         Some(file)
     }
 
-    /// Makes the file and takes its room, unless there is a good one. This waits for the disk.
-    pub fn make(&self) -> io::Result<()> {
-        if self.line().is_none() {
-            write(&self.path, &Line::default())?;
-            self.state.lock().line.get_or_insert_default();
-        }
-        Ok(())
+    /// Refuses the file of a later version, since a write would lose what that has saved.
+    pub fn check_version(&self) -> Result<(), String> {
+        let Some(Err(Unreadable::Version(version))) = self.line() else { return Ok(()) };
+        Err(format!(
+            "{} has format {version}, from a later version of Hawser; run that version, or remove the file and any release in it",
+            self.path.display()
+        ))
     }
 
-    pub fn path(&self) -> &Path {
-        &self.path
-    }
-
-    pub fn line(&self) -> Option<Line> {
+    /// There is none if there is no file.
+    pub fn line(&self) -> Option<Result<Line, Unreadable>> {
         self.state.lock().line.clone()
-    }
-
-    pub fn link_when_written(&self, link: PathBuf) {
-        self.state.lock().link = Some(link);
     }
 
     /// Starts to save a line, in the place of any that still waits.
     pub fn save(self: &Arc<Self>, line: Line) {
         let mut state = self.state.lock();
-        (state.line, state.is_unsaved) = (Some(line), true);
+        (state.line, state.is_unsaved) = (Some(Ok(line)), true);
         drop(state);
         self.is_saved();
     }
@@ -112,11 +94,11 @@ impl StateFile {
     }
 
     fn write_until_saved(self: Arc<Self>) {
-        loop {
-            let line = self.line().unwrap_or_default();
-            let outcome = self.write_and_sync(&line);
+        let mut has_failed = false;
+        while let Some(Ok(line)) = self.line() {
+            let outcome = write(&self.path, &line);
             let mut state = self.state.lock();
-            state.is_unsaved = outcome.is_err() || state.line != Some(line);
+            state.is_unsaved = outcome.is_err() || state.line != Some(Ok(line));
             // With no connection left, nobody waits for a disk that fails.
             if !state.is_unsaved || (outcome.is_err() && Arc::strong_count(&self) == 1) {
                 state.has_thread = false;
@@ -124,26 +106,12 @@ impl StateFile {
             }
             drop(state);
             if let Err(error) = outcome {
-                tracing::warn!(%error, file = %self.path.display(), "cannot save the controller");
+                if !std::mem::replace(&mut has_failed, true) {
+                    tracing::warn!(%error, file = %self.path.display(), "cannot save the state");
+                }
                 thread::sleep(RETRY_EVERY);
             }
         }
-    }
-
-    fn write_and_sync(&self, line: &Line) -> io::Result<()> {
-        if !self.path.exists() {
-            self.state.lock().are_names_synced = false;
-        }
-        write(&self.path, line)?.sync_data()?;
-        let link = self.state.lock().link.take();
-        if let Some((name, link)) = self.path.file_name().zip(link) {
-            symlink(name, link).ok();
-        }
-        if !self.state.lock().are_names_synced {
-            sync_names(&self.path)?;
-            self.state.lock().are_names_synced = true;
-        }
-        Ok(())
     }
 }
 
@@ -164,16 +132,52 @@ pub fn open_lock(path: &Path) -> io::Result<File> {
         .or_else(|_| File::options().read(true).append(true).create(true).mode(0o600).open(&path))
 }
 
+/// Waits for a process that is just ending. Returns false if another process keeps the lock.
+pub fn lock_soon(file: &File) -> bool {
+    (0..LOCK_TRIES).any(|_| {
+        let is_held = matches!(file.try_lock(), Err(TryLockError::WouldBlock));
+        thread::sleep(if is_held { RETRY_EVERY } else { Duration::ZERO });
+        !is_held
+    })
+}
+
+/// There is none if there is no such file.
+pub fn read(path: &Path) -> Option<Result<Line, Unreadable>> {
+    use io::ErrorKind::{NotADirectory, NotFound};
+    let line = match fs::read(path) {
+        Ok(bytes) => Line::parse(&String::from_utf8_lossy(&bytes)),
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => return None,
+        Err(_) => Err(Unreadable::Damaged),
+    };
+    Some(
+        line.inspect_err(
+            |why| tracing::warn!(?why, file = %path.display(), "cannot read the state"),
+        ),
+    )
+}
+
+/// Writes and syncs a line. A loss of power leaves the old line or the new one, and never an empty file.
+///
 /// It opens the file each time, since a write to one that has been removed or replaced would save nothing.
-fn write(path: &Path, line: &Line) -> io::Result<File> {
-    path.parent().into_iter().try_for_each(fs::create_dir_all)?;
-    let file = File::options().write(true).create(true).truncate(false).open(path)?;
-    file.write_all_at(line.text().as_bytes(), 0)?;
-    Ok(file)
+pub fn write(path: &Path, line: &Line) -> io::Result<()> {
+    let fill =
+        |file: File| file.write_all_at(line.text().as_bytes(), 0).and_then(|()| file.sync_data());
+    match File::options().write(true).open(path) {
+        // One sector is written in place, which a full disk can still take.
+        Ok(file) => fill(file)?,
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            path.parent().into_iter().try_for_each(fs::create_dir_all)?;
+            let new = path.with_extension("new");
+            fill(File::options().write(true).create(true).truncate(false).open(&new)?)?;
+            fs::rename(new, path)?;
+        }
+        Err(error) => return Err(error),
+    }
+    sync_names(path)
 }
 
 /// Syncs the names of a file and of its directory, which may be new. Some file systems cannot do this, and need not.
-pub fn sync_names(path: &Path) -> io::Result<()> {
+fn sync_names(path: &Path) -> io::Result<()> {
     use io::ErrorKind::{InvalidInput, ReadOnlyFilesystem};
     for directory in path.ancestors().skip(1).take(2).filter_map(|it| File::open(it).ok()) {
         match directory.sync_all() {

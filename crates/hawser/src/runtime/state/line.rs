@@ -3,13 +3,18 @@
 //!
 //! ```text
 //! TERM  CONTROLLER
-//! RESERVED  KEY:NAME:GENERATION:UNORDERED ...  CHECKSUM
+//! 0  KEY:NAME:GENERATION:0 ...  CHECKSUM
+//! version 2  STOPPED  CHECKSUM
 //! ```
 //!
 //! The controller is a public key, `released` or `none`. Each console has the start of its key, and a hash of its name.
-//! Earlier versions read only the first row, so a crane keeps its controller after a downgrade.
+//! `STOPPED` is 1 for [`Standing::Stopped`]. Each checksum covers all before it. Every later version must keep the
+//! first two words and the last of the third row.
+//!
+//! Version 1 has only the first two rows, with numbers that are now unused in place of the zeros. Its programs read
+//! those rows, so a downgrade keeps a release. Version 0 has only the first row.
 
-use hawser_proto::{Console, ControlRecord, ControlState, PeerKey, Term};
+use hawser_proto::{Console, ControlRecord, PeerKey, Standing, Term};
 
 use crate::config::PeerSettings;
 
@@ -17,6 +22,9 @@ use crate::config::PeerSettings;
 pub const LINE_LEN: usize = 512;
 /// In characters. That is 96 bits.
 const KEY_START: usize = 16;
+const VERSION: u32 = 2;
+/// The row of version 0 is padded with spaces to this many bytes.
+const VERSION_0_LEN: usize = 79;
 const RELEASED: &str = "released";
 const NONE: &str = "none";
 /// The hash of the name of a console that is in no list.
@@ -24,9 +32,9 @@ const UNLISTED: u64 = 0;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Line {
-    /// The term, and the controller's key.
-    control: Option<(Term, Option<String>)>,
-    reserved: Option<Term>,
+    term: Term,
+    /// With the controller's key.
+    standing: Standing<String>,
     consoles: Vec<Entry>,
 }
 
@@ -35,7 +43,14 @@ struct Entry {
     key_start: String,
     name: u64,
     generation: u32,
-    is_unordered: bool,
+}
+
+/// Why a text is no line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unreadable {
+    Damaged,
+    /// It is whole, and has this later version.
+    Version(u32),
 }
 
 /// The consoles of a running connection.
@@ -57,50 +72,43 @@ impl List {
         Self(peer.config.peers.iter().map(listed).collect())
     }
 
-    pub fn line(&self, record: ControlRecord) -> Line {
-        let key_of = |console| self.0.iter().find(|it| Some(it.console) == console);
+    pub fn line(&self, ControlRecord { term, standing, generations }: ControlRecord) -> Line {
         let entry = |it: &Listed| Entry {
             key_start: it.key[..KEY_START].to_owned(),
             name: it.name,
-            generation: record.generations[usize::from(it.console.number())],
-            is_unordered: record.unordered.contains(it.console),
+            generation: generations[usize::from(it.console.number())],
         };
+        let key_of = |console| Some(self.0.iter().find(|it| it.console == console)?.key.clone());
         Line {
-            control: record
-                .control
-                .map(|it| (it.term, key_of(it.controller).map(|it| it.key.clone()))),
-            reserved: record.reserved,
+            term,
+            standing: translate(standing, key_of),
             consoles: self.0.iter().map(entry).collect(),
         }
     }
 
-    /// What a line means for these consoles. If it is about another peer altogether, only a release holds:
-    /// that may be the same console with a new key, and it must still `take` the crane.
-    pub fn record(&self, line: &Line) -> Option<ControlRecord> {
-        let entry_of = |it: &Listed| line.entry_of(&it.key);
-        if let ([new], [old]) = (&self.0[..], &line.consoles[..])
-            && [new.name, old.name] == [UNLISTED; 2]
-            && entry_of(new).is_none()
-        {
-            let &(term, None) = line.control.as_ref()? else { return None };
-            let control = Some(ControlState { term, controller: None });
-            return Some(ControlRecord { control, reserved: line.reserved, ..Default::default() });
-        }
-        let control = line.control.as_ref().map(|(term, key)| {
-            let controller = key.as_ref().and_then(|key| self.successor(key, line));
-            // A controller that is no longer listed counts as released, and a release has a term of its own.
-            let is_removed = key.is_some() && controller.is_none();
-            ControlState { term: if is_removed { term.next() } else { *term }, controller }
-        });
-        let unordered = self.0.iter().filter(|it| entry_of(it).is_some_and(|it| it.is_unordered));
-        let unordered = unordered.map(|it| it.console).collect();
-        let mut record =
-            ControlRecord { control, reserved: line.reserved, unordered, ..Default::default() };
+    /// What a line means for these consoles. A release holds whoever they are, since a console may have a new key.
+    pub fn record(&self, line: &Line) -> ControlRecord {
+        let standing = translate(line.standing.clone(), |key| self.successor(&key, line));
+        let was_listed = line.consoles.iter().any(|it| it.name != UNLISTED);
+        let is_listed = self.0.iter().any(|it| it.name != UNLISTED);
+        let is_removed = standing.forbids() && !line.forbids();
+        let (term, standing) = match standing {
+            // A crane with no list is for whichever console its file names.
+            _ if is_removed && !is_listed && !was_listed && !line.consoles.is_empty() => {
+                (line.term, Standing::Untaken)
+            }
+            // A release has a term of its own.
+            _ if is_removed => (line.term.next(), standing),
+            // Any console of the list may have had it last.
+            Standing::Untaken if was_listed && !is_listed => (line.term, Standing::Stopped),
+            _ => (line.term, standing),
+        };
+        let mut record = ControlRecord { term, standing, ..Default::default() };
         for listed in &self.0 {
             record.generations[usize::from(listed.console.number())] =
-                entry_of(listed).map_or(0, |it| it.generation);
+                line.entry_of(&listed.key).map_or(0, |it| it.generation);
         }
-        Some(record)
+        record
     }
 
     /// The console that has this key. Or else the one that has its name and a new key, which no other console had.
@@ -112,49 +120,90 @@ impl List {
     }
 }
 
+/// The same standing with another name for its controller. One that has no such name has released the crane.
+fn translate<A, B>(standing: Standing<A>, name: impl FnOnce(A) -> Option<B>) -> Standing<B> {
+    match standing {
+        Standing::Untaken => Standing::Untaken,
+        Standing::Stopped => Standing::Stopped,
+        Standing::Released => Standing::Released,
+        Standing::Held(controller) => name(controller).map_or(Standing::Released, Standing::Held),
+    }
+}
+
 impl Line {
+    /// What stands in for a line that is damaged.
+    pub fn stopped() -> Self {
+        Self { standing: Standing::Stopped, ..Self::default() }
+    }
+
+    pub fn forbids(&self) -> bool {
+        self.standing.forbids()
+    }
+
     fn entry_of(&self, key: &str) -> Option<&Entry> {
         self.consoles.iter().find(|it| key.starts_with(&it.key_start))
     }
 
     /// It is [`LINE_LEN`] bytes long.
     pub fn text(&self) -> String {
-        let (term, holder) = match &self.control {
-            Some((term, key)) => (term.0, key.as_deref().unwrap_or(RELEASED)),
-            None => (0, NONE),
+        let holder = match &self.standing {
+            Standing::Untaken => NONE,
+            Standing::Stopped | Standing::Released => RELEASED,
+            Standing::Held(key) => key,
         };
-        let mut text = self.reserved.unwrap_or_default().0.to_string();
-        for Entry { key_start, name, generation, is_unordered } in &self.consoles {
-            text += &format!(" {key_start}:{name:x}:{generation}:{}", u8::from(*is_unordered));
+        let mut text = format!("{} {holder}\n0", self.term.0);
+        for Entry { key_start, name, generation } in &self.consoles {
+            text += &format!(" {key_start}:{name:x}:{generation}:0");
         }
-        let checksum = hash(format!("{term} {holder} {text}"));
-        format!("{:1$}\n", format!("{term} {holder}\n{text} {checksum:x}"), LINE_LEN - 1)
+        let is_stopped = u8::from(self.standing == Standing::Stopped);
+        let text =
+            with_checksum(&format!("{}\nversion {VERSION} {is_stopped}", with_checksum(&text)));
+        format!("{text:0$}\n", LINE_LEN - 1)
     }
 
-    /// There is none if the text is damaged.
-    pub fn parse(text: &str) -> Option<Self> {
-        // Earlier versions wrote one row, padded with spaces, and may have left anything behind it.
-        let (first, rest) = text.split_once('\n').unwrap_or((text, ""));
-        let second = if first.ends_with(' ') { "" } else { rest.lines().next()? };
-        let joined = format!("{first} {second}");
-        let text = joined.trim_end();
-        let (checked, checksum) = text.rsplit_once(' ')?;
-        // The earliest wrote only the term and the controller.
-        let is_short = !checked.contains(' ');
-        if !is_short && u64::from_str_radix(checksum, 16) != Ok(hash(checked)) {
-            return None;
-        }
-        let mut words = if is_short { text } else { checked }.split(' ');
-        let term = Term(words.next()?.parse().ok()?);
-        let control = match words.next()? {
-            NONE => None,
-            RELEASED => Some((term, None)),
-            key => Some((term, Some(key.parse::<hawser_proto::PublicKey>().ok()?.to_string()))),
+    pub fn parse(text: &str) -> Result<Self, Unreadable> {
+        let rows = Vec::from_iter(text.lines().take(3));
+        // A padded row is the last, and a longer line may have left anything behind it.
+        let count = rows.iter().position(|it| it.ends_with(' ')).map_or(rows.len(), |it| it + 1);
+        let line = match rows[..count] {
+            [first] if first.len() == VERSION_0_LEN => Self::parse_rows(first, ""),
+            [first, second] => checked(&rows[..2]).and_then(|()| Self::parse_rows(first, second)),
+            [first, second, third] if checked(&rows).is_some() => {
+                let words = Vec::from_iter(third.split(' '));
+                match words.get(1).and_then(|it| it.parse().ok()) {
+                    Some(VERSION) if words.get(2) == Some(&"1") => Self::parse_rows(first, second)
+                        .map(|it| Self { standing: Standing::Stopped, ..it }),
+                    Some(VERSION) => Self::parse_rows(first, second),
+                    other => return Err(other.map_or(Unreadable::Damaged, Unreadable::Version)),
+                }
+            }
+            _ => None,
         };
-        let reserved = Term(words.next().unwrap_or("0").parse().ok()?);
-        let consoles = words.map(Entry::parse).collect::<Option<_>>()?;
-        Some(Self { control, reserved: Some(reserved).filter(|it| it.0 != 0), consoles })
+        line.ok_or(Unreadable::Damaged)
     }
+
+    fn parse_rows(first: &str, second: &str) -> Option<Self> {
+        let (term, holder) = first.trim_end().split_once(' ')?;
+        let standing = match holder {
+            NONE => Standing::Untaken,
+            RELEASED => Standing::Released,
+            key => Standing::Held(key.parse::<hawser_proto::PublicKey>().ok()?.to_string()),
+        };
+        let entries = second.split(' ').filter(|it| it.contains(':'));
+        let consoles = entries.map(Entry::parse).collect::<Option<_>>()?;
+        Some(Self { term: Term(term.parse().ok()?), standing, consoles })
+    }
+}
+
+/// The checksum takes the end of a row for a space.
+fn with_checksum(text: &str) -> String {
+    format!("{text} {:x}", hash(text.replace('\n', " ")))
+}
+
+/// Whether the last word is the checksum of all before it.
+fn checked(rows: &[&str]) -> Option<()> {
+    let text = rows.join("\n");
+    (with_checksum(text.trim_end().rsplit_once(' ')?.0) == text.trim_end()).then_some(())
 }
 
 impl Entry {
@@ -164,7 +213,6 @@ impl Entry {
             key_start: parts.next()?.to_owned(),
             name: u64::from_str_radix(parts.next()?, 16).ok()?,
             generation: parts.next()?.parse().ok()?,
-            is_unordered: parts.next()? == "1",
         })
     }
 }
@@ -196,48 +244,42 @@ mod tests {
     }
 
     fn held(term: u32, number: u8) -> ControlRecord {
-        let control = Some(ControlState { term: Term(term), controller: Console::new(number) });
-        ControlRecord { control, ..Default::default() }
+        let standing = Console::new(number).map_or(Standing::Released, Standing::Held);
+        ControlRecord { term: Term(term), standing, ..Default::default() }
     }
 
     #[test]
     fn the_longest_line_fits_a_sector_and_no_damaged_one_is_believed() {
         let all =
             list(&Vec::from_iter(["a", "b", "c", "d", "e", "f", "g", "h"].into_iter().zip(1..)));
-        let record = ControlRecord {
-            reserved: Some(Term(u32::MAX)),
-            unordered: Console::new(3).into_iter().collect(),
-            generations: [u32::MAX; 8],
-            ..held(u32::MAX, 7)
-        };
-        let text = all.line(record).text();
-        assert_eq!(
-            (text.len(), all.record(&Line::parse(&text).unwrap())),
-            (LINE_LEN, Some(record))
-        );
-        for index in 0..text.trim_end().len() {
-            let mut bytes = text.clone().into_bytes();
-            bytes[index] ^= 1;
-            assert_eq!(Line::parse(&String::from_utf8_lossy(&bytes)), None, "byte {index}");
+        let longest = ControlRecord { generations: [u32::MAX; 8], ..held(u32::MAX, 7) };
+        for standing in [longest.standing, Standing::Untaken, Standing::Stopped, Standing::Released]
+        {
+            let record = ControlRecord { standing, ..longest };
+            let text = all.line(record).text();
+            assert_eq!((text.len(), all.record(&Line::parse(&text).unwrap())), (LINE_LEN, record));
+            for index in 0..text.trim_end().len() {
+                let mut bytes = text.clone().into_bytes();
+                bytes[index] ^= 1;
+                let flipped = Line::parse(&String::from_utf8_lossy(&bytes));
+                assert_eq!(flipped, Err(Unreadable::Damaged), "byte {index}");
+                // Its first two rows are a whole line of version 1.
+                let cut = Line::parse(&text[..index]).ok();
+                assert!(
+                    cut.is_none_or(
+                        |it| it.forbids() == standing.forbids() && it.consoles.len() == 8
+                    )
+                );
+            }
         }
     }
 
     #[test]
-    fn the_line_of_an_earlier_version_is_read() {
-        let line = Line::parse(&format!("{:79}\n", format!("7 {}", key(2)))).unwrap();
-        assert_eq!(list(&[("north", 1), ("south", 2)]).record(&line), Some(held(7, 1)));
-    }
-
-    /// That version takes all the rest of the first line for the key, and writes 80 bytes over the file's start.
-    #[test]
-    fn an_earlier_version_can_read_the_line_and_write_over_it() {
-        let both = list(&[("north", 1), ("south", 2)]);
-        let text = both.line(held(7, 1)).text();
-        assert_eq!(text.lines().next().unwrap().trim_end(), format!("7 {}", key(2)));
-        let overwritten = format!("{:79}\n{}", format!("8 {}", key(1)), &text[80..]);
-        assert_eq!(both.record(&Line::parse(&overwritten).unwrap()), Some(held(8, 0)));
-        // Builds in between wrote it all on one line.
-        assert_eq!(Line::parse(&text.replacen('\n', " ", 1)), Line::parse(&text));
+    fn the_line_of_version_0_is_read_and_a_later_version_is_named() {
+        let line = Line::parse(&format!("{:79}\nleft over", format!("7 {}", key(2)))).unwrap();
+        assert_eq!(list(&[("north", 1), ("south", 2)]).record(&line), held(7, 1));
+        let later = with_checksum("any\nthing\nversion 3 and more");
+        assert_eq!(Line::parse(&later), Err(Unreadable::Version(3)));
     }
 
     #[test]
@@ -255,8 +297,11 @@ mod tests {
             (&[("", 1)], released),
         ];
         for (consoles, record) in edits {
-            assert_eq!(list(consoles).record(&line), Some(record), "{consoles:?}");
+            assert_eq!(list(consoles).record(&line), record, "{consoles:?}");
         }
-        assert_eq!(list(&[("", 2)]).record(&list(&[("", 1)]).line(held(7, 0))), None);
+        assert_eq!(
+            list(&[("", 2)]).record(&list(&[("", 1)]).line(held(7, 0))).standing,
+            Standing::Untaken
+        );
     }
 }

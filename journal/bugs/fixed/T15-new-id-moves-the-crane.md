@@ -1,6 +1,8 @@
 # T15. A new id gives the crane to its first console
 
-Status: fixed in part
+Status: fixed
+
+**How it ended:** [only a take gives control](../../decisions/only-a-take-gives-control.md). A start removes the copies in memory of its other ids, and a release is also saved under the file and the peer's name. The link to the last id is gone. Both tests under "Still open" pass. The rest of this page describes the earlier attempts.
 
 **Who found it.** A black-box test, on real processes. It repeated in 3 runs of 3, and not without the trigger.
 

@@ -1,6 +1,8 @@
 # H1. A take or release is confirmed before it is saved
 
-Status: fixed in part
+Status: fixed
+
+**How it ended:** [only a take gives control](../../decisions/only-a-take-gives-control.md). A listed crane's disk no longer grants control, so no loss of power can undo a command in favour of another console. The reservation and the wait for that disk are gone. Tests: `after_a_boot_with_any_disk_nothing_is_delivered_until_a_take`, `a_disk_that_is_slow_or_fails_holds_up_no_command_and_a_restart_undoes_none`. The rest of this page describes the earlier attempts.
 
 **How it showed.** With a slow, full or failing disk, a confirmed take was undone by a crash, and the old console drove the crane. Nothing was logged.
 

@@ -1,6 +1,8 @@
 # H2. A crane with an old or empty disk does not catch up
 
-Status: fixed in part
+Status: fixed
+
+**How it ended:** [only a take gives control](../../decisions/only-a-take-gives-control.md). No disk grants control, so the inquiry and the consoles' saved terms are gone. Two hosts with one key cannot be mended: the decision has the proof. Tests: `after_a_boot_with_any_disk_nothing_is_delivered_until_a_take`, `with_any_disk_a_restart_keeps_the_controller_and_a_boot_needs_a_take`. The rest of this page describes the earlier attempts.
 
 **How it showed.** After a restart with an old, missing or zeroed file, the crane obeyed an old console, threw its controller out, or forgot a release.
 
@@ -123,7 +125,7 @@ In the swarm whose consoles have no disks, 31 of 60 runs now end so. In the swar
 and a console with no term that counts as heard. A verdict now needs a term at each console, so one planted bug and one new run have a fifth Initiation.
 The large run found no breach: its three old bounds have 8, 37 and 13 million states, and four with saved terms and an old or empty disk have 10 to 11 million each. The model still plays neither a foreign term nor a crane that is behind.
 
-The hand-over check holds on this code, with its five seeds. Of 500 fresh seeds for each of the three swarms, one showed [a fault of the checker](O10-other-slow-returns.md), and no other failed.
+The hand-over check holds on this code, with its five seeds. Of 500 fresh seeds for each of the three swarms, one showed [a fault of the checker](../open/O10-other-slow-returns.md), and no other failed.
 
 **No fix is left** for these.
 

@@ -1,0 +1,123 @@
+//! What a release has stored opens whole. `tests/stored/README.md` says how those files were made.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::net::UdpSocket;
+use std::process::Command;
+
+use hawser_daemon::log::Event;
+use hawser_testkit::eventually;
+
+use crate::fixture::{Fixture, Service, output};
+use crate::handover::next_named;
+use crate::namespace::in_own_network;
+
+fn stored(name: &str) -> Fixture {
+    let (fixture, script) = (Fixture::in_memory(), "cp -R \"$0\"/. . && chmod -R go= .");
+    let from = format!("{}/tests/stored/0.2.0/{name}", env!("CARGO_MANIFEST_DIR"));
+    output(Command::new("sh").args(["-c", script, &from]).current_dir(fixture.path("")));
+    fixture
+}
+
+fn start(fixture: &Fixture, arguments: &str) -> Service {
+    Service::start(fixture.command(arguments).env("STATE_DIRECTORY", fixture.path("state")))
+}
+
+/// Sends each port its own number, and demands that exactly the `wanted` ones arrive at port 7301.
+fn expect_heard(ports: &[u16], wanted: &[u16]) {
+    let socket = UdpSocket::bind("127.0.0.1:7301").unwrap();
+    socket.set_nonblocking(true).unwrap();
+    let (mut heard, mut bytes) = (Vec::new(), [0; 2]);
+    eventually("the messages arrive", || {
+        ports.iter().for_each(|&port| _ = socket.send_to(&port.to_be_bytes(), ("127.0.0.1", port)));
+        while socket.recv(&mut bytes).is_ok() {
+            heard.push(u16::from_be_bytes(bytes));
+        }
+        wanted.iter().all(|port| heard.iter().filter(|&it| it == port).count() > 50)
+    });
+    assert_eq!(BTreeSet::from_iter(&heard), BTreeSet::from_iter(wanted));
+}
+
+/// Starts all hosts of the fleet together. Only the commands to these gateways may then reach a crane.
+fn expect_obeyed(fixture: &Fixture, wanted: &[u16]) {
+    let spare = fixture.read("out/centres/north/spare.toml");
+    fixture.write("spare.toml", &spare.replace(":2000", ":2100"));
+    let others = [
+        "relay out/relays/fibre-1.toml",
+        "endpoint out/centres/north/host.toml",
+        "endpoint spare.toml",
+    ];
+    let _others = others.map(|it| start(fixture, it));
+    let cranes =
+        [1, 2, 3, 4].map(|it| start(fixture, &format!("endpoint out/cranes/crane-000{it}.toml")));
+    for crane in &cranes {
+        crane.wait_for(|it| {
+            matches!(it, Event::Controller { console: None } | Event::NewEpoch { .. })
+        });
+    }
+    expect_heard(&[20001, 20002, 20003, 20004, 21001, 21002], wanted);
+}
+
+#[test]
+fn the_files_of_init_open_and_their_keys_and_tokens_carry_a_message() {
+    let Some(()) = in_own_network() else { return };
+    for (name, files) in [("two-way", ["sender", "receiver"]), ("tunnel", ["crane", "centre"])] {
+        let fixture = stored(name);
+        files.iter().for_each(|it| _ = output(&mut fixture.command(&format!("check {it}.toml"))));
+    }
+    let fixture = stored("plain");
+    let _relays =
+        ["fibre", "5g", "microwave"].map(|it| fixture.start(&format!("relay relay-{it}.toml")));
+    let _ends = ["sender", "receiver"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
+    expect_heard(&[7300], &[7300]);
+}
+
+#[test]
+fn a_fleets_inventory_and_key_give_the_same_files() {
+    assert_eq!(output(&mut stored("fleet").command("fleet inventory.toml --out out")), "");
+}
+
+#[test]
+fn running_cranes_keep_their_controllers_and_releases_when_all_hosts_are_upgraded_together() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = stored("fleet");
+    // The copies in memory must be from this boot, and this user's.
+    let boot =
+        fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap().trim().replace('-', "");
+    for copy in fs::read_dir(fixture.path("run")).unwrap().map(Result::unwrap) {
+        let name =
+            format!("{}-{}", copy.file_name().display(), rustix::process::geteuid().as_raw());
+        let text = boot.clone() + &fs::read_to_string(copy.path()).unwrap()[boot.len()..];
+        fs::write(fixture.runtime_directory().join(name), text).unwrap();
+    }
+    expect_obeyed(&fixture, &[21001, 20003]);
+    // A downgrade must find no grant.
+    assert!(fixture.read("state/controller-1").contains(" none\n"));
+    assert!(!fixture.path("state/terms").exists());
+    expect_obeyed(&fixture, &[21001, 20003]);
+}
+
+#[test]
+fn after_a_boot_the_stored_state_keeps_each_release_and_grants_nothing() {
+    let Some(()) = in_own_network() else { return };
+    for has_one_row in [false, true] {
+        let fixture = stored("fleet");
+        // That is the format of version 0.
+        for file in
+            [1, 2, 4].map(|it| format!("state/controller-{it}")).iter().filter(|_| has_one_row)
+        {
+            fixture.write(file, &format!("{:79}\n", fixture.read(file).lines().next().unwrap()));
+        }
+        expect_obeyed(&fixture, &[20003]);
+    }
+}
+
+#[test]
+fn a_stored_release_holds_if_the_upgrade_comes_with_a_new_id() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, file) = (stored("fleet"), "out/cranes/crane-0004.toml");
+    let text = fixture.read(file).replace("id = 4", "id = 5");
+    let path = "[[peer.path]]\nname = 'direct'\nlisten = '127.0.0.1:7320'";
+    fixture.write(file, &(text.split_once("[[peer.path]]").unwrap().0.to_owned() + path));
+    assert_eq!(next_named(&start(&fixture, &format!("endpoint {file}"))), None);
+}

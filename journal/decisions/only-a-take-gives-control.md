@@ -1,0 +1,42 @@
+# Only a take since the boot gives control
+
+## The problem
+
+Version 0.2.0 (a4f87b33) worked out after a boot who had been in control, from the crane's disk and the word of all its consoles. Every repair added a rule: reserved, unordered and foreign terms, a file of terms
+at each console, a link to the last id. Five expected failures were still left in [H1](../bugs/fixed/H1-confirmed-before-saved.md), [H2](../bugs/fixed/H2-old-or-empty-disk.md) and [T15](../bugs/fixed/T15-new-id-moves-the-crane.md), and in three a crane obeyed the wrong console.
+The last repair also let a replayed *watch* release a crane with no list. Each of these bugs asks whether a saved fact is still the latest, and a disk cannot know that.
+
+## The options
+
+An exhaustive search over the rules, with two consoles and no bound on the faults, gave the shortest way to obey a wrong console. It left out the handshake, which `handover/model.rs` checks.
+
+| control after a boot comes from | fails by |
+| --- | --- |
+| **only a take** | nothing, in about 3,100 states, with restored disks, changed ids and a second process of a console |
+| only a take, but the copies of other ids are kept | take, new id, another take, old id |
+| the crane's disk | a restored disk |
+| the first console, if nobody knows a term | take, boot, the taker forgets |
+| all running consoles, if they agree | a paused process of a console returns after its stand-in took the crane |
+
+## The decision
+
+A crane that lists its consoles obeys only a take since its host booted. The grant is in the process and in a locked file in memory, so a restart keeps it. It costs one take after each boot.
+In return no command waits for a disk, and a failing disk blocks neither a take nor a takeover.
+
+**The disk may only forbid.** It keeps three things, and an old value of any gives control to nobody.
+
+- *The generations.*
+- *A release,* in two files: one named by the id, and one by the configuration file and the peer's name. One file that named both would make each start read every file of the directory.
+  A file that cannot be read counts as a release. So a new file is written under another name and renamed, or a loss of power could leave an empty one.
+- *The last term.* The first plan dropped it. But a service and a trial by hand keep their copies in different directories, so the service's copy could miss a take. A later term on the disk voids that copy.
+  It also keeps terms rising after a boot with the clock behind. Only with the disk lost as well can a returning console stop the crane once.
+
+**`take_waiting` is an intent of its own,** which the crane grants only if nobody has had or released it since its boot. An ordinary take, started by the console on a Wait, was simpler. But a relay can hold that Wait until
+another console has taken and released the crane. The key is off by default: it gives a crane to its first console although another had it before the boot. It also undoes a release that the disk has lost, or had no time to save.
+
+**The formats** are in `runtime/state/line.rs`. Version 2 adds a third row, so that 0.2.0 can still read a release after a downgrade.
+
+## What no design can do
+
+Two hosts run with one crane's key, and each hears another console. Each host then sees exactly what a lone crane sees whose other console is dead, and that crane must obey a take. So both obey.
+A lease changes nothing, since each console renews its own, and it would cost a take after every longer outage of the radios. A host does stop at the first later term that a console tells it, and on one host the second process does not start.
