@@ -106,9 +106,10 @@ fn describe<'py>(
         }
         Event::TargetRate(target) => ("TargetRate", describe_target(py, target)?),
         Event::NewEpoch(epoch) => ("NewEpoch", fields!(py, epoch = epoch.0)),
-        Event::EpochEnded { epoch, next, clean, .. } => {
-            ("EpochEnded", fields!(py, epoch = epoch.0, next = next, clean = clean))
-        }
+        Event::EpochEnded { epoch, next, confirmed, clean, .. } => (
+            "EpochEnded",
+            fields!(py, epoch = epoch.0, next = next, confirmed = confirmed, clean = clean),
+        ),
         Event::Refused => ("Refused", fields!(py)),
         Event::LinkDown => ("LinkDown", fields!(py)),
         Event::LinkUp => ("LinkUp", fields!(py)),
@@ -130,5 +131,6 @@ fn describe<'py>(
 fn describe_target<'py>(py: Python<'py>, it: &TargetRate) -> PyResult<Bound<'py, PyDict>> {
     Ok(fields! {
         py, bits_per_second = it.bits_per_second, survives_a_cut = it.survives_a_cut, missed = it.missed,
+        largest_burst = it.largest_burst,
     })
 }

@@ -124,6 +124,7 @@ class Connected(unittest.TestCase):
         target = next(event for event in self.sender.events() if isinstance(event, hawser.TargetRate))
         self.assertTrue(target.bits_per_second > 0 and self.sender.target_rate() > 0)
         self.assertFalse(target.survives_a_cut)
+        self.assertGreater(target.largest_burst, 0)
 
     def test_a_release_and_a_take_are_told_to_the_crane(self):
         receiver = self.at_crane.receiver("commands")
@@ -145,6 +146,7 @@ class Connected(unittest.TestCase):
         reader.join(TIMEOUT)
         self.assertIn(b"last", [event.data for event in seen if isinstance(event, hawser.Message)])
         self.assertEqual([type(event) for event in seen[-2:]], [hawser.EpochEnded, hawser.StreamClosed])
+        self.assertEqual(seen[-2].confirmed, seen[-2].next)
         self.assertRaises(hawser.Closed, self.crane.peers)
 
     def test_a_task_that_keeps_cancelling_its_wait_misses_nothing(self):

@@ -67,6 +67,7 @@ typedef enum hawser_event_kind {
   HAWSER_NEW_EPOCH = 4,
   // `epoch` is over. A receiver has accounted for all before `seq`; a sender has sent nothing from
   // `seq` on. If it is `clean`, the sender closed the stream; otherwise the rest is unknown.
+  // At a sender, the receiver never confirmed the last `count` messages before `seq`.
   HAWSER_EPOCH_ENDED = 5,
   // The other end is not heard on any path. Losses are numbered when it is.
   HAWSER_LINK_DOWN = 6,
@@ -255,13 +256,15 @@ typedef struct hawser_event {
   const char *text;
   // The target rate in bits per second, counting only the bytes of messages.
   uint64_t rate_bps;
-  // At that rate the stream keeps its deadline even if one more path is cut. Otherwise the rate is
-  // only what the working paths can carry.
+  // At that rate the stream keeps its deadline even if one more path is cut. It is false if the limits are
+  // only what the working paths can carry, or if the stream has lately exceeded `largest_burst`.
   bool survives_a_cut;
   // The share of about the last second's messages that the receiver reported as lost, from 0 to 1.
   double missed;
   // The end of the message's time, for `hawser_has_expired`. It may be kept after the event is freed.
   uint64_t expiry;
+  // The most bytes to send at once, such as a keyframe, in messages of about 1,200 bytes. Shorter ones count for more.
+  uint64_t largest_burst;
 } hawser_event;
 
 // What the receiver will know a message as, whether it is delivered or lost. It will not grow.

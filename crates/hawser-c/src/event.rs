@@ -29,6 +29,7 @@ pub enum hawser_event_kind {
     HAWSER_NEW_EPOCH = 4,
     /// `epoch` is over. A receiver has accounted for all before `seq`; a sender has sent nothing from
     /// `seq` on. If it is `clean`, the sender closed the stream; otherwise the rest is unknown.
+    /// At a sender, the receiver never confirmed the last `count` messages before `seq`.
     HAWSER_EPOCH_ENDED = 5,
     /// The other end is not heard on any path. Losses are numbered when it is.
     HAWSER_LINK_DOWN = 6,
@@ -94,13 +95,15 @@ pub struct hawser_event {
     pub text: *const c_char,
     /// The target rate in bits per second, counting only the bytes of messages.
     pub rate_bps: u64,
-    /// At that rate the stream keeps its deadline even if one more path is cut. Otherwise the rate is
-    /// only what the working paths can carry.
+    /// At that rate the stream keeps its deadline even if one more path is cut. It is false if the limits are
+    /// only what the working paths can carry, or if the stream has lately exceeded `largest_burst`.
     pub survives_a_cut: bool,
     /// The share of about the last second's messages that the receiver reported as lost, from 0 to 1.
     pub missed: f64,
     /// The end of the message's time, for `hawser_has_expired`. It may be kept after the event is freed.
     pub expiry: u64,
+    /// The most bytes to send at once, such as a keyframe, in messages of about 1,200 bytes. Shorter ones count for more.
+    pub largest_burst: u64,
 }
 
 /// An event as C sees it, followed by what that points into.
@@ -140,11 +143,13 @@ impl Owned {
                 hawser_event { epoch: epoch.0, ..of_range(HAWSER_LATE, numbers, None) }
             }
             Event::NewEpoch(epoch) => hawser_event { epoch: epoch.0, ..of(HAWSER_NEW_EPOCH) },
-            &Event::EpochEnded { epoch, next, clean, .. } => {
-                hawser_event { epoch: epoch.0, seq: next, clean, ..of(HAWSER_EPOCH_ENDED) }
+            &Event::EpochEnded { epoch, next, confirmed, clean, .. } => {
+                let count = next - confirmed;
+                hawser_event { epoch: epoch.0, seq: next, count, clean, ..of(HAWSER_EPOCH_ENDED) }
             }
             Event::TargetRate(target) => hawser_event {
                 rate_bps: target.bits_per_second,
+                largest_burst: target.largest_burst,
                 survives_a_cut: target.survives_a_cut,
                 missed: target.missed,
                 ..of(HAWSER_TARGET_RATE)
@@ -189,6 +194,7 @@ impl hawser_event {
             survives_a_cut: false,
             missed: 0.0,
             expiry: 0,
+            largest_burst: 0,
         }
     }
 }

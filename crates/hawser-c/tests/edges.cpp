@@ -108,7 +108,7 @@ int main() {
 
     hawser_close(crane);
     event = next(receiver);
-    assert(event->kind == HAWSER_EPOCH_ENDED && event->seq == 5 && event->clean);
+    assert(event->kind == HAWSER_EPOCH_ENDED && event->seq == 5 && event->count == 0 && event->clean);
     assert(hawser_send(sender, "x", 1, nullptr) == HAWSER_CLOSED);
     assert(next(at_sender)->kind == HAWSER_EPOCH_ENDED && next(at_sender)->kind == HAWSER_STREAM_CLOSED);
     assert(hawser_recv(at_sender, &raw, 0) == HAWSER_CLOSED);

@@ -15,7 +15,7 @@ static hawser_event *next_of_kind(hawser_receiver *receiver, hawser_event_kind k
         if (event->kind == kind) return event;
         assert(event->kind == HAWSER_NEW_EPOCH || event->kind == HAWSER_STREAM_REFUSED ||
                event->kind == HAWSER_LINK_DOWN || event->kind == HAWSER_LINK_UP ||
-               (event->kind == HAWSER_TARGET_RATE && event->rate_bps > 0));
+               (event->kind == HAWSER_TARGET_RATE && event->rate_bps > 0 && event->largest_burst > 0));
     }
 }
 

@@ -53,12 +53,24 @@ pub struct SendStats {
     pub shed: u64,
     /// Those of them that were not sent because this end was overloaded.
     pub paused: u64,
+    /// Messages that the peer has confirmed as received in time.
+    pub received: u64,
+    /// Messages that the peer has confirmed as lost, the shed ones included.
+    pub lost: u64,
+    /// Messages whose epoch ended before the peer had confirmed either.
+    pub unconfirmed: u64,
+    /// Messages that a cut would have lost, because they were beyond the largest burst.
+    pub over_burst: u64,
     /// The bytes of the messages.
     pub message_bytes: u64,
     /// The peer has refused the stream.
     pub refused: bool,
     /// The reason is not the name, but that the deadline would cut the peer's steady latency.
     pub deadline_too_short: bool,
+    /// One more cut would break the promise for what it has lately sent.
+    pub is_exposed: bool,
+    /// A reason is that it has lately exceeded its largest burst.
+    pub is_bursty: bool,
     /// What its application was last told, in this epoch.
     pub target: Option<crate::TargetRate>,
 }

@@ -176,7 +176,7 @@ fn the_responders_frames() {
     let frames = [
         StreamFrame::Accept { number: STREAM, deadline: ms(50) },
         StreamFrame::Refuse { number: StreamNumber(259), is_too_short: false },
-        StreamFrame::Stop { number: StreamNumber(1) },
+        StreamFrame::Stop { number: StreamNumber(1), tally: Tally { next: Seq(70), lost: 2 } },
         StreamFrame::Tally {
             number: STREAM,
             tally: Tally { next: Seq(3), lost: 1 },

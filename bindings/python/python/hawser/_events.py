@@ -72,6 +72,8 @@ class TargetRate(Event):
 
     bits_per_second: int
     """The most to send, counting only the bytes of messages."""
+    largest_burst: int
+    """The most bytes to send at once, such as a keyframe."""
     survives_a_cut: bool
     """At that rate the stream keeps its deadline even if one more path is cut."""
     missed: float
@@ -87,10 +89,14 @@ class NewEpoch(Event):
 
 @dataclass(frozen=True, kw_only=True, slots=True)
 class EpochEnded(Event):
-    """If `clean`, the sender closed the stream before number `next`. Otherwise the rest is unknown."""
+    """If `clean`, the sender closed the stream before number `next`. Otherwise the rest is unknown.
+
+    At a sender, the receiver never confirmed the messages from number `confirmed` on.
+    """
 
     epoch: int
     next: int
+    confirmed: int
     clean: bool
 
 

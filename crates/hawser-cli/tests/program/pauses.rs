@@ -110,7 +110,7 @@ fn each_message_keeps_the_number_of_its_place_through_pauses() {
     }
     for event in events {
         match event {
-            Event::EpochEnded { epoch, next, clean: true } if is_first(epoch) => {
+            Event::EpochEnded { epoch, next, clean: true, .. } if is_first(epoch) => {
                 assert_eq!(next, streams[0].sent, "each message has a number");
             }
             // A line that sums others up may have delivered messages among its own.

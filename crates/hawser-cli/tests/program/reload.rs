@@ -212,7 +212,7 @@ fn a_stop_under_load_ends_every_epoch_with_its_last_number() {
     ends.console.stop(Signal::TERM);
     for _ in 1..=4 {
         let ended = ends.console.wait_for(|event| matches!(event, Event::EpochEnded { .. }));
-        let Event::EpochEnded { epoch, next, clean: true } = ended else { panic!("{ended:?}") };
+        let Event::EpochEnded { epoch, next, clean: true, .. } = ended else { panic!("{ended:?}") };
         let load = network.loads().find(|load| load.received().epochs == [epoch]).unwrap();
         eventually("the crane hears the same number", || load.received().clean_ends == [next]);
     }

@@ -9,10 +9,12 @@ use hawser_daemon::log::Event;
 use hawser_proto::testing::{kind, peek_records};
 use hawser_testkit::eventually;
 use parking_lot::Mutex;
+use rustix::process::Signal;
 
 use crate::background::Background;
 use crate::proxy::{Direction, Proxy};
-use crate::quickstart::{Quickstart, RECEIVER};
+use crate::quickstart::{Quickstart, RECEIVER, SENDER};
+use crate::watch::endpoint_status;
 
 /// The time between two old datagrams. It is less than the silence after which an end gives up its peer.
 const INTERVAL: Duration = Duration::from_millis(80);
@@ -80,4 +82,29 @@ fn old_datagrams_do_not_keep_a_restarted_sender_out() {
 #[test]
 fn old_datagrams_do_not_keep_a_restarted_receiver_out() {
     resumes_despite_old_datagrams("receiver", "sender");
+}
+
+#[test]
+fn a_sender_that_stops_in_a_blackout_logs_what_was_never_confirmed() {
+    let quickstart = Quickstart::new();
+    let relay = quickstart.start_relay("fibre");
+    let [mut sender, mut receiver] = ["sender", "receiver"].map(|end| quickstart.start_end(end));
+    let messages = |end| endpoint_status(&quickstart.target(end)).messages;
+    let _traffic = quickstart.source(200, |_| 100);
+    eventually("some are confirmed", || messages(SENDER).peer_received > 0);
+    drop(relay);
+    sender.wait_for(|event| *event == Event::LinkDown);
+    let before = messages(SENDER).sent;
+    eventually("more are sent", || messages(SENDER).sent > before + 100);
+    let [(sent, confirmed), (numbered, _)] = [&mut sender, &mut receiver].map(|end| {
+        end.stop(Signal::TERM);
+        match end.wait_for(|event| matches!(event, Event::EpochEnded { .. })) {
+            Event::EpochEnded { next, confirmed, .. } => (next, confirmed),
+            _ => unreachable!(),
+        }
+    });
+    assert!(
+        0 < confirmed && confirmed <= numbered && numbered < sent,
+        "{confirmed} {numbered} {sent}"
+    );
 }

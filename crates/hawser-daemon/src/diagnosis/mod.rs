@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use hawser::Direction;
 use hawser::stats::{PeerSnapshot, ProtocolStats, StreamSnapshot, Uplink};
-use hawser_proto::{DropReason, MAX_PATHS, Obstacle, PROTOCOL_VERSION, PathState};
+use hawser_proto::{DropReason, MAX_PATHS, Obstacle, PROTOCOL_VERSION, PathState, SendStats};
 use serde::{Deserialize, Serialize};
 
 pub use fault::Fault;
@@ -34,7 +34,7 @@ pub struct Diagnosis {
 }
 
 /// A fault and its remedy. In the text, `{keys}` stands for
-/// [`KEYS`], `{order}` for [`ORDER`], `{mtu}` for the lowest MTU that was discovered,
+/// [`KEYS`], `{order}` for [`ORDER`], `{mtu}` for the lowest MTU that was discovered, `{burst}` for the largest burst,
 /// `{source}` for an address that was not allowed, and `{seconds}` for how long the first path has been failing.
 type Cause = (Fault, &'static str);
 
@@ -139,6 +139,11 @@ impl<'a> Affected<'a> {
         if let Some(source) = stream.and_then(|stream| stream.failures.last_not_allowed) {
             remedy = remedy.replace("{source}", &source.to_string());
         }
+        if let Some(ProtocolStats::Sender(SendStats { target: Some(target), .. })) =
+            stream.map(|it| &it.protocol)
+        {
+            remedy = remedy.replace("{burst}", &target.largest_burst.to_string());
+        }
         if let Some(mtu) = peer.connection.paths.iter().filter_map(|path| path.send.mtu).min() {
             remedy = remedy.replace("{mtu}", &mtu.to_string());
         }
@@ -208,6 +213,12 @@ fn stream_cause(stream: &StreamSnapshot) -> Option<Cause> {
     match &stream.protocol {
         ProtocolStats::Sender(stats) if stats.deadline_too_short => Some(DEADLINE_TOO_SHORT),
         ProtocolStats::Receiver(stats) if stats.deadline_too_short => Some(DEADLINE_TOO_SHORT),
+        // A TCP transfer fills any queue, and sends again what a cut loses.
+        ProtocolStats::Sender(stats)
+            if stats.is_bursty && stream.failures.transfer_packets == 0 =>
+        {
+            Some(BURSTS_TOO_LARGE)
+        }
         ProtocolStats::Sender(stats) => stats.refused.then_some(UNMATCHED),
         ProtocolStats::Receiver(_) if stream.failures.last_not_allowed.is_some() => {
             Some(NOT_ALLOWED)
@@ -226,6 +237,12 @@ const DEADLINE_TOO_SHORT: Cause = (
     Fault::Unmatched,
     "the receiver refuses the stream, because the sender's `deadline` is not 2 ms over its steady \
      latency. Give both files the same `deadline`",
+);
+
+const BURSTS_TOO_LARGE: Cause = (
+    Fault::Exposed,
+    "a cut would lose its bursts, such as keyframes, which may have {burst} bytes at most. Turn on \
+     the camera's intra refresh, limit the size of its frames, or raise `deadline`",
 );
 
 const NOT_ALLOWED: Cause = (

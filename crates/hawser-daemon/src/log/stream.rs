@@ -143,8 +143,10 @@ impl StreamLog {
 
 fn is_much_the_same(one: TargetRate, other: TargetRate) -> bool {
     let state = |it: TargetRate| (it.survives_a_cut, it.missed_ppm > PROMISED_MISSED_PPM);
+    let are_near = |a: u64, b: u64| a.max(b) as f64 <= a.min(b) as f64 * TARGET_CHANGE;
     state(one) == state(other)
-        && one.rate.max(other.rate).0 as f64 <= one.rate.min(other.rate).0 as f64 * TARGET_CHANGE
+        && are_near(one.rate.0, other.rate.0)
+        && are_near(one.largest_burst, other.largest_burst)
 }
 
 impl Drop for StreamLog {
@@ -219,7 +221,7 @@ mod tests {
                 ConnectionEvent::Alarm(hawser_proto::Alarm::DriftExceeded),
                 ConnectionEvent::LinkDown,
                 ConnectionEvent::LinkUp,
-                ConnectionEvent::EpochEnded { epoch, next: Seq(0), clean: true },
+                ConnectionEvent::EpochEnded { epoch, next: Seq(0), confirmed: Seq(0), clean: true },
             ] {
                 stream.write(StreamEvent::Connection(event));
             }
@@ -232,7 +234,7 @@ mod tests {
         assert_eq!(events.iter().map(records).sum::<u64>(), 1_000);
         assert_eq!(
             events.last(),
-            Some(&Event::EpochEnded { epoch: Epoch(200), next: 0, clean: true })
+            Some(&Event::EpochEnded { epoch: Epoch(200), next: 0, confirmed: 0, clean: true })
         );
     }
 

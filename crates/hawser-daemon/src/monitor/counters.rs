@@ -98,8 +98,16 @@ counters! {
     shed as "shed_messages_total" { Sender: stats.shed }
     /// Messages that were shed or lost because this end was overloaded and had paused the stream.
     paused as "paused_messages_total" { Sender: stats.paused, Receiver: stats.paused }
+    /// Messages that a cut would have lost, because they were beyond the largest burst.
+    over_burst as "over_burst_messages_total" { Sender: stats.over_burst }
     /// Messages that the sender did not accept, and so did not number.
     refused as "refused_messages_total" { Sender: failures.refused }
+    /// Messages that the receiver has confirmed as received in time.
+    peer_received as "sent_outcomes_total" ["outcome" = "received"] { Sender: stats.received }
+    /// Messages that the receiver has confirmed as lost.
+    peer_lost as "sent_outcomes_total" ["outcome" = "lost"] { Sender: stats.lost }
+    /// Messages whose epoch ended before the receiver had confirmed either.
+    unconfirmed as "sent_outcomes_total" ["outcome" = "unconfirmed"] { Sender: stats.unconfirmed }
 
     /// Messages that arrived in time.
     received as "messages_total" ["outcome" = "received"] { Receiver: stats.received }

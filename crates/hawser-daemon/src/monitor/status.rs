@@ -161,6 +161,8 @@ pub struct StreamStatus {
     pub miss_ratio: f64,
     /// Sender: the target rate, counting only the bytes of messages.
     pub target_bits_per_s: Option<u64>,
+    /// Sender: the most bytes to send at once.
+    pub largest_burst: Option<u64>,
     /// Sender: the share of the last second's messages that the receiver reported as lost.
     pub receiver_miss_ratio: Option<f64>,
     /// Receiver: an age that 99% of recent messages were within, to the histogram's resolution.

@@ -96,7 +96,9 @@ impl HostilePeer {
         let (first, mut frames) = (tape.below(4), Vec::new());
         for kind in [kinds[first], kinds[(first + 1 + tape.below(4)) % 4]] {
             for &number in &self.opens {
-                frames.extend(forge::frame(tape, kind, &[(VARINT, number), (VARINT, 60_000)]));
+                // Two zero bytes are an empty tally.
+                let rest = if kind == frame::STOP { (2, 0) } else { (VARINT, 60_000) };
+                frames.extend(forge::frame(tape, kind, &[(VARINT, number), rest]));
             }
         }
         self.send_control(tape, path, &frames);

@@ -11,7 +11,7 @@ const REPAY_SECONDS: f64 = 1.5;
 /// The budget is overdrawn once the debt is so many seconds of the stream.
 const OVERDRAWN_SECONDS: f64 = 0.4;
 /// The share of a source packet that is message, for a message of 1,200 bytes.
-const FULL_EFFICIENCY: f64 = 0.93;
+pub const FULL_EFFICIENCY: f64 = 0.93;
 /// The same for a message of one byte. An empty one counts as that: an application that was told a target of
 /// zero would never send again.
 const LEAST_EFFICIENCY: f64 = 0.01;

@@ -10,7 +10,7 @@ mod profile;
 mod ratios;
 
 pub use allocation::{Allocation, LONG_WINDOW, Share, allocate};
-pub use budget::Budget;
+pub use budget::{Budget, FULL_EFFICIENCY};
 pub use estimate::{CLEAN_LOSS, LOSSY, PathEstimate, is_overfull, relied_on};
 pub(crate) use estimate::{COVER_FAILURE, SPARE_CAPACITY, Standing};
 pub use profile::{EXTRA_REPEAT_LAGS, STAGGERED_LAGS};

@@ -1,5 +1,7 @@
 //! An epoch that its receiver ends, or that ends while messages are held, leaves no message without a number.
 
+use std::ops::Range;
+
 use hawser_proto::{ConnectionEvent, Delivery, TimeDelta};
 
 use crate::rig::*;
@@ -10,6 +12,15 @@ fn first_end(rig: &Rig, end: usize) -> Option<(u64, bool)> {
         ConnectionEvent::EpochEnded { next, clean, .. } => Some((next.0, clean)),
         _ => None,
     })
+}
+
+/// The numbers of the console's first epoch that it reports as never confirmed.
+fn unconfirmed(rig: &Rig) -> Range<u64> {
+    let range = rig.events(CONSOLE).find_map(|event| match event {
+        ConnectionEvent::EpochEnded { next, confirmed, .. } => Some(confirmed.0..next.0),
+        _ => None,
+    });
+    range.expect("the sender's epoch has ended")
 }
 
 #[track_caller]
@@ -131,4 +142,70 @@ fn messages_that_are_held_when_their_epoch_ends_are_numbered_losses() {
         rig.run(500 * MS);
         assert_eq!(first_end(&rig, CRANE), Some((sent, closes.is_some())), "{closes:?}");
     }
+}
+
+/// In a blackout, one end closes its stream, waits as long as its service would, and starts again.
+#[test]
+fn a_message_that_gets_no_number_is_among_those_that_its_sender_reports_as_unconfirmed() {
+    for leaver in [CONSOLE, CRANE] {
+        let mut rig = Setup::one_clean_path(1).streams(1, 500).open();
+        rig.run(SECOND);
+        rig.cut_at_cranes(FIBRE, true);
+        rig.run(200 * MS);
+        let sent = rig.connection(CONSOLE).stats().senders[0].sent;
+        rig.close_stream(leaver, MAIN);
+        rig.run(SECOND);
+        rig.start(leaver);
+        rig.run(100 * MS);
+        rig.cut_at_cranes(FIBRE, false);
+        rig.run(SECOND);
+        let ((numbered, clean), range) = (first_end(&rig, CRANE).unwrap(), unconfirmed(&rig));
+        assert!(numbered < sent && !clean, "the receiver hides that it lacks the last number");
+        assert!(range.start <= numbered && sent <= range.end, "{range:?} for {numbered}..{sent}");
+        // A tally comes four times a second.
+        assert!(numbered - range.start < 150, "{range:?} for {numbered}..{sent}");
+    }
+}
+
+#[test]
+fn a_sender_that_closes_has_every_message_confirmed_on_lossy_paths() {
+    for seed in 0..10 {
+        let mut rig = Setup::kestrel(seed).streams(1, 500).open();
+        rig.cut_at_cranes(FIBRE, seed % 2 == 0);
+        rig.run(300 * MS + seed * MS);
+        rig.close_stream(CONSOLE, MAIN);
+        rig.run(SECOND);
+        expect_one_clean_end(&rig);
+        assert!(unconfirmed(&rig).is_empty(), "seed {seed}: {:?}", unconfirmed(&rig));
+    }
+}
+
+/// The receiver has stopped waiting, so its Stop is no answer to the sender's last mark.
+#[test]
+fn a_stop_confirms_only_what_the_receiver_has_numbered() {
+    let mut rig = far(5.0).open();
+    rig.run(SECOND);
+    rig.cut_at_cranes(FIBRE, true);
+    rig.close_stream(CRANE, MAIN);
+    rig.run(2 * SECOND);
+    rig.close_stream(CONSOLE, MAIN);
+    rig.cut_at_cranes(FIBRE, false);
+    rig.run(SECOND);
+    let ((numbered, _), range) = (first_end(&rig, CRANE).unwrap(), unconfirmed(&rig));
+    assert!(range.start == numbered && range.end > numbered + 900, "{range:?} after {numbered}");
+}
+
+#[test]
+fn what_is_sent_to_a_dead_crane_is_counted_as_unconfirmed() {
+    let mut rig = Setup::one_clean_path(1).streams(1, 50).open();
+    rig.run(2 * SECOND);
+    rig.change_end(CRANE, Change::Kill);
+    rig.run(30 * SECOND);
+    rig.start(CRANE);
+    rig.run(2 * SECOND);
+    rig.quiet = true;
+    rig.run(SECOND);
+    let it = rig.connection(CONSOLE).stats().senders.remove(0);
+    assert!((1_500..1_550).contains(&it.unconfirmed), "{it:?}");
+    assert_eq!(it.received + it.lost + it.unconfirmed, it.sent);
 }

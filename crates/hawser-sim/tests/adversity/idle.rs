@@ -1,7 +1,6 @@
 //! A connection with nothing to send is quiet, and is still ready for the next message.
 
 use hawser_proto::{ConnectionEvent, Obstacle, PathState, Policy, TimeDelta};
-use hawser_testkit::known_bug;
 
 use crate::rig::*;
 
@@ -162,7 +161,42 @@ fn a_rival_that_has_gone_is_not_blamed_while_the_crane_is_away() {
     rig.change_end(CONSOLE, Change::Kill);
     rig.run(40 * SECOND);
     let is_blamed = obstacle(&mut rig) == Some(Obstacle::Taken);
-    known_bug("T34", "still blamed", || assert!(!is_blamed, "the rival is still blamed"));
+    assert!(!is_blamed, "the rival is still blamed");
+}
+
+#[test]
+fn a_refusal_is_named_for_as_long_as_it_is_repeated_and_no_longer() {
+    for via in [Via::Relays(1), Via::Direct { listener: End::Receiver }] {
+        for refusal in [Obstacle::Taken, Obstacle::OldGeneration] {
+            for keep_alive_ms in [250, 5_000] {
+                let mut rig = idle(Setup::one_clean_path(1).all_via(via), keep_alive_ms);
+                let refused = if refusal == Obstacle::Taken {
+                    let second = rig.add_twin(CONSOLE);
+                    rig.start(second);
+                    second
+                } else {
+                    for generation in [2, 1] {
+                        rig.ends[CRANE].config.generation = generation;
+                        rig.start(CRANE);
+                        rig.run(10 * SECOND);
+                    }
+                    CONSOLE
+                };
+                let is_named_after = |rig: &mut Rig, span| {
+                    rig.run(span);
+                    rig.connection(refused).stats().paths[FIBRE].obstacle == Some(refusal)
+                };
+                let case = format!("{via:?}, {refusal:?}, {keep_alive_ms} ms");
+                rig.run(15 * SECOND);
+                assert!((0..40).all(|_| is_named_after(&mut rig, 170 * MS)), "{case}");
+                rig.change_end(CRANE, Change::Kill);
+                if refused != CONSOLE {
+                    rig.change_end(CONSOLE, Change::Kill);
+                }
+                assert!(!is_named_after(&mut rig, 40 * SECOND), "still named: {case}");
+            }
+        }
+    }
 }
 
 #[test]

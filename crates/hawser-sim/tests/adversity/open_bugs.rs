@@ -1,6 +1,6 @@
 //! Open bugs that a scenario file cannot show. Each test is expected to fail.
 
-use hawser_proto::{ConnectionEvent, Recode};
+use hawser_proto::Recode;
 use hawser_testkit::known_bug;
 
 use crate::rig::*;
@@ -29,28 +29,6 @@ fn losses_are_reported_in_time_while_the_receiver_stands_still() {
     assert_losses_are_reported_within_100_ms(|rig, is_still| {
         rig.change_end(CRANE, if is_still { Change::Pause } else { Change::Wake });
     });
-}
-
-/// The sender closes its stream, waits as long as its service would, and starts again.
-#[test]
-fn messages_get_numbers_although_their_sender_stops_in_a_blackout() {
-    let mut rig = Setup::one_clean_path(1).streams(1, 500).open();
-    rig.cut_at_cranes(FIBRE, true);
-    rig.run(200 * MS);
-    let sent = rig.connection(CONSOLE).stats().senders[0].sent;
-    rig.close_stream(CONSOLE, MAIN);
-    rig.run(SECOND);
-    rig.start(CONSOLE);
-    rig.run(100 * MS);
-    rig.cut_at_cranes(FIBRE, false);
-    rig.run(SECOND);
-    let end = rig.events(CRANE).find_map(|event| match event {
-        ConnectionEvent::EpochEnded { next, clean, .. } => Some((next.0, clean)),
-        _ => None,
-    });
-    let (next, clean) = end.expect("the epoch has ended");
-    assert!(next == sent || !clean, "the receiver hides that it lacks the last number");
-    known_bug("T30", "have no number", || assert!(next == sent, "{} have no number", sent - next));
 }
 
 #[test]

@@ -83,7 +83,8 @@ fn a_connection_with_a_refused_token_does_not_keep_the_others_out() {
 
 #[test]
 fn both_sides_name_a_difference_of_versions() {
-    for via in [Via::Relays(1), Via::Direct { listener: End::Sender }] {
+    let vias = [Via::Relays(1), Via::Direct { listener: End::Sender }];
+    for (via, falls_silent) in vias.into_iter().flat_map(|via| [(via, false), (via, true)]) {
         let mut rig = Setup::one_clean_path(1).via(FIBRE, via).build();
         rig.cut_at_cranes(FIBRE, true);
         (0..rig.relays.len()).for_each(|relay| rig.start_relay(relay));
@@ -101,6 +102,14 @@ fn both_sides_name_a_difference_of_versions() {
             rig.connection(CRANE).stats().paths[FIBRE].obstacle,
             Some(Obstacle::WrongVersion)
         );
+        if falls_silent {
+            rig.run(7 * SECOND);
+            let obstacle = rig.connection(CRANE).stats().paths[FIBRE].obstacle;
+            assert!(
+                matches!(obstacle, Some(Obstacle::NoRelay | Obstacle::NoContact)),
+                "{obstacle:?}"
+            );
+        }
 
         rig.cut_at_cranes(FIBRE, false);
         rig.run(SECOND);

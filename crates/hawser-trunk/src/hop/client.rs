@@ -71,7 +71,7 @@ pub struct HopClient {
     pub taken: bool,
     /// The ticks since that answer.
     refused_ticks_ago: u8,
-    /// See [`Trunk::wrong_version`](super::trunk::Trunk::wrong_version).
+    /// The server has lately said that it has another version of the protocol.
     pub wrong_version: bool,
 }
 
@@ -150,7 +150,7 @@ impl HopClient {
                 self.status.wake |= trunk.handle_cookie_reply(now, context, datagram)?;
                 Ok(())
             }
-            DatagramType::WrongVersion => trunk.handle_wrong_version(datagram),
+            DatagramType::WrongVersion => trunk.handle_wrong_version(now, datagram),
             _ => Err(DropReason::Malformed),
         }
     }
@@ -210,7 +210,7 @@ impl HopClient {
             trunk.expire();
         }
         trunk.tick(now, context);
-        self.wrong_version = trunk.wrong_version;
+        self.wrong_version = now < trunk.wrong_version_until;
         let is_silent = self.heard.or(self.joined_at).is_none_or(|at| now - at > silence_limit);
         // A refused client hears only answers, and may seldom ask. If it opened a new trunk each time, the
         // server would take a rival's cookie for a replay, since that is older.

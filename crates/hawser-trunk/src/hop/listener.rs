@@ -14,8 +14,6 @@ use crate::Obstacle;
 
 /// Silence after which the client counts as gone: four hop reports.
 const GONE_AFTER: TimeDelta = TimeDelta::from_millis(400);
-/// How long an Initial of another version is remembered for diagnosis. An idle client repeats it sooner.
-const WRONG_VERSION_FOR: TimeDelta = TimeDelta::from_secs(6);
 const STATUS: RelayStatus = RelayStatus {
     peer_present: true,
     refusing: false,
@@ -74,7 +72,7 @@ impl Listener {
         }
         let caller = self.server.check_caller(now, ANY_DATE, header, received, outbox);
         if let Err(DropReason::WrongVersion) = caller {
-            self.wrong_version_until = now + WRONG_VERSION_FOR;
+            self.wrong_version_until = now + super::WRONG_VERSION_FOR;
         }
         let caller = caller?;
         let console = caller.initial.claims.console;

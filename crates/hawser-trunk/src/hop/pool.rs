@@ -483,7 +483,7 @@ impl Pool {
                 RelayStatus { refusing: true, carrying: false, .. } => Some(Obstacle::NoRoom),
                 RelayStatus { peer_present, .. } => (!peer_present).then_some(Obstacle::NoPeer),
             },
-            Some(client) if client.taken => Some(Obstacle::Taken),
+            Some(client) if client.is_still_taken() => Some(Obstacle::Taken),
             Some(client) if client.wrong_version => Some(Obstacle::WrongVersion),
             _ => Some(silence),
         };

@@ -48,8 +48,8 @@ pub struct Trunk {
     answered_key: Option<ClientKey>,
     /// The last Initial: when it was sent, and its MAC.
     last_initial: Option<(Time, [u8; TAG_LEN])>,
-    /// The server's last answer was that it has another version of the protocol.
-    pub wrong_version: bool,
+    /// The server's last answer was that it has another version of the protocol. That counts until this time.
+    pub wrong_version_until: Time,
     pub own_address: OwnAddress,
     /// A cookie for a different address, the connection that got it, and when. Either this end's address
     /// has changed, or an attacker's copy of the Initial reached the server first (compare RFC 9000,
@@ -99,7 +99,7 @@ impl Trunk {
             date: 0,
             answered_key: None,
             last_initial: None,
-            wrong_version: false,
+            wrong_version_until: Time::default(),
             own_address: OwnAddress::default(),
             deferred_cookie: None,
             pending: None,
@@ -163,7 +163,7 @@ impl Trunk {
             if let Some(link) = self.current.as_ref().filter(|_| !self.heard_within(now, OUTAGE)) {
                 self.loss.counters = link.counters();
             }
-            (self.heard, self.wrong_version) = (Some(now), false);
+            (self.heard, self.wrong_version_until) = (Some(now), Time::default());
         }
         Ok((opened, opening))
     }
@@ -250,10 +250,10 @@ impl Trunk {
     }
 
     /// It has no MAC, so it changes only what the operator is told.
-    pub fn handle_wrong_version(&mut self, datagram: &[u8]) -> Result<(), DropReason> {
+    pub fn handle_wrong_version(&mut self, now: Time, datagram: &[u8]) -> Result<(), DropReason> {
         let WrongVersion { version, echo } = WrongVersion::read(datagram)?;
         self.last_initial.filter(|(_, mac)| *mac == echo).ok_or(DropReason::Replayed)?;
-        if !std::mem::replace(&mut self.wrong_version, true) {
+        if std::mem::replace(&mut self.wrong_version_until, now + super::WRONG_VERSION_FOR) <= now {
             tracing::debug!(server = %self.address, version, "the server has another version");
         }
         Err(DropReason::WrongVersion)

@@ -109,7 +109,8 @@ pub enum StreamFrame {
     /// The writer has no stream of that name, or else the deadline `is_too_short` for its steady latency.
     Refuse { number: StreamNumber, is_too_short: bool },
     /// The writer no longer receives it.
-    Stop { number: StreamNumber },
+    /// `tally` is the last one of its epoch, or empty if the writer knows of none.
+    Stop { number: StreamNumber, tally: Tally },
     /// How far the writer has got. If it is `closing`, no message will follow.
     Mark {
         number: StreamNumber,
@@ -143,6 +144,17 @@ pub enum StreamFrame {
 pub struct Tally {
     pub next: Seq,
     pub lost: u64,
+}
+
+impl Tally {
+    fn write(&self, out: &mut Vec<u8>) {
+        write_varint(self.next.0, out);
+        write_varint(self.lost, out);
+    }
+
+    fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
+        Ok(Self { next: Seq(reader.varint()?), lost: reader.varint()? })
+    }
 }
 
 /// Stands for a stream's name.
@@ -280,7 +292,7 @@ impl StreamFrame {
             Self::Open { number, .. }
             | Self::Accept { number, .. }
             | Self::Refuse { number, .. }
-            | Self::Stop { number }
+            | Self::Stop { number, .. }
             | Self::Pause { number }
             | Self::Close { number }
             | Self::Mark { number, .. }
@@ -317,13 +329,13 @@ impl StreamFrame {
                 }
                 Self::Accept { deadline, .. } => write_varint(deadline.as_micros(), out),
                 Self::Refuse { is_too_short: true, .. } => out.push(DEADLINE_TOO_SHORT),
+                Self::Stop { tally, .. } if *tally != Tally::default() => tally.write(out),
                 Self::Refuse { .. }
                 | Self::Stop { .. }
                 | Self::Pause { .. }
                 | Self::Close { .. } => {}
                 Self::Tally { tally, arrived, .. } => {
-                    write_varint(tally.next.0, out);
-                    write_varint(tally.lost, out);
+                    tally.write(out);
                     out.extend(arrived.iter().flat_map(|count| count.to_be_bytes()));
                 }
                 Self::Mark { mark, closing, idle, earlier, .. } => {
@@ -358,11 +370,12 @@ impl StreamFrame {
             }
             ACCEPT => Self::Accept { number, deadline: TimeDelta::from_micros(value.varint()?) },
             REFUSE => Self::Refuse { number, is_too_short: value.u8() == Ok(DEADLINE_TOO_SHORT) },
-            STOP => Self::Stop { number },
+            STOP if value.is_empty() => Self::Stop { number, tally: Tally::default() },
+            STOP => Self::Stop { number, tally: Tally::read(&mut value)? },
             PAUSE => Self::Pause { number },
             CLOSE => Self::Close { number },
             TALLY => {
-                let tally = Tally { next: Seq(value.varint()?), lost: value.varint()? };
+                let tally = Tally::read(&mut value)?;
                 let counts = std::iter::from_fn(|| value.array().ok().map(u16::from_be_bytes));
                 Self::Tally { number, tally, arrived: counts.take(MAX_PATHS).collect() }
             }

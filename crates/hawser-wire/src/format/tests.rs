@@ -85,7 +85,7 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
         },
         StreamFrame::Accept { number, deadline: TICK },
         StreamFrame::Refuse { number, is_too_short: true },
-        StreamFrame::Stop { number },
+        StreamFrame::Stop { number, tally: super::control::Tally { next: Seq(70_001), lost: 65 } },
         StreamFrame::Mark {
             number,
             mark: mark(0),
@@ -127,7 +127,7 @@ fn frame(kind: u8, value: &[u8]) -> Vec<u8> {
 }
 
 fn stop(number: u64) -> StreamFrame {
-    StreamFrame::Stop { number: StreamNumber(number) }
+    StreamFrame::Stop { number: StreamNumber(number), tally: Default::default() }
 }
 
 #[test]
@@ -159,8 +159,12 @@ fn control_frames_that_are_cut_short_are_malformed_except_between_two_frames() {
 
 #[test]
 fn an_unknown_frame_and_the_unknown_end_of_a_frame_are_skipped() {
-    let bytes =
-        [frame(99, &[STOP, 1, 4]), frame(STOP, &[5, 0xff]), frame(255, &[]), frame(STOP, &[6])];
+    let bytes = [
+        frame(99, &[STOP, 1, 4]),
+        frame(STOP, &[5, 0, 0, 0xff]),
+        frame(255, &[]),
+        frame(STOP, &[6]),
+    ];
     assert_eq!(parse_frames(&bytes.concat()), Ok(vec![stop(5), stop(6)]));
 }
 

@@ -90,12 +90,13 @@ impl PeerStats {
         PeerSnapshot { paths, uplinks, connection, streams, controller, .. }: PeerSnapshot,
     ) -> Self {
         let paths = paths.into_iter().zip(&connection.paths).zip(uplinks);
+        let is_exposed = |it: &StreamSnapshot| matches!(&it.protocol, ProtocolStats::Sender(it) if it.is_exposed);
         Self {
             connected: connection.connected,
             controller,
             standing_by: connection.standing_by,
             link_up: connection.link_up,
-            survives_a_cut: connection.survives_a_cut,
+            survives_a_cut: connection.survives_a_cut && !streams.iter().any(is_exposed),
             clock_uncertainty: connection.clock_uncertainty.map(Duration::from),
             paths: paths.map(|((name, path), uplink)| PathStats::new(name, path, uplink)).collect(),
             streams: streams.into_iter().map(StreamStats::new).collect(),

@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | 0 | version, 1 |
 //! | 1 | kind |
-//! | 2..4 | zero |
+//! | 2..4 | zero, but for a target rate its largest burst in kB |
 //! | 4..8 | the stream's `frame_id` |
 //! | 8..16 | epoch |
 //! | 16..24 | number |
@@ -38,6 +38,8 @@ pub const HEADER_LEN: usize = 32;
 pub const MAX_DATAGRAM: usize = 65_507;
 
 const VERSION: u8 = 1;
+/// A target rate's largest burst is in units of this many bytes.
+const BURST_UNIT: u64 = 1_000;
 
 const MESSAGE: u8 = 1;
 const LOST: u8 = 2;
@@ -129,11 +131,13 @@ impl<'a> Frame<'a> {
             Body::Controller(console) => {
                 (CONTROLLER, console.unwrap_or_default().number().into(), console.is_some().into())
             }
-            Body::TargetRate(TargetRate { rate, survives_a_cut, missed_ppm }) => {
+            Body::TargetRate(TargetRate { rate, survives_a_cut, missed_ppm, .. }) => {
                 (TARGET_RATE, rate.0, u64::from(*survives_a_cut) << 32 | u64::from(*missed_ppm))
             }
         };
-        out.extend([VERSION, kind, 0, 0]);
+        let burst = if let Body::TargetRate(it) = self.body { it.largest_burst } else { 0 };
+        out.extend([VERSION, kind]);
+        out.extend(u16::try_from(burst / BURST_UNIT).unwrap_or(u16::MAX).to_be_bytes());
         out.extend(self.id.to_be_bytes());
         for word in [self.epoch.0, number, value] {
             out.extend(word.to_be_bytes());
@@ -146,7 +150,8 @@ impl<'a> Frame<'a> {
     /// Reads one datagram.
     pub fn parse(datagram: &'a [u8]) -> Result<Self, BadFrame> {
         let (header, payload) = datagram.split_at_checked(HEADER_LEN).ok_or(BadFrame::Truncated)?;
-        let &[[version, kind, _, _, id @ ..], epoch, number, value] = header.as_chunks::<8>().0
+        let &[[version, kind, high, low, id @ ..], epoch, number, value] =
+            header.as_chunks::<8>().0
         else {
             return Err(BadFrame::Truncated);
         };
@@ -170,6 +175,7 @@ impl<'a> Frame<'a> {
             )),
             TARGET_RATE => Body::TargetRate(TargetRate {
                 rate: Rate(number),
+                largest_burst: u64::from(u16::from_be_bytes([high, low])) * BURST_UNIT,
                 survives_a_cut: value >> 32 != 0,
                 missed_ppm: value as u32,
             }),
@@ -246,7 +252,12 @@ mod tests {
             Body::EpochEnded { next: Seq(24), clean: true },
             Body::LinkDown,
             Body::LinkUp,
-            Body::TargetRate(TargetRate { rate: Rate(9), survives_a_cut: true, missed_ppm: 70 }),
+            Body::TargetRate(TargetRate {
+                rate: Rate(9),
+                largest_burst: 300_000,
+                survives_a_cut: true,
+                missed_ppm: 70,
+            }),
             Body::Controller(Console::new(3)),
         ];
         for (body, kind) in bodies.into_iter().zip(1..) {

@@ -49,7 +49,8 @@ impl Misses {
 
     /// The share of all messages that were missed.
     pub fn ratio(&self) -> f64 {
-        share(self.messages.missed(), self.messages.numbered()).unwrap_or(0.0).min(1.0)
+        let missed = self.messages.missed().max(self.messages.peer_lost);
+        share(missed, self.messages.numbered()).unwrap_or(0.0).min(1.0)
     }
 
     pub fn are_too_many(&self) -> bool {

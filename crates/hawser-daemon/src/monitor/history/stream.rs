@@ -86,6 +86,7 @@ impl StreamHistory {
             messages_per_s: recent.numbered() as f64 / seconds,
             miss_ratio: misses.ratio().max(self.availability.down_share(earlier_availability)),
             target_bits_per_s: target.map(|target| target.rate.0),
+            largest_burst: target.map(|target| target.largest_burst),
             receiver_miss_ratio: target
                 .filter(|_| connection.link_up)
                 .map(TargetRate::missed_share),
@@ -117,7 +118,7 @@ fn troubles(
     let active = states.filter(|&state| state == PathState::Active).count();
     let (has_a_path, survives_a_cut, unmatched, clock_claim_dropped) = match &stream.protocol {
         ProtocolStats::Sender(stats) => {
-            (active > 0, connection.survives_a_cut, stats.refused, false)
+            (active > 0, connection.survives_a_cut && !stats.is_exposed, stats.refused, false)
         }
         // Only the sender can tell whether two paths are enough. One path never is.
         ProtocolStats::Receiver(stats) => (

@@ -3,8 +3,8 @@
 use hawser::Direction;
 use hawser::stats::{ClockSettings, Failures, PeerSnapshot, ProtocolStats, StreamSnapshot, Uptime};
 use hawser_proto::{
-    ConnectionId, ConnectionStats, Epoch, Obstacle, PathStats, Priority, RecvStats, Role,
-    SendStats, Time, TimeDelta,
+    ConnectionId, ConnectionStats, Epoch, Obstacle, PathStats, Priority, Rate, RecvStats, Role,
+    SendStats, TargetRate, Time, TimeDelta,
 };
 
 use super::History;
@@ -105,6 +105,21 @@ fn a_stream_is_judged_by_the_paths_in_its_own_direction_and_idle_is_no_trouble()
     let troubles = Vec::from_iter(endpoint.streams().map(|it| (&*it.name, &*it.troubles)));
     assert_eq!(troubles, [("commands", &[Fault::Degraded][..]), ("video", &[])]);
     assert_eq!(endpoint.diagnoses, []);
+}
+
+#[test]
+fn only_the_stream_whose_bursts_are_too_large_is_exposed_and_is_told_what_fits() {
+    let target =
+        TargetRate { rate: Rate(1), largest_burst: 46_000, survives_a_cut: false, missed_ppm: 0 };
+    let camera = sender("camera", |it| {
+        (it.is_exposed, it.is_bursty, it.target) = (true, true, Some(target))
+    });
+    let crane =
+        PeerSnapshot { streams: vec![camera, sender("status", |_| {})], ..peer("a", |_, _| ()) };
+    let endpoint = History::default().update(at(1), &[crane]);
+    let troubles = Vec::from_iter(endpoint.streams().map(|it| (&*it.name, &*it.troubles)));
+    assert_eq!(troubles, [("camera", &[Fault::Exposed][..]), ("status", &[])]);
+    assert!(endpoint.diagnoses[0].message.contains("46000 bytes"), "{:?}", endpoint.diagnoses);
 }
 
 #[test]

@@ -7,10 +7,11 @@
 use std::collections::VecDeque;
 
 use arrayvec::ArrayVec;
-use hawser_schedule::allocate::{CLEAN_LOSS, PathEstimate};
+use hawser_schedule::allocate::{CLEAN_LOSS, FULL_EFFICIENCY, PathEstimate};
 use hawser_wire::format::control::Tally;
 use hawser_wire::{MAX_PATHS, Rate, TICK, Time, TimeDelta};
 
+use super::bursts::{BURST_MEMORY, Bursts, OtherBursts};
 use crate::TargetRate;
 use crate::connection::path::Path;
 
@@ -37,10 +38,17 @@ const SHORT_EFFICIENCY: f64 = 0.75;
 const MIN_CHANGE: f64 = 0.05;
 /// The missed share is measured over at least this time.
 const MISSED_INTERVAL: TimeDelta = TimeDelta::from_secs(1);
+/// If the repairs only follow the burst, as after a cut under `lean`, the burst gets this share of the time.
+const SLACK_BEFORE_REPAIRS: f64 = 0.5;
+/// Under `lean` a cut can take a whole burst, and a decoder solves only so many packets together.
+const MAX_LEAN_BURST: f64 = hawser_codec::MAX_ROWS as f64 * 1_200.0 / FULL_EFFICIENCY;
 
 pub struct Target {
-    /// The estimates of the last [`MEMORY`] that no later one was below, oldest first.
-    lowest: VecDeque<(Time, f64)>,
+    lowest_rate: Lowest,
+    lowest_burst: Lowest,
+    pub bursts: Bursts,
+    /// Until this time it counts as sending bursts that would not survive a cut.
+    bursty_until: Time,
     /// In bits of messages a second, once there has been an estimate, and when it was set.
     rate: Option<(f64, Time)>,
     /// The share of that rate which is left if the messages are short. It may rise at once.
@@ -56,7 +64,10 @@ pub struct Target {
 impl Target {
     pub fn new(now: Time) -> Self {
         Self {
-            lowest: VecDeque::new(),
+            lowest_rate: Lowest::default(),
+            lowest_burst: Lowest::default(),
+            bursts: Bursts::default(),
+            bursty_until: now,
             rate: None,
             short_share: 1.0,
             exposed_until: now,
@@ -72,10 +83,12 @@ impl Target {
         now: Time,
         estimates: &[PathEstimate],
         paths: &[Path],
-        stream_rate: f64,
-        efficiency: f64,
+        (stream_rate, efficiency): (f64, f64),
+        is_lean: bool,
+        others: OtherBursts,
     ) {
-        let working = |estimate: &PathEstimate| Working::new(now, estimate, &paths[estimate.index]);
+        let working =
+            |estimate: &PathEstimate| Working::new(now, estimate, &paths[estimate.index], is_lean);
         let mut paths: ArrayVec<_, MAX_PATHS> = estimates.iter().filter_map(working).collect();
         paths.sort_by(|a, b| b.capacity.total_cmp(&a.capacity));
         let (ratio, survives_a_cut) = target_ratio(&paths);
@@ -88,14 +101,29 @@ impl Target {
         }
         self.short_share = (efficiency / SHORT_EFFICIENCY).min(1.0);
         let estimate = ratio * (stream_rate * efficiency.max(SHORT_EFFICIENCY));
-        while self.lowest.pop_back_if(|(_, rate)| *rate >= estimate).is_some() {}
-        while self.lowest.pop_front_if(|(at, _)| now - *at > MEMORY).is_some() {}
-        // One for each tick is enough, and bounds the list.
-        if self.lowest.back().is_none_or(|(at, _)| now - *at >= TICK / 2) {
-            self.lowest.push_back((now, estimate));
-        }
         let grown = |(rate, at): (f64, Time)| rate * (GROWTH * (now - at).as_secs_f64()).exp();
-        self.rate = Some((self.lowest[0].1.min(self.rate.map_or(estimate, grown)), now));
+        self.rate =
+            Some((self.lowest_rate.add(now, estimate).min(self.rate.map_or(estimate, grown)), now));
+
+        let bytes_per_second = stream_rate / 8.0;
+        let bytes = |capacity| burst_seconds(&paths, capacity, survives_a_cut) * bytes_per_second;
+        let whole =
+            bytes(|it| it.whole_capacity).min(if is_lean { MAX_LEAN_BURST } else { f64::MAX });
+        let fits = bytes(|it| it.capacity).min(others.leave_of(whole));
+        let fits = self.lowest_burst.add(now, fits);
+        self.bursts.set_limits(fits, ratio * HEADROOM * bytes_per_second);
+    }
+
+    /// Takes in a message of this size on the wire. Returns whether a cut would lose it, although the target
+    /// rate would survive that.
+    pub fn is_exposed_by(&mut self, sent_at: Time, wire_bytes: usize) -> bool {
+        let is_exposed = !self.bursts.admit(sent_at, wire_bytes)
+            && self.rate.is_some()
+            && sent_at >= self.exposed_until;
+        if is_exposed {
+            self.bursty_until = sent_at + BURST_MEMORY;
+        }
+        is_exposed
     }
 
     /// Takes in the receiver's newest tally, at each tick.
@@ -111,11 +139,23 @@ impl Target {
 
     /// The target, if the application should be told again.
     pub fn poll(&mut self, now: Time) -> Option<TargetRate> {
-        let (rate, survives_a_cut) = (self.rate?.0 * self.short_share, now >= self.exposed_until);
+        let rate = self.rate?.0 * self.short_share;
+        let survives_a_cut = !self.is_exposed(now);
+        let largest_burst = (self.bursts.largest() * FULL_EFFICIENCY) as u64;
         let is_near = |told: &Rate| (rate - told.0 as f64).abs() <= told.0 as f64 * MIN_CHANGE;
         let rate = self.told.map(|told| told.rate).filter(is_near).unwrap_or(Rate(rate as u64));
-        let target = TargetRate { rate, survives_a_cut, missed_ppm: self.missed_ppm };
+        let target =
+            TargetRate { rate, largest_burst, survives_a_cut, missed_ppm: self.missed_ppm };
         (self.told.replace(target) != Some(target)).then_some(target)
+    }
+
+    /// Whether a cut would break the promise, for want of paths or because of a recent burst.
+    pub fn is_exposed(&self, now: Time) -> bool {
+        now < self.exposed_until || self.is_bursty(now)
+    }
+
+    pub fn is_bursty(&self, now: Time) -> bool {
+        now < self.bursty_until
     }
 
     /// What the application was last told.
@@ -124,37 +164,84 @@ impl Target {
     }
 }
 
+/// The values of the last [`MEMORY`] that no later one was below, oldest first.
+#[derive(Default)]
+struct Lowest(VecDeque<(Time, f64)>);
+
+impl Lowest {
+    /// Adds a value, and returns the lowest.
+    fn add(&mut self, now: Time, value: f64) -> f64 {
+        while self.0.pop_back_if(|(_, earlier)| *earlier >= value).is_some() {}
+        while self.0.pop_front_if(|(at, _)| now - *at > MEMORY).is_some() {}
+        // One for each tick is enough, and bounds the list.
+        if self.0.back().is_none_or(|(at, _)| now - *at >= TICK / 2) {
+            self.0.push_back((now, value));
+        }
+        self.0[0].1
+    }
+}
+
 /// A path that works, as one stream sees it.
+#[derive(Clone, Copy)]
 struct Working {
     /// As a ratio of the stream's present rate.
     capacity: f64,
+    /// The same if there were no other streams.
+    whole_capacity: f64,
+    /// How long a message may wait for it.
+    slack: TimeDelta,
     /// It can keep the promise with no other path.
     stands_alone: bool,
 }
 
 impl Working {
-    fn new(now: Time, estimate: &PathEstimate, path: &Path) -> Option<Self> {
-        let stands_alone = path.estimator.loss.recent.loss() < CLEAN_LOSS
-            || estimate.window_to_burst() >= MIN_WINDOW_TO_BURST;
+    fn new(now: Time, estimate: &PathEstimate, path: &Path, is_lean: bool) -> Option<Self> {
+        let is_clean = path.estimator.loss.recent.loss() < CLEAN_LOSS;
+        let stands_alone = is_clean || estimate.window_to_burst() >= MIN_WINDOW_TO_BURST;
         let works = !estimate.is_down() && path.failing_for(now) < GIVE_UP_AFTER;
         // After congestion the capacity grows untested, but the repair limit does not. The copy must fit in that.
         let tested =
             if estimate.congested { estimate.repair_capacity * HEADROOM } else { f64::MAX };
         // Both limits are lifted once a stream has stayed below them for a while, though the link is as slow as before.
         let capacity = (estimate.capacity * path.bottleneck_share()).min(tested);
-        works.then_some(Self { capacity, stands_alone })
+        let repairs_later = is_lean || (stands_alone && !is_clean);
+        let slack = estimate.window.last_chance.scaled(if repairs_later {
+            SLACK_BEFORE_REPAIRS
+        } else {
+            1.0
+        });
+        let whole_capacity = capacity * (estimate.capacity_alone / estimate.capacity).max(1.0);
+        works.then_some(Self { capacity, whole_capacity, slack, stands_alone })
     }
 }
 
 /// The target as a ratio of the stream's present rate, and whether it survives a cut. `paths` have the
 /// highest capacity first.
 fn target_ratio(paths: &[Working]) -> (f64, bool) {
-    let without = |cut: usize| promised(paths[..cut].iter().chain(&paths[cut + 1..]));
-    let after_a_cut = (0..paths.len()).map(without).reduce(f64::min).unwrap_or(0.0);
-    let alone = paths.first().map_or(0.0, |best| best.capacity / SENDS_ON_A_LAST_PATH);
-    let now = promised(paths.iter()).max(alone);
+    let (after_a_cut, now) = (promised_after_a_cut(paths), carried(paths));
     let survives = after_a_cut > now * MIN_SURVIVING_SHARE;
     (if survives { after_a_cut } else { now } / HEADROOM, survives)
+}
+
+/// The largest burst, in seconds of the stream's present rate. The rule is that of the rate, applied to what
+/// each path sends within its slack.
+fn burst_seconds(paths: &[Working], capacity: fn(&Working) -> f64, survives_a_cut: bool) -> f64 {
+    let within_slack =
+        |it: &Working| Working { capacity: capacity(it) * it.slack.as_secs_f64(), ..*it };
+    let mut paths: ArrayVec<_, MAX_PATHS> = paths.iter().map(within_slack).collect();
+    paths.sort_by(|a, b| b.capacity.total_cmp(&a.capacity));
+    if survives_a_cut { promised_after_a_cut(&paths) } else { carried(&paths) }
+}
+
+fn promised_after_a_cut(paths: &[Working]) -> f64 {
+    let without = |cut: usize| promised(paths[..cut].iter().chain(&paths[cut + 1..]));
+    (0..paths.len()).map(without).reduce(f64::min).unwrap_or(0.0)
+}
+
+/// What the paths carry with no cut.
+fn carried(paths: &[Working]) -> f64 {
+    let alone = paths.first().map_or(0.0, |best| best.capacity / SENDS_ON_A_LAST_PATH);
+    promised(paths.iter()).max(alone)
 }
 
 /// The ratio for which these paths keep the promise: the best one's if that stands alone, and otherwise

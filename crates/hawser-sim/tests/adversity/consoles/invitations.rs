@@ -82,7 +82,7 @@ fn a_stream_that_is_closed_before_its_open_has_arrived_still_ends_at_the_console
 /// The next number of an epoch that has ended at this end, and whether its end was clean.
 fn end_of(port: &Port, wanted: Epoch, end: usize) -> Option<(Seq, bool)> {
     port.events(end).find_map(|event| match event {
-        ConnectionEvent::EpochEnded { epoch, next, clean } if epoch == wanted => {
+        ConnectionEvent::EpochEnded { epoch, next, clean, .. } if epoch == wanted => {
             Some((next, clean))
         }
         _ => None,

@@ -86,7 +86,9 @@ impl Receivers {
                     receiver.forget_refusal();
                     self.used_numbers.record(number.0);
                 }
-                self.answer(StreamFrame::Stop { number });
+                let ended = self.ended.iter().find(|(ended, _)| *ended == number);
+                let tally = ended.map_or(Tally::default(), |&(_, tally)| tally);
+                self.answer(StreamFrame::Stop { number, tally });
             }
         }
         false
@@ -129,16 +131,23 @@ impl Receivers {
         self.unconfirmed.into_iter().for_each(|correction| receiver.correct(correction, events));
         if let Some(mut stream) = receiver.stream.take() {
             let gaps = VecDeque::from_iter(std::iter::from_fn(|| stream.close_gap()));
-            receiver.stats.lost += gaps.iter().map(|gap| gap.end.0 - gap.start.0).sum::<u64>();
+            let lost: u64 = gaps.iter().map(|gap| gap.end.0 - gap.start.0).sum();
+            receiver.stats.lost += lost;
             events.report_losses(receiver.stats.stream, gaps);
             self.dropped_rows += stream.dropped_rows();
             let StreamParameters { number, epoch, .. } = stream.parameters;
             let (next, clean) = (stream.next(), stream.is_closing());
-            events.push(receiver.stats.stream, ConnectionEvent::EpochEnded { epoch, next, clean });
-            // An idle sender's next mark may be seconds away.
-            if receiver.closing.is_some() {
-                self.answer(StreamFrame::Stop { number });
+            events.push(
+                receiver.stats.stream,
+                ConnectionEvent::EpochEnded { epoch, next, confirmed: next, clean },
+            );
+            let tally = Tally { next, lost: receiver.lost + lost };
+            // An idle sender's next mark may be seconds away, and a closing one does not wait for long.
+            if clean || receiver.closing.is_some() {
+                self.answer(StreamFrame::Stop { number, tally });
             }
+            self.ended.push_front((number, tally));
+            self.ended.truncate(MAX_STREAMS);
         }
     }
 

@@ -4,7 +4,7 @@ mod frames;
 
 use std::collections::VecDeque;
 
-use hawser_wire::format::control::{NameHash, StreamFrame};
+use hawser_wire::format::control::{NameHash, StreamFrame, Tally};
 use hawser_wire::format::packet::StreamNumber;
 use hawser_wire::replay::ReplayWindow;
 use hawser_wire::{GUARD, MAX_STREAMS, Priority, Seq, StreamId, Time, TimeDelta};
@@ -43,6 +43,8 @@ pub struct Receivers {
     used_numbers: ReplayWindow,
     /// Refuse, Stop and Tally frames, each with the ticks that it has left.
     answers: Vec<(StreamFrame, u8)>,
+    /// The last tallies of this session's latest epochs that have ended, for their Stop frames.
+    ended: VecDeque<(StreamNumber, Tally)>,
     /// Equations that the decoders of ended epochs dropped, to bound their work.
     dropped_rows: u64,
     /// This end has paused the fast streams of this priority and below.
@@ -100,6 +102,7 @@ impl Default for Receivers {
             next_poll: None,
             used_numbers: ReplayWindow::new(0),
             answers: Vec::new(),
+            ended: VecDeque::new(),
             dropped_rows: 0,
             paused_from: None,
             is_changing: false,
@@ -339,6 +342,7 @@ impl Receivers {
         self.remove_closed();
         (self.used_numbers, self.unconfirmed) = (ReplayWindow::new(0), None);
         self.answers.clear();
+        self.ended.clear();
         self.has_invited = false;
     }
 

@@ -79,7 +79,7 @@ impl Senders {
                 false
             }
             (StreamFrame::Tally { tally, .. }, _) => {
-                sender.stream_mut().into_iter().for_each(|stream| stream.handle_tally(now, tally));
+                sender.handle_tally(now, tally);
                 false
             }
             (StreamFrame::Pause { .. }, _) => {
@@ -99,7 +99,8 @@ impl Senders {
                 self.awake.insert(index);
                 true
             }
-            (StreamFrame::Stop { .. }, _) => {
+            (StreamFrame::Stop { tally, .. }, _) => {
+                sender.handle_tally(now, tally);
                 self.awake.insert(index);
                 let closing = sender.closing_until.is_some();
                 sender.end_epoch(closing, events);

@@ -6,7 +6,7 @@ mod packets;
 use arrayvec::ArrayVec;
 use hawser_wire::crypto::Entropy;
 use hawser_wire::format::FIRST_NUMBER;
-use hawser_wire::format::control::{HighWaterMark, NameHash, StreamFrame};
+use hawser_wire::format::control::{HighWaterMark, NameHash, StreamFrame, Tally};
 use hawser_wire::format::hop::HopReport;
 use hawser_wire::format::packet::StreamNumber;
 use hawser_wire::{MAX_PATHS, MAX_STREAMS, Priority, Seq, StreamId, TICK, Time, TimeDelta};
@@ -214,6 +214,7 @@ impl Senders {
             stream.skip(1);
         }
         stats.shed += u64::from(shed);
+        stats.over_burst += u64::from(stream.is_exposed_by(sent_at, message.len()));
         stats.sent += 1;
         stats.message_bytes += message.len() as u64;
         let Sender { pace, config, .. } = &mut self.senders[index];
@@ -461,11 +462,13 @@ impl Senders {
         }
     }
 
-    pub fn stats(&self) -> Vec<SendStats> {
+    pub fn stats(&self, now: Time) -> Vec<SendStats> {
         let stats = |sender: &Sender| match sender.stream() {
             Some(stream) => SendStats {
                 epoch: Some(stream.parameters.epoch),
                 target: stream.target.told(),
+                is_exposed: stream.target.is_exposed(now),
+                is_bursty: stream.target.is_bursty(now),
                 ..sender.stats
             },
             None => sender.stats.clone(),
@@ -533,13 +536,28 @@ impl Sender {
         (self.stats.refused, self.stats.deadline_too_short) = (false, false);
     }
 
+    fn handle_tally(&mut self, now: Time, tally: Tally) {
+        let Some(stream) = self.stream_mut() else { return };
+        let before = stream.tally();
+        stream.handle_tally(now, tally);
+        let confirmed = stream.tally().next.0 - before.next.0;
+        let lost = stream.tally().lost.saturating_sub(before.lost).min(confirmed);
+        self.stats.received += confirmed - lost;
+        self.stats.lost += lost;
+    }
+
     fn end_epoch(&mut self, clean: bool, events: &mut EventQueue) {
         // The peer may never have had an epoch that it has not accepted.
         let clean = !std::mem::take(&mut self.awaits_accept) && clean;
         (self.stats.refused, self.stats.deadline_too_short) = (false, false);
         if let State::Open(stream) = std::mem::replace(&mut self.state, State::Waiting) {
             let (epoch, next) = (stream.parameters.epoch, stream.next_seq());
-            events.push(self.stats.stream, ConnectionEvent::EpochEnded { epoch, next, clean });
+            let confirmed = stream.tally().next;
+            self.stats.unconfirmed += next.0 - confirmed.0;
+            events.push(
+                self.stats.stream,
+                ConnectionEvent::EpochEnded { epoch, next, confirmed, clean },
+            );
         }
     }
 }

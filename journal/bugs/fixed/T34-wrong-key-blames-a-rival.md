@@ -1,6 +1,6 @@
 # T34. A console that is restarted with a wrong key blames a rival
 
-Status: fixed in part
+Status: fixed
 
 **How it showed.** A black-box test found it, on real processes. A working console was stopped, and started at once with a wrong `public_key` for its crane.
 It raised `peer_taken` and logged `taken`, though no other process was there. It had not said `no_handshake` 40 s later. This breaks P66.
@@ -20,7 +20,8 @@ Only the obstacle and the alarm change. The console sends what it did.
 
 A black-box test attacked it, on real processes, and 19 of 20 cases held.
 
-**Still open.** In the other case, a second process of one console is refused by the crane, and rightly logs `taken`. The first process then stops, and the crane is down. The obstacle was still `taken` 40 s later, in 2 of 2 runs on a direct path.
-It happens through relays too, and is not new with the fix. `Rival::is_to_blame` never forgets a rival that the crane has named. The crane repeats its refusal, so `met_at` could bound that too. No fix was tried, for lack of time.
+In the other case, a second process of one console is refused by the crane, and rightly logs `taken`. The first process then stops, and the crane is down. The obstacle was still `taken` 40 s later, in 2 of 2 runs on a direct path.
+It happens through relays too, and is not new with the fix. `Rival::is_to_blame` never forgets a rival that the crane has named. The crane repeats its refusal, so `met_at` could bound that too.
 
-Test, expected to fail: `a_rival_that_has_gone_is_not_blamed_while_the_crane_is_away`.
+**The second fix.** A refusal is an observation, and expires. Two flags had kept `taken`: the rival's and the hop's. `old_generation` and a client's `wrong_version` had the same fault.
+The tests are `a_rival_that_has_gone_is_not_blamed_while_the_crane_is_away`, `a_refusal_is_named_for_as_long_as_it_is_repeated_and_no_longer` and `both_sides_name_a_difference_of_versions`.

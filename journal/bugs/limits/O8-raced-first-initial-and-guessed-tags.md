@@ -1,6 +1,6 @@
 # O8. A raced first Initial becomes the path, and guesses at a 64-bit tag are not limited
 
-Status: fixed in part
+Status: a limit. The guesses and the nonces are fixed; the races, the stolen token and the restored receiver cannot be
 
 ## The race
 
@@ -33,8 +33,8 @@ They end what a success teaches, and a success there harms only that path.
 
 ## What stays open by its nature
 
-- **A restored snapshot** uses nonces again. Nothing in the restored memory shows that it is a copy, and the first packet leaves before any peer could say so.
-  A signal from the hypervisor would help on some hosts; that was not tried. The expected failure is `a_process_that_is_restored_from_a_snapshot_uses_no_nonce_again`.
+- **A restored snapshot** uses nonces again, which [no longer reveals or forges a message](../../decisions/repeated-nonces.md). But a restored receiver may deliver a message again:
+  it has the same memory and gets the same datagrams as the original, which had to deliver it.
 - **A stolen token** cuts its path. A relay has no configuration for any connection, so the token is all that it knows of an end, and the thief has the same.
   The expected failure is `the_thief_of_a_token_cannot_cut_its_path`.
 
