@@ -198,18 +198,18 @@ tests:
     interval: 15s
     input_series:
       - series: 'hawser_dropped_datagrams_total{instance="north", reason="overflowed"}'
-        values: 0+10x20
+        values: 0+10x28
       - series: 'hawser_dropped_datagrams_total{instance="hiccup", reason="overflowed"}'
-        values: 0 0 500x18
+        values: 0 0 500x26
       - series: 'hawser_dropped_datagrams_total{instance="flooded", reason="forged"}'
-        values: 0+9000x20
+        values: 0+9000x28
       - series: 'hawser_paused_messages_total{instance="south"}'
-        values: 0+9000x20
+        values: 0+9000x28
       - series: 'hawser_relay_shed_batches_total{instance="fibre-1"}'
-        values: 0+5x20
+        values: 0+5x28
     alert_rule_test:
-      - { eval_time: 3m, alertname: HawserOverloaded }
-      - eval_time: 4m
+      - { eval_time: 5m, alertname: HawserOverloaded }
+      - eval_time: 6m
         alertname: HawserOverloaded
         exp_alerts:
           - exp_labels: { instance: north, severity: warning }
@@ -267,3 +267,28 @@ tests:
           - exp_labels: { job: hawser, instance: north, severity: critical }
             exp_annotations:
               summary: north is stopped, stuck or out of reach
+
+  - name: Scrapes that are a minute apart, in a job that others share
+    interval: 1m
+    input_series:
+      - series: 'hawser_dropped_datagrams_total{job="pods", instance="fibre-1", reason="overflowed"}'
+        values: 0+9000x10
+      - series: 'hawser_info{job="pods", instance="fibre-2", kind="relay"}'
+        values: 1 1 stale
+      - series: 'up{job="pods", instance="fibre-2"}'
+        values: 1 1 0x8
+      - series: 'up{job="pods", instance="database"}'
+        values: 0x10
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: HawserOverloaded
+        exp_alerts:
+          - exp_labels: { job: pods, instance: fibre-1, severity: warning }
+            exp_annotations:
+              summary: fibre-1 is not keeping up with its datagrams
+      - eval_time: 10m
+        alertname: HawserNotAnswering
+        exp_alerts:
+          - exp_labels: { job: pods, instance: fibre-2, severity: critical }
+            exp_annotations:
+              summary: fibre-2 is stopped, stuck or out of reach

@@ -2,6 +2,8 @@
 #
 # Each fires once for a process, not once for a peer or a stream, so a cut that touches 4,000 cranes is a few
 # alerts. The `streams` annotation names the worst, as PEER/STREAM.
+#
+# They work under any job name, and with scrapes up to a minute apart. So every range spans at least four minutes.
 
 groups:
   - name: hawser
@@ -85,12 +87,13 @@ groups:
           summary: "{{ $labels.path }} drops one stream of {{ $labels.instance }}, and passes the others"
           peers: 'Among them:{{ range printf `hawser_peer_path_dropped_streams_total{instance="%s"} > 0` $labels.instance | query | sortByLabel "peer" }} {{ .Labels.peer }}{{ end }}'
 
+      # It waits for longer than the range, so that one short stall does not fire it.
       - alert: HawserOverloaded
         expr: |
-          sum without (reason) (rate(hawser_dropped_datagrams_total{reason=~"overflowed|overloaded"}[1m])) > 0
-            or rate(hawser_paused_messages_total[1m]) > 0
-            or rate(hawser_relay_shed_batches_total[1m]) > 0
-        for: 3m
+          sum without (reason) (rate(hawser_dropped_datagrams_total{reason=~"overflowed|overloaded"}[4m])) > 0
+            or rate(hawser_paused_messages_total[4m]) > 0
+            or rate(hawser_relay_shed_batches_total[4m]) > 0
+        for: 5m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is not keeping up with its datagrams"
@@ -108,8 +111,9 @@ groups:
         annotations:
           summary: "A token of {{ $labels.instance }} expires within 14 days, or has expired"
 
+      # In a job that others share, a target is Hawser's if it has said so within a week.
       - alert: HawserNotAnswering
-        expr: up{job="hawser"} == 0
+        expr: up{job="hawser"} == 0 or (up == 0 and on (job, instance) count_over_time(hawser_info[7d]))
         for: 30s
         labels: { severity: critical }
         annotations:

@@ -29,6 +29,15 @@ fn every_alert_passes_its_test_and_has_a_runbook() {
     assert_eq!(after(GUIDE, "### Hawser"), alerts);
 }
 
+/// A rate needs two samples, and by default Prometheus takes one a minute.
+#[test]
+fn every_range_in_an_alert_spans_four_default_scrapes() {
+    let rules = shipped("alerts.yml");
+    let ranges = rules.split('[').skip(1).filter_map(|rest| rest.split(']').next());
+    let shortest = ranges.flat_map(humantime::parse_duration).min();
+    assert!(shortest.unwrap().as_secs() >= 4 * 60);
+}
+
 /// A Prometheus that is set up as the guide says, but in a hurry.
 struct Prometheus {
     address: String,
