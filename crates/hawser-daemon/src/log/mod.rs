@@ -5,6 +5,8 @@
 
 mod line;
 mod rate_limit;
+mod runs;
+mod share;
 mod stream;
 pub mod trace;
 mod writer;

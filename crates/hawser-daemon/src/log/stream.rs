@@ -3,26 +3,27 @@
 //! A peer decides how many events its streams have, and a hostile one must not crowd the others out
 //! of the log. Over the limit, events wait in a summary. Those that have a count (`lost`, `late`,
 //! `refused`) are merged, so the totals stay exact. Of the others, the latest of each kind is kept,
-//! and the rest are counted.
+//! and the rest are counted. A stream has limits of its own, and a [`Share`] of those of the process.
 
 use std::sync::Arc;
 
 use hawser::config::{ConsoleNames, PeerSettings, StreamSettings};
 use hawser::now;
 use hawser::runtime::backlog::{Backlog, Record, StreamEvent};
-use hawser_proto::{ConnectionEvent, Epoch, TargetRate, TimeDelta};
+use hawser_proto::{ConnectionEvent, Epoch, TargetRate, Time, TimeDelta};
 
 use super::line::StreamName;
 use super::rate_limit::RateLimit;
+use super::runs::{RUNS_IN_A_LINE, Runs};
+use super::share::Share;
 use super::writer::{Logger, StreamQueue};
 use crate::diagnosis::Fault;
 
 /// Lines about messages: how many at once, and the interval once those are used up. An ordinary
 /// failover takes a few dozen.
 const MESSAGES: (u64, TimeDelta) = (200, TimeDelta::from_secs(1));
-/// The same if the log is the only report of the numbers. It is enough for a stream of 2,000 messages
-/// a second that loses every second one.
-const EXACT_LOSSES: (u64, TimeDelta) = (10_000, TimeDelta::from_millis(1));
+/// The same if the log is the only report of the numbers. Such a stream may use its whole share.
+const EXACT_LOSSES: (u64, TimeDelta) = (0, TimeDelta::ZERO);
 /// The same for epochs, link changes and alarms.
 const CHANGES: (u64, TimeDelta) = (50, TimeDelta::from_secs(1));
 /// A target rate gets a line when it has changed by this factor, or its missed share has crossed
@@ -41,16 +42,19 @@ pub(crate) struct StreamLog {
     /// other.
     messages: RateLimit,
     changes: RateLimit,
+    share: Share,
     /// The events that wait for a limit. Any line that is allowed takes them along, to keep the order.
     held: Backlog,
     /// Whether one of those is about messages.
     holds_messages: bool,
+    /// Their numbers, with [`Losses::Exact`].
+    runs: Option<Runs>,
 }
 
 /// How much the log must say about lost and late messages.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Losses {
-    /// The application learns their numbers only from the log, so their limit is high.
+    /// The application learns their numbers only from the log, so a merged line lists them all.
     Exact,
     /// The application has them from elsewhere, so a flood of them may be merged.
     Summarised,
@@ -74,6 +78,8 @@ impl StreamLog {
             changes: limit(CHANGES),
             held: Backlog::summary(),
             holds_messages: false,
+            share: logger.new_share(),
+            runs: (losses == Losses::Exact).then(Runs::default),
         }
     }
 
@@ -113,8 +119,12 @@ impl StreamLog {
         self.held.push(record.clone());
         self.holds_messages |= !is_change;
         let limit = if is_change { &mut self.changes } else { &mut self.messages };
-        if limit.allows(record.at) {
-            self.release();
+        // A summary keeps only one epoch, so these must not wait for the other streams.
+        let is_allowed = (bounds_an_epoch(&record.event) || self.share.has_room(record.at))
+            && limit.allows(record.at);
+        self.runs.iter_mut().for_each(|runs| runs.push(&record));
+        if is_allowed || self.runs.as_ref().is_some_and(|runs| runs.len() >= RUNS_IN_A_LINE) {
+            self.release(record.at);
         }
         record
     }
@@ -128,17 +138,26 @@ impl StreamLog {
     /// Writes the held events if the limit now allows that. Call this periodically.
     pub fn poll(&mut self) {
         let limit = if self.holds_messages { &mut self.messages } else { &mut self.changes };
-        if self.held.front().is_some() && limit.allows(now()) {
-            self.release();
+        if self.held.front().is_none() && !self.share.is_in_use() {
+            return;
+        }
+        let now = now();
+        if self.share.has_room(now) && self.held.front().is_some() && limit.allows(now) {
+            self.release(now);
         }
     }
 
-    fn release(&mut self) {
+    fn release(&mut self, now: Time) {
         self.holds_messages = false;
-        while let Some(record) = self.held.pop() {
-            self.logger.write_record(&self.queue, record);
-        }
+        let runs = self.runs.as_mut().map(std::mem::take).unwrap_or_default();
+        let records = std::iter::from_fn(|| self.held.pop()).inspect(|_| self.share.spend(now));
+        self.logger.write_records(&self.queue, records, runs);
     }
+}
+
+fn bounds_an_epoch(event: &StreamEvent) -> bool {
+    use ConnectionEvent::{Controller, EpochEnded, NewEpoch};
+    matches!(event, StreamEvent::Connection(NewEpoch(_) | EpochEnded { .. } | Controller(_)))
 }
 
 fn is_much_the_same(one: TargetRate, other: TargetRate) -> bool {
@@ -151,7 +170,7 @@ fn is_much_the_same(one: TargetRate, other: TargetRate) -> bool {
 
 impl Drop for StreamLog {
     fn drop(&mut self) {
-        self.release();
+        self.release(now());
     }
 }
 
@@ -236,6 +255,52 @@ mod tests {
             events.last(),
             Some(&Event::EpochEnded { epoch: Epoch(200), next: 0, confirmed: 0, clean: true })
         );
+    }
+
+    #[test]
+    fn an_overload_of_many_streams_takes_few_lines_and_keeps_every_number() {
+        const STREAMS: usize = 500;
+        const ROUNDS: u64 = 600;
+        let (lines, out) = io::pipe().unwrap();
+        let (log, writer) = Log::new();
+        writer.start(out.into()).unwrap();
+        let reader = std::thread::spawn(move || {
+            Vec::from_iter(
+                BufReader::new(lines).lines().map(|it| it.unwrap().parse::<Line>().unwrap()),
+            )
+        });
+        let mut streams = Vec::from_iter((0..STREAMS).map(|index| {
+            let name = StreamName::new(&index.to_string(), "video");
+            StreamLog::new(&log.logger, name, Default::default(), Losses::Exact)
+        }));
+        let start = Instant::now();
+        for round in 0..ROUNDS {
+            for stream in &mut streams {
+                stream.write(StreamEvent::Connection(ConnectionEvent::LinkDown));
+                stream.write(StreamEvent::Connection(ConnectionEvent::LinkUp));
+                stream.write(StreamEvent::lost(only(Seq(3 * round))));
+                stream.write(StreamEvent::Late(only(Seq(3 * round + 1))));
+            }
+        }
+        let most = 20_000 + 100 * start.elapsed().as_secs() as usize;
+        drop((streams, log));
+        let lines = reader.join().unwrap();
+        assert!(lines.len() <= most, "{} lines for 1,200,000 events", lines.len());
+
+        let mut named = vec![[Vec::new(), Vec::new()]; STREAMS];
+        for line in lines {
+            let (kind, span) = match line.event {
+                Event::Lost(span) | Event::LostAmong { among: span, .. } => (0, span),
+                Event::Late(span) => (1, span),
+                _ => continue,
+            };
+            let runs =
+                if line.runs.is_empty() { vec![[span.first, span.count]] } else { line.runs };
+            let numbers = runs.into_iter().flat_map(|[first, count]| first..first + count);
+            named[line.peer.unwrap().parse::<usize>().unwrap()][kind].extend(numbers);
+        }
+        let expected = [0, 1].map(|kind| Vec::from_iter((0..ROUNDS).map(|it| 3 * it + kind)));
+        assert!(named.iter().all(|it| *it == expected));
     }
 
     #[test]
