@@ -18,6 +18,8 @@ spec:
       annotations: { prometheus.io/scrape: "true", prometheus.io/port: "9740" }
     spec:
       nodeSelector: { hawser-pool: fibre }
+      # A node that is short of room then evicts other pods first.
+      priorityClassName: system-node-critical
       # An overlay network would add delay, a NAT and a smaller MTU.
       hostNetwork: true
       automountServiceAccountToken: false

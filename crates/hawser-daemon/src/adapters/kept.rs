@@ -41,7 +41,9 @@ impl KeptSockets {
         options: &Options,
     ) -> io::Result<Socket> {
         let socket = self.0.lock().get_mut(&address).and_then(Option::take);
-        socket.map_or_else(|| Socket::bind(address, options), Ok)
+        // After a boot, the address may come later than the service.
+        let options = Options { free_bind: true, ..options.clone() };
+        socket.map_or_else(|| Socket::bind(address, &options), Ok)
     }
 
     /// Closes the socket, unless it is to be kept.

@@ -6,14 +6,14 @@ use std::process::ExitCode;
 use hawser::Direction;
 use hawser::config::{ConfigError, EndpointSettings, Settings};
 
-use crate::commands::service::{warn, warn_of_host};
+use crate::commands::service::{warn, warn_of_host, warn_of_relays_host};
 use crate::cost::{self, Costs};
 use crate::diagnosis::permission_warnings;
 use crate::{errln, outln};
 
 /// Check an endpoint's or a relay's configuration without running it
 ///
-/// This reads the secrets and looks up the names, as the service would, but opens no socket. It
+/// This reads the secrets and looks up the names, as the service would, but takes none of its ports. It
 /// is stricter than the service, which runs without a path whose name is not found or whose token has
 /// expired. It warns if this host lacks a path's interface, address or route, or if two paths would
 /// leave by one interface, and if the mode of a secret's file is too open or too strict.
@@ -47,6 +47,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         match Settings::load(file) {
             Ok(Settings::Relay(relay)) => {
                 warn(&relay.warnings);
+                if !args.other_host {
+                    warn_of_relays_host(file, &relay);
+                }
                 outln!("{}: ok, a relay on {}", file.display(), relay.listen)?;
             }
             Ok(Settings::Endpoint(endpoint))

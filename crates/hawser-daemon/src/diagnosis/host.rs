@@ -1,6 +1,10 @@
 //! What is wrong with this host: its interfaces, addresses and routes.
 
-use hawser::config::{ConfigError, PathSocket, PeerSettings};
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::net::{SocketAddr, UdpSocket};
+
+use hawser::config::{ConfigError, EndpointSettings, PathSocket, PeerSettings, RelaySettings};
 use hawser::runtime::uplinks;
 use hawser::stats::{HostFault, Uplink};
 use hawser_io::HostNetwork;
@@ -13,9 +17,45 @@ pub(super) const SHARED_INTERFACE: Cause = (
      `interface`, or set `shared_interface = true` if this is meant",
 );
 
+/// Warnings about an endpoint's paths, and about the other addresses at which it listens.
+pub fn host_warnings(settings: &EndpointSettings) -> Vec<ConfigError> {
+    let gateways = settings.peers.iter().flat_map(|peer| {
+        let streams = peer.streams.iter();
+        streams.filter_map(|it| {
+            Some((format!("peer[{}].send[{}]", peer.name, it.name), it.listens_at()?))
+        })
+    });
+    let metrics = settings.metrics.map(|address| ("metrics".to_owned(), address));
+    [path_warnings(&settings.peers), missing_addresses(gateways.chain(metrics))].concat()
+}
+
+/// Warnings about the addresses at which a relay listens.
+pub fn relay_host_warnings(settings: &RelaySettings) -> Vec<ConfigError> {
+    let addresses = [("listen", Some(settings.listen)), ("metrics", settings.metrics)];
+    missing_addresses(addresses.into_iter().filter_map(|(key, it)| Some((key.to_owned(), it?))))
+}
+
+/// One warning for each address that this host does not have now, under the first key that names it.
+fn missing_addresses(keys: impl Iterator<Item = (String, SocketAddr)>) -> Vec<ConfigError> {
+    let mut first_keys = BTreeMap::new();
+    for (key, mut address) in keys.filter(|(_, address)| !address.ip().is_loopback()) {
+        address.set_port(0);
+        first_keys.entry(address).or_insert(key);
+    }
+    first_keys.retain(|address, _| {
+        UdpSocket::bind(address).is_err_and(|it| it.kind() == ErrorKind::AddrNotAvailable)
+    });
+    let warning = |(address, key): (SocketAddr, String)| {
+        let problem =
+            format!("this host has no address {} now, and the service waits for it", address.ip());
+        ConfigError::new(key, problem + "; `ip address` lists what there is")
+    };
+    first_keys.into_iter().map(warning).collect()
+}
+
 /// Warnings about the paths that this host cannot use as it is now, or that share an interface. There
 /// is one for each fault of each path's name, so that a thousand peers give only a few.
-pub fn host_warnings(peers: &[PeerSettings]) -> Vec<ConfigError> {
+fn path_warnings(peers: &[PeerSettings]) -> Vec<ConfigError> {
     const MOST: usize = 20;
     let Ok(mut network) = HostNetwork::read() else { return Vec::new() };
     let (mut seen, mut warnings) = (Vec::new(), Vec::new());

@@ -17,7 +17,7 @@ use hawser_proto::{DropReason, MAX_PATHS, Obstacle, PROTOCOL_VERSION, PathState,
 use serde::{Deserialize, Serialize};
 
 pub use fault::Fault;
-pub use host::host_warnings;
+pub use host::{host_warnings, relay_host_warnings};
 pub(crate) use icmp::icmp_cause;
 pub use permissions::permission_warnings;
 

@@ -206,6 +206,10 @@ mod tests {
             stream.write(StreamEvent::lost(only(Seq(2 * number))));
         }
         stream.write(StreamEvent::Connection(ConnectionEvent::LinkDown));
+        hawser_testkit::eventually("its share has room", || {
+            stream.poll();
+            stream.held.front().is_none()
+        });
 
         let (mut next, mut counts) = (0, Vec::new());
         for line in BufReader::new(lines).lines() {

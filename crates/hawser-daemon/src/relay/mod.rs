@@ -51,6 +51,7 @@ impl Relay {
             ecn: true,
             many_peers: true,
             verifies_icmp: true,
+            free_bind: true,
             ..Options::default()
         };
         let sockets = Socket::bind_group(address, &options, threads, STEERING_KEY)

@@ -37,8 +37,21 @@ impl ConfigError {
         Self { outage: true, ..self }
     }
 
+    /// Marks an error as an outage if a file could not be read for a reason that may pass.
+    pub(super) fn of_reading(self, cause: &std::io::Error) -> Self {
+        use std::io::ErrorKind::{
+            InvalidData, IsADirectory, NotADirectory, NotFound, PermissionDenied,
+        };
+        let lasts = matches!(
+            cause.kind(),
+            NotFound | PermissionDenied | InvalidData | IsADirectory | NotADirectory
+        );
+        Self { outage: !lasts, ..self }
+    }
+
     /// Whether this warning is of a relay or a path that cannot be used today, as when a name is not
-    /// in the DNS or a token has expired. The rest of the file can run.
+    /// in the DNS or a token has expired. The rest of the file can run. An error is one if the disk failed, so that the same
+    /// file may work later.
     pub fn is_outage(&self) -> bool {
         self.outage
     }

@@ -126,7 +126,7 @@ pub fn read(file: &Path) -> Result<Zeroizing<String>, ConfigError> {
             true => error.to_string(),
             false => format!("cannot be read: {error}; check its name and permissions"),
         };
-        ConfigError::new("", message).in_file(file)
+        ConfigError::new("", message).of_reading(&error).in_file(file)
     })
 }
 

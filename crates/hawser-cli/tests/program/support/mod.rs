@@ -6,6 +6,7 @@ pub mod direct;
 pub mod fixture;
 pub mod lab_network;
 pub mod load;
+pub mod machine;
 pub mod namespace;
 pub mod proxy;
 pub mod quickstart;

@@ -96,7 +96,7 @@ fn dashboard_queries() -> Vec<String> {
 fn prometheus_answers_every_query_of_the_dashboard_and_alerts_on_real_faults() {
     // Nothing on one machine takes 20 ms every time.
     let quickstart = Quickstart::new();
-    quickstart.fixture.edit("receiver.toml", "#min_delay = \"25ms\"", "min_delay = \"20ms\"");
+    quickstart.fixture.edit("receiver.toml", "#min_delay = \"22ms\"", "min_delay = \"20ms\"");
     let mut services = quickstart.start();
     let _traffic = traffic(&quickstart);
     let prometheus = Prometheus::watching(&quickstart);

@@ -5,4 +5,4 @@ pub mod endpoint;
 mod process;
 pub mod relay;
 
-pub use process::{warn, warn_of_host};
+pub use process::{failed, warn, warn_of_host, warn_of_relays_host};

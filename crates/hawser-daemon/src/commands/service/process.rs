@@ -1,16 +1,17 @@
 //! What every service process needs: signals, notifications to systemd, and standard error.
 
 use std::path::Path;
+use std::process::ExitCode;
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
-use hawser::config::{ConfigError, EndpointSettings};
+use hawser::config::{ConfigError, EndpointSettings, RelaySettings};
 use sd_notify::NotifyState;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
-use crate::diagnosis::host_warnings;
+use crate::diagnosis::{host_warnings, relay_host_warnings};
 use crate::errln;
 use crate::log::Changes;
 use crate::log::Event;
@@ -76,6 +77,23 @@ pub fn ready(ping: impl Fn() -> Result<(), hawser::Error> + Send + 'static) -> a
     Ok(())
 }
 
+/// Says why a service cannot run, and gives its exit status.
+pub fn failed(error: anyhow::Error) -> anyhow::Result<ExitCode> {
+    /// As for a wrong command line. The units do not start a service again after this.
+    const FILE_IS_WRONG: u8 = 2;
+    /// The units restart a service at once, for the sake of a crash. What keeps it from starting lasts longer.
+    const PAUSE: Duration = Duration::from_secs(2);
+    errln!("error: {error:#}");
+    notify(&[NotifyState::Status(&format!("{error:#}").replace('\n', " "))]);
+    if error.downcast_ref::<ConfigError>().is_some_and(|it| !it.is_outage()) {
+        return Ok(FILE_IS_WRONG.into());
+    }
+    if std::env::var_os("NOTIFY_SOCKET").is_some() {
+        thread::sleep(PAUSE);
+    }
+    Ok(ExitCode::FAILURE)
+}
+
 /// Runs a reload, tells systemd and the operator how it went, and returns the line for programs.
 pub fn reload(record: &SharedReloads, reload: impl FnOnce() -> anyhow::Result<Changes>) -> Event {
     record.lock().begun += 1;
@@ -115,9 +133,14 @@ pub fn warn<'a>(warnings: impl IntoIterator<Item = &'a ConfigError>) {
     warnings.into_iter().for_each(|warning| errln!("warning: {warning}"));
 }
 
-/// Warns of the paths that this host cannot use as it is now, or that share an interface.
+/// Warns of the paths and addresses that this host cannot use as it is now, and of paths that share an interface.
 pub fn warn_of_host(file: &Path, settings: &EndpointSettings) {
-    warn(&Vec::from_iter(host_warnings(&settings.peers).into_iter().map(|it| it.in_file(file))));
+    warn(&Vec::from_iter(host_warnings(settings).into_iter().map(|it| it.in_file(file))));
+}
+
+/// Warns of a relay's addresses that this host does not have now.
+pub fn warn_of_relays_host(file: &Path, settings: &RelaySettings) {
+    warn(&Vec::from_iter(relay_host_warnings(settings).into_iter().map(|it| it.in_file(file))));
 }
 
 /// Does nothing unless systemd is listening. If it misses something, its own time-outs handle that.

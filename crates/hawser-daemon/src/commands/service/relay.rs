@@ -10,7 +10,7 @@ use hawser::config::RelaySettings;
 use parking_lot::Mutex;
 
 use super::diagnose;
-use super::process::{self, Signals, Stop, warn};
+use super::process::{self, Signals, Stop, warn, warn_of_relays_host};
 use crate::log::Changes;
 use crate::log::{Event, Log, Logger, Output, trace};
 use crate::monitor::Monitor;
@@ -35,6 +35,7 @@ pub fn run(Args { config }: Args) -> anyhow::Result<ExitCode> {
     let trace = trace::Filter::from_env()?;
     let settings = RelaySettings::load(&config)?;
     warn(&settings.warnings);
+    warn_of_relays_host(&config, &settings);
     let relay = Relay::start(settings).with_context(|| config.display().to_string())?;
     let monitor = Monitor::of_relay(&relay).with_context(|| config.display().to_string())?;
     let (log, writer) = Log::new();
