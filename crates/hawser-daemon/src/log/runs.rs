@@ -51,7 +51,7 @@ impl Runs {
     }
 
     /// Takes the runs of the next record, and gives what is to be written for it: records that each stand for at most
-    /// [`RUNS_IN_A_LINE`], with those runs as their first number and their count. One run is not listed.
+    /// [`RUNS_IN_A_LINE`], with those runs as their first number and their count. Runs with no gap between them are not listed.
     pub fn lines_of(&mut self, record: Record) -> Vec<(Record, Vec<[u64; 2]>)> {
         let runs = self.take(&record);
         if runs.is_empty() {
@@ -59,11 +59,13 @@ impl Runs {
         }
         let line = |runs: &[Range<Seq>]| {
             let among = runs[0].start..runs.iter().fold(runs[0].end, |end, it| end.max(it.end));
+            let count = runs.iter().map(length).sum();
+            let has_gaps = count < length(&among);
             let event = match record.event {
                 StreamEvent::Late(_) => StreamEvent::Late(among),
-                _ => StreamEvent::Lost { among, count: runs.iter().map(length).sum() },
+                _ => StreamEvent::Lost { among, count },
             };
-            let listed = runs.iter().filter(|_| runs.len() > 1).map(|it| [it.start.0, length(it)]);
+            let listed = runs.iter().filter(|_| has_gaps).map(|it| [it.start.0, length(it)]);
             (Record { event, ..record }, listed.collect())
         };
         runs.chunks(RUNS_IN_A_LINE).map(line).collect()
