@@ -48,5 +48,5 @@ the process exists. The test stops one worker with `ptrace`, and the feeding sto
 - A centre's host with 500 idle streams and pools of 32: a reload that changes nothing takes 45 ms, nearly all off the
   workers; one that adds a relay to all three pools takes 0.44 s, in 1,500 separate calls to them.
 
-**Not tried.** No test runs under a real systemd. The units are checked by `systemd-analyze`, their commands are run by a
+**Not tried then.** No test ran under a real systemd; [one does now](files-as-typed.md#the-units). The units are checked by `systemd-analyze`, their commands are run by a
 stand-in, and a traced service's system calls are checked against their filter.

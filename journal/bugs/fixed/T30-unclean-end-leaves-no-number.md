@@ -12,7 +12,7 @@ In four harsh runs the sender also logged `"clean":true` for an epoch that the r
 | the receiver got SIGTERM, while the sender was stopped for 0.9 s | 425 | 265 |
 | a reload closed the receive stream, while the sender was stopped for about 3 s | 20 | 4 |
 
-**Neither end said anything false.** A sender's `clean` says that it closed the epoch and sent no more, and [not what became of its messages](../../../docs/configuration.md#json-lines). Each receiver said `"clean":false`, and delivered
+**Neither end said anything false.** A sender's `clean` says that it closed the epoch and sent no more, and [not what became of its messages](../../../docs/log.md). Each receiver said `"clean":false`, and delivered
 nothing from its `next` on. But the brief promises a number for each message, and those had none.
 
 **The cause.** Only the sender knows the last number, and only its session can tell it. [R3](../fixed/R3-closing-receiver-drops-messages.md) made both ends wait for that, but a stop must end within a second.

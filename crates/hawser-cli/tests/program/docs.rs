@@ -57,7 +57,9 @@ fn expect_costs(printed: &str) {
 
 #[test]
 fn the_references_json_lines_are_as_the_program_writes_them() {
-    let [lines] = blocks(REFERENCE, "json")[..] else { panic!("expected one block of JSON lines") };
+    let [lines] = blocks(include_str!("../../../../docs/log.md"), "json")[..] else {
+        panic!("expected one block of JSON lines")
+    };
     for line in lines.lines() {
         assert_eq!(line.parse::<Line>().unwrap().to_string(), line);
     }

@@ -1,4 +1,4 @@
-//! The log of an endpoint or a relay: one JSON object a line. `docs/configuration.md` lists them.
+//! The log of an endpoint or a relay: one JSON object a line. `docs/log.md` lists them.
 //!
 //! Workers only add to bounded queues. A separate thread formats and writes the lines, so an output
 //! that blocks delays no packet.
