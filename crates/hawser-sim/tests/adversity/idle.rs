@@ -190,7 +190,12 @@ fn a_refusal_is_named_for_as_long_as_it_is_repeated_and_no_longer() {
                 rig.run(15 * SECOND);
                 assert!((0..40).all(|_| is_named_after(&mut rig, 170 * MS)), "{case}");
                 rig.change_end(CRANE, Change::Kill);
-                if refused != CONSOLE {
+                if refused == CONSOLE {
+                    // The hop names a crane that is away. This one is there, but does not answer.
+                    let config = &mut rig.ends[CRANE].config;
+                    config.peers[0].key = config.key.public();
+                    rig.start(CRANE);
+                } else {
                     rig.change_end(CONSOLE, Change::Kill);
                 }
                 assert!(!is_named_after(&mut rig, 40 * SECOND), "still named: {case}");
