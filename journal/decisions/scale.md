@@ -1,6 +1,6 @@
 # The way up to 4,000 cranes
 
-The figures are in [`docs/scale.md`](../../docs/scale.md). The whole port has run at full size across machines, at 03499c7. It was safe, and it missed the 99.9%.
+The figures are in [`docs/scale.md`](../runs/whole-port-to-0.2.md). The whole port has run at full size across machines, at 03499c7. It was safe, and it missed the 99.9%.
 
 ## Looking for a step that passes
 

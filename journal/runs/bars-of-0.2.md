@@ -185,7 +185,7 @@ Left: most of the proxies' time is in the kernel, and they are no cheaper on one
 
 ### The relay
 
-At f9bbffd, three runs each, on a Xeon with GFNI. [The figures](../../docs/performance.md#on-a-xeon-with-gfni) include 0.1.0, which ran by turns.
+At f9bbffd, three runs each, on a Xeon with GFNI. [The figures](performance-to-0.2.md#on-a-xeon-with-gfni) include 0.1.0, which ran by turns.
 
 | bar | reached |
 | --- | --- |
@@ -210,7 +210,7 @@ An attack on these changes proved three faults:
 ## Issue 16: the whole port
 
 **Open. 200 cranes pass, and 400 meet the 99.9% but fail on 12 late loss reports. 4,000 last ran at 03499c7, and failed.** No run had a breach of safety. Each figure is one run.
-[`docs/scale.md`](../../docs/scale.md) has the rest, and [`scale.md`](../decisions/scale.md) every run and the causes.
+[`docs/scale.md`](whole-port-to-0.2.md) has the rest, and [`scale.md`](../decisions/scale.md) every run and the causes.
 
 | bar | reached | at |
 | --- | --- | --- |

@@ -318,7 +318,7 @@ In the stream check **timing was spoiled in 32 of 35 cases,** by stalls of up to
 
 ### The timed fault cases
 
-[These 15](../README.md#the-timed-cases) are new, and each ran once. The seven `overload-` cases held, and in six of them only 22 to 73% of the load arrived at first.
+[These 15](../../tests/system/README.md) are new, and each ran once. The seven `overload-` cases held, and in six of them only 22 to 73% of the load arrived at first.
 `stalls-in-a-cut`, `narrow-short-queues`, `narrow-last-path` and `narrow-last-trickle` held too. The last two rows below were added after that, from the scenarios of S7 and S8. No case shows S9.
 
 | broken | case | result | bug |

@@ -1,18 +1,18 @@
-# The whole port
+# The runs of 200 to 4,000 cranes up to 0.2.0
 
 **4,000 cranes have not passed their scenario. The largest step that has met the 99.9% is 400 cranes, and the largest that has passed in full is 200.** In both, every packet
 crossed the real network twice, through pools that all the cranes shared.
 
 - **400 cranes put 99.974% of 48 million messages on time**, and the worst crane 99.61%. That meets both of the scenario's limits. The run still fails, because 12 losses were
   reported over 100 ms after their deadline, in a second in which the test network held packets for up to 225 ms.
-- **All 4,000 have run at once, at full size, but only at an older commit** (03499c7), and 98.3% were on time. [That run](../journal/decisions/scale.md#the-whole-port-at-03499c7) was not repeated,
+- **All 4,000 have run at once, at full size, but only at an older commit** (03499c7), and 98.3% were on time. That run was not repeated,
   because the smaller steps show that it would fail again on these machines.
 - **No run has breached a safety promise.** Nothing was wrong, out of order or silently late.
 - **Most misses come from the test machines.** They are virtual, and under load some lose 30 to 50% of their processor time. In the seconds with no stall of a host or the network, about 0.01% missed.
   That is evidence and not a pass.
 - With 1,008 cranes, a centre was back 0.34 s after its restart, and 100 cranes were handed over in 0.31 s.
 
-[The sizing guide](#sizing-for-kestrel) is extrapolated. [The journal](../journal/decisions/scale.md) lists every run, with the causes.
+The sizing guide is extrapolated. The journal lists every run, with the causes.
 
 ## Results
 
@@ -48,7 +48,7 @@ crossed the real network twice, through pools that all the cranes shared.
 | processor time stolen: median machine, worst | 2.7%, 12% | 4.1%, 26% | 6.1%, 19% | 8.7%, 33% | 5.2%, 49% |
 | checker's clock error, ms | 1.1 | 1.7 | 1.8 | 2.6 | 4.0 |
 
-A second is [stalled](testing.md#tracing-a-miss) for a crane if one of its hosts, or the network between them, stopped for over 10 ms.
+A second is stalled for a crane if one of its hosts, or the network between them, stopped for over 10 ms.
 
 A crane costs less on a fuller machine. With the same 16 on each, it cost 2% less at 1,008 than at 400. At 03499c7, with 20 on each, it cost 3% less at 4,000 than at 400.
 
@@ -65,11 +65,11 @@ Every run cut the fibre for all cranes at 20 s, and killed a 5G relay from 40 to
 
 The shares leave out the messages around the centre's restart, as the scenario's rules do. With them, 1.12% missed at 1,008. The relay faults were light: they took a relay from 25 cranes.
 
-A relay with over 1,000 connections was restarted on one machine: see [performance](performance.md#a-relays-restart).
+A relay with over 1,000 connections was restarted on one machine: see performance.
 
 ## How it was run
 
-The scenario is [`kestrel-trunked.toml`](../scenarios/scale/kestrel-trunked.toml), with its limits unchanged, in [the lab's two layouts](testing.md#two-layouts-for-a-port), with `--pps-per-thread 23000`.
+The scenario is `kestrel-trunked.toml`, with its limits unchanged, in the lab's two layouts, with `--pps-per-thread 23000`.
 
 - **Machines were left out before each run**, for the stolen time or the network stalls that they had shown in earlier runs. No machine's results were left out afterwards.
 - **These runs do not show what trunks save.** A group of 32 would put 0.9 Gbit/s between one pair of machines, and this network stalls at 200 Mbit/s. Groups of four took 15.5 µs a message at the senders, against 19.4 for groups of one.
@@ -91,7 +91,7 @@ This is the bare network, with no transport running (`hawser lab bare`), a few m
 ## Sizing for Kestrel
 
 **All of this is extrapolated.** No machine in these runs held more than 20 cranes' consoles, and no relay had more than 67,000 datagrams a second. Try one centre machine and
-one relay at their full load (`hawser lab`, `hawser bench relay`, [performance](performance.md)) before buying the rest.
+one relay at their full load (`hawser lab`, `hawser bench relay`, performance) before buying the rest.
 
 One crane's stream is 16.3 Mbit/s of messages. In the run of 4,000 at 03499c7 it put this much on each path's busier hop:
 
@@ -107,7 +107,7 @@ once, so buy the radios for the last column.** A direction with only slow stream
 on each radio. The figures here leave that out. Filler backs off where there is no room for it, and those streams may then miss about 0.2%.
 
 With 20 on a machine in groups of four, a crane took 0.029 of a core at its sender and 0.030 at its receiver. The relays' cores below
-are from the [benchmark](performance.md#a-relay): about 5 for 500,000 packets a second.
+are from the benchmark: about 5 for 500,000 packets a second.
 
 | | machines | each holds | cores used, to buy | memory | network |
 | --- | --- | --- | --- | --- | --- |
@@ -118,9 +118,9 @@ are from the [benchmark](performance.md#a-relay): about 5 for 500,000 packets a 
 | microwave pool | 32 | the same | 4.5, 8 | 1 GiB | 4.2 Gbit/s each way, so 10 GbE |
 | a crane | 1 | itself | under 0.2, 1 | 64 MiB | its three links |
 
-- **Room for a failed relay.** Cranes choose their relays in [groups of 32](../journal/decisions/trunks.md). The fullest of 32 relays gets up to six groups, and a dead relay
+- **Room for a failed relay.** Cranes choose their relays in groups of 32. The fullest of 32 relays gets up to six groups, and a dead relay
   can add another. So the relays' figures are for 224 cranes. Set `max_connections` to that, and a full relay sends newcomers to the next.
-- **A large pool costs a crane more while its link is down.** The crane then calls four relays of that pool 50 times a second, and each of the others every 400 ms. At 03499c7 [it called them all at the full rate](../journal/decisions/scale.md#a-crane-with-a-dead-link-calls-the-whole-pool).
-- **A centre's spare** takes over when cranes are [moved to it in the inventory](configuration.md#a-fleet), or by a [hand-over](handover.md).
+- **A large pool costs a crane more while its link is down.** The crane then calls four relays of that pool 50 times a second, and each of the others every 400 ms. At 03499c7 it called them all at the full rate.
+- **A centre's spare** takes over when cranes are moved to it in the inventory, or by a hand-over.
 - **Give it real cores and a quiet network.** Once the fibre is cut, the microwave has 20 ms to spare. A machine that stalls for longer loses messages,
   whatever the code does.
