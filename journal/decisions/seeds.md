@@ -24,7 +24,7 @@ The failures were of three kinds.
 | S7 | `S7-long-messages-under-copies` | stall | 500 ms | 11 of 66 | 3,289 ms |
 | S7 | `S7-limit-that-is-not-filled` | further misses after healing | none | 5 of 66 | 23 |
 | S8 | `S8-first-queue-seed-401358191` | losses reported late | none | 8 of 66 | 135 |
-| S8 | `ecn_marks_from_either_hop…`, the near hop | losses reported late | none | 25 of 64 | 30 |
+| S8 | `ecn_marks_from_either_hop…`, each of its four cases | losses reported late | none | 13 to 22 of 48 | 46 |
 | S11 | `S11-only-copy` | further misses after healing | none | 4 of 66 | 19 |
 | S15 | `S15-upload-with-no-rate-on-a-short-queue` | on time | 99.9% | 40 of 67 | 99.07% |
 | K10 | `k10-fades-of-20-ms` | on time | 99.9% | 1 of 8 | 99.87% |

@@ -19,6 +19,8 @@ Status: open
 
 The first file counts only four messages of a stream that sends one a second. They wait behind bursts of high priority that come three times a second, so probably the seed's phase decides all four at once.
 
+One Rust test belongs here too: `clocks::synchronised_clocks_make_the_microwave_path_enough_by_itself`. On 14 of 64 seeds, its one lossless path loses up to 11 messages. Those that were looked at are of the first 85 ms after a silence.
+
 **Cause.** Not looked for. Most files have several streams that share paths with little room.
 
 **Tests.** Each file has a ceiling in `known-failures.txt`. `HAWSER_SEEDS=64 HAWSER_FILES=NAME scripts/test --test folders -- --nocapture` prints each seed's figure, and `hawser sim FILE --seed N` replays one.

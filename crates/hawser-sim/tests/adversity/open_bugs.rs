@@ -1,20 +1,22 @@
 //! Open bugs that a scenario file cannot show. Each test is expected to fail.
 
 use hawser_proto::Recode;
-use hawser_testkit::known_bug;
+use hawser_testkit::seeds::on_seeds;
 
 use crate::rig::*;
 
 /// `stand_still` starts and ends a standstill of 300 ms.
-fn assert_losses_are_reported_within_100_ms(stand_still: impl Fn(&mut Rig, bool)) {
-    let mut rig = Setup::kestrel(1).losing(0.0).streams(1, 500).open();
-    stand_still(&mut rig, true);
-    rig.run(300 * MS);
-    let reported = rig.losses()[MAIN];
-    stand_still(&mut rig, false);
-    rig.settle();
-    assert!(rig.losses()[MAIN] > 0);
-    known_bug("U4", "not reported", || assert!(reported > 0, "not reported"));
+fn assert_losses_are_reported_within_100_ms(stand_still: impl Fn(&mut Rig, bool) + Sync) {
+    on_seeds([1], |run| {
+        let mut rig = Setup::kestrel(run.seed).losing(0.0).streams(1, 500).open();
+        stand_still(&mut rig, true);
+        rig.run(300 * MS);
+        let reported = rig.losses()[MAIN];
+        stand_still(&mut rig, false);
+        rig.settle();
+        assert!(rig.losses()[MAIN] > 0);
+        run.at_least("reported", reported as f64, 1.0).known_bug("U4", 0.0);
+    });
 }
 
 #[test]
@@ -33,11 +35,14 @@ fn losses_are_reported_in_time_while_the_receiver_stands_still() {
 
 #[test]
 fn a_relay_that_recodes_everything_does_not_make_a_clean_path_seem_lossy() {
-    let [fitted, all] = [Recode::Fitted, Recode::All { window: 64 }].map(|recode| {
-        let mut rig = Setup { recode, ..Setup::one_clean_path(3).streams(1, 400) }.open();
-        rig.run(2 * SECOND);
-        rig.connection(CONSOLE).stats().paths[FIBRE].send.loss
+    on_seeds([3], |run| {
+        let [fitted, all] = [Recode::Fitted, Recode::All { window: 64 }].map(|recode| {
+            let mut rig =
+                Setup { recode, ..Setup::one_clean_path(run.seed).streams(1, 400) }.open();
+            rig.run(2 * SECOND);
+            rig.connection(CONSOLE).stats().paths[FIBRE].send.loss
+        });
+        assert!(fitted < 0.01);
+        run.at_most("seeming loss", all, 0.01).known_bug("T33", 0.79);
     });
-    assert!(fitted < 0.01);
-    known_bug("T33", "seems to lose", || assert!(all < 0.01, "it seems to lose {all}"));
 }

@@ -6,7 +6,7 @@ use hawser_proto::{Alarm, ConnectionEvent, TimeDelta};
 use hawser_sim::adversary::{HopPacket, Lie, lies};
 use hawser_sim::scenario::{Preempted, ThreadKeys};
 use hawser_testkit::known_bug;
-use rayon::prelude::*;
+use hawser_testkit::seeds::on_seeds;
 
 use crate::rig::*;
 
@@ -101,8 +101,8 @@ fn a_thread_that_waits_for_its_core_for_a_moment_pauses_nothing() {
 #[test]
 fn a_sender_that_loses_most_of_its_core_reports_the_first_losses_in_time() {
     const CRANES: usize = 48;
-    let late_reports = |seed| {
-        let setup = Setup::kestrel(seed).losing(0.0).streams(CRANES, 300);
+    on_seeds(1..=4, |run| {
+        let setup = Setup::kestrel(run.seed).losing(0.0).streams(CRANES, 300);
         let mut setup = setup.also(Direction::Forward, Priority::High);
         setup.traffic.lengths = 300..=300;
         let (read_us, packet_us, send_us, batch_us) = (1.7, 1.5, 5.0, 12.5);
@@ -115,10 +115,9 @@ fn a_sender_that_loses_most_of_its_core_reports_the_first_losses_in_time() {
         rig.thread_keys(End::Sender).preempted = Some(Preempted { for_ms: 12.0, every_ms: 16.0 });
         rig.run(SECOND);
         assert!(rig.losses().iter().sum::<u64>() > 100_000, "it is not overloaded");
-        rig.checkers().flat_map(|it| it.verdict().offences.values()).sum::<u64>()
-    };
-    let late: u64 = (1..=4).into_par_iter().map(late_reports).sum();
-    known_bug("D3", "reported late", || assert!(late == 0, "{late} losses are reported late"));
+        let late: u64 = rig.checkers().flat_map(|it| it.verdict().offences.values()).sum();
+        run.at_most("reported late", late as f64, 0.0).known_bug("D3", 7_000.0);
+    });
 }
 
 /// The moment is over before a pause would be, and a pause would lose more than the receiver sheds in it.
@@ -229,9 +228,9 @@ fn a_relay_that_floods_a_thread_is_no_worse_than_a_cut() {
 /// What one live crane loses in the half second after a hundred others die, and in the two seconds after that.
 /// Their consoles go on sending, since only the way back may be cut. The thread is so many `times` slower than a
 /// real one, so that each stands for so many cranes.
-fn lost_beside_dead_cranes(times: f64) -> [u64; 2] {
+fn lost_beside_dead_cranes(seed: u64, times: f64) -> [u64; 2] {
     const CRANES: usize = 101;
-    let mut setup = Setup::kestrel(1).losing(0.0).streams(CRANES, 1);
+    let mut setup = Setup::kestrel(seed).losing(0.0).streams(CRANES, 1);
     setup.scenario.sender_thread =
         Some(ThreadKeys { connections: CRANES, ..ThreadKeys::default() });
     let mut rig = setup.build();
@@ -248,14 +247,16 @@ fn lost_beside_dead_cranes(times: f64) -> [u64; 2] {
 
 #[test]
 fn thousands_of_dead_cranes_cost_a_live_one_no_message() {
-    assert_eq!(lost_beside_dead_cranes(25.0), [0, 0]);
+    assert_eq!(lost_beside_dead_cranes(1, 25.0), [0, 0]);
 }
 
 #[test]
 fn dead_cranes_cost_a_live_one_no_message_before_they_are_found_dead() {
-    let [at_first, later] = lost_beside_dead_cranes(50.0);
-    assert_eq!(later, 0);
-    known_bug("O6", "lost at first", || assert!(at_first == 0, "{at_first} lost at first"));
+    on_seeds([1], |run| {
+        let [at_first, later] = lost_beside_dead_cranes(run.seed, 50.0);
+        assert_eq!(later, 0);
+        run.at_most("lost at first", at_first as f64, 0.0).known_bug("O6", 49.0);
+    });
 }
 
 /// A sender that misses the start of an overload may never see it, since its wait then stops growing.

@@ -189,12 +189,12 @@ fn a_console_that_takes_the_crane_during_a_one_way_cut_has_the_whole_of_that_pat
 
 #[test]
 fn a_take_and_a_restart_need_at_most_500_ms_at_128_kbit() {
-    let times = Vec::from_iter((0..6).map(|seed| {
-        let mut setup = Setup::one_clean_path(seed);
+    hawser_testkit::seeds::on_seeds(0..6, |run| {
+        let mut setup = Setup::one_clean_path(run.seed);
         (setup.scenario.paths[0].rate_mbit, setup.traffic.lengths) = (0.128, 64..=64);
         let mut port = Port::open(setup, 2, None);
         port.traffic.fill(Traffic { per_second: 20, lengths: 64..=64 });
-        port.run(2 * SECOND + seed * 3 * MS);
+        port.run(2 * SECOND + run.seed % 100 * 3 * MS);
         let since = port.now();
         port.start(CRANE);
         port.run(4 * SECOND);
@@ -202,9 +202,7 @@ fn a_take_and_a_restart_need_at_most_500_ms_at_128_kbit() {
         let since = port.now();
         assert_eq!(port.take(B), Ok(()));
         port.run(3 * SECOND);
-        [restart, port.moved_after(since, B) / MS]
-    }));
-    hawser_testkit::known_bug("X4", "too slow", || {
-        assert!(times.as_flattened().iter().all(|&time| time <= 500), "too slow: {times:?} ms");
+        let slower = restart.max(port.moved_after(since, B) / MS);
+        run.at_most("ms", slower as f64, 500.0).known_bug("X4", 1_000.0);
     });
 }

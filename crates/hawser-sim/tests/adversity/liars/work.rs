@@ -6,7 +6,7 @@ use hawser_codec::Encoder;
 use hawser_proto::{Alarm, PathState};
 use hawser_sim::adversary::{HopPacket, Lie};
 use hawser_sim::scenario::ThreadKeys;
-use hawser_testkit::known_bug;
+use hawser_testkit::seeds::on_seeds;
 
 use super::future::equations_of_the_future;
 use super::turn;
@@ -104,10 +104,12 @@ fn a_relay_that_keeps_asking_for_too_much_gets_next_to_nothing_of_a_busy_thread(
 /// With the fibre cut, this thread is about 90% busy and loses next to nothing.
 #[test]
 fn true_equations_are_no_worse_than_a_cut_on_a_nearly_full_thread() {
-    let mut rig = centre(port(), FIBRE, 5);
-    rig.thread_keys(End::Receiver).work_ns = 2.9;
-    turn(&mut rig, FIBRE, equations_before_sources());
-    known_bug("X5", "lost in each second", || expect_the_promise_for_all(&mut rig));
+    on_seeds([1], |run| {
+        let mut rig = centre(Setup::kestrel(run.seed).losing(0.05), FIBRE, 5);
+        rig.thread_keys(End::Receiver).work_ns = 2.9;
+        turn(&mut rig, FIBRE, equations_before_sources());
+        run.share("on_time", on_time_for_all(&mut rig), 0.999).known_bug("X5", 0.85);
+    });
 }
 
 /// True ones of symbols that are known, and false ones of symbols that are forgotten.

@@ -28,11 +28,17 @@ impl Setup {
 /// Plays four seconds, of over 64,000 messages each, and demands 99.9% of them.
 #[track_caller]
 pub fn expect_the_promise_for_all(rig: &mut Rig) {
+    let on_time = on_time_for_all(rig);
+    assert!(on_time >= 0.999, "only {on_time} are on time");
+}
+
+/// Plays the same, and returns that share.
+pub fn on_time_for_all(rig: &mut Rig) -> f64 {
     let lost = [(); 4].map(|()| {
         let before: u64 = rig.losses().iter().sum();
         rig.run(SECOND);
         rig.losses().iter().sum::<u64>() - before
     });
     println!("lost in each second: {lost:?}");
-    assert!(lost.iter().sum::<u64>() * 1_000 <= 4 * 64_000, "lost in each second: {lost:?}");
+    1.0 - lost.iter().sum::<u64>() as f64 / (4.0 * 64_000.0)
 }
