@@ -1,6 +1,6 @@
 # An independent check of the promises
 
-The lab's judge was written beside the protocol, and could share its blind spots. So [a second checker](../../tests/independent)
+The lab's judge was written beside the protocol, and could share its blind spots. So [a second checker](../decisions/one-rig.md)
 was written from the brief, the design and `docs/` alone, without reading the protocol, the judge or this journal. It
 links none of Hawser's crates, and knows only the program's files, frames and JSON lines.
 

@@ -1,10 +1,9 @@
 """Every case, with the rules that a busy machine can break in it. Any other rule is a safety rule."""
 
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from functools import partial
 from types import ModuleType
-from typing import Any
 
 from cases import (
     boots,
@@ -25,20 +24,25 @@ from cases import (
     traffic,
 )
 from rig.processes import Rig
-from rig.record import Record, now, of
-from rig.verdict import LEAST_DELIVERED, UNTESTED, Case, Judgement, Outcome
+from rig.record import now, of
+from rig.verdict import LEAST_DELIVERED, UNTESTED, Case, Outcome
 
-# Each of these demands that something happens within a time, or at a rate.
+# Each of these demands a rate, or a time of well under a second.
 TIMED = {
-    *("recovers", "recovers-fully", "resumes", "resumes-in-time", "path-comes-back", "whole-path", "connects"),
-    *("take-works", "release-works", "reload-works", "command-ends", "standby-takes-over", "no-silent-wait"),
+    *("recovers-fully", "resumes-in-time", "path-comes-back", "whole-path", "standby-takes-over"),
     *("commands-get-through", "all-resume", "alarm-in-time", "no-false-alarm", "stall-costs-no-more"),
-    *("survives-a-cut", "fits-its-link", "idle-peers-cost-nothing", "reported-in-time", "ends-agree", "agree"),
+    *("survives-a-cut", "fits-its-link", "idle-peers-cost-nothing", "reported-in-time", "connects"),
 }
+# These demand progress, with more time. They count on a busy machine too, unless it has starved the rig.
+PROGRESS = {
+    *("recovers", "resumes", "no-silent-wait", "ends-agree", "agree"),
+    *("take-works", "release-works", "reload-works", "command-ends"),
+}
+STARVED = 0.05
 # A controller that the machine starves is silent, so a standby rightly takes over.
-WITH_TAKEOVERS = TIMED | {"right-console", "reason"}
-# After a restart or a take, what is sent has no number until the stream has resumed.
-WITH_NEW_EPOCHS = TIMED | {"delivered-or-numbered"}
+TAKEOVERS = {"right-console", "reason"}
+# Where the margin is a few milliseconds, or the case starves its own nodes.
+ALSO_TIMED = {takeovers: {"right-console", "resumes"}, takes: {"take-works"}, loaded: PROGRESS, pauses: PROGRESS}
 # The fixed sequences whose one rule is timed, by the starts of their names.
 TIMED_SEQUENCES = (
     "h5",
@@ -51,29 +55,29 @@ TIMED_SEQUENCES = (
 )
 
 
-def judged(play: Callable[..., Record], judge: Callable[[Record], Judgement], timed: set[str], seed: int) -> Outcome:
-    record = play(seed=seed)
+def judged(module: ModuleType, name: str, seed: int) -> Outcome:
+    record = module.play(**{**module.CASES[name], "seed": seed})
+    judge = disks.judge if module is terms else swarm.falsify if name == "self-test-swarm" else module.judge
     findings, summary = judge(record)
     if len(of(record, "message")) < LEAST_DELIVERED:
         findings.append((UNTESTED, now(), "too few messages were delivered"))
     if of(record, "command") and not of(record, "command", ok=True):
         findings.append((UNTESTED, now(), "no command was confirmed"))
     lag = max(it["seconds"] for it in of(record, "lag"))
+    timed = TIMED | ALSO_TIMED.get(module, set())
+    if name in ("overload-restart", "overload-hand-over"):
+        # What is sent has no number until the stream has resumed.
+        timed.add("delivered-or-numbered")
+    if lag > STARVED:
+        timed |= PROGRESS | {"delivered-or-numbered"} | (TAKEOVERS if "takeover" in name or module is swarm else set())
     return Outcome(findings, f"{summary}; the proxies were up to {lag * 1e3:.0f} ms late", timed, record)
 
 
 def drawn(module: ModuleType, seconds: float, cores: float = 0.5, idle_cores: int = 1) -> Iterator[Case]:
     """The cases of a module that draws its faults from a seed."""
-    table: dict[str, dict[str, Any]] = module.CASES
-    for name, settings in table.items():
-        timed = TIMED
-        if "takeover" in name or module is swarm:
-            timed = WITH_TAKEOVERS
-        elif settings.get("fault") in (loaded.restart, loaded.hand_over):
-            timed = WITH_NEW_EPOCHS
-        judge = disks.judge if module is terms else swarm.falsify if name == "self-test-swarm" else module.judge
-        play = partial(judged, partial(module.play, **settings), judge, timed)
-        yield Case(name, settings["seed"], play, settings.get("seconds", seconds), cores, idle_cores)
+    for name, settings in module.CASES.items():
+        play, is_crowd = partial(judged, module, name), settings.get("script") is loaded.idle_peers
+        yield Case(name, settings["seed"], play, settings.get("seconds", seconds), cores, idle_cores, is_crowd)
 
 
 def sequences(group: str, module: ModuleType) -> Iterator[Case]:

@@ -32,10 +32,12 @@ def play(name: str, seed: int) -> Outcome:
             timing += f"; {promise} was not tested: {words}"
     if int(delivered) < LEAST_DELIVERED:
         findings.append((UNTESTED, 0, "too few messages were delivered"))
-    return Outcome(findings, f"{len(lines)} rules, at least {delivered} delivered for each crane; {timing}", timed, [])
+    return Outcome(findings, f"{len(lines)} rules, {delivered} delivered; {timing}", timed, [])
 
 
 def cases() -> Iterator[Case]:
     for name, seed, seconds, is_large, _ in program("list"):
         cores, idle_cores = (5, 10) if is_large == "true" else (2.5, 5)
-        yield Case(name, int(seed), partial(play, name), int(seconds), cores, idle_cores)
+        yield Case(
+            name, int(seed), partial(play, name), int(seconds) + 30 * name.startswith("every-fault"), cores, idle_cores
+        )

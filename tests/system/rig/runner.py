@@ -23,6 +23,8 @@ LONGEST = 400
 
 
 def play_here(case: Case, seed: int, is_timed: bool) -> NoReturn:
+    # In the caller's process group, the exit of its shell would wake the paused nodes.
+    os.setpgid(0, 0)
     sys.setswitchinterval(0.001)
     try:
         verdict, text = report(case, seed, case.play(seed), is_timed)
@@ -39,7 +41,6 @@ def play_apart(case: Case, options: argparse.Namespace, cores: list[int]) -> str
     """Returns the verdict. The case's directory is kept unless it held."""
     directory = tempfile.mkdtemp(prefix=f"hawser-{case.name}-")
     command = ["taskset", "--cpu-list", ",".join(map(str, cores)), *UNSHARE]
-    # In the caller's process group, the exit of its shell would wake the paused nodes.
     command += [
         "setsid",
         "sh",
@@ -122,6 +123,8 @@ def main(cases: list[Case]) -> int:
         if not any(it.name.startswith(name) for it in cases):
             parser.error(f"no case's name starts with {name}")
     cases = [it for it in cases if it.name.startswith(tuple(options.names or [""]))]
+    if not (options.names or options.timed or options.list):
+        cases = [it for it in cases if not it.needs_idle_cores]
     if options.list:
         print("\n".join(it.name for it in cases))
         return 0

@@ -40,6 +40,8 @@ class Case:
     cores: float = 0.5
     # How many idle cores its timed verdicts need.
     idle_cores: int = 1
+    # Whether it delivers nothing on a busy machine, and so is played only by name or with `--timed`.
+    needs_idle_cores: bool = False
 
 
 def report(case: Case, seed: int, outcome: Outcome, is_timed: bool) -> tuple[str, str]:

@@ -77,6 +77,7 @@ fn case(name: &'static str, seed: u64, seconds: u64, about: &'static str) -> Cas
         no_claim: Vec::new(),
         proxied: usize::MAX,
         standby: false,
+        phased: false,
         replays: false,
         large: false,
     }
@@ -601,6 +602,27 @@ fn collapse(name: &'static str, seed: u64, rate: u64, about: &'static str) -> Ca
     case.at(2000, Centre(0), Crowd(7000))
 }
 
+/// The first cranes are `busy`, and the others have a tenth of their traffic.
+fn every_fault(name: &'static str, cranes: usize, busy: usize, seconds: u64) -> Case {
+    let three = |[video, commands, status]: [&'static str; 3], cranes: Vec<usize>, rate| {
+        [
+            stream(video, ToCrane, cranes.clone(), Video(rate)),
+            Stream {
+                priority: "high",
+                ..stream(commands, ToCrane, cranes.clone(), Steady(rate, 96))
+            },
+            stream(status, ToCentre, cranes, Status(rate)),
+        ]
+    };
+    let streams = [
+        three(["video", "commands", "status"], (1..=busy).collect(), 200),
+        three(["light-video", "light-commands", "light-status"], (busy + 1..=cranes).collect(), 20),
+    ];
+    let about = "every kind of fault in turn, with rival consoles, floods and a reader that stops";
+    Case { phased: true, replays: true, relays: 1, ..case(name, 1, seconds, about) }
+        .with(cranes, streams.concat())
+}
+
 /// Its record is then falsified: see `falsify.rs`.
 fn self_test() -> Case {
     let streams = vec![
@@ -670,7 +692,11 @@ pub fn all(seed: Option<u64>) -> Vec<Case> {
         collapse("overload-deep", 608, 3000, "the same with twice the video"),
     ];
     let all = [
-        vec![self_test()],
+        vec![
+            self_test(),
+            every_fault("every-fault-briefly", 4, 2, 0),
+            every_fault("every-fault-long", 8, 8, 80),
+        ],
         cuts(),
         neighbours(),
         restarts(),

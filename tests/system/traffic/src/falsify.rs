@@ -1,4 +1,4 @@
-//! Shows that the checker can fail: the true record of `self-test` is falsified, and each lie must be caught.
+//! Shows that the checker can fail: a true record is falsified, and each lie must be caught.
 
 use crate::judge::{Finding, Judge, Verdict};
 use crate::plan::{Case, Node};
@@ -128,12 +128,99 @@ const LIES: [Lie; 23] = [
     ("a relay crashes", 30, |record| record.lives[0].signalled = None),
 ];
 
+/// In a phased case: the video with no frames, and one with frames.
+const BARE: usize = 0;
+const FRAMED: usize = 1;
+
+fn not_reading(record: &mut Record) -> &mut Sink {
+    record.sinks.iter_mut().find(|sink| sink.unread.1 > 0).expect("a client stopped reading")
+}
+
+fn drop_frames(record: &mut Record, kind: u8) {
+    record.sinks[FRAMED].frames.retain(|frame| frame.kind != kind);
+}
+
+fn drop_lines(record: &mut Record, event: &str) {
+    record.lives.iter_mut().for_each(|life| life.lines.retain(|line| line.text("event") != event));
+}
+
+fn raise(record: &mut Record, alarm: &str, percent_held_up: u64) {
+    drop_lines(record, "alarm");
+    let line = Line(format!(r#"{{"event":"alarm","alarm":"{alarm}"}}"#));
+    record.lives.iter_mut().for_each(|life| life.lines.push(line.clone()));
+    (record.wire.timing.count, record.wire.timing.over_2ms) = (100, percent_held_up);
+}
+
+const PHASED_LIES: [Lie; 27] = [
+    ("a changed byte", 1, |record| record.sinks[BARE].frames[9].hash ^= 1),
+    ("a repeated message", 1, |record| record.sinks[BARE].frames.copy_within(8..9, 9)),
+    ("two messages swapped", 1, |record| record.sinks[BARE].frames.swap(8, 9)),
+    ("a bare message vanishes", 20, |record| _ = record.sinks[BARE].frames.remove(9)),
+    ("losses are not logged", 20, |record| drop_lines(record, "lost")),
+    ("losses are not reported", 12, |record| drop_frames(record, LOST)),
+    ("the very last send gets no number", 12, |record| {
+        record.sources.iter_mut().for_each(|it| it.sends.extend(it.sends.last().copied()))
+    }),
+    ("a gap, though the client was reading", 12, |record| not_reading(record).unread = (0, 0)),
+    ("a gap after the client has read again", 12, |record| {
+        let frames = &mut not_reading(record).frames;
+        let mut messages = (0..frames.len()).filter(|it| frames[*it].kind == MESSAGE);
+        frames.remove(messages.nth_back(1).unwrap());
+    }),
+    ("bare messages are silently late", 2, |record| {
+        drop_lines(record, "late");
+        record.sinks[BARE].frames.iter_mut().for_each(|frame| frame.at += 60 * MS);
+    }),
+    ("messages come after their valid_until", 13, |record| {
+        drop_frames(record, LATE);
+        let messages = record.sinks[FRAMED].frames.iter_mut().filter(|it| it.kind == MESSAGE);
+        messages.for_each(|frame| frame.value = frame.at - MS);
+    }),
+    ("epochs are not announced", 5, |record| drop_frames(record, NEW_EPOCH)),
+    ("epochs' ends are not told", 24, |record| drop_frames(record, EPOCH_ENDED)),
+    ("senders know nothing of their epochs", 24, |record| drop_lines(record, "new_epoch")),
+    ("pauses end epochs", 24, |record| {
+        record.phases.iter_mut().for_each(|it| it.kind = Kind::Stall)
+    }),
+    ("a blackout is not reported", 15, |record| drop_frames(record, LINK_DOWN)),
+    ("a blackout's end is not reported", 15, |record| drop_frames(record, LINK_UP)),
+    ("refusals are not logged", 19, |record| drop_lines(record, "refused")),
+    ("a lower generation takes over", 29, |record| {
+        record.lives.iter_mut().for_each(|life| life.generation = u32::MAX - life.generation)
+    }),
+    ("a stream is stuck", 26, |record| {
+        let from = record.phases[record.phases.len() - 2].from;
+        record.sinks[FRAMED].frames.retain(|frame| frame.at < from);
+    }),
+    ("a datagram over the MTU", 21, |record| record.wire.oversize += 1),
+    ("a readable datagram", 57, |record| record.wire.readable += 1),
+    ("an overload on a machine that kept time", 22, |record| raise(record, "overloaded", 9)),
+    ("a peer's overload on such a machine", 22, |record| raise(record, "peer_overloaded", 0)),
+    ("another alarm on a starved machine", 22, |record| raise(record, "other", 100)),
+    ("a hop carries 110% of its rate", 21, |record| {
+        let lane =
+            Lane { path: 0, fullest: 45_000_000 / 8 * 11 / 10, ..record.wire.lanes[0].clone() };
+        record.wire.lanes.push(lane);
+    }),
+    ("one message in 400 misses its deadline", 3, |record| {
+        let frames = record.sinks.iter_mut().flat_map(|sink| &mut sink.frames);
+        frames.step_by(400).for_each(|frame| frame.at += 60 * MS);
+    }),
+];
+
 /// One finding for each lie, which is broken if the lie was not caught.
 pub fn findings(case: &Case, record: &Record) -> Vec<Finding> {
+    let lies: &[Lie] = match case.name {
+        "self-test" => &LIES,
+        "every-fault-briefly" => &PHASED_LIES,
+        _ => return Vec::new(),
+    };
+    let has_holes = !Judge::new(case, record).is_whole(&record.sinks[BARE]);
     // The machine's own stalls must not excuse a lie.
     let mut calm =
         Record { clients: Timing::default(), canaries: Timing::default(), ..record.clone() };
     calm.wire.timing = Timing::default();
+    calm.sinks.iter_mut().for_each(|sink| sink.overflows = 0);
     let count = |record: &Record, promise, verdict| -> u64 {
         let findings = Judge::new(case, record).findings;
         findings
@@ -146,7 +233,12 @@ pub fn findings(case: &Case, record: &Record) -> Vec<Finding> {
     let mut say = |caught: bool, promise, about: &str| {
         let verdict = if caught { Verdict::Held } else { Verdict::Broken };
         // On a busy machine the true record may have missed these rates and times already.
-        let is_timed = matches!(promise, 3 | 14 | 15 | 23 | 25);
+        let is_timed = match promise {
+            3 => true,
+            14 | 15 | 23 | 25 => !case.phased,
+            2 | 20 => has_holes,
+            _ => false,
+        };
         all.push(Finding {
             promise,
             verdict,
@@ -155,7 +247,7 @@ pub fn findings(case: &Case, record: &Record) -> Vec<Finding> {
             text: format!("the judge must catch this: {about}"),
         });
     };
-    for (about, promise, lie) in LIES {
+    for &(about, promise, lie) in lies {
         let mut false_record = calm.clone();
         lie(&mut false_record);
         say(
@@ -163,6 +255,9 @@ pub fn findings(case: &Case, record: &Record) -> Vec<Finding> {
             promise,
             about,
         );
+    }
+    if case.phased {
+        return all;
     }
     let mut stalled = calm.clone();
     lose(&mut stalled, 1000, 1013);

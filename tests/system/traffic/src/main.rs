@@ -7,6 +7,7 @@ mod falsify;
 mod judge;
 mod limits;
 mod network;
+mod phases;
 mod plan;
 mod record;
 mod run;
@@ -25,7 +26,7 @@ fn play(case: &Case, hawser: &Path, dir: &Path) {
     let record = run::play(case, hawser, dir, &sys::allowed_cores());
     let judge = Judge::new(case, &record);
     println!("{}\t{}", judge.delivered(), judge.timing().1);
-    let lies = if case.name == "self-test" { falsify::findings(case, &record) } else { Vec::new() };
+    let lies = falsify::findings(case, &record);
     for Finding { promise, verdict, is_timed, text, .. } in judge.findings.iter().chain(&lies) {
         println!("P{promise}\t{verdict:?}\t{is_timed}\t{text}");
     }

@@ -5,13 +5,12 @@ use std::net::{SocketAddrV4, UdpSocket};
 use std::sync::atomic::Ordering::Relaxed;
 
 use crate::clients::MARK;
-use crate::limits::STALL;
+use crate::limits::{MTU, STALL};
 use crate::plan::{Burst, Case, Cut, Path, Way};
 use crate::record::{Lane, Wire};
 use crate::run::Shared;
 use crate::sys::{self, MS, Reader, Rng, now};
 
-const MTU: usize = 1400;
 const HEADERS: usize = 28;
 const QUEUE: u64 = 10 * MS;
 const TICK: u64 = MS / 5;
@@ -23,6 +22,8 @@ const RUN: usize = 32;
 pub struct Hop {
     /// None for the centre's hop.
     pub crane: Option<usize>,
+    /// In a phased case, the group whose cuts strike it.
+    pub group: Option<usize>,
     pub path: usize,
     pub fronts: Vec<(UdpSocket, SocketAddrV4)>,
 }
@@ -32,6 +33,8 @@ struct Link {
     path: Path,
     near: bool,
     cuts: Vec<Cut>,
+    /// In a phased case: its group, and its bit among that group's cuts. Such a link has no rate.
+    switch: Option<(usize, u16)>,
     rng: Rng,
     jitter_rng: Rng,
     busy_until: u64,
@@ -68,6 +71,9 @@ impl Link {
             path: case.paths[hop.path].clone(),
             near,
             cuts: case.cuts.iter().filter(strikes).cloned().collect(),
+            switch: hop.group.map(|it| {
+                (it, crate::phases::cut(hop.path, usize::from(!near), way == Way::ToCrane))
+            }),
             rng: rng(1),
             jitter_rng: rng(2),
             busy_until: 0,
@@ -78,6 +84,10 @@ impl Link {
             second: (0, 0),
             seen,
         }
+    }
+
+    fn is_switched_off(&self, shared: &Shared) -> bool {
+        self.switch.is_some_and(|(group, bit)| shared.groups[group].cuts.load(Relaxed) & bit != 0)
     }
 
     fn cut_at(&self, ms: u64) -> Option<&Cut> {
@@ -112,7 +122,7 @@ impl Link {
     }
 
     /// When a datagram that enters at `at` comes out, if it does. Nothing is lost before the traffic starts.
-    fn carry(&mut self, at: u64, len: usize, start: u64) -> Option<u64> {
+    fn carry(&mut self, at: u64, len: usize, shared: &Shared) -> Option<u64> {
         let size = (len + HEADERS) as u64;
         if self.second.0 < at / (1000 * MS) {
             self.second = (at / (1000 * MS), 0);
@@ -120,7 +130,10 @@ impl Link {
         self.second.1 += size;
         self.seen.fullest = self.seen.fullest.max(self.second.1);
         self.seen.bytes += size;
-        let since = at.checked_sub(start);
+        if self.is_switched_off(shared) {
+            return None;
+        }
+        let since = at.checked_sub(shared.start.load(Relaxed));
         match since.and_then(|since| self.cut_at(since / MS)).map(|cut| cut.data_share) {
             Some(None) => return None,
             Some(Some(share)) if len > 300 && self.jitter_rng.unit() < share => return None,
@@ -133,7 +146,8 @@ impl Link {
                 self.seen.queue_drops += 1;
                 return None;
             }
-            self.busy_until = self.busy_until.max(at) + size * 8000 / self.path.mbit;
+            self.busy_until = self.busy_until.max(at)
+                + if self.switch.is_some() { 0 } else { size * 8000 / self.path.mbit };
             if since.is_some_and(|since| self.loses(since)) {
                 self.seen.lost += 1;
                 self.burst = Some((self.burst.map_or(at, |burst| burst.0), at));
@@ -210,7 +224,7 @@ pub fn run(case: &Case, hops: Vec<Hop>, shared: &Shared, mut rng: Rng) -> Wire {
                 wire.readable += u64::from(
                     wire.datagrams % 256 == 0 && bytes.windows(MARK.len()).any(|part| part == MARK),
                 );
-                let Some(due) = links[link].carry(at, bytes.len(), start) else { continue };
+                let Some(due) = links[link].carry(at, bytes.len(), shared) else { continue };
                 let mut launch = |due: u64, bytes, replay_on| {
                     wheel[(due.div_ceil(SLOT).max(slot) % SLOTS) as usize].push(Flying {
                         due,
@@ -237,6 +251,7 @@ pub fn run(case: &Case, hops: Vec<Hop>, shared: &Shared, mut rng: Rng) -> Wire {
         due.retain(|flying| {
             flying.replay_on.is_none_or(|link| {
                 links[link].cut_at(flying.due.saturating_sub(start) / MS).is_none()
+                    && !links[link].is_switched_off(shared)
             })
         });
         // What leaves one socket together goes in runs, so a proxy that is behind becomes cheaper and catches up.
@@ -268,6 +283,7 @@ pub fn run(case: &Case, hops: Vec<Hop>, shared: &Shared, mut rng: Rng) -> Wire {
         sys::sleep_until(began + TICK);
     }
     wire.overflows = ports.iter().map(|port| sys::overflows(&port.socket)).sum();
-    wire.lanes = links.into_iter().filter(|link| !link.near).map(|link| link.seen).collect();
+    wire.lanes =
+        links.into_iter().filter(|link| !link.near || case.phased).map(|link| link.seen).collect();
     wire
 }

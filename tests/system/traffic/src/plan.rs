@@ -8,7 +8,7 @@ pub enum Way {
 
 #[derive(Clone, Copy, PartialEq, Debug)]
 pub enum Node {
-    /// Host 0 is the cranes' console, and host 1 their standby.
+    /// Host 0 is the cranes' console, and host 1 their standby. With groups, each has such a pair.
     Centre(usize),
     Crane(usize),
     /// A path, and a relay of its pool.
@@ -46,6 +46,10 @@ pub enum Shape {
     Mixed(u64, u64),
     /// So many a second: a tenth are 96 bytes, and the rest are the frames of four cameras at 60 Hz.
     Console(u64),
+    /// So many frames a second, each of 4 to 12 full messages and one of any size.
+    Video(u64),
+    /// So many times a second, 1 to 3 messages of any size.
+    Status(u64),
     Silent,
 }
 
@@ -149,14 +153,41 @@ pub struct Case {
     /// The cranes above this number only add load. They reach the relays with no proxy, and have no `min_delay`.
     pub proxied: usize,
     pub standby: bool,
+    /// Its faults are those of `phases/`, and it lasts for at least `ms`.
+    pub phased: bool,
     /// One datagram in 500 is replayed up to 3 s later, and half of those with a bit flipped.
     pub replays: bool,
     /// It needs all the cores. The centre has one to itself, and reaches the relays with no proxy.
     pub large: bool,
 }
 
+pub const GROUPS: usize = 2;
+
+pub fn group_of(crane: usize) -> usize {
+    (crane - 1) % GROUPS
+}
+
 impl Case {
     pub fn hosts(&self) -> usize {
         1 + usize::from(self.standby)
+    }
+
+    /// A crane's consoles, and then its own process.
+    pub fn ends(&self, crane: usize) -> Vec<Node> {
+        if self.phased {
+            let group = group_of(crane);
+            return vec![Node::Centre(group), Node::Centre(group + GROUPS), Node::Crane(group + 1)];
+        }
+        (0..self.hosts()).map(Node::Centre).chain([Node::Crane(crane)]).collect()
+    }
+
+    /// Whether a stream's gateway sends no frames.
+    pub fn is_bare(&self, stream: usize, crane: usize) -> bool {
+        self.from_init || self.phased && (stream, crane) == (0, 1)
+    }
+
+    /// Whether a stream's application is the one that stops reading.
+    pub fn stops_reading(&self, stream: usize, crane: usize) -> bool {
+        self.phased && crane == self.cranes && self.streams[stream].name.ends_with("video")
     }
 }

@@ -7,18 +7,33 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread::{self, Scope};
 
 use crate::clients::{self, Sender};
-use crate::limits::{EXIT_RELAY, STALL};
+use crate::limits::{STALL, STUCK};
 use crate::network::{self, Hop};
-use crate::plan::{Act, Case, Node, Way};
+use crate::phases;
+use crate::plan::{Act, Case, GROUPS, Node, Way, group_of};
 use crate::record::{Frame, Record, Send, Sink, Source, Timing};
 use crate::site::Site;
 use crate::sys::{self, MS, Rng, now};
 
+/// How many messages a source has sent, and up to which of them the frames have accounted for.
+#[derive(Default)]
+pub struct Progress {
+    pub sent: AtomicU64,
+    pub accounted: AtomicU64,
+}
+
+#[derive(Default)]
 pub struct Shared {
     /// When the traffic starts. Until that is known, the end of time.
     pub start: AtomicU64,
     pub over: AtomicBool,
+    pub script_over: AtomicBool,
     pub wall_offset: u64,
+    pub groups: [phases::Controls; GROUPS],
+    /// By source.
+    pub progress: Vec<Progress>,
+    /// By sink.
+    pub last_message_at: Vec<AtomicU64>,
 }
 
 /// Stops the threads also if the script panics.
@@ -40,17 +55,18 @@ fn warm<T: Clone>(filler: T, len: usize) -> Vec<T> {
 fn hops(site: &Site, threads: usize) -> Vec<Vec<Hop>> {
     let case = site.case;
     let mut groups: Vec<Vec<Hop>> = (0..threads).map(|_| Vec::new()).collect();
-    for crane in (usize::from(case.large)..=case.cranes.min(case.proxied))
-        .map(|crane| Some(crane).filter(|crane| *crane > 0))
-    {
+    let far = (1..=case.cranes.min(case.proxied)).map(|crane| (crane, Some(crane)));
+    let near = 1..=if case.phased { case.cranes } else { usize::from(!case.large) };
+    for (number, crane) in near.map(|number| (number, None)).chain(far) {
         for path in 0..case.paths.len() {
-            let fronts = (0..case.relays)
-                .map(|relay| (sys::bind(site.front(crane, path, relay)), site.relay(path, relay)));
-            groups[(crane.unwrap_or(0) + path) % threads].push(Hop {
-                crane,
-                path,
-                fronts: fronts.collect(),
-            });
+            let front = |relay| match crane {
+                Some(_) => site.front(crane, path, relay),
+                None => site.near_front(number, path, relay),
+            };
+            let fronts =
+                (0..case.relays).map(|it| (sys::bind(front(it)), site.relay(path, it))).collect();
+            let group = case.phased.then_some(group_of(number));
+            groups[(crane.unwrap_or(0) + path) % threads].push(Hop { crane, group, path, fronts });
         }
     }
     groups
@@ -226,11 +242,20 @@ fn shut_down(site: &mut Site) {
                 site.end(life, if turn == 2 { sys::SIGINT } else { sys::SIGTERM });
             }
         }
-        let give_up = now() + EXIT_RELAY;
+        let give_up = now() + STUCK;
         while lives.iter().filter(|life| !site.has_exited(**life)).count() > 0 && now() < give_up {
             sys::sleep_until(now() + MS);
         }
-        sys::sleep_until(now() + if turn == 0 { 200 * MS } else { 0 });
+        sys::sleep_until(
+            now()
+                + if site.case.phased {
+                    1000 * MS
+                } else if turn == 0 {
+                    200 * MS
+                } else {
+                    0
+                },
+        );
     }
 }
 
@@ -256,29 +281,26 @@ pub fn play(case: &Case, hawser: &Path, dir: &Path, cores: &[usize]) -> Record {
     for (stream, about) in case.streams.iter().enumerate() {
         for &crane in &about.cranes {
             let schedule = clients::schedule(case, stream, crane);
-            for node in (0..case.hosts()).map(Node::Centre).chain([Node::Crane(crane)]) {
+            for node in case.ends(crane) {
                 let gateway = site.gateway(node, stream, crane);
-                if (node == Node::Crane(crane)) == (about.way == Way::ToCentre) {
-                    let sends = warm(Send { before: 1, after: 1, hash: 1 }, schedule.len());
-                    senders.push(Sender {
-                        id: record.sources.len(),
-                        gateway,
-                        schedule: schedule.clone(),
-                        sends,
-                    });
-                    record.sources.push(Source { stream, crane, node, sends: Vec::new() });
+                if matches!(node, Node::Crane(_)) == (about.way == Way::ToCentre) {
+                    let (id, mut source) =
+                        (senders.len(), Source { stream, crane, node, sends: Vec::new() });
+                    record.sources.push(source.clone());
+                    source.sends = warm(Send { before: 1, after: 1, hash: 1 }, schedule.len());
+                    senders.push(Sender { id, source, gateway, schedule: schedule.clone() });
                 } else {
-                    receivers.push((
-                        sys::bind(gateway),
-                        warm(Frame { at: 1, ..Frame::default() }, schedule.len() + 100),
-                    ));
-                    record.sinks.push(Sink {
+                    let mut sink = Sink {
                         stream,
                         crane,
                         node,
                         frames: Vec::new(),
+                        unread: (0, 0),
                         overflows: 0,
-                    });
+                    };
+                    record.sinks.push(sink.clone());
+                    sink.frames = warm(Frame { at: 1, ..Frame::default() }, schedule.len() + 100);
+                    receivers.push((sys::bind(gateway), sink));
                 }
             }
         }
@@ -286,10 +308,14 @@ pub fn play(case: &Case, hawser: &Path, dir: &Path, cores: &[usize]) -> Record {
 
     let shared = &Shared {
         start: AtomicU64::new(u64::MAX),
-        over: AtomicBool::new(false),
         wall_offset: sys::wall_offset(),
+        progress: senders.iter().map(|_| Progress::default()).collect(),
+        last_message_at: receivers.iter().map(|_| 0.into()).collect(),
+        ..Shared::default()
     };
-    senders.sort_by_key(|sender| sender.id % own.len());
+    let thread_of =
+        |it: &Sender| if case.phased { group_of(it.source.crane) } else { it.id % own.len() };
+    senders.sort_by_key(thread_of);
     thread::scope(|scope| {
         let stopper = Stopper(&shared.over);
         let proxy = |(i, hops): (usize, _)| {
@@ -306,27 +332,37 @@ pub fn play(case: &Case, hawser: &Path, dir: &Path, cores: &[usize]) -> Record {
             scope.spawn(move || canary(core, real_time, shared))
         };
         let canaries: Vec<_> = theirs.iter().filter(|_| sys::owns_the_cores()).map(watch).collect();
-        scope.spawn(|| clients::receive(&mut receivers, !case.from_init, shared));
+        scope.spawn(|| clients::receive(&mut receivers, case, shared));
         site.nodes().into_iter().for_each(|node| site.start(node));
         await_epochs(&mut site);
 
         let start = now() + 300 * MS;
         record.start = start;
         shared.start.store(start, Relaxed);
-        let size = senders.len().div_ceil(own.len());
-        let clients: Vec<_> = (senders.chunks_mut(size).zip(own))
+        let clients: Vec<_> = senders
+            .chunk_by_mut(|a, b| thread_of(a) == thread_of(b))
+            .zip(own.iter().cycle())
             .map(|(senders, &core)| {
                 scope.spawn(move || {
                     sys::reserve(&[core]);
                     sys::real_time(11);
-                    clients::send(senders, start)
+                    clients::send(senders, case, shared)
                 })
             })
             .collect();
         sys::real_time(12);
         let longest_deadline = case.streams.iter().map(|stream| stream.deadline_ms).max().unwrap();
-        script(&mut site, &mut record, start + (case.ms + longest_deadline + 600) * MS, scope);
+        if case.phased {
+            phases::play(&mut site, &mut record, shared);
+        } else {
+            script(&mut site, &mut record, start + (case.ms + longest_deadline + 600) * MS, scope);
+        }
+        shared.script_over.store(true, Relaxed);
         clients.into_iter().for_each(|client| record.clients.add(client.join().unwrap()));
+        // On a busy machine the clients end late, and the last reports take longer.
+        if !sys::owns_the_cores() {
+            sys::sleep_until(now() + 1000 * MS + record.clients.worst.min(5000 * MS));
+        }
         record.shutdown = now();
         shut_down(&mut site);
         drop(stopper);
@@ -347,10 +383,8 @@ pub fn play(case: &Case, hawser: &Path, dir: &Path, cores: &[usize]) -> Record {
 
     record.clock_stepped =
         sys::wall_offset().abs_diff(shared.wall_offset) > crate::limits::CLOCK_SLACK;
-    senders.into_iter().for_each(|sender| record.sources[sender.id].sends = sender.sends);
-    for (sink, (socket, frames)) in record.sinks.iter_mut().zip(receivers) {
-        (sink.frames, sink.overflows) = (frames, sys::overflows(&socket));
-    }
+    senders.into_iter().for_each(|sender| record.sources[sender.id] = sender.source);
+    record.sinks = receivers.into_iter().map(|(_, sink)| sink).collect();
     record.lives = site.lives.clone();
     record.lives.iter_mut().enumerate().for_each(|(i, life)| life.lines = site.lines(i));
     record

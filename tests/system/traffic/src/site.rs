@@ -1,12 +1,14 @@
 //! The program's files and processes. The files are what `hawser fleet` or `hawser init` writes, with other addresses.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
-use crate::plan::{Case, Node, Way};
+use crate::limits::MTU;
+use crate::plan::{Case, GROUPS, Node, Way};
 use crate::record::{Life, Line};
 use crate::sys::{self, now};
 
@@ -45,8 +47,13 @@ impl Site<'_> {
         match crane {
             Some(crane) => self.address(1, crane, 7001 + path * 10 + relay),
             None if self.case.large => self.relay(path, relay),
-            None => self.address(4, 1, 7001 + path * 10 + relay),
+            None => self.near_front(1, path, relay),
         }
+    }
+
+    /// In a phased case each crane's console has fronts of its own.
+    pub fn near_front(&self, crane: usize, path: usize, relay: usize) -> SocketAddrV4 {
+        self.address(4, crane, 7001 + path * 10 + relay)
     }
 
     pub fn gateway(&self, node: Node, stream: usize, crane: usize) -> SocketAddrV4 {
@@ -56,20 +63,20 @@ impl Site<'_> {
         }
     }
 
+    /// Those that run at the start.
     pub fn nodes(&self) -> Vec<Node> {
+        let (cranes, hosts) =
+            if self.case.phased { (GROUPS, GROUPS) } else { (self.case.cranes, self.case.hosts()) };
         let relays = (0..self.case.paths.len())
             .flat_map(|path| (0..self.case.relays).map(move |relay| Node::Relay(path, relay)));
-        relays
-            .chain((1..=self.case.cranes).map(Node::Crane))
-            .chain((0..self.case.hosts()).map(Node::Centre))
-            .collect()
+        relays.chain((1..=cranes).map(Node::Crane)).chain((0..hosts).map(Node::Centre)).collect()
     }
 
     pub fn state(&self, node: Node) -> PathBuf {
         self.dir.join(format!("{}.state", name(node)))
     }
 
-    fn tool(&self, arguments: &[&str]) {
+    fn tool(&self, arguments: &[&str]) -> String {
         let output = Command::new(&self.hawser)
             .args(arguments)
             .current_dir(&self.dir)
@@ -80,6 +87,7 @@ impl Site<'_> {
             "hawser {arguments:?}: {}",
             String::from_utf8_lossy(&output.stderr)
         );
+        String::from_utf8_lossy(&output.stdout).trim().into()
     }
 
     fn edit(&self, from: &str, node: Node, change: impl Fn(String) -> String) {
@@ -89,13 +97,88 @@ impl Site<'_> {
     }
 
     pub fn write_files(&self) {
-        if self.case.from_init { self.write_init() } else { self.write_fleet() }
+        match () {
+            _ if self.case.phased => self.write_groups(),
+            _ if self.case.from_init => self.write_init(),
+            _ => self.write_fleet(),
+        }
+    }
+
+    /// No command writes files in which cranes share a process, or consoles a key.
+    fn write_groups(&self) {
+        let ask = |arguments: String| self.tool(&arguments.split(' ').collect::<Vec<_>>());
+        let mut files = BTreeMap::new();
+        for (path, about) in self.case.paths.iter().enumerate() {
+            ask(format!("keygen --pool {}.secret", about.name));
+            let text = format!(
+                "listen = '{}'\nthreads = 1\nsecrets = [{{ file = '{}.secret' }}]\n",
+                self.relay(path, 0),
+                about.name
+            );
+            files.insert(name(Node::Relay(path, 0)), text);
+        }
+        let keys = ["initiator", "responder"].map(|role| (role, ask(format!("keygen {role}.key"))));
+        for (crane, node) in
+            (1..=self.case.cranes).flat_map(|it| std::iter::repeat(it).zip(self.case.ends(it)))
+        {
+            let is_crane = matches!(node, Node::Crane(_));
+            let (role, other) = (keys[usize::from(is_crane)].0, &keys[usize::from(!is_crane)].1);
+            let text =
+                files.entry(name(node)).or_insert(format!("key = {{ file = '{role}.key' }}\n"));
+            let (peer, id) = (name(Node::Crane(crane)), crane - 1);
+            *text += &format!("[[peer]]\nname = '{peer}'\nid = {id}\nrole = '{role}'\n");
+            *text += &format!("public_key = '{other}'\n");
+            *text += if is_crane { "" } else { "generation = 0\n" };
+            for (i, stream) in
+                self.case.streams.iter().enumerate().filter(|(_, it)| it.cranes.contains(&crane))
+            {
+                *text += &match is_crane == (stream.way == Way::ToCentre) {
+                    true => format!("[[peer.send]]\npriority = '{}'\n", stream.priority),
+                    false => {
+                        format!("[[peer.receive]]\nframed = {}\n", !self.case.is_bare(i, crane))
+                    }
+                };
+                *text += &format!(
+                    "name = '{}'\ngateway = '{}'\n",
+                    stream.name,
+                    self.gateway(node, i, crane)
+                );
+            }
+            for (path, about) in self.case.paths.iter().enumerate() {
+                let (name, rate, delay) = (about.name, about.mbit, about.near_ms + about.far_ms);
+                let token =
+                    ask(format!("token {name}.secret --id {id} --role {role} --rate {rate}Mbit/s"));
+                let front = if is_crane {
+                    self.front(Some(crane), path, 0)
+                } else {
+                    self.near_front(crane, path, 0)
+                };
+                *text += &format!(
+                    "[[peer.path]]\nname = '{name}'\nrate = '{rate}Mbit/s'\nmin_delay = '{delay}ms'\n\
+                     mtu = {MTU}\ntoken = '{token}'\nrelays = [{{ name = '{name}', address = '{front}' }}]\n"
+                );
+            }
+        }
+        for (name, text) in files {
+            fs::write(self.dir.join(format!("{name}.first")), &text).unwrap();
+            fs::write(self.dir.join(name + ".toml"), text).unwrap();
+        }
+    }
+
+    /// Starts a node of a phased case again.
+    pub fn start_as(&mut self, node: Node, generation: u32) {
+        self.edit(&(name(node) + ".first"), node, |text| {
+            text.replace("generation = 0", &format!("generation = {generation}"))
+        });
+        self.start(node);
+        self.lives.last_mut().unwrap().generation = generation;
     }
 
     fn write_init(&self) {
         self.tool(&["init", "."]);
         let readdress = |text: String, node, crane: Option<usize>| {
             let gateway = if crane.is_some() { "127.0.0.1:7301" } else { "127.0.0.1:7300" };
+            let text = text.replace("[[peer.path]]", &format!("[[peer.path]]\nmtu = {MTU}"));
             let text = text.replace(gateway, &self.gateway(node, 0, 1).to_string());
             let relay = |text: String, path| {
                 text.replace(
@@ -125,7 +208,7 @@ impl Site<'_> {
             let (name, mbit, delay) = (about.name, about.mbit, about.near_ms + about.far_ms);
             writeln!(
                 text,
-                "[[pool]]\nname = \"{name}\"\nrate = \"{mbit}Mbit/s\"\nmin_delay = \"{delay}ms\"\nthreads = 1\nrelays = ["
+                "[[pool]]\nname = \"{name}\"\nrate = \"{mbit}Mbit/s\"\nmin_delay = \"{delay}ms\"\nmtu = {MTU}\nthreads = 1\nrelays = ["
             )
             .unwrap();
             for relay in 0..case.relays {
@@ -232,6 +315,7 @@ impl Site<'_> {
         let life = self.lives.len();
         self.lives.push(Life {
             node,
+            generation: 0,
             started: now(),
             signalled: None,
             exited: None,

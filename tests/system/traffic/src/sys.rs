@@ -150,12 +150,23 @@ pub fn bind(address: SocketAddrV4) -> UdpSocket {
     let socket =
         UdpSocket::bind(address).unwrap_or_else(|error| panic!("cannot bind {address}: {error}"));
     socket.set_nonblocking(true).unwrap();
-    // SO_SNDBUF, SO_RCVBUF, SO_RCVBUFFORCE and SO_TIMESTAMPNS.
-    for (name, value) in [(7, 4 << 20), (8, 4 << 20), (33, 16 << 20), (35, 1)] {
-        // SAFETY: `value` has 4 bytes.
-        unsafe { setsockopt(socket.as_raw_fd(), 1, name, &value, 4) };
-    }
+    // SO_SNDBUF and SO_TIMESTAMPNS.
+    set_option(&socket, 7, 4 << 20);
+    set_option(&socket, 35, 1);
+    set_buffer(&socket, BUFFER);
     socket
+}
+
+pub const BUFFER: i32 = 16 << 20;
+
+pub fn set_buffer(socket: &UdpSocket, bytes: i32) {
+    const SO_RCVBUFFORCE: i32 = 33;
+    set_option(socket, SO_RCVBUFFORCE, bytes);
+}
+
+fn set_option(socket: &UdpSocket, name: i32, value: i32) {
+    // SAFETY: `value` has 4 bytes.
+    unsafe { setsockopt(socket.as_raw_fd(), 1, name, &value, 4) };
 }
 
 /// How many datagrams the kernel has dropped at this socket.

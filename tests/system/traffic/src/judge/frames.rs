@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use super::phases::Seen;
 use super::{Epoch, Fate, Judge, outages};
 use crate::limits::{CLOCK_SLACK, RESUME};
 use crate::plan::Node;
@@ -9,40 +10,81 @@ use crate::record::*;
 use crate::sys::{MS, SIGKILL};
 
 impl<'a> Judge<'a> {
-    /// The frames that a gateway without frames would have sent, from its log. Such a case has one epoch.
-    fn frames_from_log(&self, sink: &Sink) -> Vec<Frame> {
-        let lines: Vec<_> = self
-            .lives(sink.node)
-            .flat_map(|life| self.lines(life, sink.stream, sink.crane))
-            .collect();
-        let of = |event: &'static str, kind, number: &'static str| {
-            lines.iter().filter(move |line| line.text("event") == event).map(move |line| Frame {
-                at: line.number("time_ns"),
-                kind,
-                epoch: line.epoch(),
-                number: line.number(number),
-                value: line.number("count") + u64::from(line.text("clean") == "true"),
-                ..Frame::default()
-            })
+    /// Whether a client kept all that it was sent. If not, nothing can be made of what is missing.
+    pub fn is_whole(&self, sink: &Sink) -> bool {
+        let has_holes = |life| {
+            self.lines(life, sink.stream, sink.crane).any(|line| line.text("event") == "lost_among")
+                || life.lines.iter().any(|line| line.text("event") == "lines_dropped")
         };
-        let mut frames: Vec<_> = of("new_epoch", NEW_EPOCH, "").collect();
-        let (epoch, mut losses) = (frames[0].epoch, of("lost", LOST, "first").peekable());
-        for message in &sink.frames {
-            frames.extend(std::iter::from_fn(|| {
-                losses.next_if(|lost| lost.number < message.index.into())
-            }));
-            frames.push(Frame {
+        sink.overflows == 0
+            && !(self.case.is_bare(sink.stream, sink.crane) && self.lives(sink.node).any(has_holes))
+    }
+
+    /// The frames that a gateway without frames would have sent. Each message gets the next number
+    /// that no line reports lost, so with wrong lines a number is not its message's place.
+    fn frames_from_log(&self, sink: &Sink) -> Vec<Frame> {
+        let mut messages = sink.frames.iter().map(|it| Frame { value: it.at, ..*it });
+        let (mut frames, mut open, mut next) = (Vec::new(), 0, 0);
+        for line in self.lives(sink.node).flat_map(|life| self.lines(life, sink.stream, sink.crane))
+        {
+            let [first, count, end] = ["first", "count", "next"].map(|key| line.number(key));
+            let (kind, number, value, numbers_before, then) = match line.text("event") {
+                "new_epoch" => (NEW_EPOCH, 0, 0, 0, 0),
+                "lost" => (LOST, first, count, first, first + count),
+                "epoch_ended" => {
+                    (EPOCH_ENDED, end, (line.text("clean") == "true").into(), end, end)
+                }
+                "late" => (LATE, first, count, 0, next),
+                "link_down" => (LINK_DOWN, 0, 0, 0, next),
+                "link_up" => (LINK_UP, 0, 0, 0, next),
+                _ => continue,
+            };
+            let (at, epoch) = (line.number("time_ns"), line.epoch());
+            frames.extend((next..numbers_before).zip(&mut messages).map(|(number, it)| Frame {
                 epoch,
-                number: message.index.into(),
-                value: message.at,
-                ..*message
-            });
+                number,
+                ..it
+            }));
+            frames.push(Frame { at, kind, epoch, number, value, ..Frame::default() });
+            (open, next) = (if kind == NEW_EPOCH { epoch } else { open }, then);
         }
-        frames.extend(losses.chain(of("late", LATE, "first")).chain(of(
-            "epoch_ended",
-            EPOCH_ENDED,
-            "next",
-        )));
+        frames.extend((next..).zip(messages).map(|(number, it)| Frame {
+            epoch: open,
+            number,
+            ..it
+        }));
+        frames
+    }
+
+    /// A client's frames, with reports in place of those that it dropped while it did not read.
+    pub(super) fn frames_of(&self, sink: &Sink) -> Vec<Frame> {
+        if self.case.is_bare(sink.stream, sink.crane) {
+            return self.frames_from_log(sink);
+        }
+        let (mut frames, mut last, mut next) = (Vec::<Frame>::new(), Frame::default(), 0);
+        for &frame in &sink.frames {
+            if matches!(frame.kind, MESSAGE | LOST) {
+                let was_unread = last.at < sink.unread.1 && sink.unread.0 < frame.at;
+                if was_unread && frame.epoch == last.epoch && frame.number > next {
+                    let heard_last =
+                        frames.iter().find(|it| it.kind == MESSAGE && it.at + MS > last.at);
+                    frames.extend(heard_last.map(|it| Frame {
+                        kind: LATE,
+                        value: next - it.number,
+                        ..*it
+                    }));
+                    frames.push(Frame {
+                        kind: LOST,
+                        number: next,
+                        value: frame.number - next,
+                        ..last
+                    });
+                }
+                (last, next) =
+                    (frame, frame.number + if frame.kind == LOST { frame.value } else { 1 });
+            }
+            frames.push(frame);
+        }
         frames
     }
 
@@ -115,16 +157,50 @@ impl<'a> Judge<'a> {
         })
     }
 
-    pub(super) fn frames(&mut self, sink: &Sink) {
-        let from_log = self.case.from_init.then(|| self.frames_from_log(sink));
-        let frames = from_log.as_ref().unwrap_or(&sink.frames);
-        let late: Vec<_> = frames.iter().filter(|frame| frame.kind == LATE).collect();
+    pub(super) fn frames(&mut self, sink: &'a Sink) {
+        if self.case.phased || self.case.from_init {
+            let place = |judge: &Self| judge.place(sink.stream, sink.crane, judge.record.shutdown);
+            self.check_unless_slow(true, 12, "records had holes", self.is_whole(sink), place);
+        }
         let mut newest = vec![None; self.record.sources.len()];
-        for epoch in self.epochs(sink, frames) {
+        if self.case.is_bare(sink.stream, sink.crane) && !self.is_whole(sink) {
+            // Its numbers cannot be known, but its bytes and their order can.
+            let with_holes = Sink { frames: Vec::new(), overflows: 1, ..*sink };
+            for run in sink.frames.chunk_by(|a, b| a.source == b.source) {
+                let frames = run
+                    .iter()
+                    .map(|it| Frame { number: it.index.into(), value: it.at, ..*it })
+                    .collect();
+                self.messages(
+                    &with_holes,
+                    &Epoch { id: 0, began: 0, frames, end: None },
+                    None,
+                    &[],
+                    &mut newest,
+                );
+            }
+            return;
+        }
+        let frames = self.frames_of(sink);
+        let late: Vec<_> = frames.iter().filter(|frame| frame.kind == LATE).collect();
+        for epoch in self.epochs(sink, &frames) {
             let sender = self.sender_of(sink, epoch.id);
             let origin = self.messages(sink, &epoch, sender, &late, &mut newest);
             let delivered = self.numbers(sink, &epoch, origin);
             self.ends(sink, &epoch, sender, &delivered);
+            let mut times = epoch.frames.iter().filter(|it| it.kind == MESSAGE).map(|it| it.at);
+            let (messages, Epoch { id, began, end, .. }) =
+                (times.clone().next().zip(times.next_back()), &epoch);
+            self.seen.push(Seen {
+                sink,
+                id: *id,
+                began: *began,
+                origin,
+                messages,
+                lost: epoch.frames.iter().filter(|it| it.kind == LOST).map(|it| it.value).sum(),
+                end: *end,
+                sender,
+            });
         }
     }
 
@@ -170,7 +246,7 @@ impl<'a> Judge<'a> {
 
             let own = (id, index as i64 - frame.number as i64);
             self.check(
-                12,
+                if self.case.is_bare(sink.stream, sink.crane) { 20 } else { 12 },
                 "messages had a number that was not their place",
                 *origin.get_or_insert(own) == own,
                 place,
@@ -205,7 +281,7 @@ impl<'a> Judge<'a> {
                 self.check(
                     13,
                     "had a valid_until beyond their deadline, or came silently after it",
-                    true_limit || !in_time && self.case.from_init,
+                    true_limit || !in_time && self.case.is_bare(sink.stream, sink.crane),
                     place,
                 );
             }
@@ -225,7 +301,7 @@ impl<'a> Judge<'a> {
         origin: Option<(usize, i64)>,
     ) -> HashSet<u64> {
         let ordered = self.stream(sink.stream).delivery != "unordered";
-        let promise = if self.case.from_init {
+        let promise = if self.case.is_bare(sink.stream, sink.crane) {
             20
         } else if ordered {
             12
@@ -312,11 +388,8 @@ impl<'a> Judge<'a> {
         let place = |judge: &Self| {
             judge.place(sink.stream, sink.crane, epoch.end.map_or(epoch.began, |end| end.at))
         };
-        let unsaid = || {
-            [Node::Crane(sink.crane), Node::Centre(0), Node::Centre(1)]
-                .iter()
-                .any(|node| self.killed_soon(*node, epoch.began))
-        };
+        let unsaid =
+            || self.case.ends(sink.crane).iter().any(|node| self.killed_soon(*node, epoch.began));
         // A sender hears of its epoch after the receiver, and may have ended by then.
         let unused = epoch.frames.is_empty()
             && outages::overlap(&restarts, (epoch.began, epoch.began + RESUME)) > 0;
@@ -327,7 +400,10 @@ impl<'a> Judge<'a> {
             sender.is_some() || unused || unsaid(),
             place,
         );
-        if let Some(end) = epoch.end.filter(|end| end.at < self.record.shutdown) {
+        // In a phased case the phase decides this.
+        if let Some(end) =
+            epoch.end.filter(|end| !self.case.phased && end.at < self.record.shutdown)
+        {
             self.check_unless_slow(
                 !restarts.is_empty(),
                 24,

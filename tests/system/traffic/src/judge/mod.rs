@@ -3,6 +3,7 @@
 mod demands;
 mod frames;
 mod outages;
+mod phases;
 mod processes;
 mod times;
 
@@ -62,6 +63,7 @@ pub struct Judge<'a> {
     pub fates: Vec<Vec<Fate>>,
     /// By crane.
     outages: Vec<Outages>,
+    seen: Vec<phases::Seen<'a>>,
     stalls: Vec<Span>,
     starved: bool,
     tallies: BTreeMap<(u32, &'static str), Tally>,
@@ -82,7 +84,10 @@ impl<'a> Judge<'a> {
                 .iter()
                 .map(|source| vec![Fate::Unknown; source.sends.len()])
                 .collect(),
-            outages: (0..=case.cranes).map(|crane| Outages::new(case, record, crane)).collect(),
+            outages: (0..=case.cranes)
+                .map(|crane| Outages::new(case, record, crane.max(1)))
+                .collect(),
+            seen: Vec::new(),
             stalls: outages::merge(stalls),
             starved: timings[..2]
                 .iter()
@@ -94,7 +99,11 @@ impl<'a> Judge<'a> {
             findings: Vec::new(),
         };
         record.sinks.iter().for_each(|sink| judge.frames(sink));
-        judge.times();
+        if case.phased {
+            judge.phases()
+        } else {
+            judge.times()
+        }
         judge.processes();
         case.demands.iter().for_each(|demand| judge.demand(demand));
         for ((promise, what), tally) in std::mem::take(&mut judge.tallies) {
@@ -154,21 +163,12 @@ impl<'a> Judge<'a> {
         self.tallies.entry((promise, what)).or_default().is_timed |= is_timed;
     }
 
-    /// The fewest messages that any crane delivered or got.
     pub fn delivered(&self) -> usize {
-        let of_crane = |crane| {
-            let sources = self
-                .record
-                .sources
-                .iter()
-                .zip(&self.fates)
-                .filter(|(source, _)| source.crane == crane);
-            sources
-                .flat_map(|(_, fates)| fates)
-                .filter(|fate| matches!(fate, Fate::OnTime(_) | Fate::Late(_)))
-                .count()
-        };
-        (1..=self.case.cranes).map(of_crane).min().unwrap_or(0)
+        self.fates
+            .iter()
+            .flatten()
+            .filter(|fate| matches!(fate, Fate::OnTime(_) | Fate::Late(_)))
+            .count()
     }
 
     /// Counts one thing that must take at most `limit`.
@@ -232,7 +232,12 @@ impl<'a> Judge<'a> {
     }
 
     fn place(&self, stream: usize, crane: usize, time: u64) -> String {
-        format!("{} of crane {crane} at {}", self.case.streams[stream].name, self.seconds(time))
+        let phase = self.phase_at(time).map_or(String::new(), |it| format!(", in \"{}\"", it.name));
+        format!(
+            "{} of crane {crane} at {}{phase}",
+            self.case.streams[stream].name,
+            self.seconds(time)
+        )
     }
 
     fn stream(&self, stream: usize) -> &'a Stream {
@@ -241,7 +246,7 @@ impl<'a> Judge<'a> {
 
     /// Whether a node is a crane, or the console that should have the cranes.
     fn in_charge(&self, node: Node, time: u64) -> bool {
-        let Node::Centre(host) = node else { return true };
+        let (Node::Centre(host), false) = (node, self.case.phased) else { return true };
         host == self.record.takes.iter().rfind(|(_, span)| span.0 <= time).map_or(0, |take| take.0)
     }
 
@@ -257,7 +262,7 @@ impl<'a> Judge<'a> {
         crane: usize,
     ) -> impl Iterator<Item = &'a Line> + use<'a> {
         let (stream, peer) = (self.stream(stream).name, name(Node::Crane(crane)));
-        let one_peer = self.case.from_init || life.node == Node::Crane(crane);
+        let one_peer = self.case.from_init || !self.case.phased && life.node == Node::Crane(crane);
         life.lines.iter().filter(move |line| {
             line.text("stream") == stream && (one_peer || line.text("peer") == peer)
         })

@@ -84,9 +84,10 @@ impl Outages {
                     );
                     path_out[path].extend(&life.pauses);
                 }
-                Node::Crane(other) if other != crane => {}
+                node if !case.ends(crane).contains(&node) => {}
                 node => {
-                    let allowed = if node == Node::Crane(crane) { RESUME } else { RESUME_CENTRE };
+                    let allowed =
+                        if matches!(node, Node::Crane(_)) { RESUME } else { RESUME_CENTRE };
                     planned.extend(ended.map(|(from, _)| Outage {
                         from,
                         until: back,

@@ -77,7 +77,7 @@ impl Judge<'_> {
                 "{readable} of {sampled} sampled datagrams showed plain text; {replayed} were replayed or damaged"
             ),
         );
-        for lane in wire.lanes.iter().filter(|lane| lane.way == Way::ToCentre) {
+        for lane in wire.lanes.iter().filter(|lane| lane.way == Way::ToCentre || self.case.phased) {
             let path = &self.case.paths[lane.path];
             let percent = lane.fullest as f64 * 8e-4 / path.mbit as f64;
             let example =

@@ -24,8 +24,14 @@ impl Judge<'_> {
         let restarts: Vec<_> =
             outages.restarts(stream.way).iter().map(|span| (span.0 - before, span.1)).collect();
         let overflowed = self.record.sinks.iter().any(|sink| {
-            (sink.stream, sink.crane) == (source.stream, source.crane) && sink.overflows > 0
+            (sink.stream, sink.crane) == (source.stream, source.crane) && !self.is_whole(sink)
         });
+        // An epoch that delivers nothing does not show which sends it has numbered, only how many.
+        let own = self
+            .seen
+            .iter()
+            .filter(|it| (it.sink.stream, it.sink.crane) == (source.stream, source.crane));
+        let mut unplaced: u64 = own.filter(|it| it.origin.is_none()).map(|it| it.lost).sum();
         // An unbroken run of sends with no number must begin at a restart. How soon it ends is P23's matter.
         let mut excused = false;
         for (index, send) in source.sends.iter().enumerate() {
@@ -33,13 +39,16 @@ impl Judge<'_> {
             let fate = self.fates[id][index];
             excused = fate == Fate::Unknown && (excused || outages::holds(&restarts, send.after));
             if self.in_charge(source.node, send.after) && !overflowed {
-                self.check_unless_slow(
-                    !restarts.is_empty(),
-                    2,
-                    "sends were neither delivered nor numbered as lost, away from restarts",
-                    fate != Fate::Unknown || excused,
-                    place,
-                );
+                let good = fate != Fate::Unknown || excused;
+                let is_unplaced = !good && unplaced > 0;
+                unplaced -= u64::from(is_unplaced);
+                let what = match is_unplaced {
+                    true => "sends were in an epoch that delivered nothing, away from restarts",
+                    false => {
+                        "sends were neither delivered nor numbered as lost, away from restarts"
+                    }
+                };
+                self.check_unless_slow(is_unplaced || !restarts.is_empty(), 2, what, good, place);
             }
             if let Fate::Lost(at) = fate {
                 let due = send.after + deadline;

@@ -2,9 +2,12 @@
 
 use fastrand::Rng;
 
-use crate::proxy::{FAR, NEAR, PATHS, cut};
 use crate::record::Kind;
 
+const PATHS: [&str; 3] = ["fibre", "5g", "microwave"];
+/// The console's hop of a path, and the crane's.
+const NEAR: usize = 0;
+const FAR: usize = 1;
 /// More messages than an ingress socket holds.
 const FLOOD: u32 = 10_000;
 
@@ -62,6 +65,11 @@ fn after(ms: u64, steps: Steps) -> Steps {
     steps.into_iter().map(|(at, step)| (at + ms, step)).collect()
 }
 
+/// The bit that cuts one direction of one hop.
+pub fn cut(path: usize, side: usize, to_crane: bool) -> u16 {
+    1 << (path * 4 + side * 2 + usize::from(to_crane))
+}
+
 fn both_ways(path: usize, side: usize) -> u16 {
     cut(path, side, true) | cut(path, side, false)
 }
@@ -112,7 +120,7 @@ pub fn schedule(groups: usize, hold: u64, rng: &mut Rng) -> Vec<Fault> {
         steps.sort_by_key(|&(at, _)| at);
         schedule.push(Fault { name: name.into(), kind, group, steps });
     };
-    for (path, name) in PATHS.iter().map(|path| path.name).enumerate() {
+    for (path, name) in PATHS.iter().enumerate() {
         add(
             &format!("{name} cut"),
             Kind::Cut,
@@ -125,7 +133,7 @@ pub fn schedule(groups: usize, hold: u64, rng: &mut Rng) -> Vec<Fault> {
     for (name, fault) in [("killed", restart as fn(_, _) -> _), ("paused", pause)] {
         for path in [0, rng.usize(1..3)] {
             add(
-                &format!("{} relay {name}", PATHS[path].name),
+                &format!("{} relay {name}", PATHS[path]),
                 Kind::Relay,
                 None,
                 fault(Who::Relay(path), hold),
