@@ -7,10 +7,7 @@ from cases.disks import ALARM_WITHIN, CONSOLES, Site
 from rig.record import Record, now, of, sleep
 from rig.verdict import Judgement
 
-CASES = {
-    "boots-forgetful": dict(seed=4100, takeover=None),
-    "boots-forgetful-takeover": dict(seed=4200, takeover=1.5),
-}
+CASES = {"boots-forgetful": dict(seed=4100, takeover=None), "boots-forgetful-takeover": dict(seed=4200, takeover=1.5)}
 SECONDS = 50
 
 

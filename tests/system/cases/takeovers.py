@@ -7,10 +7,7 @@ from cases.disks import CONSOLES, SLACK, Site
 from rig.record import Record, now, of, sleep
 from rig.verdict import Judgement
 
-CASES = {
-    "takeovers-near": dict(seed=7100, delay=None),
-    "takeovers-far": dict(seed=7200, delay=0.04),
-}
+CASES = {"takeovers-near": dict(seed=7100, delay=None), "takeovers-far": dict(seed=7200, delay=0.04)}
 TAKEOVER = 2
 # How long the controller is dead in each round. The longest is the control: there a standby must get the crane.
 ABSENCES = [1.5, 1.9, *[1.95] * 5, *[1.97] * 5, 3.5, 3.5]

@@ -41,18 +41,7 @@ def play_apart(case: Case, options: argparse.Namespace, cores: list[int]) -> str
     """Returns the verdict. The case's directory is kept unless it held."""
     directory = tempfile.mkdtemp(prefix=f"hawser-{case.name}-")
     command = ["taskset", "--cpu-list", ",".join(map(str, cores)), *UNSHARE]
-    command += [
-        "setsid",
-        "sh",
-        "-c",
-        SET_UP,
-        "sh",
-        sys.executable,
-        f"{HERE}/run",
-        "--here",
-        case.name,
-        f"--seed={options.seed}",
-    ]
+    command += ["sh", "-c", SET_UP, "sh", sys.executable, f"{HERE}/run", "--here", case.name, f"--seed={options.seed}"]
     env = {**os.environ, "HAWSER": HAWSER, "RIG_CORES": "own" if options.timed else "shared"}
     try:
         done = subprocess.run(command, cwd=directory, env=env, timeout=LONGEST, capture_output=True, text=True)
