@@ -22,7 +22,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    commands::main(|| match Command::parse() {
+    commands::main(|| match commands::parse() {
         Command::Demo(args) => trial::demo::run(args),
         Command::Daemon(command) => command.run(&Command::command()),
         Command::Sim(args) => trial::sim::run(args),

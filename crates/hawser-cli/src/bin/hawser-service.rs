@@ -15,5 +15,5 @@ struct Program {
 }
 
 fn main() -> ExitCode {
-    commands::main(|| Program::parse().command.run(&Program::command()))
+    commands::main(|| commands::parse::<Program>().command.run(&Program::command()))
 }

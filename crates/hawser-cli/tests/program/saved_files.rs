@@ -64,6 +64,8 @@ fn an_ambiguous_value_on_the_command_line_is_refused() {
     fixture.run(&format!("{token} 45Mbps --valid-for 6Months"));
     fixture.refuses(&format!("{token} 45Mbps --valid-for 6m"), &["`min` or `months`"]);
     fixture.refuses(&format!("{token} 5MB/s"), &["bytes"]);
+    fixture.refuses("init --port 7,300", &["'7,300'", "--port", "no comma"]);
+    fixture.refuses("sim scenario.toml --seconds 5s", &["--seconds", "no unit"]);
     fixture.refuses("status 127.000.000.001:9740", &["leading zeros"]);
     fixture.refuses("init --tunnel --centre 127.1", &["four numbers"]);
 }

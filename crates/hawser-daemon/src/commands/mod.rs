@@ -12,6 +12,7 @@ mod watch;
 
 use std::process::ExitCode;
 
+pub use self::values::parse;
 use crate::errln;
 
 /// One command, with its arguments.

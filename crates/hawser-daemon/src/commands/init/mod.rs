@@ -20,7 +20,7 @@ const TOKEN_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// Each path's name and rate, and an example of its `min_delay`.
 const PATHS: [(&str, Rate, &str); 3] = [
-    ("fibre", Rate(45_000_000), "6ms"),
+    ("fibre", Rate(45_000_000), "8ms"),
     ("5g", Rate(40_000_000), "22ms"),
     ("microwave", Rate(30_000_000), "35ms"),
 ];
