@@ -35,6 +35,21 @@ In return no command waits for a disk, and a failing disk blocks neither a take 
 another console has taken and released the crane. The key is off by default: it gives a crane to its first console although another had it before the boot. It also undoes a release that the disk has lost, or had no time to save.
 
 **The formats** are in `runtime/state/line.rs`. Version 2 adds a third row, so that 0.2.0 can still read a release after a downgrade.
+It was a wrong guess that a file with no controller is enough there: 0.2.0 took the crane for a new one, and gave it to the first console. So the file also has a *reserved* term, in the words of that version.
+If a crane with no list is released, downgraded, taken and upgraded again, it is released once more, since 0.2.0 does not write the second file.
+
+## What was measured
+
+On real processes, on a busy machine, over one path of 8 ms.
+
+| | 0.2.0 | now |
+| --- | --- | --- |
+| a take that moves the crane, while each `fsync` needs 1.5 s | fails after 1.65 s | 49 to 55 ms |
+| all hosts are upgraded together after a take, or after a release | | the same controller, or none |
+| six tests of boots, ids, damaged files and second processes | all fail | all pass |
+
+Of 300 fresh seeds for each swarm of consoles, none gave the crane to a wrong one. One, `CONSOLE_SEEDS=1133..1134`, fails with that single stop, although its clock is right. Several commands in a second had put the term a second
+ahead of the clock, and the crane lost its disk, booted and was taken within that second. It could not tell the returning console's term from another host's. The judge was left as it is.
 
 ## What no design can do
 

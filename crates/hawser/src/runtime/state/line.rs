@@ -3,7 +3,7 @@
 //!
 //! ```text
 //! TERM  CONTROLLER
-//! 0  KEY:NAME:GENERATION:0 ...  CHECKSUM
+//! TERM  KEY:NAME:GENERATION:0 ...  CHECKSUM
 //! version 2  STOPPED  CHECKSUM
 //! ```
 //!
@@ -11,8 +11,9 @@
 //! `STOPPED` is 1 for [`Standing::Stopped`]. Each checksum covers all before it. Every later version must keep the
 //! first two words and the last of the third row.
 //!
-//! Version 1 has only the first two rows, with numbers that are now unused in place of the zeros. Its programs read
-//! those rows, so a downgrade keeps a release. Version 0 has only the first row.
+//! Version 0 has only the first row, and version 1 the first two. A program of version 1 reads those two, so a
+//! downgrade keeps a release. The second `TERM` is 0 unless the consoles are listed. It keeps that program from taking
+//! the crane for a new one, which it would give to the first console.
 
 use hawser_proto::{Console, ControlRecord, PeerKey, Standing, Term};
 
@@ -89,7 +90,7 @@ impl List {
     /// What a line means for these consoles. A release holds whoever they are, since a console may have a new key.
     pub fn record(&self, line: &Line) -> ControlRecord {
         let standing = translate(line.standing.clone(), |key| self.successor(&key, line));
-        let was_listed = line.consoles.iter().any(|it| it.name != UNLISTED);
+        let was_listed = line.is_listed();
         let is_listed = self.0.iter().any(|it| it.name != UNLISTED);
         let is_removed = standing.forbids() && !line.forbids();
         let (term, standing) = match standing {
@@ -140,6 +141,10 @@ impl Line {
         self.standing.forbids()
     }
 
+    fn is_listed(&self) -> bool {
+        self.consoles.iter().any(|it| it.name != UNLISTED)
+    }
+
     fn entry_of(&self, key: &str) -> Option<&Entry> {
         self.consoles.iter().find(|it| key.starts_with(&it.key_start))
     }
@@ -151,7 +156,8 @@ impl Line {
             Standing::Stopped | Standing::Released => RELEASED,
             Standing::Held(key) => key,
         };
-        let mut text = format!("{} {holder}\n0", self.term.0);
+        let term = self.term.0;
+        let mut text = format!("{term} {holder}\n{}", if self.is_listed() { term } else { 0 });
         for Entry { key_start, name, generation } in &self.consoles {
             text += &format!(" {key_start}:{name:x}:{generation}:0");
         }
