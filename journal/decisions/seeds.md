@@ -54,6 +54,25 @@ For those, the ceiling is looser than the old test on its one seed. `scripts/com
 A share's ceiling is 3.5 standard errors beyond its mean, or what lets the worst seed seen pass with two standard deviations to spare. Another figure's is 3.5 standard deviations beyond its mean, or a little beyond the worst seen.
 The most number of seeds is passed by chance in about 1 case of 500. A few were then set tighter. Where an old test had a bound of its own, that is the ceiling. A ceiling of zero means that the figure already reaches its worst.
 
+## The test of the rule
+
+A temporary salt was mixed into every scenario's seed, the generators of the test rigs, and the protocol's entropy. That redraws every loss, which is more than most changes do.
+
+**The tests that still had one seed** (the adversity tests, `world.rs`, the unit tests and the relay's overload) were all played with one salt. The 500 that take under half a second were played with twelve.
+Seven depended on their seed. Four now use the rule. `no_lie_on_5g…` and its twin take 20 seeds in place of 4, with the same limit. Two, on a narrow path and a hidden pause, were left to the changes that replace their code.
+Tests that replay the protocol's vectors need their exact entropy, and were left out. The others stay on one seed, since eight would cost three more hours of processor time.
+
+**The tests under the rule** were played with one salt: `stalls.rs`, `idle_peers.rs` and 250 of the 288 files. `overload.rs` was not, but passed on ten seeds.
+No figure without a ceiling failed. **Two ceilings did,** because their tails are longer than the sample showed:
+
+| figure | first ceiling | with the salt | now |
+| --- | --- | --- | --- |
+| `k9-network-901043`, on time | 99.28% | 99.26%, with 97.8% on one seed | 99.1%, by the same formula from all 74 runs |
+| late reports of a nearly full sender | 41 | 46 | 92 |
+
+So each count that varies as much as its mean, and was seen on at most 20 seeds of a Rust test, now has twice its worst as its ceiling. These ceilings have not met a fresh salt.
+A shift can still break a test now and then. Compare both commits on many seeds before you blame luck.
+
 ## The cost
 
 The folders take 11 core-minutes for each seed, and `stalls.rs` 5. All runs of the folders go into one queue, longest first by the recorded times.
