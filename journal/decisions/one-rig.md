@@ -54,3 +54,11 @@ The first whole run had 16 cores of a machine with a load of 100 to 180, and too
 - The two cases with 400 processes delivered nothing, with proxies up to 1.8 s late. CI leaves them out.
 - In a later run, clients that were 12 s behind sent until the shutdown, and nine messages had no time to get a number. On shared cores the shutdown now waits.
 - When the shell that had started a run ended, the kernel woke the paused nodes of its orphaned process group. Each case now has its own group.
+
+The second whole run got the time of three cores out of its 16, and took 502 s. No safety rule broke, and 134 of 140 cases held. The other six were not played to any purpose:
+
+- `slow-alone` delivered nothing through its two proxy threads. On shared cores it now has ten.
+- The set-up of `handover-control-a-removed-controller-counts-as-released` races a takeover, and lost. It now gives a refused take again.
+- Four `overload-` cases of `cases/loaded.py` delivered under 100 messages. That is left: on a machine so starved they end with `ERROR`.
+
+No whole run has been made on idle cores, with or without `--timed`. From the cases' weights, CI should take about 200 s on 32 cores.

@@ -263,7 +263,10 @@ pub fn play(case: &Case, hawser: &Path, dir: &Path, cores: &[usize]) -> Record {
     // The checker keeps two cores in five for itself.
     let (own, theirs) = match sys::owns_the_cores() {
         true => cores.split_at((cores.len() * 2 / 5).max(1)),
-        false => (&cores[..cores.len().min(if case.large { 4 } else { 2 })], cores),
+        false => (
+            &cores[..cores.len().min(if case.large { 4 } else { (case.cranes / 4).max(2) })],
+            cores,
+        ),
     };
     let (centre_cores, others) =
         if case.large && theirs.len() > 1 { theirs.split_at(1) } else { (theirs, theirs) };

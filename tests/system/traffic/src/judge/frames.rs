@@ -13,7 +13,9 @@ impl<'a> Judge<'a> {
     /// Whether a client kept all that it was sent. If not, nothing can be made of what is missing.
     pub fn is_whole(&self, sink: &Sink) -> bool {
         let has_holes = |life| {
-            self.lines(life, sink.stream, sink.crane).any(|line| line.text("event") == "lost_among")
+            self.lines(life, sink.stream, sink.crane)
+                .flat_map(Line::unmerged)
+                .any(|line| line.text("event") == "lost_among")
                 || life.lines.iter().any(|line| line.text("event") == "lines_dropped")
         };
         sink.overflows == 0
@@ -25,7 +27,10 @@ impl<'a> Judge<'a> {
     fn frames_from_log(&self, sink: &Sink) -> Vec<Frame> {
         let mut messages = sink.frames.iter().map(|it| Frame { value: it.at, ..*it });
         let (mut frames, mut open, mut next) = (Vec::new(), 0, 0);
-        for line in self.lives(sink.node).flat_map(|life| self.lines(life, sink.stream, sink.crane))
+        for line in self
+            .lives(sink.node)
+            .flat_map(|life| self.lines(life, sink.stream, sink.crane))
+            .flat_map(Line::unmerged)
         {
             let [first, count, end] = ["first", "count", "next"].map(|key| line.number(key));
             let (kind, number, value, numbers_before, then) = match line.text("event") {
