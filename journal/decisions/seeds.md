@@ -60,9 +60,9 @@ A temporary salt was mixed into every scenario's seed, the generators of the tes
 
 **The tests that still had one seed** (the adversity tests, `world.rs`, the unit tests and the relay's overload) were all played with one salt. The 500 that take under half a second were played with twelve.
 Seven depended on their seed. Four now use the rule. `no_lie_on_5g…` and its twin take 20 seeds in place of 4, with the same limit. Two, on a narrow path and a hidden pause, were left to the changes that replace their code.
-Tests that replay the protocol's vectors need their exact entropy, and were left out. The others stay on one seed, since eight would cost three more hours of processor time.
+Tests that replay the protocol's vectors need their exact entropy, and were left out. The others stay on one seed, since eight would cost five more hours of processor time.
 
-**The tests under the rule** were played with one salt: `stalls.rs`, `idle_peers.rs` and 250 of the 288 files. `overload.rs` was not, but passed on ten seeds.
+**The tests under the rule** were played with one salt: `stalls.rs`, `idle_peers.rs` and 260 of the 288 files. `overload.rs` was not, but passed on ten seeds.
 No figure without a ceiling failed. **Two ceilings did,** because their tails are longer than the sample showed:
 
 | figure | first ceiling | with the salt | now |
