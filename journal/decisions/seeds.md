@@ -14,7 +14,7 @@ All 288 files were played on the eight seeds, and the 253 that take under 4 s on
 
 The failures were of three kinds.
 
-- **Noise around a good mean.** `busy-host`, `jitter-spells`, `slow-catch-up`, `shared-radios` and others miss by a hair on one seed in eight. The mean of eight keeps the limit.
+- **Noise around a good mean.** `jitter-spells`, `shared-radios` and others miss by a hair on one seed in eight. The mean of eight keeps the limit.
 - **A fix that holds mainly on its own seed.** These are open bugs now: [K14](../bugs/open/K14-fixes-that-hold-on-most-seeds.md), [D13](../bugs/open/D13-overload-rules-depend-on-the-seed.md), [X8](../bugs/open/X8-stream-returns-to-a-liar.md), and the table below.
 - **Rare events.** Five files broke a limit that is no share on exactly one seed of 66. Each was another file, so more such files must be unseen.
 
@@ -63,7 +63,8 @@ Seven depended on their seed. Four now use the rule. `no_lie_on_5g…` and its t
 Tests that replay the protocol's vectors need their exact entropy, and were left out. The others stay on one seed, since eight would cost five more hours of processor time.
 
 **The tests under the rule** were played with one salt: `stalls.rs`, `idle_peers.rs` and 260 of the 288 files. `overload.rs` was not, but passed on ten seeds.
-No figure without a ceiling failed. **Two ceilings did,** because their tails are longer than the sample showed:
+The files left out are the longest. **`busy-host` and `slow-catch-up` failed:** one seed of each missed 0.17 to 0.19%. So it was a wrong guess that they only have noise around a good mean, and they joined K14.
+**Two ceilings failed too,** because their tails are longer than the sample showed:
 
 | figure | first ceiling | with the salt | now |
 | --- | --- | --- | --- |

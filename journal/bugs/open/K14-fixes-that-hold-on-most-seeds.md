@@ -15,6 +15,8 @@ Status: open
 | `reported/narrow-path-at-a-nearly-full-thread` | on time | 99.9% | 1 of 32 | 98.75% |
 | `found/last-path-keeps-its-repairs` | on time | 99.99% | 7 of 59 | 99.96% |
 | `found/S17-the-same-at-normal-priority` | further misses after healing | none | 2 of 8 | 95 |
+| `congestion/busy-host`, with the salted runs | on time | 99.98% | 6 of 16 | 99.83% |
+| `congestion/slow-catch-up`, with the salted runs | on time | 99.935% | 2 of 16 | 99.81% |
 | `congestion/tight-radios` | wire ratio | 2.3 | 1 of 8 | 2.301 |
 
 The first file counts only four messages of a stream that sends one a second. They wait behind bursts of high priority that come three times a second, so probably the seed's phase decides all four at once.
