@@ -36,6 +36,7 @@ impl Availability {
     pub fn down_share(&self, earlier: &Self) -> f64 {
         let start = if self.seconds.up > 0.0 { self.starting_s - earlier.starting_s } else { 0.0 };
         let down = self.seconds.down - earlier.seconds.down - start;
-        if down > 0.0 { down / (down + (self.seconds.up - earlier.seconds.up)) } else { 0.0 }
+        let well = |it: &Self| it.seconds.up + it.seconds.standby;
+        if down > 0.0 { down / (down + (well(self) - well(earlier))) } else { 0.0 }
     }
 }

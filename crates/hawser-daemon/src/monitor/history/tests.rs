@@ -221,6 +221,14 @@ fn to_stand_by_is_no_outage() {
 }
 
 #[test]
+fn a_short_outage_is_a_small_share_of_a_standbys_time() {
+    let history = &mut History::default();
+    after(history, [38, 0, 0], true);
+    after(history, [39, 0, 0], false);
+    assert_eq!(after(history, [40, 0, 0], false), (0.025, 1.0));
+}
+
+#[test]
 fn recent_figures_forget_the_past() {
     let mut history = History::default();
     let mut look = |now, (arrived, missing, bursts)| {
