@@ -54,6 +54,8 @@ fn with_nothing_listening_on_another_host_the_alarm_is_raised_and_no_loss_is_gue
     let fixture = Fixture::new();
     assert!(reported_as_lost(&fixture, "10.9.0.2:7301").is_empty());
     assert!(fixture.read("log").contains(r#""alarm":"no_listener""#));
-    let at_own_address = reported_as_lost(&Fixture::new(), "10.9.0.1:7301");
-    assert_eq!(at_own_address, Vec::from_iter(0..COUNT));
+    run("ip address add 10.9.0.5/24 dev near");
+    for own in ["10.9.0.1:7301", "10.9.0.5:7301"] {
+        assert_eq!(reported_as_lost(&Fixture::new(), own), Vec::from_iter(0..COUNT), "{own}");
+    }
 }

@@ -11,6 +11,7 @@ use hawser::stats::Failures;
 use hawser_io::{Datagram, Options, Socket};
 use hawser_proto::{ConnectionEvent, SendError, Seq, Time, TimeDelta};
 
+use super::echoes::is_echo;
 use crate::log::StreamLog;
 
 /// The most batches that one turn takes from a socket, so that a fast application cannot starve the others.
@@ -77,7 +78,9 @@ impl Intake {
             for datagram in inbox.iter() {
                 self.skip(sink, now, datagram.dropped_before);
                 let arrived = Time::from_nanos(datagram.arrived);
-                take(datagram, Submit { intake: self, sink, now, arrived });
+                if !is_echo(datagram.from, self.log.peer()) {
+                    take(datagram, Submit { intake: self, sink, now, arrived });
+                }
             }
             self.skip(sink, now, inbox.dropped_after());
             if inbox.is_drained() {

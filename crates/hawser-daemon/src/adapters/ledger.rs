@@ -27,7 +27,7 @@ pub(super) struct Message {
 }
 
 pub(super) struct Ledger {
-    log: StreamLog,
+    pub log: StreamLog,
     pub failures: Failures,
     handed_over: HandedOver,
     /// If the application reads frames: its address, and the stream's id there.

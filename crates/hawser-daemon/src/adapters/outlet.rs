@@ -19,6 +19,7 @@ use hawser_proto::{DELIVERY_MARGIN, Seq, Time, TimeDelta};
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 
+use super::echoes::GroupPort;
 use super::ledger::{Ledger, Message};
 use super::source_for;
 
@@ -32,6 +33,8 @@ const NEVER_FRAGMENTED: usize = 1_232;
 /// Goes with one socket, which each call must be given.
 pub(super) struct Outlet {
     way: Way,
+    /// It has one from its first send to a group.
+    group_port: Option<GroupPort>,
     /// The number that the next send's receipt will have.
     next_receipt: u32,
     /// The hosts for which the kernel holds a datagram. Their ports are zero.
@@ -104,7 +107,7 @@ impl Outlet {
             socket.restart_receipts()?;
             Way::Hosts
         };
-        Ok(Self { way, next_receipt: 0, lanes: FxHashMap::default() })
+        Ok(Self { way, group_port: None, next_receipt: 0, lanes: FxHashMap::default() })
     }
 
     /// Whether it sends to a multicast or broadcast address.
@@ -194,6 +197,12 @@ impl Outlet {
             while let Some(Waiting::Message { message, to, from, bytes }) = lane.pop_valid(ledger) {
                 let datagram = Outgoing { from, ..(to, &bytes[..]).into() };
                 self.send(socket, iter::once((message, datagram)), ledger);
+                lane.bytes -= size_of::<Waiting>() + bytes.len();
+                // The kernel asks again, so the losses that are left must wait too.
+                if let Some(next) = self.lanes.get_mut(&host(to)) {
+                    next.waiting.append(&mut lane.waiting);
+                    next.bytes += lane.bytes;
+                }
             }
         }
         for lane in self.lanes.values_mut() {
@@ -242,6 +251,9 @@ impl Outlet {
         let most = if self.way == Way::Loopback { usize::MAX } else { 1 };
         let sent = socket.send_run(run.clone().take(most).map(|(_, datagram)| datagram));
         let count = sent.or_else(|error| self.send_again(socket, first, error, ledger))?;
+        if self.is_to_group() && self.group_port.is_none() {
+            self.group_port = Some(GroupPort::new(socket.local_addr().port(), ledger.log.peer()));
+        }
 
         let receipt = self.next_receipt;
         self.next_receipt = receipt.wrapping_add(1);
@@ -384,17 +396,23 @@ fn host(mut address: SocketAddr) -> SocketAddr {
 }
 
 /// The address that the kernel would send from. To connect sends nothing, and waits for no lock.
-fn route_to(address: SocketAddr, may_broadcast: bool) -> io::Result<IpAddr> {
-    let socket = UdpSocket::bind(source_for(address))?;
+fn route(from: SocketAddr, to: SocketAddr, may_broadcast: bool) -> io::Result<IpAddr> {
+    let socket = UdpSocket::bind(from)?;
     socket.set_broadcast(may_broadcast)?;
-    socket.connect(address)?;
+    socket.connect(to)?;
     socket.local_addr().map(|it| it.ip())
 }
 
-fn is_own(address: SocketAddr) -> bool {
-    route_to(address, false).is_ok_and(|source| source == address.ip())
+/// By itself, IPv4 never chooses the second address of a network as a source. But it refuses any that is not its own.
+pub(super) fn is_own(address: SocketAddr) -> bool {
+    let to = match address.ip().to_canonical() {
+        ip @ IpAddr::V4(_) => (ip, address.port()).into(),
+        IpAddr::V6(_) => address,
+    };
+    let from = if to.is_ipv4() { host(to) } else { source_for(to) };
+    route(from, to, false).is_ok_and(|source| source == to.ip())
 }
 
-fn is_broadcast(address: SocketAddr) -> bool {
-    route_to(address, false).is_err() && route_to(address, true).is_ok()
+fn is_broadcast(to: SocketAddr) -> bool {
+    route(source_for(to), to, false).is_err() && route(source_for(to), to, true).is_ok()
 }

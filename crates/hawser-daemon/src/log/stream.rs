@@ -98,6 +98,10 @@ impl StreamLog {
         )
     }
 
+    pub fn peer(&self) -> &str {
+        &self.queue.name.peer
+    }
+
     /// The stream's latest epoch, or zero before the first.
     pub fn epoch(&self) -> Epoch {
         self.epoch

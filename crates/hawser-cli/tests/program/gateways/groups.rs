@@ -7,7 +7,7 @@ use hawser_testkit::{TIMEOUT, eventually, reserve_address};
 use socket2::{Domain, Socket, Type};
 
 use super::{Ends, ONE_WAY, TWO_WAY, lay_cable, network, socket_at_plc, switch_plc_on};
-use crate::direct::{peer, receives, sends, write_end};
+use crate::direct::{peer, sends, write_end};
 use crate::fixture::Fixture;
 use crate::namespace::run;
 use crate::test_network::CRANE;
@@ -120,19 +120,74 @@ fn a_gateway_sends_to_a_group_and_a_two_way_client_gets_a_members_reply() {
 #[test]
 fn a_group_that_cannot_work_is_refused_with_its_cause() {
     let fixture = Fixture::new();
-    for (input, output, words) in [
-        ("[ff02::5]:7300", "127.0.0.1:7301", "name its interface"),
-        ("239.1.1.1:7300", "239.1.1.1:7300", "back to the peer"),
-        ("0.0.0.0:7300", "255.255.255.255:7300", "back to the peer"),
-    ] {
-        let streams =
-            [sends("in", input.parse().unwrap(), ""), receives("out", output.parse().unwrap(), "")];
-        write_end(
-            &fixture,
-            "crane.toml",
-            CRANE,
-            &peer(CRANE, "console", 1, reserve_address(), &streams),
-        );
-        fixture.refuses("check crane.toml", &["gateway", words]);
+    let streams = [sends("in", "[ff02::5]:7300".parse().unwrap(), "")];
+    let text = peer(CRANE, "console", 1, reserve_address(), &streams);
+    write_end(&fixture, "crane.toml", CRANE, &text);
+    fixture.refuses("check crane.toml", &["gateway", "name its interface"]);
+}
+
+/// The echo would come before the second datagram, since that is sent only after the PLC has heard the first.
+#[test]
+fn a_group_that_is_carried_both_ways_sends_nothing_back_to_the_peer() {
+    let Some(()) = network() else { return };
+    switch_plc_on();
+    run("ip route add default dev near && ip -n plc route add default dev far");
+    eventually("the link is ready", || {
+        run("ip -6 route show table local dev near").contains("ff00::/8")
+    });
+    for group in GROUPS.map(|it| format!("{it}:7300")) {
+        for kind in [ONE_WAY, TWO_WAY] {
+            let (application, ends) = (application(), Ends::towards(kind, &group, "5s"));
+            for (end, file, table, address) in [
+                (&ends.crane, "crane.toml", ONE_WAY[0], group.as_str()),
+                (&ends.console, "console.toml", ONE_WAY[1], "127.0.0.1:7301"),
+            ] {
+                let back = format!("{table} = '{address}'\nname = 'back'\ndeadline = '5s'\n");
+                ends.fixture.write(file, &(ends.fixture.read(file) + &back));
+                ends.fixture.run(&format!("reload {}", end.pid()));
+            }
+            expect_carried(&group, &application);
+            let plc = member(group.parse().unwrap());
+            ends.send(0, 8);
+            while plc.recv(&mut [0; 9]).unwrap() != 8 {}
+            plc.send_to(b"end", &group).unwrap();
+            expect_no_stray_before_the_end(&application);
+        }
     }
+}
+
+#[track_caller]
+fn expect_no_stray_before_the_end(application: &UdpSocket) {
+    eventually("the last datagram arrives", || {
+        let len = application.recv(&mut [0; 9]).ok();
+        assert_ne!(len, Some(8), "a stray datagram is carried");
+        len == Some(3)
+    });
+}
+
+#[test]
+fn a_gateway_that_names_its_interface_hears_no_other_that_the_host_has_joined() {
+    let Some(()) = network() else { return };
+    switch_plc_on();
+    run("ip link add name other index 77 up type veth peer name other index 78 netns plc
+         ip -n plc link set dev other up && ip -n plc address add fd08::2/64 dev other nodad");
+    let index = |command| run(command).split_once(':').unwrap().0.parse::<u32>().unwrap();
+    let front = format!("[ff15::1%{}]:7300", index("ip link show near"));
+    let (application, _ends) =
+        (application(), Ends::start(ONE_WAY, &front, "127.0.0.1:7301", "5s"));
+    let viewer = UdpSocket::bind("[::]:7302").unwrap();
+    viewer.set_read_timeout(Some(Duration::from_millis(50))).unwrap();
+    viewer.join_multicast_v6(&"ff15::1".parse().unwrap(), 77).unwrap();
+    let (camera, far) = (socket_at_plc("[::]:0"), index("ip -n plc link show far"));
+    let send = |interface, bytes: &[u8], port| {
+        socket2::SockRef::from(&camera).set_multicast_if_v6(interface).unwrap();
+        camera.send_to(bytes, ("ff15::1", port)).is_ok()
+    };
+    for (interface, port, reader) in [(78, 7302, &viewer), (far, 7300, &application)] {
+        eventually("it is heard", || {
+            send(interface, b"frame", port) && reader.recv(&mut []).is_ok()
+        });
+    }
+    assert!(send(78, b"stranger", 7300) && send(far, b"end", 7300));
+    expect_no_stray_before_the_end(&application);
 }

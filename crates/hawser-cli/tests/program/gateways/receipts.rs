@@ -40,6 +40,16 @@ impl Plc {
         Self { datagrams, _thread: thread }
     }
 
+    /// The numbers in its frames of messages and losses.
+    fn framed(&self) -> Vec<u64> {
+        let numbers = |datagram: &Vec<u8>| match Frame::parse(datagram).unwrap().body {
+            Body::Message { seq, .. } => seq.0..seq.0 + 1,
+            Body::Lost(range) => range.start.0..range.end.0,
+            _ => 0..0,
+        };
+        self.datagrams.lock().iter().flat_map(numbers).collect()
+    }
+
     fn numbers(&self) -> Vec<u64> {
         self.datagrams
             .lock()
@@ -143,16 +153,26 @@ fn frames_cover_every_number_once_and_in_order_through_outages() {
         eventually("all are lost", || ends.late_and_lost()[1].range(first..).count() == 10);
         switch_plc_on();
         ends.send(first + 10, 8);
-        let numbers = |datagram: &Vec<u8>| match Frame::parse(datagram).unwrap().body {
-            Body::Message { seq, .. } => seq.0..seq.0 + 1,
-            Body::Lost(range) => range.start.0..range.end.0,
-            _ => 0..0,
-        };
-        eventually("the frames have come", || {
-            plc.datagrams.lock().iter().flat_map(numbers).eq(0..first + 11)
-        });
+        eventually("the frames have come", || plc.framed().into_iter().eq(0..first + 11));
     }
     assert_eq!(Frame::parse(&plc.datagrams.lock()[0]).unwrap().body, Body::NewEpoch);
+}
+
+/// The console's socket overflows, so those losses are known long before the deadline of the messages before them.
+#[test]
+fn losses_stay_behind_messages_that_wait_while_the_kernel_asks_again() {
+    let Some(()) = network() else { return };
+    run("ip ntable change name arp_cache dev near retrans 50");
+    let (plc, ends) = (Plc::new(), Ends::towards(FRAMED, "10.9.0.2:7301", "30s"));
+    ends.console.signal(Signal::STOP);
+    (0..400).for_each(|number| ends.send(number, 60_000));
+    ends.console.signal(Signal::CONT);
+    // By then the gateway has the last message that fitted, since it keeps about 70.
+    eventually("the oldest give way", || ends.late_and_lost()[1].len() > 60);
+    sleep(Duration::from_secs(1));
+    switch_plc_on();
+    eventually("the frames have come", || plc.framed().len() == 400);
+    assert_eq!(plc.framed(), Vec::from_iter(0..400));
 }
 
 /// All clients of an entry share one socket.
