@@ -8,7 +8,7 @@ use hawser::{Endpoint, Event as Told, PrivateKey, StreamBuilder};
 use hawser_daemon::diagnosis::Fault;
 use hawser_daemon::log::Event;
 use hawser_daemon::monitor::Target;
-use hawser_testkit::{TIMEOUT, eventually};
+use hawser_testkit::{TIMEOUT, eventually, known_bug};
 use rustix::process::Signal;
 
 use crate::fixture::{Fixture, Program, Service};
@@ -136,6 +136,23 @@ fn a_copy_that_has_missed_a_take_on_its_own_host_grants_nothing() {
     eventually("its term is saved", || fixture.read(FILE) != before);
     drop((trial, south));
     expect_waiting(&fixture.start("endpoint crane.toml"));
+}
+
+/// With no `state_directory` in the file, they also have different places on the disk.
+#[test]
+fn a_service_does_not_undo_a_release_that_a_trial_by_hand_has_confirmed() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, [crane, north, south]) = start_guides(&["state_directory", "takeover_after"]);
+    drop((crane, south));
+    let own = ["RUNTIME_DIRECTORY", "STATE_DIRECTORY"].map(|it| (it, fixture.path("")));
+    let trial = Service::start(fixture.command("endpoint crane.toml").envs(own));
+    expect_named(&north, None);
+    ["take", "release"].into_iter().for_each(|verb| _ = fixture.run(&command(verb, &north)));
+    drop((trial, north));
+    let [crane, _north] =
+        ["crane", "north"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
+    let controller = next_named(&crane);
+    known_bug("H21", "is undone", || assert_eq!(controller, None, "the release is undone"));
 }
 
 #[test]

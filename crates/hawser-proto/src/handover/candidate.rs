@@ -90,6 +90,11 @@ impl Candidate {
         self.usual.intent == Intent::Watch && !self.is_taking()
     }
 
+    /// Whether it is taking back what it has released.
+    pub fn is_retaking(&self) -> bool {
+        self.usual.intent == Intent::Watch && self.is_taking()
+    }
+
     /// Whether its Initiation may repeat the crane's challenge. A *watch* that does is a release, and a take that has
     /// stopped asking is none.
     pub fn answers_challenges(&self) -> bool {
@@ -157,7 +162,9 @@ impl Candidate {
         &mut self,
         ControlState { term, controller }: ControlState,
     ) -> Option<Outcome> {
-        (self.known, self.crane_waits) = (Some(controller), false);
+        // Only a take ends that wait. So if nobody is in control now, another console has taken and released it.
+        let has_waited = std::mem::take(&mut self.crane_waits);
+        self.known = Some(controller);
         self.needs_session = controller == Some(self.own) && self.has_released();
         if self.needs_session {
             self.usual.term = term;
@@ -176,7 +183,8 @@ impl Candidate {
             Command::Release { had_control: true } => Ok(()),
             Command::Release { had_control: false } => Err(HandoverError::NotInControl),
             Command::Take { from, .. } => {
-                if *from.get_or_insert(controller) == controller || controller.is_none() {
+                let is_known = *from.get_or_insert(controller) == controller;
+                if controller.map_or(!has_waited, |_| is_known) {
                     return None;
                 }
                 Err(HandoverError::Overtaken)
@@ -188,6 +196,7 @@ impl Candidate {
 
     /// Takes in a Wait from a crane that waits for a take. The term stays, since it may be news to another host.
     pub fn handle_waiting(&mut self) -> Option<Outcome> {
+        self.crane_waits = false;
         let outcome = self.handle_busy(ControlState { term: self.usual.term, controller: None });
         self.crane_waits = true;
         outcome

@@ -6,7 +6,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use hawser_daemon::log::Event;
-use hawser_testkit::{TIMEOUT, eventually};
+use hawser_testkit::{TIMEOUT, eventually, known_bug};
 
 use super::{may_make_devices, on, reaches};
 use crate::fixture::{Fixture, Service};
@@ -155,6 +155,53 @@ fn the_crane_stops_a_tcp_write_of_which_no_running_process_knows_the_time() {
         run("ip -n north route delete blackhole 10.50.0.1");
         [served, client].into_iter().for_each(expect_reset);
     }
+}
+
+/// The link heals during the take, so the crane never hears of the release.
+#[test]
+fn a_write_after_a_release_that_was_not_confirmed_does_not_follow_the_next_take() {
+    let Some(()) = may_make_devices() else { return };
+    let port = Port::start("");
+    reaches("desk", "10.50.0.1");
+    let [mut client, served] = connect(["desk", "plc"], PLC);
+    run("ip -n north route add blackhole 10.1.0.2");
+    within("north", || port.fixture.refuses("release peer", &["has not confirmed"]));
+    client.write_all(b"stale").unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| run("sleep 0.5; ip -n north route delete blackhole 10.1.0.2"));
+        port.command("take", "north");
+    });
+    expect_reset(served);
+}
+
+/// The host repeats the write only after both ends have forgotten the release.
+#[test]
+fn restarts_of_both_ends_let_no_write_through_to_a_crane_with_no_list() {
+    let Some(()) = may_make_devices() else { return };
+    let mut port = Port::start("");
+    let north =
+        format!("public_key = '{}' #", port.fixture.run("keygen --public north.key").trim());
+    port.fixture.edit("crane.toml", "consoles", &north);
+    port.fixture.edit("north.toml", "consoles", "#");
+    let restart = |port: &mut Port| {
+        port.north.stop(rustix::process::Signal::TERM);
+        port.crane = None;
+        port.crane = Some(start(&port.fixture, "crane"));
+        port.north = start(&port.fixture, "north");
+    };
+    restart(&mut port);
+    port.command("take", "north");
+    reaches("desk", "10.50.0.1");
+    let [mut client, mut served] = connect(["desk", "plc"], PLC);
+    run("ip -n north route add blackhole 10.50.0.1");
+    port.command("release", "north");
+    client.write_all(b"stale").unwrap();
+    port.command("take", "north");
+    restart(&mut port);
+    reaches("north", "10.88.0.2");
+    run("ip -n north route delete blackhole 10.50.0.1");
+    let has_arrived = served.read(&mut [0; 8]).is_ok();
+    known_bug("H20", "has arrived", || assert!(!has_arrived, "the write has arrived"));
 }
 
 #[test]

@@ -18,7 +18,7 @@ use super::segment::{Segment, slice};
 
 /// The most connections and neighbours that are remembered for one peer. A connection that is forgotten is reset.
 const MOST: usize = 16_384;
-/// After its FIN, a connection may repeat its last data for this long.
+/// A connection may repeat its SYN, or after its FIN its last data, for this long.
 const LINGER: TimeDelta = TimeDelta::from_secs(120);
 /// A host that learns a neighbour's MAC address has sent all that waited for it within this time.
 const FLUSHED_WITHIN: TimeDelta = TimeDelta::from_millis(50);
@@ -47,7 +47,15 @@ struct Connection {
     first: u32,
     period: u64,
     used_at: Time,
-    is_closing: bool,
+    stage: Stage,
+}
+
+/// By what has gone towards the crane. A connection that the crane's side has refused stays at the first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    Opening,
+    Open,
+    Closing,
 }
 
 pub(super) enum Verdict<'a> {
@@ -134,15 +142,19 @@ impl Guard {
             return true;
         }
         let first = header.sequence_number();
+        let stage = match (header.syn(), header.fin()) {
+            (true, _) => Stage::Opening,
+            (_, false) => Stage::Open,
+            (_, true) => Stage::Closing,
+        };
         if header.syn() && self.connections.get(ends).is_none_or(|it| it.first != first) {
             self.thin_out(sent_at);
-            let connection =
-                Connection { first, period: self.period, used_at: sent_at, is_closing: false };
+            let connection = Connection { first, period: self.period, used_at: sent_at, stage };
             self.connections.insert(*ends, connection);
         }
         let period = self.connections.get_mut(ends).map_or(0, |connection| {
             connection.used_at = sent_at;
-            connection.is_closing |= header.fin();
+            connection.stage = connection.stage.max(stage);
             connection.period
         });
         (self.has_control() && period == self.period) || (*len == 0 && !header.syn())
@@ -152,7 +164,7 @@ impl Guard {
         if self.connections.len() < self.thin_at {
             return;
         }
-        let is_over = |it: &Connection| it.is_closing || it.period != self.period;
+        let is_over = |it: &Connection| it.stage != Stage::Open || it.period != self.period;
         self.connections.retain(|_, it| !is_over(it) || now - it.used_at < LINGER);
         if self.connections.len() > MOST / 2 {
             let worth = |it: &Connection| (!is_over(it), it.used_at);
@@ -237,6 +249,15 @@ mod tests {
             assert!(passes(&mut guard, 1, 106, Some(b"")), "a download goes on");
             assert!(passes(&mut guard, 1, 900, None) && passes(&mut guard, 1, 901, Some(b"hoist")));
         }
+    }
+
+    #[test]
+    fn a_port_scan_does_not_push_out_a_connection_that_is_idle() {
+        let mut guard = Guard::new(Layer::Ip, None);
+        guard.set_controller(Time::default(), NORTH);
+        assert!(passes(&mut guard, 0, 0, None) && passes(&mut guard, 0, 1, Some(b"")));
+        assert!((1..=u16::MAX).all(|port| passes(&mut guard, port, 0, None)));
+        assert!(passes(&mut guard, 0, 1, Some(b"hoist")));
     }
 
     #[test]

@@ -196,6 +196,21 @@ fn of_two_takes_that_end_the_wait_at_once_one_fails() {
     assert!(outcomes.contains(&Ok(())) && outcomes.contains(&Err(HandoverError::Overtaken)));
 }
 
+/// Otherwise `hawser take --waiting` would undo that release.
+#[test]
+fn a_take_of_a_waiting_crane_fails_if_another_console_has_taken_and_released_it() {
+    let mut port = Port::open(lossless(9), 2, None);
+    port.boot();
+    port.run(SECOND);
+    port.partition(A, CUT);
+    assert_eq!([port.take(B), port.release(B)], [Ok(()); 2]);
+    port.start_take(A).unwrap();
+    port.partition(A, WHOLE);
+    assert_eq!(port.await_outcome(A), Err(HandoverError::Overtaken));
+    port.expect_controller(None);
+    assert_eq!(port.take(A), Ok(()));
+}
+
 #[test]
 fn a_replaced_process_does_not_get_a_crane_that_restarts_or_boots() {
     let mut port = Port::open(lossless(10), 2, None);

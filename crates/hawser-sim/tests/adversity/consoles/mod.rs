@@ -372,6 +372,7 @@ fn an_old_term_never_beats_a_later_command_even_if_the_cranes_clock_went_back() 
         port.expect_controller(None);
         assert_eq!(port.take(C), Ok(()), "{step}, {keeps_disk}");
         port.expect_controller(Some(C));
+        assert_eq!(port.controllers(CRANE), [Some(A), Some(B), None, Some(C), None, Some(C)]);
     }
 }
 
