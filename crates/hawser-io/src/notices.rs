@@ -4,12 +4,12 @@
 //! datagram for seconds. A *receipt* is the `SOF_TIMESTAMPING_TX_SCHED` stamp, which comes when the datagram is past
 //! that wait. It needs no privilege, and no help from the driver.
 
-use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::{io, mem, ptr};
 
-use crate::icmp::next_error;
 use crate::socket::{ARRIVAL_STAMPS, Socket};
-use crate::sys::set_option;
+use crate::sys::{RawAddress, set_option};
 
 /// One entry of a socket's error queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,7 +88,7 @@ impl Socket {
     pub fn notices(&self) -> impl Iterator<Item = Notice> {
         // A flood of them must not keep the caller here.
         const MOST: usize = 256;
-        let entries = std::iter::from_fn(|| next_error(&self.inner, &mut [])).take(MOST);
+        let entries = std::iter::from_fn(|| next_error(&self.inner)).take(MOST);
         entries.filter_map(|(entry, to)| match entry.ee_origin {
             libc::SO_EE_ORIGIN_TIMESTAMPING => Some(Notice::Receipt(entry.ee_data)),
             libc::SO_EE_ORIGIN_ICMP => Some(Notice::Error(icmp(entry.ee_type, entry.ee_code), to)),
@@ -138,4 +138,34 @@ fn icmp6(kind: u8, code: u8) -> IcmpError {
         (3, 0) => IcmpError::TimeExceeded,
         _ => IcmpError::Other,
     }
+}
+
+/// The next error and its datagram's destination.
+fn next_error(socket: &socket2::Socket) -> Option<(libc::sock_extended_err, SocketAddr)> {
+    let (mut address, mut control) = (RawAddress::ZERO, [0u64; 32]);
+    // SAFETY: it is all integers and raw pointers.
+    let mut header: libc::msghdr = unsafe { mem::zeroed() };
+    (header.msg_name, header.msg_namelen) = (ptr::from_mut(&mut address).cast(), RawAddress::LEN);
+    (header.msg_control, header.msg_controllen) =
+        (control.as_mut_ptr().cast(), size_of_val(&control) as _);
+    // SAFETY: the header points to buffers of the lengths that it states.
+    if unsafe { libc::recvmsg(socket.as_raw_fd(), &mut header, libc::MSG_ERRQUEUE) } < 0 {
+        return None;
+    }
+    // SAFETY: it is all integers.
+    let mut error: libc::sock_extended_err = unsafe { mem::zeroed() };
+    // SAFETY: the macros stay within the control buffer, which has room for every message that the socket asks for.
+    // The one that is read starts with a `sock_extended_err`.
+    unsafe {
+        let mut next = libc::CMSG_FIRSTHDR(&header);
+        while !next.is_null() {
+            if let (libc::IPPROTO_IP, libc::IP_RECVERR) | (libc::IPPROTO_IPV6, libc::IPV6_RECVERR) =
+                ((*next).cmsg_level, (*next).cmsg_type)
+            {
+                error = libc::CMSG_DATA(next).cast::<libc::sock_extended_err>().read_unaligned();
+            }
+            next = libc::CMSG_NXTHDR(&header, next);
+        }
+    }
+    Some((error, address.parse()))
 }

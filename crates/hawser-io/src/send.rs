@@ -17,7 +17,6 @@ use libc::c_int;
 
 use crate::Ecn;
 use crate::clock::now;
-use crate::icmp::{self, NarrowRoutes};
 use crate::socket::{Socket, lock};
 use crate::sys::{self, RawAddress};
 
@@ -55,7 +54,7 @@ impl Socket {
     /// Consecutive datagrams with the same addresses, ECN field and length are sent as one run, which
     /// may end with a shorter one. They need not be contiguous in memory.
     pub fn send_each<'a>(&self, datagrams: impl IntoIterator<Item = Outgoing<'a>>) -> usize {
-        Batch::new(self).send(datagrams).dropped
+        Batch::new(self).send(datagrams)
     }
 
     /// Like [`send_each`](Self::send_each), for datagrams that need only an address.
@@ -109,17 +108,11 @@ struct Batch<'s, 'a> {
     socket: &'s Socket,
     datagrams: ArrayVec<libc::iovec, BATCH_DATAGRAMS>,
     runs: ArrayVec<Run, BATCH_RUNS>,
-    counts: SendCounts,
+    dropped: usize,
     /// Whether the send buffer was found full, and renewed.
     renewed: bool,
     /// Keeps alive what `datagrams` points to.
     bytes: PhantomData<&'a [u8]>,
-}
-
-#[derive(Clone, Copy, Default)]
-struct SendCounts {
-    sent: usize,
-    dropped: usize,
 }
 
 struct Run {
@@ -152,17 +145,17 @@ impl<'s, 'a> Batch<'s, 'a> {
             socket,
             datagrams: ArrayVec::new(),
             runs: ArrayVec::new(),
-            counts: SendCounts::default(),
+            dropped: 0,
             renewed: false,
             bytes: PhantomData,
         }
     }
 
-    fn send(&mut self, datagrams: impl IntoIterator<Item = Outgoing<'a>>) -> SendCounts {
+    fn send(&mut self, datagrams: impl IntoIterator<Item = Outgoing<'a>>) -> usize {
         let mut unreachable = lock(&self.socket.unreachable);
         for datagram in datagrams {
             if !unreachable.admits(datagram.to.ip()) {
-                self.counts.dropped += 1;
+                self.dropped += 1;
                 continue;
             }
             if self.runs.is_full() || self.datagrams.is_full() {
@@ -174,14 +167,13 @@ impl<'s, 'a> Batch<'s, 'a> {
         if self.renewed || !unreachable.is_empty() {
             unreachable.refresh(now());
         }
-        self.counts
+        self.dropped
     }
 
     #[inline]
     fn push(&mut self, datagram: Outgoing<'a>) {
         let Outgoing { bytes, to, from, ecn } = datagram;
         let (place, len) = (self.datagrams.len(), bytes.len());
-        self.socket.narrow_routes.iter().for_each(|routes| routes.note_sent(to, bytes));
         let iov_base = bytes.as_ptr().cast_mut().cast();
         self.datagrams.push(libc::iovec { iov_base, iov_len: len });
         match self.runs.last_mut() {
@@ -208,27 +200,14 @@ impl<'s, 'a> Batch<'s, 'a> {
     fn flush(&mut self) {
         let mut headers: ArrayVec<_, BATCH_RUNS> = ArrayVec::new();
         headers.extend(self.runs.iter().map(|run| self.header(run, run.datagrams.clone())));
-        let (mut next, mut counts) = (0, self.counts);
+        let (mut next, mut dropped) = (0, self.dropped);
         // The run for which the send buffer was last renewed. Once for each run is enough.
         let mut renewed_at = None;
         while next < headers.len() {
-            let whole = self.runs[next..].iter().take_while(|run| !self.is_narrow(run)).count();
-            if whole == 0 {
-                let run = &self.runs[next];
-                if self.socket.admits_fragments(run.to, run.datagrams.len()) {
-                    self.send_singly(run, &mut counts);
-                    next += 1;
-                }
-                continue;
-            }
             // A call that fails part way does not return its error. The next call starts there and
             // does.
-            match self.call(&mut headers[next..][..whole]) {
-                Ok(runs) => {
-                    let sent = self.runs[next..][..runs].iter().map(|run| run.datagrams.len());
-                    counts.sent += sent.sum::<usize>();
-                    next += runs;
-                }
+            match self.call(&mut headers[next..]) {
+                Ok(runs) => next += runs,
                 Err(error)
                     if error.raw_os_error() == Some(libc::EMSGSIZE)
                         && self.socket.allow_fragments() => {}
@@ -240,51 +219,33 @@ impl<'s, 'a> Batch<'s, 'a> {
                     self.renewed = true
                 }
                 Err(error) => {
-                    self.handle_rejection(&self.runs[next], &error, &mut counts);
+                    dropped += self.handle_rejection(&self.runs[next], &error);
                     next += 1;
                 }
             }
         }
-        self.counts = counts;
+        self.dropped = dropped;
         self.datagrams.clear();
         self.runs.clear();
     }
 
-    fn is_narrow(&self, run: &Run) -> bool {
-        self.socket.narrow_routes.as_ref().is_some_and(|it| it.is_narrow(run.to, run.segment))
-    }
-
-    /// Sends a rejected run's datagrams one by one, if the error may have been caused by GSO or by their length.
-    fn handle_rejection(&self, run: &Run, error: &io::Error, counts: &mut SendCounts) {
+    /// Sends a rejected run's datagrams one by one, if GSO or its first datagram's length may have caused the error.
+    /// Returns how many are dropped.
+    fn handle_rejection(&self, run: &Run, error: &io::Error) -> usize {
         let is_run = run.datagrams.len() > 1;
+        // A probe that the host's own link refuses has done its job.
+        let is_drop = |error: &io::Error| {
+            !(self.socket.options.probes_mtu && error.raw_os_error() == Some(libc::EMSGSIZE))
+        };
         match error.raw_os_error() {
             // The device does not support GSO.
             Some(libc::EIO) if is_run => self.socket.segments.store(false, Relaxed),
-            // This route's MTU needs fragmentation.
+            // Its datagrams are over this route's MTU.
             Some(libc::EINVAL | libc::EMSGSIZE) if is_run => _ = self.socket.allow_fragments(),
-            Some(libc::EMSGSIZE) if self.socket.narrow_routes.is_some() => {}
-            _ => return counts.dropped += run.datagrams.len(),
+            _ => return if is_drop(error) { run.datagrams.len() } else { 0 },
         }
-        self.send_singly(run, counts);
-    }
-
-    /// The kernel may fragment them.
-    fn send_singly(&self, run: &Run, counts: &mut SendCounts) {
-        let set_fragmenting = |on| {
-            if self.socket.narrow_routes.is_some() {
-                self.socket.with_sender(|sender| NarrowRoutes::set_fragmenting(sender, on)).ok();
-            }
-        };
-        set_fragmenting(true);
-        for place in run.datagrams.clone() {
-            let send = || self.call(&mut [self.header(run, place..place + 1)]).is_ok();
-            if send() {
-                counts.sent += 1;
-            } else {
-                counts.dropped += 1;
-            }
-        }
-        set_fragmenting(false);
+        let send = |place| self.call(&mut [self.header(run, place..place + 1)]);
+        run.datagrams.clone().filter_map(|place| send(place).err()).filter(is_drop).count()
     }
 
     fn header(&self, run: &Run, places: Range<usize>) -> libc::mmsghdr {
@@ -305,25 +266,10 @@ impl<'s, 'a> Batch<'s, 'a> {
 
     fn call(&self, headers: &mut [libc::mmsghdr]) -> io::Result<usize> {
         let (headers, count) = (headers.as_mut_ptr(), headers.len());
-        self.socket.renew_icmp_allowance();
         self.socket.with_sender(|sender| {
-            let send = || {
-                // SAFETY: the headers come from `header`, so they point into this batch and the bytes
-                // that it borrows, all of which the kernel only reads.
-                sys::check(unsafe { libc::sendmmsg(sender.as_raw_fd(), headers, count as _, 0) })
-            };
-            let Some(routes) = &self.socket.narrow_routes else { return send() };
-            let mut tries = 0;
-            loop {
-                let result = send();
-                tries += 1;
-                if !matches!(result, Ok(sent) if sent == count) {
-                    self.socket.read_icmp(routes, sender);
-                }
-                if tries == icmp::TRIES || !result.as_ref().is_err_and(icmp::may_have_caused) {
-                    return result;
-                }
-            }
+            // SAFETY: the headers come from `header`, so they point into this batch and the bytes
+            // that it borrows, all of which the kernel only reads.
+            sys::check(unsafe { libc::sendmmsg(sender.as_raw_fd(), headers, count as _, 0) })
         })
     }
 }

@@ -15,7 +15,7 @@ use hawser_wire::{
     ConnectionId, Console, DropReason, Outbox, TICK, Time, TimeDelta, Token, TokenClaims,
 };
 
-use crate::hop::{ClientContext, HopClient, Trunks, Via};
+use crate::hop::{ClientContext, HopClient, HopLimits, Trunks, Via};
 
 /// Bytes that a symbol adds to a single message.
 pub const SYMBOL_OVERHEAD: usize = symbol::OVERHEAD + Piece::OVERHEAD;
@@ -85,7 +85,7 @@ impl LoadGenerator {
                 role,
                 path: 0,
                 socket: 0,
-                mtu: MTU,
+                limits: HopLimits { rate, mtu: MTU },
                 is_relayed: true,
                 token,
                 instance: entropy.u64(),
@@ -165,11 +165,11 @@ impl LoadGenerator {
         if header.kind != DatagramType::Trunk {
             return client.handle_reply(now, context, (header.kind, datagram), &mut self.trunks);
         }
-        let (arrival, mut records) = self.trunks.open(now, client.trunk, datagram)?;
+        let (arrival, content) = self.trunks.open(now, client.trunk, datagram)?;
         let (Via::Client { opening, .. }, false) = (arrival.via, arrival.is_duplicate) else {
             return Err(DropReason::Replayed);
         };
-        records.try_for_each(|record| {
+        content.records().try_for_each(|record| {
             let id = header.connection.group().connection(record.head.member);
             end_of(&mut self.ends, id)?.client.handle_record(now, opening, record)
         })

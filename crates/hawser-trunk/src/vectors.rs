@@ -10,11 +10,13 @@ use hawser_wire::format::hop::{
     Attach, ControlProof, Cookie, HopReport, RecodingRequest, RelayStatus,
 };
 use hawser_wire::format::packet::StreamNumber;
-use hawser_wire::format::trunk::{RecordHead, Records};
+use hawser_wire::format::trunk::{Ack, RecordHead};
 use hawser_wire::format::{Header, Kind, Reader};
 use hawser_wire::*;
 
-use crate::hop::{Answer, Attached, Link, Opening, Request, TrunkServer, sort_relays};
+use crate::hop::{
+    Answer, Attached, Content, HopLimits, Link, Opening, Request, TrunkServer, sort_relays,
+};
 use crate::*;
 
 const CONNECTION: ConnectionId = ConnectionId(4007);
@@ -80,9 +82,9 @@ pub fn open_trunk() -> (Link, TrunkServer, Request) {
 fn open_at_server<'a>(
     server: &mut TrunkServer,
     datagram: &'a [u8],
-) -> Result<Records<'a>, DropReason> {
+) -> Result<Content<'a>, DropReason> {
     let (header, received) = (Header::parse(datagram)?, Received::new(CLIENT, secs(5), datagram));
-    server.open(secs(5), header, received, &mut Vec::new()).map(|(_, records)| records)
+    server.open(secs(5), header, received, &mut Vec::new()).map(|(_, content)| content)
 }
 
 fn hop_report() -> HopReport {
@@ -139,9 +141,9 @@ fn statuses_and_an_attach() {
     let proof = client.attach_proof(&token.key, claims, instance);
     let attach = written(|out| Attach { claims, instance, proof, report }.write(out));
     let datagram = vector("report-attach");
-    let records = open_at_server(&mut server, &datagram).unwrap();
+    let content = open_at_server(&mut server, &datagram).unwrap();
     let head = |kind, id: ConnectionId| RecordHead::new(kind, Console::FIRST, id.member());
-    assert!(records.map(|it| (it.head, it.body)).eq([
+    assert!(content.records().map(|it| (it.head, it.body)).eq([
         (head(Kind::Status, CONNECTION), &written(|out| report.write(out))[..]),
         (head(Kind::Attach, NEIGHBOUR), &attach[..]),
     ]));
@@ -151,7 +153,19 @@ fn statuses_and_an_attach() {
     server.attach(secs(5), Request { instance: 1, ..request }, &mut slot, outbox).unwrap();
     assert_eq!(server.attach(secs(5), request, &mut slot, outbox), Ok(Attached::Contested));
     server.seal(0, outbox);
-    assert_eq!(datagrams(outbox), ["relay-status", "taken"].map(vector));
+    let mut sent = datagrams(outbox);
+    assert_eq!(sent.remove(1).len(), 1_372, "a probe of the whole MTU");
+    assert_eq!(sent, ["relay-status", "taken"].map(vector));
+}
+
+#[test]
+fn parts_and_an_ack() {
+    let (_, mut server, _) = open_trunk();
+    let [first, last] = ["first-part", "last-part"].map(vector);
+    assert_eq!(open_at_server(&mut server, &first).unwrap().records().count(), 0);
+    let (content, report) = (open_at_server(&mut server, &last).unwrap(), hop_report());
+    assert!(content.records().map(|it| it.body).eq([written(|out| report.write(out))]));
+    assert!(last[..last.len() - 8].ends_with(&Ack { newest: 1, longest: 1_372 }.bytes()));
 }
 
 /// The positions in a datagram at which a changed bit still leaves the tag valid.
@@ -170,17 +184,20 @@ fn what_a_trunks_tag_covers() {
     let bodies = ["source", "initiator-control", "repair"].map(vector);
     let to_server = vector("to-server");
     assert_eq!(uncovered(&to_server, |it| open_at_server(&mut server, it).is_ok()), [0; 0]);
-    assert!(open_at_server(&mut server, &to_server).unwrap().map(|it| it.body).eq(&bodies));
+    assert!(
+        open_at_server(&mut server, &to_server).unwrap().records().map(|it| it.body).eq(&bodies)
+    );
 
     let to_client = vector("to-client");
-    let records = client.open(&to_client, &mut Vec::new()).unwrap().records;
+    let content = client.open(secs(5), &to_client, &mut Vec::new()).unwrap().content;
+    let records = content.records();
     assert!(records.clone().map(|it| it.body).eq(&bodies));
     let heads = records.map(|it| (it.head.console.number(), it.head.congested));
     assert!(heads.eq([(2, true), (2, false), (2, false)]));
     let [source, control, repair] = bodies.map(|body| body.len());
     let repair_at = 12 + source + 4 + control + 4;
     assert_eq!(
-        uncovered(&to_client, |it| client.open(it, &mut Vec::new()).is_ok()),
+        uncovered(&to_client, |it| client.open(secs(5), it, &mut Vec::new()).is_ok()),
         Vec::from_iter((12..12 + source - 8).chain(repair_at..repair_at + repair - 8))
     );
 }
@@ -192,13 +209,18 @@ fn the_bytes_that_a_tag_covers_are_not_a_datagram_themselves() {
     let outbox = &mut Outbox::default();
     for (kind, len) in [(Kind::Source, 300), (Kind::Control, 100)] {
         let head = RecordHead::new(kind, Console::FIRST, CONNECTION.member());
-        server.send(request.trunk, head, 1400, outbox, |out| out.extend(vec![7; len]));
+        server.send(request.trunk, head, HopLimits { rate: Rate(1), mtu: 1400 }, outbox, |out| {
+            out.extend(vec![7; len])
+        });
     }
     server.seal(0, outbox);
     let [whole] = &datagrams(outbox)[..] else { panic!("the records share a datagram") };
     let shortened = [&whole[..12], &whole[12 + 300 - 8..]].concat();
-    assert_eq!(client.open(&shortened, &mut Vec::new()).err(), Some(DropReason::Malformed));
-    assert!(!client.open(whole, &mut Vec::new()).unwrap().is_duplicate);
+    assert_eq!(
+        client.open(secs(5), &shortened, &mut Vec::new()).err(),
+        Some(DropReason::Malformed)
+    );
+    assert!(!client.open(secs(5), whole, &mut Vec::new()).unwrap().is_duplicate);
 }
 
 #[test]

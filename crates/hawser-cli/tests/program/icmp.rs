@@ -1,18 +1,16 @@
-//! ICMP about a path's MTU. A forged message is ignored, and an honest router with a narrow link costs nothing.
+//! ICMP about a path's MTU. A path's socket ignores it, and never fragments.
 
 use std::fs;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use hawser_io::{Inbox, Options, Poller, Socket, SteeringKey, now, processor_time};
-use hawser_testkit::{TIMEOUT, eventually, known_bug};
+use hawser_io::{Inbox, Options, Poller, Socket, SteeringKey, now};
+use hawser_testkit::{TIMEOUT, eventually};
 
 use crate::namespace::{rerun_in_namespaces, run, wire, within};
 
-/// The payload of a datagram that fills the default MTU over IPv6.
+/// The payload of a datagram that is too long for an MTU of 1,280.
 const LONG: usize = 1_352;
-/// A quote is believed for at least so many nanoseconds.
-const FRESH_FOR: u64 = 2_000_000_000;
 const CENTRE: [&str; 2] = ["10.1.0.1", "fd01::1"];
 const RELAY: [&str; 2] = ["10.2.0.2", "fd02::2"];
 
@@ -40,7 +38,7 @@ struct Route {
 impl Route {
     /// Returns once the neighbours know each other.
     fn open(relay: &str) -> Self {
-        let options = Options { verifies_icmp: true, many_peers: true, ..Options::default() };
+        let options = Options { probes_mtu: true, many_peers: true, ..Options::default() };
         let (any, key) = ("[::]:0".parse().unwrap(), SteeringKey { offset: 0, divisor: 1 });
         let sockets = within("centre", || Socket::bind_group(any, &options, 4, key).unwrap());
         let relay = within("relay", || UdpSocket::bind((relay, 0)).unwrap());
@@ -51,7 +49,7 @@ impl Route {
 
     /// The same with one socket, which then gets every ICMP message.
     fn with_one_socket(relay: &str) -> Self {
-        let options = Options { verifies_icmp: true, ..Options::default() };
+        let options = Options { probes_mtu: true, ..Options::default() };
         let bind = || Socket::bind("[::]:0".parse().unwrap(), &options).unwrap();
         Self { sockets: vec![within("centre", bind)], ..Self::open(relay) }
     }
@@ -64,19 +62,6 @@ impl Route {
 
     fn read(&mut self) {
         self.sockets.iter_mut().for_each(|socket| socket.recv(&mut self.inbox).unwrap());
-    }
-
-    /// Opens an IPv6 route, and reads the ICMP message that `provoke` causes. That returns the time before the quoted
-    /// datagram. If this process has stood still since, the quote is rightly too old, and it starts afresh.
-    fn with_a_fresh_quote(provoke: impl Fn(&mut Self) -> u64) -> Self {
-        loop {
-            let mut route = Self::open(RELAY[1]);
-            let began = provoke(&mut route);
-            route.read();
-            if now() - began < FRESH_FOR {
-                return route;
-            }
-        }
     }
 
     /// Sends a run of new datagrams. Returns whether all arrive, each within `wait`.
@@ -165,85 +150,55 @@ fn a_forged_message_makes_nothing_fragment() {
     assert_eq!(counters("FragCreates", "Ip6FragCreates"), [0, 0]);
 }
 
-/// Somebody on an IPv6 path has quoted a true datagram.
-fn route_that_seems_narrow() -> Route {
-    network(1_500, 1_500);
-    Route::with_a_fresh_quote(|route| {
-        let (ends, bytes) = (route.ends(), u32::MAX.to_be_bytes().repeat(LONG / 4));
-        forge_too_big(ends, u32::MAX, 1);
-        assert!(route.is_ready(TIMEOUT));
-        // A quote is judged when it is read. So its datagram may come second, and Python may start slowly.
-        let began = now();
-        route.sockets[0].send([(ends.1, &bytes[..])]);
-        began
-    })
-}
-
-/// Fragments are sent without GSO, by a thread that serves the other paths too.
+/// Somebody on the path can quote a true datagram.
 #[test]
 fn somebody_on_an_ipv6_path_cannot_make_it_fragment() {
     let Some(()) = rerun_in_namespaces() else { return };
-    let mut route = route_that_seems_narrow();
-    route.passes(16, LONG, Duration::from_millis(1));
-    known_bug("X2", "fragments", || {
-        assert_eq!(counters("FragCreates", "Ip6FragCreates"), [0, 0], "fragments")
-    });
+    network(1_500, 1_500);
+    let mut route = Route::open(RELAY[1]);
+    route.loses_nothing();
+    forge_too_big(route.ends(), route.sent - 1, 1);
+    route.loses_nothing();
+    assert_eq!(counters("FragCreates", "Ip6FragCreates"), [0, 0]);
 }
 
-/// A thread that shares its core does not count as busy, and a slow one fragments too few.
-#[test]
-fn a_busy_thread_stops_fragmenting() {
-    let Some(()) = rerun_in_namespaces() else { return };
-    let route = route_that_seems_narrow();
-    let (began, run) = ((now(), processor_time()), [(route.ends().1, &[7; LONG][..]); 40]);
-    (0..5_000).for_each(|_| _ = route.sockets[0].send(run));
-    let (took, ran) = (now() - began.0, processor_time() - began.1);
-    let [_, fragmented] = counters("FragOKs", "Ip6FragOKs");
-    assert!(fragmented > 0);
-    if ran >= took / 100 * 95 && took < 5_000_000_000 {
-        assert!(fragmented <= 150_000, "{fragmented} of 200,000");
+/// If a probe arrived in fragments, every later datagram would be sent in fragments.
+fn a_long_datagram_is_lost_and_takes_no_other_with_it() {
+    for relay in RELAY {
+        let mut route = Route::open(relay);
+        let to = route.relay.local_addr().unwrap();
+        route.relay.set_read_timeout(Some(TIMEOUT)).unwrap();
+        for _ in 0..3 {
+            assert_eq!(route.sockets[0].send([(to, &[7; LONG][..]), (to, &[7; 1_232])]), 0);
+            let mut lens = std::iter::repeat_with(|| route.relay.recv(&mut [0; LONG]).unwrap());
+            assert_eq!(lens.find(|&len| len > 100), Some(1_232));
+        }
+        assert!(!route.is_ready(Duration::ZERO), "no thread is woken");
     }
 }
 
 #[test]
-fn nothing_is_lost_behind_a_narrow_ipv4_router() {
+fn a_narrow_router_fragments_nothing() {
     let Some(()) = rerun_in_namespaces() else { return };
     network(1_500, 1_280);
-    Route::open(RELAY[0]).loses_nothing();
+    a_long_datagram_is_lost_and_takes_no_other_with_it();
 }
 
-/// Such a router cannot fragment. The stream's repairs replace what it drops.
 #[test]
-fn a_narrow_ipv6_router_drops_only_what_is_sent_before_it_answers() {
+fn nor_does_a_narrow_link_of_the_host_itself() {
     let Some(()) = rerun_in_namespaces() else { return };
-    network(1_500, 1_280);
-    let mut route = Route::with_a_fresh_quote(|route| {
-        let began = now();
-        assert!(!route.passes(1, LONG, Duration::from_millis(1)));
-        assert!(route.is_ready(TIMEOUT));
-        began
-    });
-    route.loses_nothing();
-    assert!(!route.is_ready(Duration::ZERO), "the threads can sleep again");
+    network(1_280, 1_500);
+    a_long_datagram_is_lost_and_takes_no_other_with_it();
 }
 
-/// Each message that waits makes one call on its socket fail.
 #[test]
-fn a_flood_of_messages_costs_no_datagram_and_a_router_is_heard_after_it() {
+fn a_flood_of_messages_costs_no_datagram() {
     let Some(()) = rerun_in_namespaces() else { return };
-    network(1_500, 1_280);
+    network(1_500, 1_500);
     let mut route = Route::with_one_socket(RELAY[1]);
     forge_too_big(route.ends(), u32::MAX, 5_000);
     assert_eq!(route.sockets[0].send([(route.ends().1, &b"kept"[..])]), 0);
-    assert!(route.passes(1, 100, TIMEOUT));
-    eventually("the router is believed", || route.passes(1, LONG, Duration::from_millis(100)));
-}
-
-#[test]
-fn nothing_is_lost_on_a_narrow_link_of_the_host_itself() {
-    let Some(()) = rerun_in_namespaces() else { return };
-    network(1_280, 1_500);
-    RELAY.into_iter().for_each(|relay| Route::open(relay).loses_nothing());
+    route.loses_nothing();
 }
 
 #[test]

@@ -50,8 +50,8 @@ impl Relay {
             destinations,
             ecn: true,
             many_peers: true,
-            verifies_icmp: true,
             free_bind: true,
+            probes_mtu: true,
             ..Options::default()
         };
         let sockets = Socket::bind_group(address, &options, threads, STEERING_KEY)

@@ -7,7 +7,7 @@ use hawser_wire::format::hop::{
 };
 use hawser_wire::format::packet::{ControlPacket, DataPacket, RecodedPacket};
 use hawser_wire::format::symbol::{Piece, Sealed};
-use hawser_wire::format::trunk::{TrunkDatagram, covered_towards_client};
+use hawser_wire::format::trunk::{OwnRecord, TrunkDatagram, covered_towards_client};
 use hawser_wire::format::{DatagramType, Header, Reader};
 use hawser_wire::{ConnectionId, Role, Time};
 
@@ -56,6 +56,9 @@ pub fn parse_as_everything(bytes: &[u8], config: &ConnectionConfig, near: Time) 
         assert!(offer.max_symbol() >= 424);
     }
     if let Ok(TrunkDatagram { records, tagged, .. }) = TrunkDatagram::parse(bytes) {
+        for record in records.clone().own() {
+            assert!(!matches!(record, OwnRecord::Part(part) if part.index >= part.count));
+        }
         let uncovered = records.filter(|record| record.head.kind.is_data());
         let uncovered: usize = uncovered.map(|record| record.body.len().saturating_sub(8)).sum();
         assert_eq!(covered_towards_client(tagged, &mut Vec::new()).len() + uncovered, tagged.len());

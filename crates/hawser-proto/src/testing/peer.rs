@@ -127,11 +127,12 @@ impl TestHops {
             _ = hop.handle_opening(now, header, received, trunks);
             return Vec::new();
         }
-        let Ok((arrival, records)) = hop.open(now, header, received, trunks) else {
+        let Ok((arrival, content)) = hop.open(now, header, received, trunks) else {
             return Vec::new();
         };
-        let own =
-            records.filter(|it| it.head.member == self.config.id.member() && !arrival.is_duplicate);
+        let own = content
+            .records()
+            .filter(|it| it.head.member == self.config.id.member() && !arrival.is_duplicate);
         own.filter(|&record| {
             hop.handle_record(now, arrival, record, trunks).is_ok_and(|it| it.is_some())
         })

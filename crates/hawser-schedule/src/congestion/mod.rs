@@ -5,7 +5,6 @@ mod controller;
 mod filler;
 mod level;
 mod lower_effort;
-mod narrow;
 mod pacing;
 mod repair_limit;
 mod short_queue;
@@ -15,7 +14,6 @@ pub use controller::{Conditions, Controller, LEAST_SHARE, UNHINDERED_SHARE, Untr
 pub(crate) use controller::{DELAY_NOISE, LONG_FILTER, MIN_QUEUE};
 pub use filler::Filler;
 pub use lower_effort::LowerEffort;
-pub use narrow::CutTimer;
 pub(crate) use pacing::BURST;
 pub use pacing::{MAX_SLACK, Pacing, RESUME_AT, Restraint};
 pub use trains::Trains;

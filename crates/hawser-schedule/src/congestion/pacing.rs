@@ -71,8 +71,6 @@ pub struct Pacing {
     pub restraints: [Option<Restraint>; Priority::ALL.len()],
     /// The earliest time for the next control packet.
     control_at: Time,
-    /// Limits MTU probes.
-    pub probe_budget: ControlBudget,
     /// Limits the control packets for the stream frames that did not fit in a tick's first.
     pub frames_budget: ControlBudget,
 }
@@ -90,7 +88,6 @@ impl Pacing {
             lower_effort_limit: None,
             restraints: Default::default(),
             control_at: Time::default(),
-            probe_budget: ControlBudget::new(rate),
             frames_budget: ControlBudget::new(rate),
         }
     }

@@ -80,11 +80,6 @@ pub struct Estimator {
 pub struct Feedback {
     /// The departure time of the newest packet that it covers.
     pub newest_departure: Option<Time>,
-    /// The largest size among the packets that it covers, and among those that it says arrived.
-    pub largest_covered: usize,
-    pub largest_arrived: usize,
-    /// The largest size among the control packets that it covers, which include the MTU probes.
-    pub largest_control: usize,
     /// Whether it covers the end of a whole burst, and whether it shows a loss.
     pub ends_burst: bool,
     pub has_loss: bool,
@@ -169,7 +164,6 @@ impl Estimator {
             {
                 self.last_arrival = arrival.at;
                 newest_rtt = Some(now - departure - (control.at - arrival.at));
-                feedback.largest_arrived = feedback.largest_arrived.max(size);
                 // The second hop takes longer for a larger packet, and that is not a queue.
                 let second_hop = self.link_rate.time_for(size);
                 let departure = departure + second_hop;
@@ -197,10 +191,6 @@ impl Estimator {
             self.covered_by_stream.add(packet);
             ends_burst |= packet.queued() > BURST * 3 / 4 + link_rate.time_for(packet.size);
             feedback.newest_departure = Some(packet.departure);
-            feedback.largest_covered = feedback.largest_covered.max(packet.size);
-            if packet.stream.is_none() {
-                feedback.largest_control = feedback.largest_control.max(packet.size);
-            }
         });
         if let Some(departure) = feedback.newest_departure {
             self.unverified_since.take_if(|since| *since <= departure);
@@ -225,10 +215,6 @@ impl Estimator {
         let absent = |counters: LossCounters| counters.next.wrapping_sub(counters.arrived);
         let covered = counters.next.saturating_sub(before.next);
         feedback.has_gap = absent(counters).saturating_sub(absent(before)) > covered / GAP_PARTS;
-        // The samples of a report may not include its largest packet.
-        if absent(counters) == absent(before) {
-            feedback.largest_arrived = feedback.largest_arrived.max(feedback.largest_covered);
-        }
         (feedback.ends_burst, feedback.has_loss) = (ends_burst, counters.missing > before.missing);
         self.in_burst = counters.missing > before.missing + MAX_UNCOVERED_BURST;
         if data_packets > 0 {

@@ -13,7 +13,7 @@ use hawser_proto::PoolSecret;
 use siphasher::sip::SipHasher24;
 
 use super::kind;
-use super::record::{HEAD_LEN, TAG_LEN, records};
+use super::record::{HEAD_LEN, OVERHEAD, TAG_LEN, records};
 use crate::time::Nanos;
 
 const MAX_SIPHASH_INPUT: usize = 256;
@@ -60,6 +60,8 @@ pub struct Liar {
     /// Packets that have not left yet, by time and then in the order in which they were made.
     pending: BTreeMap<(Nanos, u64), HopPacket>,
     made: u64,
+    /// The parts so far of a record that the honest relay has split. A lie is about whole records.
+    parts: Vec<u8>,
 }
 
 struct HopKey {
@@ -72,7 +74,14 @@ impl Liar {
     pub fn new(secret: &PoolSecret) -> Self {
         let decoded = base64::engine::general_purpose::STANDARD.decode(secret.reveal());
         let pool_secret = decoded.expect("a secret is revealed as base64");
-        Self { pool_secret, keys: HashMap::new(), lie: None, pending: BTreeMap::new(), made: 0 }
+        Self {
+            pool_secret,
+            keys: HashMap::new(),
+            lie: None,
+            pending: BTreeMap::new(),
+            made: 0,
+            parts: Vec::new(),
+        }
     }
 
     /// Starts a lie, or with `None` stops it. Packets that the last lie held back are dropped.
@@ -106,12 +115,26 @@ impl Liar {
         keys.push(key);
 
         let to_receiver = header[0] & TO_RECEIVER != 0;
-        for record in records(datagram) {
-            let (kind, head, body) = (record.kind, record.head, record.body.into());
+        let mut honest = Vec::from_iter(records(datagram).map(|it| (it.head, it.body.to_vec())));
+        if honest.is_empty() {
+            // It is a probe, and so is a record of kind 0.
+            honest.push(([0; 2], vec![0; datagram.len() - OVERHEAD]));
+        }
+        for (mut head, mut body) in honest {
+            if head[0] >> 4 == kind::PART {
+                self.parts.extend(&body[6..]);
+                if body[4] + 1 < body[5] {
+                    continue;
+                }
+                let whole = std::mem::take(&mut self.parts);
+                let len = usize::from(u16::from_be_bytes([whole[2], whole[3]]));
+                (head, body) = ([whole[0], whole[1]], whole[4..][..len].to_vec());
+            }
+            let kind = head[0] >> 4;
             let truth = HopPacket { at: now, kind, to_receiver, body, header, head, to };
             let packets = match &mut self.lie {
-                Some(lie) => lie(truth),
-                None => vec![truth],
+                Some(lie) if ![0, kind::ACK].contains(&kind) => lie(truth),
+                _ => vec![truth],
             };
             for packet in packets {
                 self.made += 1;

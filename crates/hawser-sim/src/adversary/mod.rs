@@ -21,12 +21,14 @@ pub mod kind {
     pub const WRONG_VERSION: u8 = 15;
 
     pub const ATTACH: u8 = 1;
+    pub const ACK: u8 = 2;
     pub const STATUS: u8 = 3;
     pub const INITIATION: u8 = 4;
     pub const CONTROL: u8 = 6;
     pub const SOURCE: u8 = 7;
     pub const REPAIR: u8 = 8;
     pub const RECODED: u8 = 9;
+    pub const PART: u8 = 10;
 
     pub const EQUATIONS: &[u8] = &[REPAIR, RECODED];
     pub const DATA: &[u8] = &[SOURCE, REPAIR, RECODED];

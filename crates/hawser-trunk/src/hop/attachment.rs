@@ -12,6 +12,7 @@ use hawser_wire::{
 };
 use subtle::ConstantTimeEq;
 
+use super::mtu::HopLimits;
 use super::server::{TrunkId, TrunkServer};
 
 /// Silence after which an attachment is dropped.
@@ -174,7 +175,7 @@ impl Attachment {
         outbox: &mut Outbox,
         write: impl FnOnce(&mut Vec<u8>),
     ) -> usize {
-        server.send(self.trunk, head, self.report.mtu, outbox, write)
+        server.send(self.trunk, head, HopLimits::of(self.claims, &self.report), outbox, write)
     }
 
     /// Whether a report need not be answered, because the status is old news and other records show the

@@ -8,6 +8,7 @@ use hawser_wire::format::trunk::{Record, RecordHead};
 use hawser_wire::format::{DatagramType, Kind, Reader};
 use hawser_wire::{ConnectionId, Console, DropReason, Role, Time, TimeDelta, Token, WallOffset};
 
+use super::mtu::HopLimits;
 use super::trunks::{TrunkIndex, Trunks};
 
 /// Interval between hop reports. It is a little under five ticks, so every fifth tick sends one.
@@ -34,7 +35,7 @@ pub struct ClientContext {
     pub path: usize,
     /// The driver's number for the path's socket.
     pub socket: usize,
-    pub mtu: u16,
+    pub limits: HopLimits,
     pub is_relayed: bool,
     pub token: Token,
     /// Random id of this end. See [`Attach::instance`].
@@ -73,6 +74,8 @@ pub struct HopClient {
     refused_ticks_ago: u8,
     /// The server has lately said that it has another version of the protocol.
     pub wrong_version: bool,
+    /// The MTU towards the server, if it was found to be below the configured one.
+    pub reduced_mtu: Option<u16>,
 }
 
 impl HopClient {
@@ -101,6 +104,7 @@ impl HopClient {
             taken: false,
             refused_ticks_ago: u8::MAX,
             wrong_version: false,
+            reduced_mtu: None,
         }
     }
 
@@ -211,6 +215,7 @@ impl HopClient {
         }
         trunk.tick(now, context);
         self.wrong_version = now < trunk.wrong_version_until;
+        self.reduced_mtu = trunk.current.as_ref().and_then(|link| link.discovery.limit());
         let is_silent = self.heard.or(self.joined_at).is_none_or(|at| now - at > silence_limit);
         // A refused client hears only answers, and may seldom ask. If it opened a new trunk each time, the
         // server would take a rival's cookie for a replay, since that is older.
@@ -273,13 +278,14 @@ impl HopClient {
         self.asked_for_repairs = report.asks_for_sparse_repairs();
         let head = |kind| RecordHead::new(kind, Console::default(), context.id.member());
         if !attach {
-            return trunks.send(self.trunk, head(Kind::Status), context.mtu, |it| report.write(it));
+            return trunks
+                .send(self.trunk, head(Kind::Status), context.limits, |it| report.write(it));
         }
         self.asked_in = trunk.openings;
         let (claims, instance) = (context.token.claims(), context.instance);
         let proof = link.attach_proof(&context.token.key, claims, instance);
         let attach = Attach { claims, instance, proof, report };
-        trunks.send(self.trunk, head(Kind::Attach), context.mtu, |out| attach.write(out))
+        trunks.send(self.trunk, head(Kind::Attach), context.limits, |out| attach.write(out))
     }
 
     /// Sends a record, if the server may take it. Returns its counted size, or zero.
@@ -294,6 +300,10 @@ impl HopClient {
         let is_refused = self.status.refuses_all()
             && (head.kind.is_data()
                 || head.kind == Kind::Control && !std::mem::take(&mut self.may_ask));
-        if self.taken || is_refused { 0 } else { trunks.send(self.trunk, head, context.mtu, write) }
+        if self.taken || is_refused {
+            0
+        } else {
+            trunks.send(self.trunk, head, context.limits, write)
+        }
     }
 }

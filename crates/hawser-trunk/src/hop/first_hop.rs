@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use hawser_wire::crypto::Entropy;
 use hawser_wire::format::hop::{ControlProof, HopReport};
-use hawser_wire::format::trunk::{Record, RecordHead, Records};
+use hawser_wire::format::trunk::{Record, RecordHead};
 use hawser_wire::format::{Header, Kind};
 use hawser_wire::{
     ConnectionId, Console, DropReason, Envelope, PoolSecret, Rate, Received, Role, Time, TimeDelta,
@@ -13,9 +13,10 @@ use hawser_wire::{
 
 use super::client::ClientContext;
 use super::listener::Listener;
+use super::mtu::HopLimits;
 use super::pool::{PathHealth, Pool};
 use super::trunks::Trunks;
-use super::{Arrival, Via};
+use super::{Arrival, Content, Via};
 use crate::{Obstacle, PathConfig, RelayAddress, Route};
 
 /// The first hop of one path. Methods that send return the [counted size](hawser_wire::format::trunk::counted_size)
@@ -26,9 +27,7 @@ pub struct FirstHop {
     path: usize,
     /// The driver's number for the path's socket.
     pub socket: usize,
-    /// The path's configured rate and MTU.
-    rate: Rate,
-    mtu: u16,
+    limits: HopLimits,
     /// For each peer: the secret that issues tokens on a path with no relay, in place of a pool secret.
     direct: Vec<(Console, PoolSecret)>,
     /// At a responder: the console that its session is with, or was last.
@@ -68,8 +67,7 @@ impl FirstHop {
                 role,
                 path,
                 socket,
-                rate,
-                mtu,
+                limits: HopLimits { rate, mtu },
                 direct,
                 controller,
                 instance,
@@ -84,7 +82,7 @@ impl FirstHop {
     }
 
     pub fn set_route(&mut self, now: Time, socket: usize, route: Route, trunks: &mut Trunks) {
-        let Self { id, role, path, mtu, instance, wall, .. } = *self;
+        let Self { id, role, path, limits, instance, wall, .. } = *self;
         let is_relayed = matches!(route, Route::Relays { .. });
         self.socket = socket;
         let (relays, token) = match route {
@@ -99,8 +97,12 @@ impl FirstHop {
             Route::Listen => {
                 if let Side::Client(pool) = &mut self.side {
                     pool.close(trunks);
-                    self.side =
-                        Side::Server(listener(role, &self.direct, self.rate, &mut self.entropy));
+                    self.side = Side::Server(listener(
+                        role,
+                        &self.direct,
+                        self.limits.rate,
+                        &mut self.entropy,
+                    ));
                 }
                 return;
             }
@@ -111,7 +113,7 @@ impl FirstHop {
             role,
             path,
             socket,
-            mtu,
+            limits,
             is_relayed,
             token,
             instance,
@@ -168,7 +170,7 @@ impl FirstHop {
         header: Header,
         received: Received<'a>,
         trunks: &mut Trunks,
-    ) -> Result<(Arrival, Records<'a>), DropReason> {
+    ) -> Result<(Arrival, Content<'a>), DropReason> {
         match &mut self.side {
             Side::Client(pool) => {
                 let trunk = pool.trunk_to(received.envelope.from);
@@ -176,9 +178,9 @@ impl FirstHop {
             }
             Side::Server(listener) => {
                 let scratch = &mut trunks.outbox.scratch;
-                let (trunk, records) = listener.server.open(now, header, received, scratch)?;
+                let (trunk, content) = listener.server.open(now, header, received, scratch)?;
                 let (via, members) = (Via::Listener(trunk), 1 << self.id.member());
-                Ok((Arrival { via, members, is_duplicate: false, has_opened: false }, records))
+                Ok((Arrival { via, members, is_duplicate: false, has_opened: false }, content))
             }
         }
     }
@@ -259,6 +261,34 @@ impl FirstHop {
     pub fn take_reply_bytes(&mut self) -> usize {
         let Side::Server(listener) = &mut self.side else { return 0 };
         std::mem::take(&mut listener.server.reply_bytes)
+    }
+
+    /// The bytes of the probes and Acks that its trunk has sent since any of its connections last called this.
+    pub fn take_trunk_bytes(&mut self, trunks: &mut Trunks) -> usize {
+        let bytes = match &mut self.side {
+            Side::Client(pool) => pool
+                .active()
+                .and_then(|client| trunks.get_mut(client.trunk).current.as_mut())
+                .map(|link| std::mem::take(&mut link.own_bytes)),
+            Side::Server(listener) => {
+                let trunk = listener.attachment(self.controller).map(|it| it.trunk);
+                trunk.map(|trunk| listener.server.take_own_bytes(trunk))
+            }
+        };
+        bytes.unwrap_or_default()
+    }
+
+    /// The least MTU of the hops to the other end, if one was found to be below the configured one.
+    pub fn reduced_mtu(&self) -> Option<u16> {
+        match &self.side {
+            Side::Client(pool) => {
+                let client = pool.active()?;
+                client.reduced_mtu.into_iter().chain(client.status.onward_mtu).min()
+            }
+            Side::Server(listener) => {
+                listener.server.reduced_mtu(listener.attachment(self.controller)?.trunk)
+            }
+        }
     }
 
     /// Makes datagrams of what an end that listens has sent. [`Trunks::seal`] does that for a client.

@@ -1,17 +1,20 @@
-//! One side of one trunk: its keys, its packet numbers, and the records that wait to be sealed.
+//! One side of one trunk: its keys, its packet numbers, its MTU, and the records that wait to be sealed.
 
+use std::borrow::Cow;
 use std::net::{IpAddr, SocketAddr};
 
 use hawser_wire::crypto::{SHORT_TAG_LEN, Secret, TAG_LEN, Tagger};
 use hawser_wire::format::hop::{ClientKey, Cookie};
 use hawser_wire::format::trunk::{
-    self, RecordHead, Records, TrunkDatagram, covered_towards_client,
+    self, Ack, OwnRecord, RecordHead, Records, TrunkDatagram, covered_towards_client,
 };
 use hawser_wire::format::{DatagramType, Header, wire_len};
 use hawser_wire::replay::{LossCounters, ReplayWindow};
 use hawser_wire::{DropReason, Outbox, Time, TokenClaims, Transmit};
 
+use super::mtu::{ACK_INTERVAL, BASE_MTU, HopLimits, MtuDiscovery};
 use super::packing::Packer;
+use super::parts::Joiner;
 
 /// The replay window has this many words of 64 bits. A full trunk sends that many datagrams in 140 ms.
 const REPLAY_WORDS: usize = 128;
@@ -50,11 +53,38 @@ pub struct Link {
     replay_window: ReplayWindow<REPLAY_WORDS>,
     wrong_tags: u32,
     packer: Packer,
+    joiner: Joiner,
+    /// When the other side was last heard. This is the link's only clock, so nothing is probed in a silence.
+    heard: Time,
+    pub discovery: MtuDiscovery,
+    /// Those of the last connection that has sent a record since the last seal.
+    limits: Option<HopLimits>,
+    unacked: Unacked,
+    /// The bytes on the wire of its probes and Acks, since somebody last took this to count them against a rate.
+    pub own_bytes: usize,
 }
 
-/// The content of an authentic datagram.
+/// What has arrived since the last Ack.
+#[derive(Default)]
+struct Unacked {
+    longest: usize,
+    /// A datagram was long, or showed a gap. Short ones with no loss say nothing about the MTU.
+    is_news: bool,
+    ack_at: Time,
+}
+
+/// The records of an authentic datagram, after those whose last part it has brought.
+pub struct Content<'a>(Cow<'a, [u8]>);
+
+impl Content<'_> {
+    pub fn records(&self) -> Records<'_> {
+        Records::new(&self.0)
+    }
+}
+
+/// An authentic datagram.
 pub struct Opened<'a> {
-    pub records: Records<'a>,
+    pub content: Content<'a>,
     /// Its packet number was seen before. Only a client gets such a datagram: the first copy may have had
     /// its sources and repairs spoiled, since the tag does not cover all of them.
     pub is_duplicate: bool,
@@ -95,6 +125,12 @@ impl Link {
             replay_window: ReplayWindow::new(0),
             wrong_tags: 0,
             packer: Packer::default(),
+            joiner: Joiner::default(),
+            heard: if is_client { Time::default() } else { cookie.issued },
+            discovery: MtuDiscovery::default(),
+            limits: None,
+            unacked: Unacked::default(),
+            own_bytes: 0,
         }
     }
 
@@ -108,31 +144,50 @@ impl Link {
         token_key.mac("attach", &[self.binding.bytes(), &claims.bytes(), &instance.to_be_bytes()])
     }
 
-    /// Adds a record whose body `write` appends, for a hop with this `mtu`. Returns its
-    /// [counted size](trunk::counted_size), or zero if the body is empty and so is not sent.
+    /// Adds a record whose body `write` appends, for a connection with these `limits`. Returns its
+    /// [counted size](trunk::counted_size) or that of all its parts, or zero if the body is empty and so is not sent.
     ///
     /// The record lies in `outbox`, which must not be cleared before [`seal`](Self::seal) is called.
     pub fn send(
         &mut self,
         head: RecordHead,
-        mtu: u16,
+        limits: HopLimits,
         outbox: &mut Outbox,
         write: impl FnOnce(&mut Vec<u8>),
     ) -> usize {
         let overhead = wire_len(self.address, trunk::HEAD_LEN + SHORT_TAG_LEN);
-        match self.packer.push(head, usize::from(mtu).saturating_sub(overhead), outbox, write) {
-            0 => 0,
-            len => trunk::counted_size(self.address, len),
+        let room = self.discovery.mtu().min(limits.mtu.into()).max(BASE_MTU) - overhead;
+        let len = self.packer.push(head, room, outbox, write);
+        if len == 0 {
+            return 0;
         }
+        self.limits = Some(limits);
+        let size = trunk::counted_size(self.address, len);
+        let Some(spare) = room.checked_sub(RecordHead::LEN + len) else {
+            self.discovery.handle_split(size);
+            let (count, len) = self.packer.split(room, outbox);
+            return count * (overhead + len);
+        };
+        // With a symbol it would lengthen one datagram of a run, and be lost in the same black holes.
+        let Unacked { longest, is_news, ack_at } = self.unacked;
+        if !head.kind.has_symbols() && is_news && self.heard >= ack_at && spare >= Ack::LEN {
+            let newest = self.counters().next - 1;
+            self.packer.attach(Ack { newest, longest: longest as u16 }, outbox);
+            self.unacked = Unacked { ack_at: self.heard + ACK_INTERVAL, ..Unacked::default() };
+            self.own_bytes += Ack::LEN;
+        }
+        size
     }
 
     pub fn has_unsealed_records(&self) -> bool {
         !self.packer.is_empty()
     }
 
-    /// Makes datagrams of the records. The trunk `is_shared` if it carries several connections.
+    /// Makes datagrams of the records, and adds a probe if one is due. The trunk `is_shared` if it carries several
+    /// connections.
     pub fn seal(&mut self, socket: usize, is_shared: bool, outbox: &mut Outbox) {
-        self.packer.pack(is_shared, self.is_client, outbox, |datagram, range, scratch| {
+        let (first, first_number) = (outbox.transmits.len(), self.packet_number);
+        let mut seal = |datagram: &mut [u8], range, scratch: &mut Vec<u8>| {
             let (tagged, tag) = datagram.split_at_mut(datagram.len() - SHORT_TAG_LEN);
             let head = TrunkDatagram::head(self.header, self.packet_number);
             tagged[..head.len()].copy_from_slice(&head);
@@ -141,16 +196,33 @@ impl Link {
             tag.copy_from_slice(&self.outgoing.short_tag(self.packet_number, covered));
             self.packet_number += 1;
             Transmit { socket, to: self.address, from: self.local_ip, range }
-        });
+        };
+        self.packer.pack(is_shared, self.is_client, outbox, &mut seal);
+        let Outbox { bytes, transmits, scratch, .. } = outbox;
+        let (mut number, headers) = (first_number, wire_len(self.address, 0));
+        for transmit in &transmits[first..] {
+            self.discovery.handle_sent(self.heard, number, headers + transmit.range.len());
+            number += 1;
+        }
+        let probe =
+            self.limits.take().and_then(|it| self.discovery.poll_probe(self.heard, number, it));
+        if let Some(size) = probe {
+            let range = bytes.len()..bytes.len() + size - headers;
+            bytes.resize(range.end, 0);
+            transmits.push(seal(&mut bytes[range.clone()], range, scratch));
+            self.own_bytes += size;
+        }
     }
 
     pub fn open<'a>(
         &mut self,
+        now: Time,
         datagram: &'a [u8],
         scratch: &mut Vec<u8>,
     ) -> Result<Opened<'a>, DropReason> {
+        let (len, expected) = (datagram.len(), self.replay_window.counters().next);
         let datagram = TrunkDatagram::parse(datagram)?;
-        let number = datagram.expand_number(self.replay_window.counters().next);
+        let number = datagram.expand_number(expected);
         let is_duplicate = !self.replay_window.is_fresh(number);
         if is_duplicate && !(self.is_client && self.replay_window.covers(number)) {
             return Err(DropReason::Replayed);
@@ -161,10 +233,40 @@ impl Link {
             self.wrong_tags = self.wrong_tags.saturating_add(1);
             return Err(DropReason::Forged);
         }
+        let mut content = Cow::Borrowed(records.unpadded());
         if !is_duplicate {
             self.replay_window.record(number);
+            self.heard = now;
+            self.unacked.longest = self.unacked.longest.max(len);
+            self.unacked.is_news |= number > expected || wire_len(self.address, len) > BASE_MTU;
+            if let Some(mut joined) = self.handle_own_records(records) {
+                // The parts are skipped when it is read, so a datagram that has nothing else need not be copied.
+                if Records::new(&content).next().is_some() {
+                    joined.extend_from_slice(&content);
+                }
+                content = Cow::Owned(joined);
+            }
         }
-        Ok(Opened { records, is_duplicate })
+        Ok(Opened { content: Content(content), is_duplicate })
+    }
+
+    /// Returns the records that are now whole, if any.
+    fn handle_own_records(&mut self, records: Records<'_>) -> Option<Vec<u8>> {
+        let joined = records.own().filter_map(|record| match record {
+            OwnRecord::Ack(ack) => {
+                let longest = wire_len(self.address, ack.longest.into());
+                self.discovery.handle_ack(ack.expand_newest(self.packet_number), longest);
+                None
+            }
+            OwnRecord::Part(part) => self.joiner.add(part).map(|mut whole| {
+                whole.truncate(Records::new(&whole).unpadded().len());
+                whole
+            }),
+        });
+        joined.reduce(|mut all, next| {
+            all.extend(next);
+            all
+        })
     }
 
     /// Whether it should be replaced, because somebody is guessing at its tags.
@@ -197,12 +299,12 @@ mod tests {
         let (address, mut outbox) = (([192, 0, 2, 1], 1).into(), Outbox::default());
         let mut client = Link::of_client(&opening, address);
         let head = RecordHead::new(Kind::Status, Console::FIRST, 1);
-        client.send(head, 1_400, &mut outbox, |out| out.push(1));
+        client.send(head, HopLimits { rate: Rate(1), mtu: 1_400 }, &mut outbox, |out| out.push(1));
         client.seal(0, false, &mut outbox);
         let (_, datagram) = outbox.iter().next().unwrap();
         let opens = [MAX_GUESSES - 1, MAX_GUESSES].map(|wrong_tags| {
             let mut server = Link { wrong_tags, ..Link::of_server(&opening, address, None) };
-            server.open(datagram, &mut Vec::new()).is_ok()
+            server.open(Time::default(), datagram, &mut Vec::new()).is_ok()
         });
         assert_eq!(opens, [true, false]);
     }

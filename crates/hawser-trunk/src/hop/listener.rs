@@ -24,6 +24,7 @@ const STATUS: RelayStatus = RelayStatus {
     only_urgent: false,
     dropped: false,
     renew: false,
+    onward_mtu: None,
 };
 /// Cookie replies get at most this rate, and at most this share of the path.
 const COOKIE_REPLY_RATE: Rate = Rate(1_000_000);

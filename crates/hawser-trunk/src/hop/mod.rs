@@ -21,6 +21,7 @@
 //! | part | at the client | at the server |
 //! | --- | --- | --- |
 //! | keys, packet numbers and datagrams | `link`, `packing` | the same |
+//! | the hop's MTU, and records that exceed it | `mtu`, `parts` | the same |
 //! | a trunk | `trunk` with its `own_address`, in a thread's `trunks` | `server` |
 //! | a connection in it | `client` | `attachment` |
 //! | a connection's path | `pool`, with its `order` and its `scout` | `listener`, or a relay's entry |
@@ -31,9 +32,11 @@ mod client;
 mod first_hop;
 mod link;
 mod listener;
+mod mtu;
 mod order;
 mod own_address;
 mod packing;
+mod parts;
 mod pool;
 mod replays;
 mod scout;
@@ -46,6 +49,9 @@ pub use attachment::{Attached, Attachment, Request};
 pub(crate) use client::{ClientContext, HopClient};
 pub use first_hop::FirstHop;
 use hawser_wire::TimeDelta;
+pub use link::Content;
+#[cfg(any(test, feature = "testing"))]
+pub(crate) use mtu::HopLimits;
 pub use pool::PathHealth;
 pub use server::{Answer, TrunkId, TrunkServer};
 pub use trunks::{TrunkIndex, Trunks};

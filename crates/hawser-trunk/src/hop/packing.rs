@@ -11,14 +11,14 @@ use std::ops::Range;
 
 use hawser_wire::crypto::SHORT_TAG_LEN;
 use hawser_wire::format::Kind;
-use hawser_wire::format::trunk::{HEAD_LEN, RecordHead};
+use hawser_wire::format::trunk::{Ack, HEAD_LEN, Part, RecordHead};
 use hawser_wire::{Layout, Outbox, Transmit};
 
 /// The most padding in a trunk with one connection. A repair is up to this much longer than a source.
 const LONE_PADDING: usize = 16;
 /// Records of this many bytes make a datagram of 1,232, which fits the least MTU of IPv6.
 const SAFE_ROOM: usize = 1_232 - HEAD_LEN - SHORT_TAG_LEN;
-/// An MTU with this much room is no default, so the operator has said that the hop passes jumbo frames.
+/// A hop with this much room passes jumbo frames.
 const JUMBO_ROOM: usize = 2_500;
 /// A short record looks for room in so many of the last datagrams.
 const SEARCHED_DATAGRAMS: usize = 16;
@@ -30,6 +30,8 @@ pub struct Packer {
     records: Vec<Waiting>,
     /// The most bytes of records that a datagram holds.
     room: usize,
+    /// How many records it has split.
+    splits: u32,
 }
 
 struct Waiting {
@@ -67,6 +69,31 @@ impl Packer {
         len
     }
 
+    /// Adds an Ack to the datagram of the record that was just pushed, which must have room for it.
+    pub fn attach(&mut self, ack: Ack, outbox: &mut Outbox) {
+        let Some(Waiting { range, .. }) = self.records.last_mut() else { return };
+        outbox.bytes.splice(range.end..range.end, ack.bytes());
+        range.end += Ack::LEN;
+    }
+
+    /// Replaces the record that was just pushed by equal parts that fit `room`. Returns their number and length.
+    pub fn split(&mut self, room: usize, Outbox { bytes, .. }: &mut Outbox) -> (usize, usize) {
+        let Some(Waiting { range: whole, head, .. }) = self.records.pop() else { return (0, 0) };
+        let count = whole.len().div_ceil(room - Part::OVERHEAD);
+        let len = whole.len().div_ceil(count);
+        for (index, from) in whole.clone().step_by(len).enumerate() {
+            let start = bytes.len() + HEAD_LEN;
+            let range = start..start + Part::OVERHEAD + len;
+            bytes.extend([0; HEAD_LEN]);
+            bytes.extend(Part::head(self.splits, index as u8, count as u8, len));
+            bytes.extend_from_within(from..whole.end.min(from + len));
+            bytes.resize(range.end + LONE_PADDING + SHORT_TAG_LEN, 0);
+            self.records.push(Waiting { range, head, next: None });
+        }
+        self.splits = self.splits.wrapping_add(1);
+        (count, Part::OVERHEAD + len)
+    }
+
     /// Moves the records into datagrams. `seal` gets each datagram with its place in the outbox and a
     /// scratch buffer, and writes its head and its tag.
     ///
@@ -94,8 +121,7 @@ impl Packer {
     fn fill(&mut self, is_shared: bool, layouts: &mut Vec<Layout>) {
         let may_share = self.records.iter().filter(|record| !record.head.alone);
         let longest = may_share.map(|record| record.range.len()).max().unwrap_or_default();
-        // A datagram that grew past the longest record would cost padding in all the others. And only a
-        // lost record shows the ends that the path's MTU is less than was configured.
+        // A datagram that grew past the longest record would cost padding in all the others.
         let has_jumbo_frames = is_shared && self.room >= JUMBO_ROOM;
         let room = if has_jumbo_frames { self.room } else { longest.max(SAFE_ROOM).min(self.room) };
         // A stream of small messages needs its sources and its repairs to be lost independently.

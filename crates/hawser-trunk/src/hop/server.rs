@@ -6,7 +6,7 @@ use hawser_wire::crypto::{Secret, key_exchange};
 use hawser_wire::format::hop::{
     Attach, Cookie, Initial, InitialWithCookie, RelayStatus, WrongVersion, observed_address,
 };
-use hawser_wire::format::trunk::{RecordHead, Records};
+use hawser_wire::format::trunk::RecordHead;
 use hawser_wire::format::{DatagramType, Header, Kind, Reader, split_tag, wire_len};
 use hawser_wire::pacer::Pacer;
 use hawser_wire::replay::{LossCounters, LossEstimate};
@@ -21,7 +21,8 @@ use subtle::ConstantTimeEq;
 use super::RENEW_AFTER;
 use super::attachment::{Attached, Attachment, Request};
 use super::bad_tokens::BadTokens;
-use super::link::{Link, Opening};
+use super::link::{Content, Link, Opening};
+use super::mtu::HopLimits;
 use super::replays::Replays;
 
 /// How long a cookie is accepted after it was issued.
@@ -299,7 +300,7 @@ impl TrunkServer {
         header: Header,
         received: Received<'a>,
         scratch: &mut Vec<u8>,
-    ) -> Result<(TrunkId, Records<'a>), DropReason> {
+    ) -> Result<(TrunkId, Content<'a>), DropReason> {
         let key = (header.connection, header.path, header.towards.peer());
         let list = self.by_opener.get(&key).ok_or(DropReason::UnknownConnection)?;
         // After a NAT rebinding, the client's datagrams still count while it opens a new trunk. They do not say which
@@ -310,10 +311,10 @@ impl TrunkServer {
         for &index in list.iter().rev() {
             let ServerTrunk { link, serial, heard, .. } = &mut self.trunks[index];
             if link.address == from || !is_known {
-                match link.open(received.bytes, scratch) {
+                match link.open(now, received.bytes, scratch) {
                     Ok(opened) => {
                         *heard = now;
-                        return Ok((TrunkId { index, serial: *serial }, opened.records));
+                        return Ok((TrunkId { index, serial: *serial }, opened.content));
                     }
                     Err(reason) => refusal = refusal.or(Some(reason)),
                 }
@@ -349,12 +350,21 @@ impl TrunkServer {
         let link = self.link(request.trunk).ok_or(DropReason::UnknownConnection)?;
         let (issued, address, left) = (link.issued, link.address, slot.as_ref().map(|it| it.trunk));
         let attached = Attachment::take(now, &request, (issued, address), slot)?;
-        let (member, mtu) = (request.claims.connection.member(), request.report.mtu);
+        let member = request.claims.connection.member();
         if attached == Attached::Contested {
             let head = RecordHead::new(Kind::Status, request.claims.console, member);
+            let limits = HopLimits::of(request.claims, &request.report);
             let status = RelayStatus { taken: true, ..RelayStatus::default() };
-            self.reply_bytes += self.send(request.trunk, head, mtu, outbox, |it| status.write(it));
+            self.reply_bytes +=
+                self.send(request.trunk, head, limits, outbox, |it| status.write(it));
         } else {
+            let known = left.and_then(|it| self.link(it)).map(|it| it.discovery.renewed());
+            let ServerTrunk { link, members, .. } = &mut self.trunks[request.trunk.index];
+            if let Some(known) =
+                known.filter(|_| *members == 0 && attached == Attached::SameProcess)
+            {
+                link.discovery = known;
+            }
             left.into_iter().for_each(|trunk| self.detach(trunk, member));
             self.trunks[request.trunk.index].members |= 1 << member;
         }
@@ -372,6 +382,17 @@ impl TrunkServer {
         self.trunks.get(id.index).filter(|trunk| trunk.serial == id.serial).map(|it| &it.link)
     }
 
+    /// The MTU towards a trunk's client, if it was found to be below the configured one.
+    pub fn reduced_mtu(&self, id: TrunkId) -> Option<u16> {
+        self.link(id)?.discovery.limit()
+    }
+
+    /// See `Link::own_bytes`.
+    pub fn take_own_bytes(&mut self, id: TrunkId) -> usize {
+        let trunk = self.trunks.get_mut(id.index).filter(|trunk| trunk.serial == id.serial);
+        trunk.map_or(0, |trunk| std::mem::take(&mut trunk.link.own_bytes))
+    }
+
     /// Whether the trunk's client should open a new one.
     pub fn wants_renewal(&self, id: TrunkId) -> bool {
         self.link(id).is_some_and(Link::has_had_many_guesses)
@@ -387,7 +408,7 @@ impl TrunkServer {
         &mut self,
         id: TrunkId,
         head: RecordHead,
-        mtu: u16,
+        limits: HopLimits,
         outbox: &mut Outbox,
         write: impl FnOnce(&mut Vec<u8>),
     ) -> usize {
@@ -396,7 +417,7 @@ impl TrunkServer {
         if !link.has_unsealed_records() {
             self.unsealed.push(id.index);
         }
-        link.send(head, mtu, outbox, write)
+        link.send(head, limits, outbox, write)
     }
 
     /// Makes datagrams of all the records that have been sent.
@@ -470,7 +491,9 @@ mod tests {
         server.by_opener.values_mut().for_each(|list| list.push(index));
 
         let (mut outbox, head) = (Outbox::default(), RecordHead::new(Kind::Control, console, 0));
-        client.send(head, 1_500, &mut outbox, |out| out.extend([0; 30]));
+        client.send(head, HopLimits { rate: Rate(1), mtu: 1_500 }, &mut outbox, |out| {
+            out.extend([0; 30])
+        });
         client.seal(0, false, &mut outbox);
         let (_, datagram) = outbox.iter().next().unwrap();
         let received = Received::new("192.0.2.9:9".parse().unwrap(), secs(7), datagram);

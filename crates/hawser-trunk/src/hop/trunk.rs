@@ -152,12 +152,14 @@ impl Trunk {
         scratch: &mut Vec<u8>,
     ) -> Result<(Opened<'a>, u64), DropReason> {
         let current = self.current.as_mut().ok_or(DropReason::UnknownConnection);
-        let (opened, opening) = match current.and_then(|link| link.open(datagram, scratch)) {
+        let (opened, opening) = match current.and_then(|link| link.open(now, datagram, scratch)) {
             Ok(opened) => (opened, self.openings),
-            Err(reason) => match self.previous.as_mut().map(|link| link.open(datagram, scratch)) {
-                Some(Ok(opened)) => (opened, self.openings - 1),
-                _ => (self.confirm(now, datagram, scratch).ok_or(reason)?, self.openings),
-            },
+            Err(reason) => {
+                match self.previous.as_mut().map(|link| link.open(now, datagram, scratch)) {
+                    Some(Ok(opened)) => (opened, self.openings - 1),
+                    _ => (self.confirm(now, datagram, scratch).ok_or(reason)?, self.openings),
+                }
+            }
         };
         if !opened.is_duplicate {
             if let Some(link) = self.current.as_ref().filter(|_| !self.heard_within(now, OUTAGE)) {
@@ -174,8 +176,11 @@ impl Trunk {
         datagram: &'a [u8],
         scratch: &mut Vec<u8>,
     ) -> Option<Opened<'a>> {
-        let opened = self.pending.as_mut()?.link.open(datagram, scratch).ok()?;
-        let Pending { observed, link, since, is_outdated, .. } = *self.pending.take()?;
+        let opened = self.pending.as_mut()?.link.open(now, datagram, scratch).ok()?;
+        let Pending { observed, mut link, since, is_outdated, .. } = *self.pending.take()?;
+        if let Some(old) = &self.current {
+            link.discovery = old.discovery.renewed();
+        }
         tracing::debug!(path = link.header.path, server = %self.address, "trunk opened");
         self.previous = self.current.replace(link).map(Box::new);
         self.own_address.note_opening(now, observed, self.heard >= Some(since));

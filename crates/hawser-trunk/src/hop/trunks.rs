@@ -3,13 +3,14 @@
 use std::net::SocketAddr;
 
 use hawser_wire::format::Header;
-use hawser_wire::format::trunk::{RecordHead, Records};
+use hawser_wire::format::trunk::RecordHead;
 use hawser_wire::{DropReason, Envelope, Group, Outbox, Role, Time};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::client::ClientContext;
-use super::link::Opened;
+use super::link::{Content, Opened};
+use super::mtu::HopLimits;
 use super::trunk::Trunk;
 use super::{Arrival, Via};
 
@@ -102,13 +103,13 @@ impl Trunks {
         now: Time,
         index: TrunkIndex,
         datagram: &'a [u8],
-    ) -> Result<(Arrival, Records<'a>), DropReason> {
+    ) -> Result<(Arrival, Content<'a>), DropReason> {
         let (trunk, outbox) = self.with_outbox(index);
         let before = trunk.openings;
-        let (Opened { records, is_duplicate }, opening) =
+        let (Opened { content, is_duplicate }, opening) =
             trunk.open(now, datagram, &mut outbox.scratch)?;
         let (via, has_opened) = (Via::Client { trunk: index, opening }, trunk.openings != before);
-        Ok((Arrival { via, members: trunk.members, is_duplicate, has_opened }, records))
+        Ok((Arrival { via, members: trunk.members, is_duplicate, has_opened }, content))
     }
 
     /// See `Trunk::forget_loss`.
@@ -121,14 +122,14 @@ impl Trunks {
         &mut self,
         index: TrunkIndex,
         head: RecordHead,
-        mtu: u16,
+        limits: HopLimits,
         write: impl FnOnce(&mut Vec<u8>),
     ) -> usize {
         let Some(link) = &mut self.trunks[index.0].0.current else { return 0 };
         if !link.has_unsealed_records() {
             self.unsealed.push(index);
         }
-        link.send(head, mtu, &mut self.outbox, write)
+        link.send(head, limits, &mut self.outbox, write)
     }
 
     /// Makes datagrams of all the records that have been sent.

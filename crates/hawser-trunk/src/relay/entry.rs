@@ -9,7 +9,9 @@ use hawser_wire::format::hop::{RecodingRequest, RelayStatus};
 use hawser_wire::format::packet::DataPacket;
 use hawser_wire::format::trunk::{Record, RecordHead, counted_size};
 use hawser_wire::pacer::Pacer;
-use hawser_wire::{Console, DEFAULT_KEEP_ALIVE, DropReason, Outbox, Rate, Role, Time, TimeDelta};
+use hawser_wire::{
+    Console, DEFAULT_KEEP_ALIVE, DropReason, MTU_RANGE, Outbox, Rate, Role, Time, TimeDelta,
+};
 
 use super::admission::{Admission, IDLE_AFTER, Reservation};
 use super::overload::{Rank, Service};
@@ -336,7 +338,7 @@ impl ForwardingEntry {
     ) -> Result<(), DropReason> {
         let next = self.attachment(receiver).as_mut().ok_or(DropReason::NoPeer)?;
         let bytes = counted_size(next.address, body.len());
-        if bytes > next.report.mtu.into() {
+        if bytes > next.report.mtu.min(*MTU_RANGE.end()).into() {
             return Err(DropReason::OverMtu);
         }
         // On a thin hop, one full datagram exceeds the backlog limit. Control packets must still
@@ -346,6 +348,11 @@ impl ForwardingEntry {
             return Err(DropReason::OverRate);
         }
         let sent = next.send(head, out.server, out.outbox, |bytes| bytes.extend_from_slice(body));
+        // The headers of a record's parts use the hop too, and so do the trunk's probes.
+        let own = if head.kind.is_data() { 0 } else { out.server.take_own_bytes(next.trunk) };
+        if sent + own > bytes {
+            next.outbound.spend(out.now, sent + own - bytes);
+        }
         out.stats.bytes += sent as u64;
         out.stats.forwarded += u64::from(sent > 0);
         next.forwarded_at = out.now;
@@ -496,6 +503,9 @@ impl ForwardingEntry {
                 && (hears_peer || !peer.has_ignored_wakes(now))
         };
         let peer_present = self.attachments().any(is_present);
+        let peers = self.attachments().filter(|it| it.claims.role != role);
+        let onward = peers.max_by_key(|it| it.forwarded_at);
+        let onward_mtu = onward.and_then(|it| out.server.reduced_mtu(it.trunk));
         let refusing =
             admission.draining || is_refused || !(carrying || admission.has_room(self.rate()));
         if let Some(attachment) = self.attachment(end) {
@@ -509,6 +519,7 @@ impl ForwardingEntry {
                 wake,
                 taken: false,
                 renew: false,
+                onward_mtu,
                 repairs,
                 only_urgent,
                 dropped: service == Service::Nothing || admission.overload.has_just_dropped(now),

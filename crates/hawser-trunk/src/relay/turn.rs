@@ -3,7 +3,7 @@
 //! A relay has no clock, and sends for all connections together. So it counts the time that each
 //! connection costs, and does not measure it.
 
-use hawser_wire::format::trunk::{Record, RecordHead, TrunkDatagram};
+use hawser_wire::format::trunk::{OwnRecord, Record, RecordHead, Records, TrunkDatagram};
 use hawser_wire::format::{DatagramType, Header, Kind};
 use hawser_wire::{ConnectionId, DropReason, Outbox, Received, Time, TimeDelta};
 
@@ -71,11 +71,11 @@ impl Relay {
             DatagramType::Trunk => self.server.open(now, header, received, &mut outbox.scratch),
             DatagramType::CookieReply | DatagramType::WrongVersion => Err(DropReason::Malformed),
         };
-        let (trunk, records) = opened.inspect_err(|&reason| self.count(Err(reason)))?;
+        let (trunk, content) = opened.inspect_err(|&reason| self.count(Err(reason)))?;
         let (path, author) = (header.path as u8, header.towards.peer());
         let origin = Origin { trunk, path, author, arrived: envelope.arrived };
         let mut tiny = TinyRecords::default();
-        let outcomes = records.map(|Record { head, body }| {
+        let outcomes = content.records().map(|Record { head, body }| {
             let head = RecordHead { congested: envelope.congested, ..head };
             let connection = header.connection.group().connection(head.member);
             // A record can name any member. Until that is proved, its cost is the trunk's opener's.
@@ -105,8 +105,14 @@ impl Relay {
                 record,
             )
         };
+        // A probe or a part does not say whose it is.
+        let are_refused = |mut records: Records<'_>| {
+            !records.clone().own().any(|it| matches!(it, OwnRecord::Part(_)))
+                && records.next().is_some_and(refuses)
+                && records.all(refuses)
+        };
         self.admission.overload.refuses_any()
-            && TrunkDatagram::parse(datagram).is_ok_and(|mut it| it.records.all(refuses))
+            && TrunkDatagram::parse(datagram).is_ok_and(|it| are_refused(it.records))
     }
 
     fn count(&mut self, outcome: Result<(), DropReason>) {

@@ -386,6 +386,8 @@ pub struct RelayStatus {
     pub dropped: bool,
     /// The server has had too many wrong tags in this trunk, and asks for a new one.
     pub renew: bool,
+    /// The MTU of the hop from the relay to the other end, if it was found to be below the configured one.
+    pub onward_mtu: Option<u16>,
 }
 
 impl RelayStatus {
@@ -405,6 +407,7 @@ impl RelayStatus {
             only_urgent,
             dropped,
             renew,
+            onward_mtu,
         } = *self;
         out.push(flags([
             peer_present,
@@ -416,7 +419,8 @@ impl RelayStatus {
             only_urgent,
             dropped,
         ]));
-        out.extend(renew.then_some(flags([renew])));
+        out.extend((renew || onward_mtu.is_some()).then_some(flags([renew])));
+        out.extend(onward_mtu.into_iter().flat_map(u16::to_be_bytes));
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
@@ -433,6 +437,7 @@ impl RelayStatus {
             only_urgent,
             dropped,
             renew,
+            onward_mtu: reader.u16().ok(),
         })
     }
 }

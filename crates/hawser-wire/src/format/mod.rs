@@ -59,7 +59,7 @@ impl DatagramType {
 /// What a record in a trunk is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
-    // The hop layer's own.
+    // The hop layer's own. 2 and 10 are a `trunk::OwnRecord`.
     Attach = 1,
     Status = 3,
     // Forwarded from end to end.

@@ -3,7 +3,12 @@
 //! ```text
 //! header:5  packet number:3  record...  padding  tag:8
 //! record = kind:4 bits  0:2 bits  congested:1 bit  alone:1 bit  console:3 bits  member:5 bits  length:2  body
+//!
+//! Ack   newest packet number:3  longest:2
+//! Part  serial:4  index:1  count:1  bytes
 //! ```
+//!
+//! Those two kinds are the trunk's [own](OwnRecord). The others belong to a connection.
 
 use std::net::SocketAddr;
 
@@ -11,7 +16,7 @@ use hawser_codec::expand;
 
 use super::{Header, Kind, Reader, flags, split_tag, wire_len};
 use crate::crypto::SHORT_TAG_LEN;
-use crate::{Console, DropReason};
+use crate::{Console, DropReason, MTU_RANGE};
 
 const PACKET_NUMBER_LEN: usize = 3;
 /// The bytes of a datagram before its first record.
@@ -84,7 +89,7 @@ pub fn covered_towards_client<'a>(tagged: &'a [u8], scratch: &'a mut Vec<u8>) ->
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RecordHead {
     pub kind: Kind,
-    /// It must have a datagram of its own, with no padding, because its path's MTU is in doubt.
+    /// It must have a datagram of its own, with no padding, so that it does not share the fate of longer ones.
     pub alone: bool,
     /// It was in a datagram with the ECN mark CE, on this hop or the one before.
     pub congested: bool,
@@ -116,15 +121,106 @@ pub struct Record<'a> {
     pub body: &'a [u8],
 }
 
-/// The records of a datagram. Those of an unknown kind are skipped. They end at the padding.
+/// A record that concerns only the two sides of a trunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OwnRecord<'a> {
+    Ack(Ack),
+    Part(Part<'a>),
+}
+
+/// Tells the other side of a trunk which sizes pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ack {
+    /// The highest packet number that has arrived. Only its low bytes are sent.
+    pub newest: u64,
+    /// The longest UDP payload that has arrived since the last Ack.
+    pub longest: u16,
+}
+
+impl Ack {
+    const KIND: u8 = 2;
+    /// With the record's head.
+    pub const LEN: usize = RecordHead::LEN + PACKET_NUMBER_LEN + 2;
+
+    /// The whole record.
+    pub fn bytes(self) -> [u8; Self::LEN] {
+        let ([.., a, b, c], [d, e]) = (self.newest.to_be_bytes(), self.longest.to_be_bytes());
+        [Self::KIND << 4, 0, 0, (Self::LEN - RecordHead::LEN) as u8, a, b, c, d, e]
+    }
+
+    fn parse(body: &[u8]) -> Option<Self> {
+        let &[a, b, c, d, e] = body.first_chunk()?;
+        let newest = u32::from_be_bytes([0, a, b, c]).into();
+        Some(Self { newest, longest: u16::from_be_bytes([d, e]) })
+    }
+
+    /// The full packet number that is closest to `expected`.
+    pub fn expand_newest(self, expected: u64) -> u64 {
+        expand(self.newest, 8 * PACKET_NUMBER_LEN as u32, expected)
+    }
+}
+
+/// One of the equal parts of a record, with its head, that is too long for a hop. The last is padded with zeros.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Part<'a> {
+    /// Counts the records that this side of the trunk has split.
+    pub serial: u32,
+    pub index: u8,
+    pub count: u8,
+    pub bytes: &'a [u8],
+}
+
+impl<'a> Part<'a> {
+    const KIND: u8 = 10;
+    /// What it adds to its bytes, with the record's head.
+    pub const OVERHEAD: usize = RecordHead::LEN + 6;
+    const MAX_COUNT: u8 = 31;
+
+    /// What comes before `len` bytes of a part.
+    pub fn head(serial: u32, index: u8, count: u8, len: usize) -> [u8; Part::OVERHEAD] {
+        let [high, low] = ((Self::OVERHEAD - RecordHead::LEN + len) as u16).to_be_bytes();
+        let [a, b, c, d] = serial.to_be_bytes();
+        [Self::KIND << 4, 0, high, low, a, b, c, d, index, count]
+    }
+
+    fn parse(body: &'a [u8]) -> Option<Self> {
+        let (&[a, b, c, d, index, count], bytes) = body.split_first_chunk()?;
+        let is_valid = index < count
+            && count <= Self::MAX_COUNT
+            && bytes.len() * usize::from(count) <= usize::from(*MTU_RANGE.end());
+        is_valid.then_some(Self { serial: u32::from_be_bytes([a, b, c, d]), index, count, bytes })
+    }
+}
+
+/// The records of a datagram. It yields those of connections, and skips all other kinds. They end at the padding.
 #[derive(Clone, Debug)]
 pub struct Records<'a>(&'a [u8]);
 
 impl<'a> Records<'a> {
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self(bytes)
+    }
+
+    /// The bytes of all whole records, of any kind, without the padding.
+    pub fn unpadded(&self) -> &'a [u8] {
+        let mut rest = self.clone();
+        while rest.next_raw().is_some() {}
+        &self.0[..self.0.len() - rest.0.len()]
+    }
+
+    /// The trunk's own records. One that is malformed is skipped.
+    pub fn own(mut self) -> impl Iterator<Item = OwnRecord<'a>> {
+        std::iter::from_fn(move || self.next_raw()).filter_map(|([first, _], body)| {
+            match first >> 4 {
+                Ack::KIND => Ack::parse(body).map(OwnRecord::Ack),
+                Part::KIND => Part::parse(body).map(OwnRecord::Part),
+                _ => None,
+            }
+        })
+    }
+
     fn are_whole(&self) -> bool {
-        let mut records = self.clone();
-        while records.next_raw().is_some() {}
-        records.0.first().is_none_or(|first| first >> 4 == 0)
+        self.0.get(self.unpadded().len()).is_none_or(|first| first >> 4 == 0)
     }
 
     fn next_raw(&mut self) -> Option<([u8; 2], &'a [u8])> {

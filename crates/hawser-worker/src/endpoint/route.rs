@@ -60,7 +60,7 @@ impl Endpoint {
         if header.kind != DatagramType::Trunk {
             return Ok(self.offer(driver, opener(self)?, Input::Opening(header, envelope), bytes));
         }
-        let (arrival, records) = match self.trunks.find(header, &envelope) {
+        let (arrival, content) = match self.trunks.find(header, &envelope) {
             Some(trunk) => self.trunks.open(self.clock, trunk, bytes)?,
             None => {
                 let handle = opener(self)?;
@@ -90,7 +90,7 @@ impl Endpoint {
         }
         let mut tiny = TinyRecords::default();
         let mut flooder = None;
-        let outcomes = records.map(|Record { head, body }| {
+        let outcomes = content.records().map(|Record { head, body }| {
             if tiny.drops(head.member, body) {
                 self.drops.overflowed += 1;
                 return Ok(());

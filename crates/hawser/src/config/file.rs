@@ -16,8 +16,8 @@ use super::tunnel::TunnelEntry;
 
 /// A stream's deadline unless its file says otherwise.
 pub const DEFAULT_DEADLINE: TimeDelta = TimeDelta::from_millis(60);
-/// A path's MTU unless its file says otherwise. It leaves room for a mobile network's tunnels.
-pub const DEFAULT_MTU: u16 = 1400;
+/// The highest MTU that a path's hops are probed for, unless its file says otherwise. It is Ethernet's.
+pub const DEFAULT_MTU: u16 = 1500;
 /// The connections that a relay takes unless its file says otherwise.
 pub const DEFAULT_MAX_CONNECTIONS: usize = 8192;
 /// How often an endpoint looks its names up again unless its file says otherwise.

@@ -1,4 +1,4 @@
-//! Arrival times for the peer's congestion controller and MTU discovery.
+//! Arrival times for the peer's congestion controller.
 //!
 //! RFC 8888 reports the arrival time of every packet. A few samples for each report are enough here.
 
@@ -7,8 +7,7 @@ use hawser_wire::format::report::{Arrival, MAX_ARRIVALS};
 use hawser_wire::format::trunk::{RecordHead, counted_size};
 use hawser_wire::{Envelope, TICK, Time, TimeDelta};
 
-/// One packet is sampled in each slot of this length. It is the largest, so that the peer also
-/// learns which sizes pass.
+/// One packet is sampled in each slot of this length. It is the largest, which takes the longest.
 const SLOT: TimeDelta = TimeDelta::from_millis(4);
 
 /// What the path layer counts of a packet.
