@@ -7,7 +7,9 @@ local hawser = Proto("hawser", "Hawser")
 local INITIAL, COOKIE_REPLY, INITIAL_WITH_COOKIE, TRUNK, WRONG_VERSION = 0, 1, 2, 14, 15
 local TYPES = { [0] = "Initial", "CookieReply", "InitialWithCookie", [TRUNK] = "Trunk", [WRONG_VERSION] = "WrongVersion" }
 local ATTACH, STATUS, INITIATION, RESPONSE, CONTROL, SOURCE, REPAIR, RECODED = 1, 3, 4, 5, 6, 7, 8, 9
+local ACK, PART = 2, 10
 local KINDS = {
+    [ACK] = "Ack", [PART] = "Part",
     [ATTACH] = "Attach", [STATUS] = "Status", [INITIATION] = "Initiation", [RESPONSE] = "Response",
     [CONTROL] = "Control", [SOURCE] = "Source", [REPAIR] = "Repair", [RECODED] = "Recoded",
 }
@@ -98,6 +100,15 @@ flag("status.repairs", 32, "Offers repairs")
 flag("status.only_urgent", 64, "Carries only urgent streams")
 flag("status.dropped", 128, "Has just dropped packets in an overload")
 flag("status.renew", 1, "Asks for a new trunk")
+number("status.onward_mtu", 2, "MTU of the hop to the other end")
+
+number("ack.newest", PACKET_NUMBER, "Newest packet number")
+number("ack.longest", 2, "Longest UDP payload")
+flag("ack.ecn", 1, "Has seen ECN")
+number("part.serial", 4, "Serial number of its record")
+number("part.index", 1, "Index")
+number("part.count", 1, "Count")
+bytes("part.bytes", nil, "Bytes")
 
 number("current", 8, "Current session", base.HEX)
 number("intent", 1, "Intent", base.DEC, { [0] = "resume", "stand by", "take", "watch" })
@@ -241,6 +252,7 @@ local function relay_status(r)
         if bits(flags, index - 1, 1) == 1 then table.insert(words, word) end
     end
     if r:left() > 0 and bits(r:flags("status.renew"), 0, 1) == 1 then table.insert(words, "renew") end
+    if r:left() >= 2 then r:field("status.onward_mtu") end
     return table.concat(words, ", ")
 end
 
@@ -316,6 +328,19 @@ local BODIES = {
         claims(r)
         r:fields("instance", "proof")
         hop_report(r)
+    end,
+    [ACK] = function(r)
+        r:field("ack.newest")
+        local longest = r:field("ack.longest"):uint()
+        r:flags("ack.ecn")
+        return ("%d bytes have passed"):format(longest)
+    end,
+    [PART] = function(r)
+        r:field("part.serial")
+        local index = r:field("part.index"):uint()
+        local count = r:field("part.count"):uint()
+        r:field("part.bytes", r:left())
+        return ("%d of %d"):format(index + 1, count)
     end,
     [STATUS] = function(r)
         return r:left() < SHORTEST_HOP_REPORT and relay_status(r) or hop_report(r)
@@ -457,7 +482,7 @@ function hawser.dissector(tvb, pinfo, root)
         start = stop
     end
     pinfo.cols.protocol = "Hawser"
-    pinfo.cols.info = (summaries[1] or "Empty") .. (#summaries > 1 and (" (and %d more)"):format(#summaries - 1) or "")
+    pinfo.cols.info = (summaries[1] or (tvb:len() > 0 and "Probe" or "Empty")) .. (#summaries > 1 and (" (and %d more)"):format(#summaries - 1) or "")
     return tvb:len()
 end
 

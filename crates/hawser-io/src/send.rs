@@ -9,7 +9,7 @@ use std::marker::PhantomData;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::MutexGuard;
 use std::{mem, ptr};
 
 use arrayvec::ArrayVec;
@@ -17,6 +17,8 @@ use libc::c_int;
 
 use crate::Ecn;
 use crate::clock::now;
+use crate::detours::Detours;
+use crate::refusals::Refusals;
 use crate::socket::{Socket, lock};
 use crate::sys::{self, RawAddress};
 
@@ -39,11 +41,14 @@ pub struct Outgoing<'a> {
     pub from: Option<IpAddr>,
     /// Its ECN field. The socket's DSCP is kept.
     pub ecn: Ecn,
+    /// Datagrams are known to reach `to`. Without this sign (`MSG_CONFIRM`) the kernel asks the next hop for its
+    /// address now and then, and holds all datagrams if a few of those questions are lost. See arp(7).
+    pub is_confirmed: bool,
 }
 
 impl<'a> From<(SocketAddr, &'a [u8])> for Outgoing<'a> {
     fn from((to, bytes): (SocketAddr, &'a [u8])) -> Self {
-        Self { bytes, to, from: None, ecn: Ecn::NotEct }
+        Self { bytes, to, from: None, ecn: Ecn::NotEct, is_confirmed: false }
     }
 }
 
@@ -68,15 +73,15 @@ impl Socket {
         &self,
         datagrams: impl IntoIterator<Item = Outgoing<'a>>,
     ) -> io::Result<usize> {
-        let (mut batch, segments) = (Batch::new(self), self.segments.load(Relaxed));
+        let mut batch = Batch::new(self);
         for datagram in datagrams {
-            if batch.runs.first().is_some_and(|run| !(segments && run.takes(&datagram))) {
+            if !batch.runs.is_empty() && !batch.last_run_takes(&datagram) {
                 break;
             }
             batch.push(datagram);
         }
         let Some(run) = batch.runs.first() else { return Ok(0) };
-        let outcome = batch.call(&mut [batch.header(run, run.datagrams.clone())]);
+        let outcome = batch.call(run, &mut [batch.header(run, run.datagrams.clone())]);
         if outcome.as_ref().is_err_and(|it| it.raw_os_error() == Some(libc::EMSGSIZE)) {
             self.allow_fragments();
         }
@@ -98,7 +103,7 @@ impl Socket {
         &self,
         datagrams: impl IntoIterator<Item = (Option<IpAddr>, SocketAddr, &'a [u8])>,
     ) -> usize {
-        let outgoing = |(from, to, bytes)| Outgoing { bytes, to, from, ecn: Ecn::NotEct };
+        let outgoing = |(from, to, bytes)| Outgoing { from, ..(to, bytes).into() };
         self.send_each(datagrams.into_iter().map(outgoing))
     }
 }
@@ -106,6 +111,9 @@ impl Socket {
 /// The arguments of one `sendmmsg` call, on the stack.
 struct Batch<'s, 'a> {
     socket: &'s Socket,
+    refusals: MutexGuard<'s, Refusals>,
+    /// With the time, for a listener in a process that has a tunnel.
+    detours: Option<(MutexGuard<'s, Detours>, u64)>,
     datagrams: ArrayVec<libc::iovec, BATCH_DATAGRAMS>,
     runs: ArrayVec<Run, BATCH_RUNS>,
     dropped: usize,
@@ -119,6 +127,7 @@ struct Run {
     from: Option<IpAddr>,
     to: SocketAddr,
     ecn: Ecn,
+    is_confirmed: bool,
     address: RawAddress,
     datagrams: Range<usize>,
     /// The length of the first datagram, and of all together.
@@ -141,8 +150,11 @@ struct Control {
 
 impl<'s, 'a> Batch<'s, 'a> {
     fn new(socket: &'s Socket) -> Self {
+        let detours = socket.detours.as_ref().filter(|_| crate::tun::has_device());
         Self {
             socket,
+            refusals: lock(&socket.refusals),
+            detours: detours.map(|it| (lock(it), now())),
             datagrams: ArrayVec::new(),
             runs: ArrayVec::new(),
             dropped: 0,
@@ -153,6 +165,8 @@ impl<'s, 'a> Batch<'s, 'a> {
 
     fn send(&mut self, datagrams: impl IntoIterator<Item = Outgoing<'a>>) -> usize {
         let mut unreachable = lock(&self.socket.unreachable);
+        unreachable.take_answer();
+        self.refresh_detours();
         for datagram in datagrams {
             if !unreachable.admits(datagram.to.ip()) {
                 self.dropped += 1;
@@ -167,17 +181,38 @@ impl<'s, 'a> Batch<'s, 'a> {
         if self.renewed || !unreachable.is_empty() {
             unreachable.refresh(now());
         }
+        self.refresh_detours();
         self.dropped
+    }
+
+    fn refresh_detours(&mut self) {
+        if let Some((detours, now)) = &mut self.detours {
+            detours.refresh(*now, self.socket.local_addr().port(), &self.socket.options);
+        }
+    }
+
+    #[inline]
+    fn last_run_takes(&self, datagram: &Outgoing<'_>) -> bool {
+        self.runs.last().is_some_and(|run| run.takes(datagram))
+            && self.socket.segments
+            && self.refusals.allows_gso(datagram.to.ip())
     }
 
     #[inline]
     fn push(&mut self, datagram: Outgoing<'a>) {
-        let Outgoing { bytes, to, from, ecn } = datagram;
+        let Outgoing { bytes, to, from, ecn, is_confirmed } = datagram;
         let (place, len) = (self.datagrams.len(), bytes.len());
         let iov_base = bytes.as_ptr().cast_mut().cast();
         self.datagrams.push(libc::iovec { iov_base, iov_len: len });
+        let (joins, source) =
+            (self.last_run_takes(&datagram), from.unwrap_or(self.socket.local_addr().ip()));
+        let mut detour = || {
+            let (detours, now) = self.detours.as_mut()?;
+            Some((source, detours.interface(*now, (source, to))?))
+        };
         match self.runs.last_mut() {
-            Some(run) if run.takes(&datagram) && self.socket.segments.load(Relaxed) => {
+            Some(run) if joins => {
+                run.is_confirmed |= is_confirmed;
                 run.datagrams.end += 1;
                 run.whole.take_if(|whole| whole.iov_base.wrapping_byte_add(run.len) != iov_base);
                 run.whole.iter_mut().for_each(|whole| whole.iov_len += len);
@@ -187,12 +222,13 @@ impl<'s, 'a> Batch<'s, 'a> {
                 from,
                 to,
                 ecn,
+                is_confirmed,
                 address: RawAddress::new(to),
                 datagrams: place..place + 1,
                 segment: len,
                 len,
                 whole: Some(libc::iovec { iov_base, iov_len: len }),
-                control: Control::new(&datagram, self.socket.options.dscp),
+                control: Control::new(&datagram, detour(), self.socket.options.dscp),
             }),
         }
     }
@@ -206,8 +242,14 @@ impl<'s, 'a> Batch<'s, 'a> {
         while next < headers.len() {
             // A call that fails part way does not return its error. The next call starts there and
             // does.
-            match self.call(&mut headers[next..]) {
-                Ok(runs) => next += runs,
+            let first = &self.runs[next];
+            let alike =
+                self.runs[next..].iter().take_while(|it| it.is_confirmed == first.is_confirmed);
+            match self.call(first, &mut headers[next..][..alike.count()]) {
+                Ok(runs) => {
+                    self.refusals.note_sent(self.runs[next..][..runs].iter().map(|run| run.to));
+                    next += runs;
+                }
                 Err(error)
                     if error.raw_os_error() == Some(libc::EMSGSIZE)
                         && self.socket.allow_fragments() => {}
@@ -219,7 +261,7 @@ impl<'s, 'a> Batch<'s, 'a> {
                     self.renewed = true
                 }
                 Err(error) => {
-                    dropped += self.handle_rejection(&self.runs[next], &error);
+                    dropped += self.handle_rejection(next, &error);
                     next += 1;
                 }
             }
@@ -231,20 +273,24 @@ impl<'s, 'a> Batch<'s, 'a> {
 
     /// Sends a rejected run's datagrams one by one, if GSO or its first datagram's length may have caused the error.
     /// Returns how many are dropped.
-    fn handle_rejection(&self, run: &Run, error: &io::Error) -> usize {
+    fn handle_rejection(&mut self, run: usize, error: &io::Error) -> usize {
+        let run = &self.runs[run];
         let is_run = run.datagrams.len() > 1;
         // A probe that the host's own link refuses has done its job.
         let is_drop = |error: &io::Error| {
             !(self.socket.options.probes_mtu && error.raw_os_error() == Some(libc::EMSGSIZE))
         };
         match error.raw_os_error() {
-            // The device does not support GSO.
-            Some(libc::EIO) if is_run => self.socket.segments.store(false, Relaxed),
+            Some(libc::EIO) if is_run => self.refusals.note_no_gso(run.to.ip()),
             // Its datagrams are over this route's MTU.
             Some(libc::EINVAL | libc::EMSGSIZE) if is_run => _ = self.socket.allow_fragments(),
-            _ => return if is_drop(error) { run.datagrams.len() } else { 0 },
+            _ if !is_drop(error) => return 0,
+            number => {
+                self.refusals.note_error(run.to, number.unwrap_or_default());
+                return run.datagrams.len();
+            }
         }
-        let send = |place| self.call(&mut [self.header(run, place..place + 1)]);
+        let send = |place| self.call(run, &mut [self.header(run, place..place + 1)]);
         run.datagrams.clone().filter_map(|place| send(place).err()).filter(is_drop).count()
     }
 
@@ -264,19 +310,22 @@ impl<'s, 'a> Batch<'s, 'a> {
         libc::mmsghdr { msg_hdr: header, msg_len: 0 }
     }
 
-    fn call(&self, headers: &mut [libc::mmsghdr]) -> io::Result<usize> {
+    fn call(&self, first: &Run, headers: &mut [libc::mmsghdr]) -> io::Result<usize> {
         let (headers, count) = (headers.as_mut_ptr(), headers.len());
+        let flags = if first.is_confirmed { libc::MSG_CONFIRM } else { 0 };
         self.socket.with_sender(|sender| {
             // SAFETY: the headers come from `header`, so they point into this batch and the bytes
             // that it borrows, all of which the kernel only reads.
-            sys::check(unsafe { libc::sendmmsg(sender.as_raw_fd(), headers, count as _, 0) })
+            sys::check(unsafe {
+                libc::sendmmsg(sender.as_raw_fd(), headers, count as _, flags as _)
+            })
         })
     }
 }
 
 impl Run {
     #[inline]
-    fn takes(&self, &Outgoing { bytes, to, from, ecn }: &Outgoing<'_>) -> bool {
+    fn takes(&self, &Outgoing { bytes, to, from, ecn, .. }: &Outgoing<'_>) -> bool {
         let count = self.datagrams.len();
         let all_full = self.len == self.segment * count;
         all_full
@@ -288,18 +337,19 @@ impl Run {
 }
 
 impl Control {
-    fn new(first: &Outgoing<'_>, dscp: Option<u8>) -> Self {
+    /// A `detour` is the source address and the interface to use.
+    fn new(first: &Outgoing<'_>, detour: Option<(IpAddr, u32)>, dscp: Option<u8>) -> Self {
         let mut control = Self::default();
-        match first.from {
-            Some(IpAddr::V4(address)) => {
+        match detour.or(first.from.map(|from| (from, 0))) {
+            Some((IpAddr::V4(address), index)) => {
                 let [ipi_spec_dst, ipi_addr] =
                     [address.to_bits().to_be(), 0].map(|s_addr| libc::in_addr { s_addr });
-                let info = libc::in_pktinfo { ipi_ifindex: 0, ipi_spec_dst, ipi_addr };
+                let info = libc::in_pktinfo { ipi_ifindex: index as _, ipi_spec_dst, ipi_addr };
                 control.push(libc::IPPROTO_IP, libc::IP_PKTINFO, info);
             }
-            Some(IpAddr::V6(address)) => {
+            Some((IpAddr::V6(address), index)) => {
                 let ipi6_addr = libc::in6_addr { s6_addr: address.octets() };
-                let info = libc::in6_pktinfo { ipi6_addr, ipi6_ifindex: 0 };
+                let info = libc::in6_pktinfo { ipi6_addr, ipi6_ifindex: index as _ };
                 control.push(libc::IPPROTO_IPV6, libc::IPV6_PKTINFO, info);
             }
             None => {}

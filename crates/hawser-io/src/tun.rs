@@ -1,14 +1,28 @@
 //! TUN and TAP devices, through which the host's own network stack gives and takes packets. See the
 //! kernel's `Documentation/networking/tuntap.rst`.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::IpAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::OpenOptionsExt;
+use std::sync::{Mutex, OnceLock};
 
 use crate::netlink::{Body, FIXED_PART, Netlink};
+use crate::socket::lock;
 use crate::sys;
+
+/// The names of the devices that this process has opened.
+static DEVICES: OnceLock<Mutex<BTreeSet<String>>> = OnceLock::new();
+
+pub(crate) fn has_device() -> bool {
+    DEVICES.get().is_some()
+}
+
+pub(crate) fn is_own_device(name: &str) -> bool {
+    DEVICES.get().is_some_and(|names| lock(names).contains(name))
+}
 
 /// What a device carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +61,7 @@ impl TunQueue {
         request.ifr_ifru.ifru_flags = (layer | libc::IFF_NO_PI | libc::IFF_MULTI_QUEUE) as _;
         // SAFETY: this request reads and writes one `ifreq`.
         sys::check(unsafe { libc::ioctl(file.as_raw_fd(), libc::TUNSETIFF, &mut request) })?;
+        lock(DEVICES.get_or_init(Mutex::default)).insert(name.to_owned());
         Ok(Self(file))
     }
 

@@ -12,6 +12,7 @@ use std::io;
 use std::net::IpAddr;
 
 use crate::netlink::{Body, FIXED_PART, Netlink, u16_at};
+use crate::question::Question;
 
 /// How often the table is read while any peer is unreachable, in nanoseconds. Reading 1,000 entries
 /// takes about 0.4 ms.
@@ -24,6 +25,7 @@ const STATE_OFFSET: usize = 8;
 #[derive(Debug, Default)]
 pub(crate) struct UnreachablePeers {
     peers: HashMap<IpAddr, State>,
+    question: Question<Vec<(IpAddr, u16)>>,
     refresh_at: u64,
 }
 
@@ -40,22 +42,31 @@ impl UnreachablePeers {
         self.peers.is_empty()
     }
 
-    /// Reads the neighbour table, unless it was read recently.
+    /// Asks for the neighbour table, unless it was read recently.
     pub fn refresh(&mut self, now: u64) {
-        if now < self.refresh_at {
+        if now < self.refresh_at || self.question.is_open() {
             return;
         }
         self.refresh_at = now + REFRESH_EVERY;
+        self.question.ask(|| {
+            let mut table = Vec::new();
+            // Without the table nothing is held back, which costs only time.
+            read_neighbours(|address, state| table.push((address, state))).ok();
+            table
+        });
+    }
+
+    /// Takes in the table, if it has come.
+    pub fn take_answer(&mut self) {
+        let Some(table) = self.question.take_answer() else { return };
         let earlier = std::mem::take(&mut self.peers);
-        // Without the table nothing is held back, which costs only time.
-        let result = read_neighbours(|address, state| {
+        for (address, state) in table {
             if state & libc::NUD_INCOMPLETE != 0 {
                 self.peers.insert(address, State::Resolving);
             } else if state & libc::NUD_FAILED != 0 && earlier.contains_key(&address) {
                 self.peers.insert(address, State::Failed);
             }
-        });
-        result.ok();
+        }
     }
 
     /// Whether to send a datagram to `address`.

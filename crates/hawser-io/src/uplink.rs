@@ -6,12 +6,18 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use nix::ifaddrs::getifaddrs;
 use nix::net::if_::InterfaceFlags;
 
 use crate::netlink::{Body, FIXED_PART, Netlink};
+use crate::tun::is_own_device;
+
+/// Attributes of a route request, from Linux 4.17 on.
+const RTA_IP_PROTO: u16 = 27;
+const RTA_SPORT: u16 = 28;
+const RTA_DPORT: u16 = 29;
 
 /// Where a socket's datagrams leave the host.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -23,6 +29,8 @@ pub struct Uplink {
     pub is_loopback: bool,
     /// The source address, if that is known.
     pub source: Option<IpAddr>,
+    /// The interface's index, if it must be named in each send to keep out of this process's tunnel.
+    pub(crate) detour: Option<u32>,
     /// What is wrong with the host. Unusual networks can work in spite of some faults.
     pub fault: Option<HostFault>,
 }
@@ -42,6 +50,10 @@ pub enum HostFault {
     NoRoutingRule,
     /// The reverse path filter (`rp_filter`) drops the answers.
     ReversePathFilter,
+    /// The route leads into this process's own tunnel.
+    TunnelLoop,
+    /// Each send fails, with this error number.
+    SendFails(i32),
 }
 
 impl HostFault {
@@ -54,6 +66,8 @@ impl HostFault {
             Self::NoRoute => "no_route",
             Self::NoRoutingRule => "no_routing_rule",
             Self::ReversePathFilter => "rp_filter",
+            Self::TunnelLoop => "tunnel_loop",
+            Self::SendFails(_) => "send_fails",
         }
     }
 }
@@ -63,8 +77,11 @@ impl HostFault {
 pub struct HostNetwork {
     interfaces: Vec<Interface>,
     netlink: Netlink,
-    answers: HashMap<(Option<String>, IpAddr, Option<IpAddr>), Uplink>,
+    answers: HashMap<Flow, Uplink>,
 }
+
+/// The arguments of [`HostNetwork::uplink`].
+type Flow = (Option<String>, SocketAddr, Option<u8>, Option<SocketAddr>);
 
 struct Interface {
     name: String,
@@ -80,6 +97,9 @@ struct Query {
     from: Option<IpAddr>,
     /// `RTA_OIF` or `RTA_IIF`, and the interface that it must leave by or has come in on.
     through: Option<(u16, u32)>,
+    /// The source port and the destination port.
+    ports: [u16; 2],
+    dscp: Option<u8>,
     flags: u32,
 }
 
@@ -109,22 +129,27 @@ impl HostNetwork {
     pub fn uplink(
         &mut self,
         interface: Option<&str>,
-        bind: IpAddr,
-        remote: Option<IpAddr>,
+        bind: SocketAddr,
+        dscp: Option<u8>,
+        remote: Option<SocketAddr>,
     ) -> Uplink {
-        let question = (interface.map(str::to_owned), bind, remote);
+        let question = (interface.map(str::to_owned), bind, dscp, remote);
         if let Some(known) = self.answers.get(&question) {
             return known.clone();
         }
-        let source = Some(bind).filter(|bind| !bind.is_unspecified());
+        let source = Some(bind.ip()).filter(|bind| !bind.is_unspecified());
         let mut uplink = Uplink { interface: question.0.clone(), source, ..Uplink::default() };
-        uplink.fault = self.examine(&mut uplink, remote).err();
+        uplink.fault = self.examine(&mut uplink, &question).err();
         self.answers.insert(question, uplink.clone());
         uplink
     }
 
     /// Fills in what the socket leaves to the kernel, as far as the first fault.
-    fn examine(&mut self, uplink: &mut Uplink, remote: Option<IpAddr>) -> Result<(), HostFault> {
+    fn examine(
+        &mut self,
+        uplink: &mut Uplink,
+        &(_, bind, dscp, remote): &Flow,
+    ) -> Result<(), HostFault> {
         let Self { interfaces, netlink, .. } = self;
         let named = |name: &String| interfaces.iter().find(|it| it.name == *name);
         let bound = uplink.interface.as_ref().map(|it| named(it).ok_or(HostFault::NoInterface));
@@ -133,14 +158,20 @@ impl HostNetwork {
         let owner = uplink.source.map(|address| interfaces.iter().find(|it| it.has(address)));
         let owner = owner.map(|owner| owner.ok_or(HostFault::NoLocalAddress)).transpose()?;
         let Some(remote) = remote else { return Ok(()) };
+        let (ports, remote) = ([bind.port(), remote.port()], remote.ip());
         if bound.is_some_and(|it| owner.is_none() && !it.has_source_for(remote)) {
             return Err(HostFault::NoLocalAddress);
         }
         bound.or(owner).map_or(Ok(()), Interface::require_up)?;
 
         let through = bound.map(|it| (libc::RTA_OIF, it.index));
-        let outward = Query { to: remote, from: uplink.source, through, flags: 0 };
-        let (index, source) = route(netlink, outward).ok_or(HostFault::NoRoute)?;
+        let mut outward = Query { to: remote, from: uplink.source, through, ports, dscp, flags: 0 };
+        let (mut index, source) = route(netlink, outward).ok_or(HostFault::NoRoute)?;
+        if interfaces.iter().any(|it| it.index == index && is_own_device(&it.name)) {
+            let other = owner.filter(|it| bound.is_none() && it.index != index && it.has_a_link());
+            index = other.ok_or(HostFault::TunnelLoop)?.index;
+            (outward.through, uplink.detour) = (Some((libc::RTA_OIF, index)), Some(index));
+        }
         let outgoing = interfaces.iter().find(|it| it.index == index).ok_or(HostFault::NoRoute)?;
         uplink.interface = Some(outgoing.name.clone());
         uplink.source = uplink.source.or(source);
@@ -154,7 +185,7 @@ impl HostNetwork {
         let has_neighbours =
             !outgoing.is(InterfaceFlags::IFF_POINTOPOINT | InterfaceFlags::IFF_NOARP);
         let in_the_table = Query { flags: libc::RTM_F_FIB_MATCH, ..outward };
-        if bound.is_some() && has_neighbours && route(netlink, in_the_table).is_none() {
+        if outward.through.is_some() && has_neighbours && route(netlink, in_the_table).is_none() {
             return Err(HostFault::NoRoute);
         }
         // An address on a loopback or dummy interface is meant for any link.
@@ -162,8 +193,9 @@ impl HostNetwork {
         if bound.is_none() && owner.is_some_and(belongs_elsewhere) {
             return Err(HostFault::NoRoutingRule);
         }
-        let through = Some((libc::RTA_IIF, index));
-        let answer = uplink.source.map(|to| Query { to, from: Some(remote), through, flags: 0 });
+        let (through, ports) = (Some((libc::RTA_IIF, index)), [ports[1], ports[0]]);
+        let answer =
+            uplink.source.map(|to| Query { to, from: Some(remote), through, ports, ..outward });
         if remote.is_ipv4() && answer.is_some_and(|answer| route(netlink, answer).is_none()) {
             return Err(HostFault::ReversePathFilter);
         }
@@ -207,13 +239,17 @@ impl Interface {
 fn route(netlink: &mut Netlink, query: Query) -> Option<(u32, Option<IpAddr>)> {
     let (family, bits) =
         if query.to.is_ipv4() { (libc::AF_INET, 32) } else { (libc::AF_INET6, 128) };
-    // `rtmsg`: the family, the lengths of the two addresses, five bytes that stay zero, and the flags.
+    // `rtmsg`: the family, the lengths of the two addresses, the traffic class, four bytes that stay zero, and the flags.
     let mut request = Body(vec![family as u8, bits, query.from.map_or(0, |_| bits)]);
+    request.0.push(query.dscp.unwrap_or(0) << 2);
     request.0.resize(FIXED_PART - size_of::<u32>(), 0);
     request.0.extend(query.flags.to_ne_bytes());
     request.push_address(libc::RTA_DST, query.to);
     query.from.into_iter().for_each(|from| request.push_address(libc::RTA_SRC, from));
     query.through.into_iter().for_each(|(way, index)| request.push(way, &index.to_ne_bytes()));
+    request.push(RTA_IP_PROTO, &[libc::IPPROTO_UDP as u8]);
+    request.push(RTA_SPORT, &query.ports[0].to_be_bytes());
+    request.push(RTA_DPORT, &query.ports[1].to_be_bytes());
     let mut found = None;
     let read = |it: Body<&[u8]>| {
         found = Some((it.number(libc::RTA_OIF).unwrap_or(0), it.address(libc::RTA_PREFSRC)));

@@ -198,7 +198,13 @@ fn each_datagram_keeps_its_ecn_field_in_runs_and_in_both_families() {
             let options = Options { ecn, destinations, coalesce, dscp, ..Options::default() };
             let (sender, mut receiver) = (bind(from, &options), bind(to, &options));
             let to = SocketAddr::new(called.parse().unwrap(), receiver.local_addr().port());
-            let datagram = |&ecn| Outgoing { bytes: &[7; 100], to, from: Some(to.ip()), ecn };
+            let datagram = |&ecn| Outgoing {
+                bytes: &[7; 100],
+                to,
+                from: Some(to.ip()),
+                ecn,
+                is_confirmed: false,
+            };
             assert_eq!(sender.send_each(sent.iter().map(datagram)), 0);
             let mut got = Vec::new();
             hawser_testkit::eventually("all have come", || {

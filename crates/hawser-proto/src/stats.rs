@@ -140,6 +140,8 @@ pub struct SendPathStats {
     /// The largest packet that is known to pass, in bytes, if the path drops larger ones although
     /// its configured MTU allows them.
     pub mtu: Option<u16>,
+    /// ECN has passed its test on this end's own hop.
+    pub uses_ecn: bool,
 }
 
 /// What arrives on one path.

@@ -12,7 +12,7 @@ use hawser_wire::format::symbol::{self, Piece};
 use hawser_wire::format::trunk::{Record, RecordHead, TrunkDatagram};
 use hawser_wire::format::{DatagramType, FIRST_NUMBER, Header, Kind};
 use hawser_wire::{
-    ConnectionId, Console, DropReason, Outbox, TICK, Time, TimeDelta, Token, TokenClaims,
+    ConnectionId, Console, DropReason, Outbox, Received, TICK, Time, TimeDelta, Token, TokenClaims,
 };
 
 use crate::hop::{ClientContext, HopClient, HopLimits, Trunks, Via};
@@ -165,7 +165,8 @@ impl LoadGenerator {
         if header.kind != DatagramType::Trunk {
             return client.handle_reply(now, context, (header.kind, datagram), &mut self.trunks);
         }
-        let (arrival, content) = self.trunks.open(now, client.trunk, datagram)?;
+        let (arrival, content) =
+            self.trunks.open(now, client.trunk, Received::new(client.address, now, datagram))?;
         let (Via::Client { opening, .. }, false) = (arrival.via, arrival.is_duplicate) else {
             return Err(DropReason::Replayed);
         };

@@ -68,6 +68,8 @@ pub struct RelayStats {
     pub active_connections: usize,
     /// Trunks, each of which carries one or more of those connections on one side.
     pub trunks: usize,
+    /// Those in use on which it sends without ECN, because that has not passed its test or is turned off.
+    pub trunks_without_ecn: usize,
     /// Whether the relay is asking its connections to migrate.
     pub draining: bool,
     /// Packets forwarded, in both directions.

@@ -165,7 +165,10 @@ fn parts_and_an_ack() {
     assert_eq!(open_at_server(&mut server, &first).unwrap().records().count(), 0);
     let (content, report) = (open_at_server(&mut server, &last).unwrap(), hop_report());
     assert!(content.records().map(|it| it.body).eq([written(|out| report.write(out))]));
-    assert!(last[..last.len() - 8].ends_with(&Ack { newest: 1, longest: 1_372 }.bytes()));
+    assert!(
+        last[..last.len() - 8]
+            .ends_with(&Ack { newest: 1, longest: 1_372, has_seen_ecn: true }.bytes())
+    );
 }
 
 /// The positions in a datagram at which a changed bit still leaves the tag valid.
@@ -189,7 +192,10 @@ fn what_a_trunks_tag_covers() {
     );
 
     let to_client = vector("to-client");
-    let content = client.open(secs(5), &to_client, &mut Vec::new()).unwrap().content;
+    let content = client
+        .open(secs(5), Received::new(CLIENT, secs(5), &to_client), &mut Vec::new())
+        .unwrap()
+        .content;
     let records = content.records();
     assert!(records.clone().map(|it| it.body).eq(&bodies));
     let heads = records.map(|it| (it.head.console.number(), it.head.congested));
@@ -197,7 +203,9 @@ fn what_a_trunks_tag_covers() {
     let [source, control, repair] = bodies.map(|body| body.len());
     let repair_at = 12 + source + 4 + control + 4;
     assert_eq!(
-        uncovered(&to_client, |it| client.open(secs(5), it, &mut Vec::new()).is_ok()),
+        uncovered(&to_client, |it| client
+            .open(secs(5), Received::new(CLIENT, secs(5), it), &mut Vec::new())
+            .is_ok()),
         Vec::from_iter((12..12 + source - 8).chain(repair_at..repair_at + repair - 8))
     );
 }
@@ -217,10 +225,15 @@ fn the_bytes_that_a_tag_covers_are_not_a_datagram_themselves() {
     let [whole] = &datagrams(outbox)[..] else { panic!("the records share a datagram") };
     let shortened = [&whole[..12], &whole[12 + 300 - 8..]].concat();
     assert_eq!(
-        client.open(secs(5), &shortened, &mut Vec::new()).err(),
+        client.open(secs(5), Received::new(CLIENT, secs(5), &shortened), &mut Vec::new()).err(),
         Some(DropReason::Malformed)
     );
-    assert!(!client.open(secs(5), whole, &mut Vec::new()).unwrap().is_duplicate);
+    assert!(
+        !client
+            .open(secs(5), Received::new(CLIENT, secs(5), whole), &mut Vec::new())
+            .unwrap()
+            .is_duplicate
+    );
 }
 
 #[test]

@@ -27,12 +27,24 @@ pub struct Envelope {
     pub arrived: Time,
     /// It has the ECN mark CE, "congestion experienced" (RFC 3168).
     pub congested: bool,
+    /// It is ECN-capable, and has no such mark.
+    pub ecn_capable: bool,
 }
 
 impl<'a> Received<'a> {
     /// A datagram at socket 0, with no ECN mark.
     pub fn new(from: SocketAddr, arrived: Time, bytes: &'a [u8]) -> Self {
-        Self { envelope: Envelope { socket: 0, from, to: None, arrived, congested: false }, bytes }
+        Self {
+            envelope: Envelope {
+                socket: 0,
+                from,
+                to: None,
+                arrived,
+                congested: false,
+                ecn_capable: false,
+            },
+            bytes,
+        }
     }
 }
 
@@ -76,6 +88,17 @@ pub struct Transmit {
     pub from: Option<IpAddr>,
     /// Its position in [`Outbox::bytes`].
     pub range: Range<usize>,
+    /// It is to leave ECN-capable, unless the operator has turned ECN off.
+    pub ecn_capable: bool,
+    /// The receiver has just said that datagrams reach it, so the host need not ask its neighbour.
+    pub is_confirmed: bool,
+}
+
+impl Transmit {
+    #[doc(hidden)]
+    pub fn new(socket: usize, to: SocketAddr, from: Option<IpAddr>, range: Range<usize>) -> Self {
+        Self { socket, to, from, range, ecn_capable: false, is_confirmed: false }
+    }
 }
 
 impl Outbox {
@@ -105,6 +128,6 @@ impl Outbox {
     pub fn push(&mut self, socket: usize, to: SocketAddr, from: Option<IpAddr>, bytes: &[u8]) {
         let range = self.bytes.len()..self.bytes.len() + bytes.len();
         self.bytes.extend_from_slice(bytes);
-        self.transmits.push(Transmit { socket, to, from, range });
+        self.transmits.push(Transmit::new(socket, to, from, range));
     }
 }

@@ -88,6 +88,8 @@ pub struct Uplink {
     pub interface: Option<String>,
     /// The source address, before any NAT, if that is known.
     pub source: Option<IpAddr>,
+    /// The source port, or zero if the path has no socket.
+    pub(crate) port: u16,
     /// What is wrong with the host. Unusual networks can work in spite of some faults, so look at
     /// this when the path does not work.
     pub fault: Option<HostFault>,
@@ -205,6 +207,8 @@ pub struct Datagrams {
     /// Dropped from a full socket or queue, or unopened by an overloaded endpoint. The kernel counts
     /// a coalesced run as one.
     pub overflowed: u64,
+    /// The destinations that now get their datagrams one by one, because their route refuses GSO.
+    pub routes_without_gso: usize,
     refused: [u64; DropReason::ALL.len()],
 }
 
@@ -240,6 +244,7 @@ impl AddAssign for Datagrams {
         self.sent += other.sent;
         self.unsent += other.unsent;
         self.overflowed += other.overflowed;
+        self.routes_without_gso += other.routes_without_gso;
         self.refused.iter_mut().zip(other.refused).for_each(|(sum, count)| *sum += count);
     }
 }

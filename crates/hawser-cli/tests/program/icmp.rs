@@ -165,7 +165,7 @@ fn somebody_on_an_ipv6_path_cannot_make_it_fragment() {
 /// If a probe arrived in fragments, every later datagram would be sent in fragments.
 fn a_long_datagram_is_lost_and_takes_no_other_with_it() {
     for relay in RELAY {
-        let mut route = Route::open(relay);
+        let route = Route::open(relay);
         let to = route.relay.local_addr().unwrap();
         route.relay.set_read_timeout(Some(TIMEOUT)).unwrap();
         for _ in 0..3 {

@@ -240,7 +240,7 @@ fn a_path_leaves_a_dead_port_although_a_stranger_sends_to_it() {
 }
 
 #[test]
-fn ecn_can_be_turned_off_where_a_router_drops_it() {
+fn ecn_is_given_up_where_a_router_drops_it() {
     let Some(()) = rerun_in_namespaces() else { return };
     let fixture = network(&[PLUG_IN_MODEM, MODEM_ROUTE, NAT]);
     fixture.run("keygen --pool secret");
@@ -257,11 +257,70 @@ fn ecn_can_be_turned_off_where_a_router_drops_it() {
     wait_for_modem(true);
     running.1.assert_undisturbed();
 
+    eventually("ECN is in use", || path("crane", 1, "5g").uses_ecn);
+
     firewall("ip ecn != not-ect drop");
-    wait_for_modem(false);
+    eventually("ECN is given up", || !path("crane", 1, "5g").uses_ecn);
+    run("ip -n crane link set fib0 down");
+    running.1.loads[0].flows_in(1);
     drop(running);
-    let (_relay, port) = start("ecn = false");
+    start("").1.assert_undisturbed();
+
+    run("ip netns exec router nft flush chain ip t firewall");
+    firewall("ip ecn != not-ect counter drop");
+    start("ecn = false").1.assert_undisturbed();
+    assert!(run("ip netns exec router nft list ruleset").contains("packets 0 bytes 0 drop"));
+}
+
+/// The first address has no route, and nothing answers at the second and the third.
+#[test]
+fn a_path_works_if_any_address_of_its_name_does() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let fixture = network(&[
+        "link wwan0 8 crane centre
+        ip -n centre address add fd08::2/64 dev wwan0 nodad
+        ip -n crane -4 address flush dev wwan0; ip -n crane address add fd08::9/64 dev wwan0 nodad",
+    ]);
+    let addresses = ["10.9.0.1", "10.9.0.2", "fd08::1", "fd08::2"];
+    fixture.write("hosts", &addresses.map(|it| format!("{it} centre.test\n")).concat());
+    run(&format!("mount --bind {} /etc/hosts", fixture.path("hosts").display()));
+    let keys = ["connect = 'centre.test:7002'\ninterface = 'wwan0'", "listen = '[::]:7002'"];
+    let port = Port::start(&fixture, "", &[&[("5g", keys)]]);
+    port.assert_undisturbed();
+    assert_eq!(check(&fixture, ""), "");
+}
+
+#[test]
+fn routing_rules_by_port_and_by_dscp_count() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let fixture =
+        network(&[PLUG_IN_MODEM, NAT, "ip -n crane route add default via 10.8.0.2 table 8"]);
+    let modem = ("5g", ["connect = '10.9.0.1:7002'\ndscp = 4", MODEM.1[1]]);
+    for rule in ["ipproto udp dport 7002", "ipproto udp sport 1024-65534 dport 7002", "tos 0x10"] {
+        run(&format!("ip -n crane rule add {rule} table 8"));
+        let _port = Port::start(&fixture, "", &[&[FIBRE, modem]]);
+        wait_for_modem(true);
+        assert_eq!(path("crane", 1, "5g").interface.as_deref(), Some("wwan0"), "{rule}");
+        run(&format!("ip -n crane rule delete {rule} table 8"));
+    }
+}
+
+/// The router answers no ARP request, so only a confirmation can make its entry reachable again.
+#[test]
+fn a_working_path_confirms_its_neighbour() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let fixture = network(&[PLUG_IN_MODEM, MODEM_ROUTE, NAT]);
+    let port = Port::start(&fixture, "", &[&[MODEM]]);
     wait_for_modem(true);
+    run("ip netns exec router sysctl -q net.ipv4.conf.wwan0.arp_ignore=8
+        ip netns exec crane sysctl -q net.ipv4.neigh.wwan0.delay_first_probe_time=600
+        ip -n crane neighbour change 10.8.0.2 dev wwan0 nud stale");
+    let confirmed_ago = || -> u32 {
+        let entry = run("ip -n crane -s neighbour show 10.8.0.2");
+        entry.split('/').nth(1).unwrap().parse().unwrap()
+    };
+    eventually("the entry grows old", || confirmed_ago() >= 2);
+    eventually("it is confirmed", || confirmed_ago() < 2);
     port.assert_undisturbed();
 }
 
@@ -416,6 +475,12 @@ fn a_fault_of_the_host_is_named_and_not_blamed_on_the_keys() {
         assert_eq!(check(&fixture, "--other-host"), "");
         run(&format!("{repair}\n{MODEM_ROUTE}"));
     }
+    wait_for_modem(true);
+    run("ip netns exec crane nft 'add table ip t
+        add chain ip t out { type filter hook output priority 0; }
+        add rule ip t out oifname wwan0 drop'");
+    assert!(wait_for_fault(Fault::SendFails, "5g").contains("not permitted"));
+    run("ip netns exec crane nft flush ruleset");
     wait_for_modem(true);
     firewall("oifname wwan0 drop");
     assert!(wait_for_fault(Fault::OneWay, "5g").contains("hears this end, but is not heard"));

@@ -1,4 +1,4 @@
-//! MTU black holes: a hop silently drops datagrams that the configured MTU of 1,400 bytes allows.
+//! MTU black holes: a hop silently drops datagrams that the configured MTU of 1,500 bytes allows.
 
 use hawser_testkit::eventually;
 

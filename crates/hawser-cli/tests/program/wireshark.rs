@@ -164,6 +164,12 @@ fn the_specifications_datagrams_read_as_it_says() {
     assert_eq!(found.join(" "), "1 7 12 13 14 15 16 17 18 19 20 21 22");
 }
 
+#[test]
+fn a_trunks_own_records_are_shown() {
+    let fields = ["hawser.part.index", "hawser.ack.longest"];
+    assert_eq!(dissect(&[vector("last-part")], &[], &fields), ["1\t1372"]);
+}
+
 /// A process that was held up sends such runs.
 #[test]
 fn runs_of_handshake_and_status_datagrams_are_split() {

@@ -100,7 +100,14 @@ impl Trial {
                 self.network.paths[socket].in_flight.pop_front_if(|(at, ..)| *at <= now)
             {
                 let from = address(1 - end, socket);
-                let envelope = Envelope { socket, from, to: None, arrived, congested: false };
+                let envelope = Envelope {
+                    socket,
+                    from,
+                    to: None,
+                    arrived,
+                    congested: false,
+                    ecn_capable: false,
+                };
                 self.network.end = end;
                 let received = Received { envelope, bytes: &bytes };
                 self.ends[end].handle_datagrams(&mut self.network, [received]).ok();

@@ -65,6 +65,10 @@ faults! {
     NoRoutingRule = "no_routing_rule",
     /// See [`HostFault::ReversePathFilter`].
     ReversePathFilter = "rp_filter",
+    /// See [`HostFault::TunnelLoop`].
+    TunnelLoop = "tunnel_loop",
+    /// See [`HostFault::SendFails`].
+    SendFails = "send_fails",
     /// See [`Obstacle::NoAddress`].
     NoAddress = "no_address",
     /// See [`Obstacle::NoRelay`].

@@ -1,7 +1,7 @@
 //! What is wrong with this host: its interfaces, addresses and routes.
 
 use std::collections::BTreeMap;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, UdpSocket};
 
 use hawser::config::{ConfigError, EndpointSettings, PathSocket, PeerSettings, RelaySettings};
@@ -60,7 +60,7 @@ fn path_warnings(peers: &[PeerSettings]) -> Vec<ConfigError> {
     let Ok(mut network) = HostNetwork::read() else { return Vec::new() };
     let (mut seen, mut warnings) = (Vec::new(), Vec::new());
     for peer in peers {
-        for (path, uplink) in peer.sockets.iter().zip(uplinks(&mut network, peer, |_| None)) {
+        for (path, uplink) in peer.sockets.iter().zip(uplinks(&mut network, peer, None)) {
             let shared = uplink.is_shared.then_some(SHARED_INTERFACE);
             for (fault, text) in uplink.fault.map(explain).into_iter().chain(shared) {
                 if seen.len() < MOST && !seen.contains(&(fault, &path.name)) {
@@ -104,6 +104,26 @@ pub(super) fn place(Uplink { interface, source, .. }: &Uplink) -> Option<String>
     (!parts.is_empty()).then(|| parts.join(", "))
 }
 
+/// The error with this number, and its likely cause.
+pub(super) fn send_error(number: i32) -> String {
+    const ENOBUFS: i32 = 105;
+    let error = io::Error::from_raw_os_error(number);
+    let cause = match error.kind() {
+        ErrorKind::PermissionDenied => {
+            "This host's firewall or a `prohibit` route refuses it, or the conntrack table is full; \
+             see `nft list ruleset` and `dmesg`"
+        }
+        ErrorKind::NetworkUnreachable | ErrorKind::HostUnreachable => "See `ip route`",
+        ErrorKind::WouldBlock => "The interface sends too slowly, or not at all; see `tc -s qdisc`",
+        kind if kind == ErrorKind::InvalidInput || number == ENOBUFS => {
+            "The route may be a `blackhole`, or the kernel's table of neighbours full; see `ip route` \
+             and `dmesg`"
+        }
+        _ => "See `dmesg`",
+    };
+    format!("each send fails on this host: {error}. {cause}")
+}
+
 pub(super) fn explain(fault: HostFault) -> Cause {
     match fault {
         HostFault::NoInterface => (
@@ -134,5 +154,11 @@ pub(super) fn explain(fault: HostFault) -> Cause {
             "the kernel's reverse path filter drops the answers. Set the sysctl \
              `net.ipv4.conf.INTERFACE.rp_filter` to 2",
         ),
+        HostFault::TunnelLoop => (
+            Fault::TunnelLoop,
+            "the path's route leads into the tunnel itself, which is a loop. Give the path an \
+             `interface`, or take the other end's own address out of `allowed`",
+        ),
+        HostFault::SendFails(_) => (Fault::SendFails, "{send_error}"),
     }
 }

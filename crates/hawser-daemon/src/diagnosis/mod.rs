@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser::Direction;
-use hawser::stats::{PeerSnapshot, ProtocolStats, StreamSnapshot, Uplink};
+use hawser::stats::{HostFault, PeerSnapshot, ProtocolStats, StreamSnapshot, Uplink};
 use hawser_proto::{DropReason, MAX_PATHS, Obstacle, PROTOCOL_VERSION, PathState, SendStats};
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +35,7 @@ pub struct Diagnosis {
 
 /// A fault and its remedy. In the text, `{keys}` stands for
 /// [`KEYS`], `{order}` for [`ORDER`], `{mtu}` for the lowest MTU that was discovered, `{burst}` for the largest burst,
-/// `{source}` for an address that was not allowed, and `{seconds}` for how long the first path has been failing.
+/// `{send_error}` for the kernel's error, `{source}` for an address that was not allowed, and `{seconds}` for how long the first path has been failing.
 type Cause = (Fault, &'static str);
 
 const KEYS: &str =
@@ -72,6 +72,12 @@ impl Diagnosis {
             }
         }
         found.into_iter().map(|(cause, affected)| affected.diagnose(cause)).collect()
+    }
+
+    /// The diagnosis for a relay whose sends to an address fail with this error number.
+    pub fn of_relay_sends((to, number): (std::net::SocketAddr, i32)) -> Self {
+        let message = format!("to {to}, {}", host::send_error(number));
+        Self { fault: Fault::SendFails, paths: Vec::new(), message }
     }
 
     /// The diagnosis for a relay that keeps dropping datagrams for this reason, if there is one. A
@@ -128,7 +134,7 @@ impl<'a> Affected<'a> {
         }
         if !paths.is_empty() {
             let is_of_the_host = fault == Fault::SharedInterface
-                || (Fault::NoInterface..=Fault::ReversePathFilter).contains(&fault);
+                || (Fault::NoInterface..=Fault::SendFails).contains(&fault);
             let describe = |&(name, uplink): &(&String, _)| match host::place(uplink) {
                 Some(place) if is_of_the_host => format!("{name} ({place})"),
                 _ => name.clone(),
@@ -143,6 +149,9 @@ impl<'a> Affected<'a> {
             stream.map(|it| &it.protocol)
         {
             remedy = remedy.replace("{burst}", &target.largest_burst.to_string());
+        }
+        if let Some(HostFault::SendFails(number)) = paths.first().and_then(|it| it.1.fault) {
+            remedy = remedy.replace("{send_error}", &host::send_error(number));
         }
         if let Some(mtu) = peer.connection.paths.iter().filter_map(|path| path.send.mtu).min() {
             remedy = remedy.replace("{mtu}", &mtu.to_string());
@@ -326,8 +335,9 @@ fn explain(obstacle: Obstacle) -> Cause {
         ),
         Obstacle::MtuTooHigh => (
             Fault::MtuTooHigh,
-            "the real MTU is {mtu} bytes, which is below the configured one. Messages are cut to \
-             fit where that is possible. Lower the path's `mtu` at both ends, or mend the link",
+            "the real MTU is {mtu} bytes, which is below the configured one. Most packets take two \
+             datagrams on that hop, and are lost more often. Send shorter messages, lower the path's \
+             `mtu`, or mend the link",
         ),
         Obstacle::TooSlow => (
             Fault::TooSlow,

@@ -32,6 +32,9 @@ pub struct Status {
     pub datagrams_received: u64,
     /// Datagrams sent on its paths.
     pub datagrams_sent: u64,
+    /// The destinations that get their datagrams one by one, because their route refuses GSO.
+    #[serde(default)]
+    pub routes_without_gso: usize,
     /// Datagrams dropped, by reason.
     pub datagrams_dropped: BTreeMap<String, u64>,
     /// What kind it is, and what only that kind has.
@@ -52,6 +55,9 @@ pub enum Service {
 /// A relay.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RelayStatus {
+    /// The trunks on which it sends without ECN, because that has not passed its test or is turned off.
+    #[serde(default)]
+    pub trunks_without_ecn: usize,
     /// Where the ends reach it.
     pub listen: SocketAddr,
     /// Whether it is asking its connections to move.
@@ -202,6 +208,12 @@ pub struct PathStatus {
     /// Whether another of the peer's paths has the same interface, although that is not meant.
     #[serde(default)]
     pub shares_interface: bool,
+    /// The least MTU of its hops towards the peer, if that is below the configured one.
+    #[serde(default)]
+    pub mtu: Option<u16>,
+    /// Whether ECN has passed its test on this end's own hop.
+    #[serde(default)]
+    pub uses_ecn: bool,
     /// Towards the peer.
     pub send: OneWay,
     /// From the peer.

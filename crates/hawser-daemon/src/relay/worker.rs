@@ -119,6 +119,8 @@ impl Worker {
     pub fn snapshot(&self) -> RelaySnapshot {
         let mut snapshot = RelaySnapshot { protocol: self.relay.stats(), ..self.counts.clone() };
         snapshot.shed_batches = self.relay.late_batches;
+        snapshot.send_error = self.socket.any_send_error();
+        snapshot.datagrams.routes_without_gso = self.socket.routes_without_gso();
         snapshot.datagrams.add_drops(self.relay.drops());
         snapshot
     }

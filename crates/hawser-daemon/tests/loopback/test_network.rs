@@ -122,6 +122,7 @@ pub fn peer(id: u32, role: Role, paths: &[Path]) -> PeerSettings {
         route: path.route(id, role),
     };
     let socket = |(place, path): (usize, &Path)| PathSocket {
+        names: Vec::new(),
         name: place.to_string(),
         bind: path.bind(role),
         interface: None,

@@ -2,8 +2,7 @@
 //! the other paths. That needs no key: only the length of each datagram.
 
 use hawser_sim::adversary::HopPacket;
-use hawser_sim::scenario::{Preempted, ThreadKeys};
-use hawser_testkit::known_bug;
+use hawser_sim::scenario::{Preempted, Scenario, ThreadKeys};
 
 use crate::rig::centre::*;
 use crate::rig::*;
@@ -37,8 +36,11 @@ fn a_path_that_seems_to_be_a_tunnel_does_not_overload_the_receiver() {
 /// The thread's packets cost twice as much, so it is as busy as one with twice the connections.
 #[test]
 fn with_two_paths_it_overloads_neither_end() {
-    for end in [End::Sender, End::Receiver] {
+    let ends = [End::Sender, End::Receiver];
+    for (end, is_on_a_hop) in ends.into_iter().flat_map(|end| [(end, false), (end, true)]) {
         let mut setup = port(2).streams(CRANES, 2_000);
+        let narrow = &mut setup.scenario.paths[FIVE_G];
+        [narrow.near.real_mtu, narrow.far.real_mtu] = [is_on_a_hop.then_some(530); 2];
         let usual = ThreadKeys::default();
         let (read_us, packet_us, send_us) =
             (usual.read_us * 2.0, usual.packet_us * 2.0, usual.send_us * 1.5);
@@ -50,7 +52,9 @@ fn with_two_paths_it_overloads_neither_end() {
         let mut rig = setup.build();
         rig.relays[FIVE_G].compromise();
         let mut rig = rig.open();
-        drop_over(&mut rig, FIVE_G, 530);
+        if !is_on_a_hop {
+            drop_over(&mut rig, FIVE_G, 530);
+        }
         expect_the_promise_for_all(&mut rig);
     }
 }
@@ -80,83 +84,66 @@ fn an_honest_path_with_an_mtu_of_1280_is_ready_when_another_is_cut() {
         let mut rig = port(paths).losing(0.0).each_path(narrow).open();
         rig.run(2 * SECOND);
         let since = rig.now();
-        assert!((600..700).contains(&longest_source(&mut rig, FIVE_G)));
+        assert!(longest_source(&mut rig, FIBRE) > 1_200);
         rig.cut_at_cranes(FIBRE, true);
         rig.run(2 * SECOND);
         rig.expect_no_miss(since);
     }
 }
 
-/// The thread is half busy, so a connection waits for up to 2 s. The microwave has room, but loses 5%.
+/// One stream of 500 messages a second, at a thread that is half busy. `rest` has its faults and what is expected.
+#[track_caller]
+fn play(seed: u64, [near, far]: [u16; 2], ipv6: bool, rest: &str) -> hawser_sim::report::Report {
+    let text = format!(
+        "seed = {seed}\nseconds = 3\ndeadline_ms = 60\nreceiver_thread = {{ message_us = 1000 }}\n{rest}
+        streams = [{{ count = 1, traffic = 'steady', pps = 500, bytes = 1316 }}]
+        [[paths]]\nname = 'fibre'\nrate_mbit = 45\nnear = {{ delay_ms = 2 }}\nfar = {{ delay_ms = 6 }}
+        [[paths]]\nname = '5g'\nrate_mbit = 40\nipv6 = {ipv6}
+        near = {{ delay_ms = 5, real_mtu = {near} }}\nfar = {{ delay_ms = 20, real_mtu = {far} }}"
+    );
+    let report = hawser_sim::run(&text.parse::<Scenario>().unwrap()).report;
+    assert!(report.failures.is_empty(), "{text}\n{report}");
+    report
+}
+
 #[test]
-fn the_wait_for_a_narrow_path_ends_when_a_wider_one_is_cut() {
-    for seed in 1..=4 {
-        let mut rig = Setup::kestrel(seed).losing(0.05).streams(1, 500).work_ns(1.0).build();
-        rig.relays[FIVE_G].compromise();
-        let mut rig = rig.open();
-        rig.thread_keys(End::Receiver).message_us = 1_000.0;
-        rig.run(SECOND);
-        drop_over(&mut rig, FIVE_G, 1_280);
-        rig.run(SECOND);
-        rig.cut_at_cranes(FIBRE, true);
-        rig.run(150 * MS);
-        assert!(longest_source(&mut rig, MICROWAVE) < 1_200, "seed {seed}");
+fn a_narrow_hop_is_ready_for_a_cut_at_any_time() {
+    let hops = [[1_500, 1_280], [1_280, 1_500], [900, 1_400], [1_500, 530]];
+    for (seed, mtus) in (1..).zip(hops) {
+        for at_s in [0.0, 0.05, 0.2, 0.7, 2.0] {
+            let cut = format!("faults = [{{ do = 'cut', path = 'fibre', at_s = {at_s} }}]");
+            play(seed, mtus, seed % 2 == 0, &(cut + "\nexpect = { on_time = 1 }"));
+        }
     }
 }
 
-/// A half busy thread, and radios that lose nothing. The 5G begins to drop long datagrams.
-fn narrow_5g_beside_a_fibre_that_loses(loss: f64, seed: u64) -> Rig {
-    let mut setup = Setup::kestrel(seed).losing(0.0).streams(1, 500).work_ns(1.0);
-    setup.scenario.paths[FIBRE].far.loss = Some(loss);
-    let mut rig = setup.build();
-    rig.relays[FIVE_G].compromise();
-    let mut rig = rig.open();
-    rig.thread_keys(End::Receiver).message_us = 1_000.0;
-    rig.run(SECOND);
-    drop_over(&mut rig, FIVE_G, 1_280);
-    rig
+fn fall(hop: &str, cut_at_s: f64) -> String {
+    format!(
+        "faults = [{{ do = 'cut', path = 'fibre', at_s = {cut_at_s} }},
+        {{ do = 'degrade', path = '5g', hop = '{hop}', at_s = 1, set = {{ real_mtu = 1280 }} }}]\n"
+    )
 }
 
-/// Reports still come over the microwave, so it is not the peer that stalls.
 #[test]
-fn the_wait_also_ends_if_the_narrow_path_fades_at_the_cut() {
-    for seed in 1..=4 {
-        let mut rig = narrow_5g_beside_a_fibre_that_loses(0.05, seed);
-        rig.run(SECOND);
-        [FIBRE, FIVE_G].into_iter().for_each(|path| rig.cut_at_cranes(path, true));
-        rig.run(150 * MS);
-        rig.cut_at_cranes(FIVE_G, false);
-        assert!(longest_source(&mut rig, MICROWAVE) < 1_200, "seed {seed}");
+fn a_hop_whose_mtu_has_fallen_is_ready_for_a_cut_within_200_ms() {
+    for hop in ["near", "far"] {
+        for cut_at_s in [1.2, 2.0] {
+            play(1, [1_500; 2], false, &(fall(hop, cut_at_s) + "expect = { on_time = 1 }"));
+        }
     }
 }
 
 #[test]
-fn there_is_no_wait_if_the_narrow_mtu_is_found_just_after_the_cut() {
-    for seed in 1..=4 {
-        let mut rig = narrow_5g_beside_a_fibre_that_loses(0.0, seed);
-        rig.cut_at_cranes(FIBRE, true);
-        rig.run(700 * MS);
-        assert!(longest_source(&mut rig, MICROWAVE) < 1_200, "seed {seed}");
+fn a_fall_of_the_only_paths_mtu_costs_under_150_ms() {
+    for hop in ["near", "far"] {
+        for cut_at_s in [0.3, 1.0] {
+            play(1, [1_500; 2], true, &(fall(hop, cut_at_s) + "expect = { on_time = 0.95 }"));
+        }
     }
 }
 
-/// A tunnel's MTU also seems this low until the search has found it. The fibre counts as down only after 500 ms.
 #[test]
-fn a_path_that_was_too_narrow_to_be_worth_it_is_used_soon_after_a_cut() {
-    let narrow = |path: &mut hawser_sim::scenario::Path| {
-        path.far.real_mtu = (path.name == "5g").then_some(900)
-    };
-    let mut rig = port(3).streams(1, 500).each_path(narrow).open();
-    rig.run(3 * SECOND);
-    assert!(longest_source(&mut rig, FIBRE) > 1_200);
-    rig.cut_at_cranes(FIBRE, true);
-    // The capture is still on, so this drops what the next one would include.
-    rig.overhear(150 * MS);
-    assert!(longest_source(&mut rig, MICROWAVE) < 900);
-}
-
-/// The thread was full for a moment, so the narrow path is left out. Then it is the only one.
-fn cut_while_the_narrow_path_is_left_out() -> Rig {
+fn a_cut_costs_nothing_beside_a_narrow_path_after_an_overload() {
     let mut setup = port(2).losing(0.0).streams(1, 500).work_ns(1.0);
     setup.scenario.paths[FIVE_G].far.real_mtu = Some(1_280);
     let mut rig = setup.open();
@@ -166,25 +153,9 @@ fn cut_while_the_narrow_path_is_left_out() -> Rig {
     rig.run(SECOND);
     assert!(longest_source(&mut rig, FIBRE) > 1_200);
     rig.cut_at_cranes(FIBRE, true);
-    rig
-}
-
-#[test]
-fn a_cut_costs_nothing_while_a_narrow_path_is_left_out() {
-    let mut rig = cut_while_the_narrow_path_is_left_out();
-    let before: u64 = rig.losses().iter().sum();
-    rig.run(2 * SECOND);
-    let lost = rig.losses().iter().sum::<u64>() - before;
-    known_bug("X1", "lost of 1,000", || assert!(lost <= 1, "{lost} lost of 1,000"));
-}
-
-#[test]
-fn a_narrow_path_that_was_left_out_is_used_as_soon_as_it_is_needed() {
-    let mut rig = cut_while_the_narrow_path_is_left_out();
-    rig.run(100 * MS);
     let since = rig.now();
     rig.run(2 * SECOND);
-    rig.expect_the_promise(since);
+    rig.expect_no_miss(since);
 }
 
 /// The receiver reports what its sockets drop in a stall as arrived. That must not confirm a probe that its path has dropped.

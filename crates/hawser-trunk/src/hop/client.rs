@@ -76,6 +76,7 @@ pub struct HopClient {
     pub wrong_version: bool,
     /// The MTU towards the server, if it was found to be below the configured one.
     pub reduced_mtu: Option<u16>,
+    pub uses_ecn: bool,
 }
 
 impl HopClient {
@@ -105,6 +106,7 @@ impl HopClient {
             refused_ticks_ago: u8::MAX,
             wrong_version: false,
             reduced_mtu: None,
+            uses_ecn: false,
         }
     }
 
@@ -216,6 +218,7 @@ impl HopClient {
         trunk.tick(now, context);
         self.wrong_version = now < trunk.wrong_version_until;
         self.reduced_mtu = trunk.current.as_ref().and_then(|link| link.discovery.limit());
+        self.uses_ecn = trunk.current.as_ref().is_some_and(|link| link.ecn.is_valid());
         let is_silent = self.heard.or(self.joined_at).is_none_or(|at| now - at > silence_limit);
         // A refused client hears only answers, and may seldom ask. If it opened a new trunk each time, the
         // server would take a rival's cookie for a replay, since that is older.

@@ -174,7 +174,7 @@ impl FirstHop {
         match &mut self.side {
             Side::Client(pool) => {
                 let trunk = pool.trunk_to(received.envelope.from);
-                trunks.open(now, trunk.ok_or(DropReason::UnknownConnection)?, received.bytes)
+                trunks.open(now, trunk.ok_or(DropReason::UnknownConnection)?, received)
             }
             Side::Server(listener) => {
                 let scratch = &mut trunks.outbox.scratch;
@@ -288,6 +288,16 @@ impl FirstHop {
             Side::Server(listener) => {
                 listener.server.reduced_mtu(listener.attachment(self.controller)?.trunk)
             }
+        }
+    }
+
+    /// Whether ECN is validated on this end's own hop.
+    pub fn uses_ecn(&self) -> bool {
+        match &self.side {
+            Side::Client(pool) => pool.active().is_some_and(|client| client.uses_ecn),
+            Side::Server(listener) => listener
+                .attachment(self.controller)
+                .is_some_and(|it| listener.server.uses_ecn(it.trunk)),
         }
     }
 

@@ -10,8 +10,9 @@ use hawser_wire::format::trunk::{
 };
 use hawser_wire::format::{DatagramType, Header, wire_len};
 use hawser_wire::replay::{LossCounters, ReplayWindow};
-use hawser_wire::{DropReason, Outbox, Time, TokenClaims, Transmit};
+use hawser_wire::{DropReason, Outbox, Received, Time, TimeDelta, TokenClaims, Transmit};
 
+use super::ecn::{EcnReceiver, EcnSender};
 use super::mtu::{ACK_INTERVAL, BASE_MTU, HopLimits, MtuDiscovery};
 use super::packing::Packer;
 use super::parts::Joiner;
@@ -24,6 +25,11 @@ const MANY_GUESSES: u32 = 1 << 20;
 /// After so many its keys open nothing more. NIST SP 800-38D, appendix C, allows 2^32. The gap between the
 /// two leaves time for the renewal, at any rate of guesses that a thread can read.
 const MAX_GUESSES: u32 = 1 << 26;
+
+/// An Ack with no news is sent this often. Linux asks a neighbour again after 15 s with no confirmation.
+const REFRESH_ACK_AFTER: TimeDelta = TimeDelta::from_secs(10);
+/// The least time between two confirmations, each of which costs a system call.
+const CONFIRM_INTERVAL: TimeDelta = TimeDelta::from_millis(400);
 
 /// What both sides know of a trunk when it is opened.
 pub struct Opening {
@@ -59,7 +65,11 @@ pub struct Link {
     pub discovery: MtuDiscovery,
     /// Those of the last connection that has sent a record since the last seal.
     limits: Option<HopLimits>,
+    pub ecn: EcnSender,
+    marks: EcnReceiver,
     unacked: Unacked,
+    /// Whether the next datagram [is confirmed](Transmit::is_confirmed), and from when an Ack may bring that about.
+    confirmation: (bool, Time),
     /// The bytes on the wire of its probes and Acks, since somebody last took this to count them against a rate.
     pub own_bytes: usize,
 }
@@ -68,17 +78,22 @@ pub struct Link {
 #[derive(Default)]
 struct Unacked {
     longest: usize,
-    /// A datagram was long, or showed a gap. Short ones with no loss say nothing about the MTU.
+    has_seen_ecn: bool,
+    /// A datagram was long, showed a gap, or was a test of ECN. Short ones with no loss say nothing new.
     is_news: bool,
     ack_at: Time,
 }
 
 /// The records of an authentic datagram, after those whose last part it has brought.
-pub struct Content<'a>(Cow<'a, [u8]>);
+pub struct Content<'a> {
+    bytes: Cow<'a, [u8]>,
+    /// The datagram has the ECN mark CE, on a hop whose marks are believed.
+    pub congested: bool,
+}
 
 impl Content<'_> {
     pub fn records(&self) -> Records<'_> {
-        Records::new(&self.0)
+        Records::new(&self.bytes)
     }
 }
 
@@ -129,7 +144,10 @@ impl Link {
             heard: if is_client { Time::default() } else { cookie.issued },
             discovery: MtuDiscovery::default(),
             limits: None,
+            ecn: EcnSender::default(),
+            marks: EcnReceiver::default(),
             unacked: Unacked::default(),
+            confirmation: Default::default(),
             own_bytes: 0,
         }
     }
@@ -169,10 +187,10 @@ impl Link {
             return count * (overhead + len);
         };
         // With a symbol it would lengthen one datagram of a run, and be lost in the same black holes.
-        let Unacked { longest, is_news, ack_at } = self.unacked;
+        let Unacked { longest, has_seen_ecn, is_news, ack_at } = self.unacked;
         if !head.kind.has_symbols() && is_news && self.heard >= ack_at && spare >= Ack::LEN {
             let newest = self.counters().next - 1;
-            self.packer.attach(Ack { newest, longest: longest as u16 }, outbox);
+            self.packer.attach(Ack { newest, longest: longest as u16, has_seen_ecn }, outbox);
             self.unacked = Unacked { ack_at: self.heard + ACK_INTERVAL, ..Unacked::default() };
             self.own_bytes += Ack::LEN;
         }
@@ -187,17 +205,33 @@ impl Link {
     /// connections.
     pub fn seal(&mut self, socket: usize, is_shared: bool, outbox: &mut Outbox) {
         let (first, first_number) = (outbox.transmits.len(), self.packet_number);
-        let mut seal = |datagram: &mut [u8], range, scratch: &mut Vec<u8>| {
-            let (tagged, tag) = datagram.split_at_mut(datagram.len() - SHORT_TAG_LEN);
-            let head = TrunkDatagram::head(self.header, self.packet_number);
-            tagged[..head.len()].copy_from_slice(&head);
-            let covered =
-                if self.is_client { tagged } else { covered_towards_client(tagged, scratch) };
-            tag.copy_from_slice(&self.outgoing.short_tag(self.packet_number, covered));
-            self.packet_number += 1;
-            Transmit { socket, to: self.address, from: self.local_ip, range }
-        };
-        self.packer.pack(is_shared, self.is_client, outbox, &mut seal);
+        let mut seal =
+            |datagram: &mut [u8], range, has_symbols: Option<bool>, scratch: &mut Vec<u8>| {
+                let (tagged, tag) = datagram.split_at_mut(datagram.len() - SHORT_TAG_LEN);
+                let head = TrunkDatagram::head(self.header, self.packet_number);
+                tagged[..head.len()].copy_from_slice(&head);
+                let covered =
+                    if self.is_client { tagged } else { covered_towards_client(tagged, scratch) };
+                tag.copy_from_slice(&self.outgoing.short_tag(self.packet_number, covered));
+                // A probe is never ECN-capable, so its loss has only one meaning.
+                let ecn_capable = has_symbols
+                    .is_some_and(|it| self.ecn.marks(self.heard, self.packet_number, it));
+                let is_confirmed = std::mem::take(&mut self.confirmation.0);
+                self.packet_number += 1;
+                Transmit {
+                    ecn_capable,
+                    is_confirmed,
+                    ..Transmit::new(socket, self.address, self.local_ip, range)
+                }
+            };
+        self.packer.pack(
+            is_shared,
+            self.is_client,
+            outbox,
+            |datagram, range, has_symbols, scratch| {
+                seal(datagram, range, Some(has_symbols), scratch)
+            },
+        );
         let Outbox { bytes, transmits, scratch, .. } = outbox;
         let (mut number, headers) = (first_number, wire_len(self.address, 0));
         for transmit in &transmits[first..] {
@@ -209,7 +243,7 @@ impl Link {
         if let Some(size) = probe {
             let range = bytes.len()..bytes.len() + size - headers;
             bytes.resize(range.end, 0);
-            transmits.push(seal(&mut bytes[range.clone()], range, scratch));
+            transmits.push(seal(&mut bytes[range.clone()], range, None, scratch));
             self.own_bytes += size;
         }
     }
@@ -217,7 +251,7 @@ impl Link {
     pub fn open<'a>(
         &mut self,
         now: Time,
-        datagram: &'a [u8],
+        Received { envelope, bytes: datagram }: Received<'a>,
         scratch: &mut Vec<u8>,
     ) -> Result<Opened<'a>, DropReason> {
         let (len, expected) = (datagram.len(), self.replay_window.counters().next);
@@ -233,21 +267,31 @@ impl Link {
             self.wrong_tags = self.wrong_tags.saturating_add(1);
             return Err(DropReason::Forged);
         }
-        let mut content = Cow::Borrowed(records.unpadded());
+        let mut content = Content { bytes: Cow::Borrowed(records.unpadded()), congested: false };
         if !is_duplicate {
             self.replay_window.record(number);
             self.heard = now;
             self.unacked.longest = self.unacked.longest.max(len);
-            self.unacked.is_news |= number > expected || wire_len(self.address, len) > BASE_MTU;
+            self.unacked.is_news |= number > expected
+                || wire_len(self.address, len) > BASE_MTU
+                || (envelope.ecn_capable && !self.marks.is_trusted(now))
+                || now - self.unacked.ack_at > REFRESH_ACK_AFTER;
+            // Until a probe has its Ack, the other side may be splitting every record.
+            if content.bytes.is_empty() {
+                self.unacked.ack_at = now;
+            }
+            let has_ecn = self.marks.handle_datagram(now, &envelope);
+            self.unacked.has_seen_ecn |= has_ecn;
+            content.congested = envelope.congested && has_ecn;
             if let Some(mut joined) = self.handle_own_records(records) {
                 // The parts are skipped when it is read, so a datagram that has nothing else need not be copied.
-                if Records::new(&content).next().is_some() {
-                    joined.extend_from_slice(&content);
+                if Records::new(&content.bytes).next().is_some() {
+                    joined.extend_from_slice(&content.bytes);
                 }
-                content = Cow::Owned(joined);
+                content.bytes = Cow::Owned(joined);
             }
         }
-        Ok(Opened { content: Content(content), is_duplicate })
+        Ok(Opened { content, is_duplicate })
     }
 
     /// Returns the records that are now whole, if any.
@@ -255,7 +299,12 @@ impl Link {
         let joined = records.own().filter_map(|record| match record {
             OwnRecord::Ack(ack) => {
                 let longest = wire_len(self.address, ack.longest.into());
-                self.discovery.handle_ack(ack.expand_newest(self.packet_number), longest);
+                let newest = ack.expand_newest(self.packet_number);
+                self.discovery.handle_ack(newest, longest);
+                self.ecn.handle_ack(newest, ack.has_seen_ecn);
+                if self.heard >= self.confirmation.1 {
+                    self.confirmation = (true, self.heard + CONFIRM_INTERVAL);
+                }
                 None
             }
             OwnRecord::Part(part) => self.joiner.add(part).map(|mut whole| {
@@ -304,7 +353,13 @@ mod tests {
         let (_, datagram) = outbox.iter().next().unwrap();
         let opens = [MAX_GUESSES - 1, MAX_GUESSES].map(|wrong_tags| {
             let mut server = Link { wrong_tags, ..Link::of_server(&opening, address, None) };
-            server.open(Time::default(), datagram, &mut Vec::new()).is_ok()
+            server
+                .open(
+                    Time::default(),
+                    Received::new(address, Time::default(), datagram),
+                    &mut Vec::new(),
+                )
+                .is_ok()
         });
         assert_eq!(opens, [true, false]);
     }

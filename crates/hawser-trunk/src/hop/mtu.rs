@@ -132,6 +132,9 @@ impl MtuDiscovery {
     /// Of the datagrams up to the number `newest`, the `longest` that has arrived since the last Ack has this size.
     pub fn handle_ack(&mut self, newest: u64, longest: usize) {
         if longest > self.mtu {
+            if self.limit().is_some() {
+                self.probe_at = Time::default();
+            }
             self.mtu = longest;
             // The bound may have been lost by chance, so it is tried again.
             self.too_long =
@@ -270,7 +273,7 @@ mod tests {
     fn every_mtu_is_found_to_the_byte_and_no_record_is_lost_meanwhile() {
         for (real_mtu, loss) in (BASE_MTU..1_500).flat_map(|it| [(it, 0.0), (it, 0.1)]) {
             let mut hop = Hop::new(FAST, loss, real_mtu as u64);
-            hop.run(if loss > 0.0 { 1_000 } else { 75 }, real_mtu, 1_500);
+            hop.run(if loss > 0.0 { 1_000 } else { 100 }, real_mtu, 1_500);
             assert_eq!((hop.discovery.limit(), hop.swallowed), (Some(real_mtu as u16), 0));
         }
     }

@@ -94,8 +94,8 @@ impl Packer {
         (count, Part::OVERHEAD + len)
     }
 
-    /// Moves the records into datagrams. `seal` gets each datagram with its place in the outbox and a
-    /// scratch buffer, and writes its head and its tag.
+    /// Moves the records into datagrams. `seal` gets each datagram with its place in the outbox, whether it has
+    /// symbols, and a scratch buffer, and writes its head and its tag.
     ///
     /// On the way to a relay it `keeps_sources_first`, although a short source then costs a second run. The
     /// relay would keep a repair that overtook its source, and with it symbols that are too old.
@@ -104,7 +104,7 @@ impl Packer {
         is_shared: bool,
         keeps_sources_first: bool,
         outbox: &mut Outbox,
-        mut seal: impl FnMut(&mut [u8], Range<usize>, &mut Vec<u8>) -> Transmit,
+        mut seal: impl FnMut(&mut [u8], Range<usize>, bool, &mut Vec<u8>) -> Transmit,
     ) {
         let Outbox { bytes, transmits, layouts, scratch } = outbox;
         self.fill(is_shared, layouts);
@@ -112,7 +112,7 @@ impl Packer {
         for layout in layouts.drain(..) {
             let range =
                 self.assemble(layout, if layout.is_padded { size } else { layout.len }, bytes);
-            transmits.push(seal(&mut bytes[range.clone()], range, scratch));
+            transmits.push(seal(&mut bytes[range.clone()], range, layout.has_data, scratch));
         }
         self.records.clear();
     }
@@ -224,12 +224,8 @@ mod tests {
             packer.push(head, room, &mut outbox, |out| out.resize(out.len() + len, len as u8));
         }
         let to = ([192, 0, 2, 1], 1).into();
-        packer.pack(is_shared, true, &mut outbox, |_, range, _| Transmit {
-            socket: 0,
-            to,
-            from: None,
-            range,
-        });
+        packer
+            .pack(is_shared, true, &mut outbox, |_, range, _, _| Transmit::new(0, to, None, range));
         let read = |(_, datagram): (_, &[u8])| {
             let records = TrunkDatagram::parse(datagram).unwrap().records;
             assert!(
@@ -274,12 +270,7 @@ mod tests {
             packer.push(head, room, &mut outbox, |out| out.resize(out.len() + len, 1));
         }
         let to = ([192, 0, 2, 1], 1).into();
-        packer.pack(true, true, &mut outbox, |_, range, _| Transmit {
-            socket: 0,
-            to,
-            from: None,
-            range,
-        });
+        packer.pack(true, true, &mut outbox, |_, range, _, _| Transmit::new(0, to, None, range));
         let sizes = outbox.iter().map(|(_, datagram)| datagram.len() - HEAD_LEN - SHORT_TAG_LEN);
         assert_eq!(sizes.filter(|&size| size > ROOM).count(), 1);
     }

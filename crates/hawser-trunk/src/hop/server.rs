@@ -311,7 +311,7 @@ impl TrunkServer {
         for &index in list.iter().rev() {
             let ServerTrunk { link, serial, heard, .. } = &mut self.trunks[index];
             if link.address == from || !is_known {
-                match link.open(now, received.bytes, scratch) {
+                match link.open(now, received, scratch) {
                     Ok(opened) => {
                         *heard = now;
                         return Ok((TrunkId { index, serial: *serial }, opened.content));
@@ -385,6 +385,15 @@ impl TrunkServer {
     /// The MTU towards a trunk's client, if it was found to be below the configured one.
     pub fn reduced_mtu(&self, id: TrunkId) -> Option<u16> {
         self.link(id)?.discovery.limit()
+    }
+
+    pub fn uses_ecn(&self, id: TrunkId) -> bool {
+        self.link(id).is_some_and(|link| link.ecn.is_valid())
+    }
+
+    /// How many of the trunks in use have not validated ECN.
+    pub fn trunks_without_ecn(&self) -> usize {
+        self.trunks.iter().filter(|(_, it)| it.members != 0 && !it.link.ecn.is_valid()).count()
     }
 
     /// See `Link::own_bytes`.

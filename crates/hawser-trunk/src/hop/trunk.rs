@@ -11,7 +11,7 @@ use hawser_wire::format::hop::{
 };
 use hawser_wire::format::{DatagramType, Header, Reader, split_tag, wire_len};
 use hawser_wire::replay::{LossCounters, LossEstimate};
-use hawser_wire::{ConnectionId, DropReason, Outbox, TICK, Time, TimeDelta};
+use hawser_wire::{ConnectionId, DropReason, Outbox, Received, TICK, Time, TimeDelta};
 
 use super::RENEW_AFTER;
 use super::client::{ClientContext, REPORT_EVERY};
@@ -148,7 +148,7 @@ impl Trunk {
     pub fn open<'a>(
         &mut self,
         now: Time,
-        datagram: &'a [u8],
+        datagram: Received<'a>,
         scratch: &mut Vec<u8>,
     ) -> Result<(Opened<'a>, u64), DropReason> {
         let current = self.current.as_mut().ok_or(DropReason::UnknownConnection);
@@ -173,7 +173,7 @@ impl Trunk {
     fn confirm<'a>(
         &mut self,
         now: Time,
-        datagram: &'a [u8],
+        datagram: Received<'a>,
         scratch: &mut Vec<u8>,
     ) -> Option<Opened<'a>> {
         let opened = self.pending.as_mut()?.link.open(now, datagram, scratch).ok()?;

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use hawser_wire::format::Header;
 use hawser_wire::format::trunk::RecordHead;
-use hawser_wire::{DropReason, Envelope, Group, Outbox, Role, Time};
+use hawser_wire::{DropReason, Envelope, Group, Outbox, Received, Role, Time};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
@@ -102,7 +102,7 @@ impl Trunks {
         &mut self,
         now: Time,
         index: TrunkIndex,
-        datagram: &'a [u8],
+        datagram: Received<'a>,
     ) -> Result<(Arrival, Content<'a>), DropReason> {
         let (trunk, outbox) = self.with_outbox(index);
         let before = trunk.openings;

@@ -393,6 +393,7 @@ impl Relay {
             connections: self.entries.len(),
             active_connections: self.entries.values().filter(|entry| entry.is_active()).count(),
             trunks: self.server.trunk_count(),
+            trunks_without_ecn: self.server.trunks_without_ecn(),
             draining: self.admission.draining,
             ..self.stats
         }

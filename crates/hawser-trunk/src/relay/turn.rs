@@ -76,7 +76,7 @@ impl Relay {
         let origin = Origin { trunk, path, author, arrived: envelope.arrived };
         let mut tiny = TinyRecords::default();
         let outcomes = content.records().map(|Record { head, body }| {
-            let head = RecordHead { congested: envelope.congested, ..head };
+            let head = RecordHead { congested: content.congested, ..head };
             let connection = header.connection.group().connection(head.member);
             // A record can name any member. Until that is proved, its cost is the trunk's opener's.
             let is_attached = self.server.is_attached(trunk, head.member);

@@ -4,7 +4,7 @@
 //! header:5  packet number:3  record...  padding  tag:8
 //! record = kind:4 bits  0:2 bits  congested:1 bit  alone:1 bit  console:3 bits  member:5 bits  length:2  body
 //!
-//! Ack   newest packet number:3  longest:2
+//! Ack   newest packet number:3  longest:2  flags:1
 //! Part  serial:4  index:1  count:1  bytes
 //! ```
 //!
@@ -128,30 +128,43 @@ pub enum OwnRecord<'a> {
     Part(Part<'a>),
 }
 
-/// Tells the other side of a trunk which sizes pass.
+/// Tells the other side of a trunk which sizes pass, and whether ECN does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ack {
     /// The highest packet number that has arrived. Only its low bytes are sent.
     pub newest: u64,
     /// The longest UDP payload that has arrived since the last Ack.
     pub longest: u16,
+    /// One of those datagrams was ECN-capable, or had a mark that was believed.
+    pub has_seen_ecn: bool,
 }
 
 impl Ack {
     const KIND: u8 = 2;
     /// With the record's head.
-    pub const LEN: usize = RecordHead::LEN + PACKET_NUMBER_LEN + 2;
+    pub const LEN: usize = RecordHead::LEN + PACKET_NUMBER_LEN + 3;
 
     /// The whole record.
     pub fn bytes(self) -> [u8; Self::LEN] {
         let ([.., a, b, c], [d, e]) = (self.newest.to_be_bytes(), self.longest.to_be_bytes());
-        [Self::KIND << 4, 0, 0, (Self::LEN - RecordHead::LEN) as u8, a, b, c, d, e]
+        [
+            Self::KIND << 4,
+            0,
+            0,
+            (Self::LEN - RecordHead::LEN) as u8,
+            a,
+            b,
+            c,
+            d,
+            e,
+            flags([self.has_seen_ecn]),
+        ]
     }
 
     fn parse(body: &[u8]) -> Option<Self> {
-        let &[a, b, c, d, e] = body.first_chunk()?;
+        let &[a, b, c, d, e, flags] = body.first_chunk()?;
         let newest = u32::from_be_bytes([0, a, b, c]).into();
-        Some(Self { newest, longest: u16::from_be_bytes([d, e]) })
+        Some(Self { newest, longest: u16::from_be_bytes([d, e]), has_seen_ecn: flags & 1 != 0 })
     }
 
     /// The full packet number that is closest to `expected`.

@@ -61,7 +61,7 @@ impl Endpoint {
             return Ok(self.offer(driver, opener(self)?, Input::Opening(header, envelope), bytes));
         }
         let (arrival, content) = match self.trunks.find(header, &envelope) {
-            Some(trunk) => self.trunks.open(self.clock, trunk, bytes)?,
+            Some(trunk) => self.trunks.open(self.clock, trunk, received)?,
             None => {
                 let handle = opener(self)?;
                 self.slots[handle.0].connection.open(
@@ -72,6 +72,7 @@ impl Endpoint {
                 )?
             }
         };
+        let envelope = Envelope { congested: content.congested, ..envelope };
         if let Via::Client { trunk, .. } = arrival.via
             && !arrival.is_duplicate
         {

@@ -44,10 +44,11 @@ impl<H: Host> Resolver<'_, H> {
         let has_token_rate = path.rate.is_none() && matches!(route, Route::Relays { .. });
         let ecn = path.ecn.unwrap_or(true);
         Ok((
-            PathConfig { rate, mtu, min_delay, min_delay_back, route },
+            PathConfig { rate, mtu, min_delay, min_delay_back, route: route.clone() },
             PathSocket {
                 name,
                 bind,
+                names: self.names(path, &route),
                 interface,
                 shared_interface,
                 dscp: path.dscp,
@@ -55,6 +56,30 @@ impl<H: Host> Resolver<'_, H> {
                 has_token_rate,
             },
         ))
+    }
+
+    /// See [`PathSocket::names`]. The host remembers its answers, so the DNS is not asked again.
+    fn names(&self, path: &PathEntry, route: &Route) -> Vec<Vec<SocketAddr>> {
+        let chosen = match route {
+            Route::Relays { pool, .. } => {
+                let listed = path.pool.as_ref().map(|name| &self.pools[name].relays);
+                let entries = listed.or(path.relays.as_ref()).into_iter().flatten();
+                let address = |name| Some(pool.iter().find(|it| it.name == name)?.address);
+                entries.filter_map(|it| Some((&it.address, address(it.name())?))).collect()
+            }
+            &Route::Connect(address) => Vec::from_iter(path.connect.iter().map(|it| (it, address))),
+            Route::Listen => Vec::new(),
+        };
+        let all = |(name, first): (&String, SocketAddr)| {
+            let mut all = self.host.look_up(name).ok()?;
+            all.retain(|it| path.bind.is_none_or(|ip| ip.is_ipv4() == it.is_ipv4()));
+            // The other family comes second, since a link often lacks a whole family (RFC 8305).
+            all.sort_by_key(|&it| (it != first, it.is_ipv4() == first.is_ipv4(), it));
+            all.dedup();
+            (all.len() > 1).then_some(all)
+        };
+        let is_name = |(text, _): &(&String, _)| text.parse::<SocketAddr>().is_err();
+        chosen.into_iter().filter(is_name).filter_map(all).collect()
     }
 
     /// The route, and the local address that it starts from.

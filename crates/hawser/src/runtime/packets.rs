@@ -8,7 +8,8 @@ use hawser_worker::Batch;
 pub fn received(socket: usize, datagram: Datagram<'_>) -> Received<'_> {
     let Datagram { bytes, from, to, arrived, ecn, .. } = datagram;
     let (arrived, congested) = (Time::from_nanos(arrived), ecn == Ecn::Ce);
-    Received { envelope: Envelope { socket, from, to, arrived, congested }, bytes }
+    let ecn_capable = matches!(ecn, Ecn::Ect0 | Ecn::Ect1);
+    Received { envelope: Envelope { socket, from, to, arrived, congested, ecn_capable }, bytes }
 }
 
 /// What `inbox` has read, of which the protocol gets `datagrams`.
@@ -21,10 +22,9 @@ pub fn batch<'a, 'bytes>(
     Batch { datagrams, arrived, has_more: !inbox.is_drained(), dropped: inbox.dropped() }
 }
 
-/// One of the datagrams in `outbox`, for a socket. With `ecn`, a router may mark it in place of
-/// dropping it (RFC 3168).
+/// One of the datagrams in `outbox`, for a socket. Without `ecn` it is never ECN-capable.
 pub fn outgoing<'a>(outbox: &'a Outbox, transmit: &Transmit, ecn: bool) -> Outgoing<'a> {
-    let Transmit { to, from, ref range, .. } = *transmit;
-    let ecn = if ecn { Ecn::Ect0 } else { Ecn::NotEct };
-    Outgoing { bytes: &outbox.bytes()[range.clone()], to, from, ecn }
+    let Transmit { to, from, ref range, ecn_capable, is_confirmed, .. } = *transmit;
+    let ecn = if ecn && ecn_capable { Ecn::Ect0 } else { Ecn::NotEct };
+    Outgoing { bytes: &outbox.bytes()[range.clone()], to, from, ecn, is_confirmed }
 }

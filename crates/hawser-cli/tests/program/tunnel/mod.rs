@@ -122,6 +122,17 @@ fn sent(class: &str) -> u64 {
     status.streams().find(|stream| stream.name == name).unwrap().messages.sent
 }
 
+/// The tunnel's route to the crane's own network is more specific than the fibre's.
+#[test]
+fn a_listener_does_not_answer_into_its_own_tunnel() {
+    let Some(()) = may_make_devices() else { return };
+    let tunnel = Tunnel::new();
+    tunnel.fixture.edit("centre.toml", "allowed = [", "allowed = ['10.1.0.1', ");
+    run("ip -n crane link set radio down");
+    let _ends = tunnel.start();
+    assert!(run("ip -n centre route get 10.1.0.1").contains("hawser0"));
+}
+
 #[test]
 fn dscps_and_ports_choose_the_stream_and_a_full_packet_is_not_split() {
     let Some(()) = may_make_devices() else { return };

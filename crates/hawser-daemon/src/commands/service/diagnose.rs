@@ -26,15 +26,16 @@ pub fn endpoint(control: EndpointControl, logger: Logger) -> anyhow::Result<()> 
     })
 }
 
-/// Checks whether a relay keeps refusing clients, until it stops.
+/// Checks whether a relay keeps refusing clients or failing to send, until it stops.
 pub fn relay(control: RelayControl, logger: Logger) -> anyhow::Result<()> {
     let mut before = [0; DropReason::ALL.len()];
     start(logger, move || {
-        let datagrams = control.snapshot()?.datagrams;
-        let rising = datagrams.refused().filter(|&(reason, count)| {
+        let snapshot = control.snapshot()?;
+        let rising = snapshot.datagrams.refused().filter(|&(reason, count)| {
             count > std::mem::replace(&mut before[reason as usize], count)
         });
-        Ok((rising.filter_map(|(reason, _)| Diagnosis::of_relay_drops(reason)).collect(), 0))
+        let drops = rising.filter_map(|(reason, _)| Diagnosis::of_relay_drops(reason));
+        Ok((drops.chain(snapshot.send_error.map(Diagnosis::of_relay_sends)).collect(), 0))
     })
 }
 

@@ -46,6 +46,8 @@ impl PathHistory {
             interface: uplink.interface.clone(),
             source: uplink.source,
             shares_interface: uplink.is_shared,
+            mtu: stats.send.mtu,
+            uses_ecn: stats.send.uses_ecn,
             send: self.send.sending(now, &stats.send),
             receive: self.receive.receiving(now, &stats.recv),
         }

@@ -144,8 +144,16 @@ impl Listeners {
         listener: &Listener,
         datagrams: impl ExactSizeIterator<Item = Outgoing<'a>>,
     ) -> usize {
-        let socket = listener.sockets[self.worker].lock();
-        socket.as_ref().map_or(0, |socket| datagrams.len() - socket.send_each(datagrams))
+        self.with_socket(listener, |it| datagrams.len() - it.send_each(datagrams)).unwrap_or(0)
+    }
+
+    /// Calls `visit` with this worker's socket, unless its interface is missing.
+    pub fn with_socket<T>(
+        &self,
+        listener: &Listener,
+        visit: impl FnOnce(&Socket) -> T,
+    ) -> Option<T> {
+        listener.sockets[self.worker].lock().as_deref().map(visit)
     }
 
     /// Opens the sockets again if their interface has been made again. After a failure, the next call
