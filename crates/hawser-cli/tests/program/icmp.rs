@@ -20,7 +20,7 @@ fn network(first: usize, second: usize) {
         "link near 1 centre router; link far 2 router relay
         ip -n centre address add fd01::1/64 dev near nodad; ip -n router address add fd01::2/64 dev near nodad
         ip -n router address add fd02::1/64 dev far nodad; ip -n relay address add fd02::2/64 dev far nodad
-        ip -n centre link set near mtu {first}; ip -n router link set far mtu {second}
+        ip -n centre link set near mtu {first} gso_max_segs 1; ip -n router link set far mtu {second}
         ip netns exec router sh -c 'cd /proc/sys/net; echo 1 >ipv4/ip_forward; echo 1 >ipv6/conf/all/forwarding'
         for via in 10.1.0.2 fd01::2; do ip -n centre route add default via $via; done"
     );

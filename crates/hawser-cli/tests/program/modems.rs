@@ -305,7 +305,7 @@ fn routing_rules_by_port_and_by_dscp_count() {
     }
 }
 
-/// The router answers no ARP request, so only a confirmation can make its entry reachable again.
+/// The router answers no ARP request, so only a confirmation keeps its entry fresh.
 #[test]
 fn a_working_path_confirms_its_neighbour() {
     let Some(()) = rerun_in_namespaces() else { return };
@@ -319,7 +319,7 @@ fn a_working_path_confirms_its_neighbour() {
         let entry = run("ip -n crane -s neighbour show 10.8.0.2");
         entry.split('/').nth(1).unwrap().parse().unwrap()
     };
-    eventually("the entry grows old", || confirmed_ago() >= 2);
+    std::thread::sleep(Duration::from_secs(3));
     eventually("it is confirmed", || confirmed_ago() < 2);
     port.assert_undisturbed();
 }

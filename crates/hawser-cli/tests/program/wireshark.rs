@@ -121,7 +121,7 @@ fn the_specifications_datagrams_read_as_it_says() {
     let (datagrams, summaries): (Vec<_>, Vec<_>) = [
         whole("initial", "Initial, connection 4007, path 1"),
         whole("cookie-reply", "CookieReply, connection 4007, path 1"),
-        whole("taken", "Status, connection 4031, path 1: relay status, taken"),
+        whole("taken", "Status, connection 4031, path 1: relay status, taken (and 1 more)"),
         whole("initial-cookie", "InitialWithCookie, connection 4007, path 1"),
         whole("relay-status", "relay status, peer present, carrying, wake"),
         whole("report-attach", "hop report, loss 0.0%, tick 20 ms (and 1 more)"),

@@ -1,6 +1,6 @@
 //! Finds the MTU of one direction of one hop, by Datagram PLPMTUD (RFC 8899). It needs no ICMP.
 //!
-//! A size is used only after a datagram of that size has arrived, as an [`Ack`] of the other side shows. A *probe* is
+//! After its first round trip, a trunk uses only sizes that an [`Ack`] of the other side has shown. A *probe* is
 //! a datagram of padding that tests a size. A record that is too long travels in [`parts`](super::parts), so a size
 //! that is too low costs a few headers, and no message.
 //!
@@ -52,6 +52,9 @@ impl HopLimits {
 pub struct MtuDiscovery {
     /// The largest size that is known to pass.
     mtu: usize,
+    /// Until a probe has had its Ack: the size of the first, or zero before it. Nearly every hop passes that, and
+    /// parts would triple the loss of a path that is needed in its first round trip.
+    assumed: Option<usize>,
     /// The least size above it that was lost, which bounds the search.
     too_long: Option<Lost>,
     /// The least size within it that was lost, with none as long arriving since. It may show a black hole.
@@ -84,6 +87,7 @@ impl Default for MtuDiscovery {
     fn default() -> Self {
         Self {
             mtu: BASE_MTU,
+            assumed: Some(0),
             too_long: None,
             in_doubt: None,
             wanted: 0,
@@ -99,11 +103,12 @@ impl Default for MtuDiscovery {
 impl MtuDiscovery {
     /// What it knows, for a trunk that replaces its own.
     pub fn renewed(&self) -> Self {
-        Self { mtu: self.mtu, too_long: self.too_long, wanted: self.wanted, ..Self::default() }
+        let Self { mtu, assumed, too_long, wanted, .. } = *self;
+        Self { mtu, assumed, too_long, wanted, ..Self::default() }
     }
 
     pub fn mtu(&self) -> usize {
-        self.mtu
+        self.mtu.max(self.assumed.unwrap_or(0))
     }
 
     /// The MTU, if one byte more is proved not to pass.
@@ -144,7 +149,7 @@ impl MtuDiscovery {
 
         let probe = self.probe.take_if(|it| it.number <= newest);
         if probe.is_some() {
-            self.unanswered = 0;
+            (self.unanswered, self.assumed) = (0, None);
         }
         if let Some(Sent { size, .. }) = probe.filter(|it| it.size > self.mtu) {
             let before = self.too_long.filter(|it| it.size == size).map_or(0, |it| it.times);
@@ -176,6 +181,10 @@ impl MtuDiscovery {
         let pause = proof.map_or(TimeDelta::ZERO, |it| backoff(it.times));
         self.probe_at = now + pause.max(limits.rate.time_for(size) * PROBE_RATE_DIVISOR);
         self.unanswered += u32::from(self.probe.replace(Sent { number, size, at: now }).is_some());
+        // A thin hop is first probed for a message that is already on its way, which must not be put at risk.
+        if self.assumed == Some(0) && limits.rate.time_for(size) <= CHEAP_PROBE {
+            self.assumed = Some(size);
+        }
         self.is_wanted = false;
         Some(size)
     }
@@ -270,11 +279,17 @@ mod tests {
     }
 
     #[test]
-    fn every_mtu_is_found_to_the_byte_and_no_record_is_lost_meanwhile() {
+    fn every_mtu_is_found_to_the_byte_and_no_record_is_lost_after_the_first_ack() {
         for (real_mtu, loss) in (BASE_MTU..1_500).flat_map(|it| [(it, 0.0), (it, 0.1)]) {
             let mut hop = Hop::new(FAST, loss, real_mtu as u64);
-            hop.run(if loss > 0.0 { 1_000 } else { 100 }, real_mtu, 1_500);
-            assert_eq!((hop.discovery.limit(), hop.swallowed), (Some(real_mtu as u16), 0));
+            while hop.discovery.assumed.is_some() {
+                hop.run(1, real_mtu, 100);
+            }
+            let is_found = (0..if loss > 0.0 { 1_000 } else { 75 }).any(|_| {
+                hop.run(1, real_mtu, 1_500);
+                hop.discovery.limit() == Some(real_mtu as u16)
+            });
+            assert!(is_found && hop.swallowed == 0, "{real_mtu} bytes at a loss of {loss}");
         }
     }
 
