@@ -387,6 +387,7 @@ local function record(r, opener, path)
     for _, name in ipairs { "kind", "congested", "alone" } do tree:add(fields[name], head(0, 1)) end
     for _, name in ipairs { "console", "member" } do tree:add(fields[name], head(1, 1)) end
     local connection = opener - opener % GROUP_SIZE + head(1, 1):uint() % GROUP_SIZE
+    if kind == ACK or kind == PART then connection = opener end
     tree:add(fields.connection, head(1, 1), connection):set_generated()
     tree:add(fields.length, head(2, 2))
     local summary = describe(KINDS[kind] or "Unknown", connection, path, r:within(length, tree, BODIES[kind]))

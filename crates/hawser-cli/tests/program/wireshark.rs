@@ -64,8 +64,9 @@ fn every_datagram_of_a_lab_is_recognised_and_read() {
         let values = cells.flat_map(|cell| cell.split(',')).filter_map(|value| value.parse().ok());
         Vec::from_iter(values.collect::<BTreeSet<u32>>())
     };
-    // With one connection, an Attach is sent only if a Status is lost or late.
-    assert!(values(0).ends_with(&Vec::from_iter(3..10)), "{:?}", values(0));
+    // With one connection, an Attach is sent only if a Status is lost or late, and a Part if a probe is.
+    let usual = values(0).into_iter().filter(|kind| ![1, 10].contains(kind));
+    assert!(usual.eq(2..10), "{:?}", values(0));
     assert_eq!(values(5), [0, 1, 2, 14]);
     assert_eq!((values(1), values(2)), (vec![0], vec![0, 1, 2]));
     assert_eq!(values(4), [0, 1], "both directions");
