@@ -66,7 +66,7 @@ failure of the quickest path, the second now keeps a whole copy.
 - **A path that drops one stream.** Reports cannot say whose packets were lost. Counting each stream's runs would make a slow stream suspect on any
   lossy path. So an urgent stream is now repeated once on each lossy path even while three paths are active.
 - **A low MTU on one path.** Symbols are not cut to fit it while a clean path carries the stream and has no room for the extra headers.
-  `mtu-of-a-bad-path` went from 0.35 to 0.
+  `mtu-of-a-bad-path` went from 0.35 to 0. Replaced by [the MTU of each hop](mtu-of-each-hop.md).
 - **Samples of recoded packets** wait in eight places for each stream, so those for a silent stream block no others.
 - **The four recoding requests** go to the four busiest streams, and only those count on the relay.
 

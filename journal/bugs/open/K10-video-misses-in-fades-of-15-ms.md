@@ -24,7 +24,7 @@ They tried a far higher rate beforehand, and sent it together at the cut, before
 
 Turning off the rules of K1, of S3, or of K2, K3, K7 and O11 did not help. The cost is that long fades have only the usual repairs in that second: the first cases miss 0.093 and 0.082%. `schedule/allocate.rs` has a test of the wait.
 
-That first form (94193143) also left the margin out before a cut. With it, two tests failed on one seed each: see [N17](N17-false-late.md) and [X1](X1-narrow-path-multiplies-packets.md#a-cut-during-the-search).
+That first form (94193143) also left the margin out before a cut. With it, two tests failed on one seed each: see [N17](N17-false-late.md) and [X1](../fixed/X1-narrow-path-multiplies-packets.md#a-cut-during-the-search).
 It was replaced by this narrower form, which misses 0.165% on the file's seed, against 0.154%, and was not played on others. That mends neither of those two bugs: it only does not meet them on those seeds.
 
 **What is left.** From 30 ms on both radios are full, with 2.1 and 1.6 copies. A repeat 30 ms later is lost again half of the time in fades of 40 ms, and one 15 ms later 70% of the time. With room for 60% of the latter,

@@ -118,7 +118,7 @@ Of 3,000 days, 25 had a silently late message. One had no excuse, and is the tab
 
 **A changed test.** `the_bound_overestimates_by_the_fastest_return_delay_and_loosens_by_drift` now needs two quick round trips to tighten the bound, and asserts that one does not.
 
-With this fix alone, `reported/narrow-path-at-a-thread-that-batches-more.toml` missed 54 where 48 are allowed, and 47 before. Four other seeds differed by at most 2. What made it marginal is mended in [X1](X1-narrow-path-multiplies-packets.md#a-cut-during-the-wait).
+With this fix alone, `reported/narrow-path-at-a-thread-that-batches-more.toml` missed 54 where 48 are allowed, and 47 before. Four other seeds differed by at most 2. What made it marginal is mended in [X1](../fixed/X1-narrow-path-multiplies-packets.md#a-cut-during-the-wait).
 
 ## The attack on the second attempt
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use hawser::Direction;
-use hawser::config::{ConfigError, EndpointSettings, Settings};
+use hawser::config::{ConfigError, DEFAULT_MTU, EndpointSettings, Settings};
 
 use crate::commands::service::{warn, warn_of_host, warn_of_relays_host};
 use crate::cost::{self, Costs};
@@ -94,6 +94,9 @@ fn print_costs(endpoint: &EndpointSettings) -> anyhow::Result<()> {
             0 => String::new(),
             more => format!(", and each of {more} more like it,"),
         };
+        let mtu = peer.config.paths.iter().map(|path| path.mtu).min().unwrap_or(DEFAULT_MTU);
+        let longest = hawser_proto::longest_unsplit_message(mtu);
+        outln!("For peer {name}, a message of up to {longest} bytes fits one packet of {mtu}.")?;
         outln!(
             "Peer {name}{others} costs this on each path, both ways together. Loss adds repairs."
         )?;

@@ -66,7 +66,7 @@ pub struct Control {
 /// How much time the writer's thread has for more packets than the streams need.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ThreadLoad {
-    /// Enough for three times the packets.
+    /// It is mostly idle.
     #[default]
     Light,
     Moderate,

@@ -58,8 +58,7 @@ impl ShedPackets {
     }
 
     /// Counts those as arrived that the window's last packet has skipped. If a socket `has_overflowed` there by
-    /// this end's fault, so does the rest of the gap, but for one. A report with no loss would tell the sender that
-    /// its largest packet has passed, and that may be an MTU probe which the path has dropped.
+    /// this end's fault, so does the rest of the gap, but for one. The path may have lost some of it.
     pub fn excuse_gap(&mut self, arrived: Time, window: &mut ReplayWindow, has_overflowed: bool) {
         self.expire(arrived);
         let dropped = if has_overflowed && self.is_trusted(arrived) {

@@ -1,6 +1,8 @@
 # X2. One forged ICMP message makes a centre fragment a path for ten minutes
 
-Status: fixed in part
+Status: fixed
+
+Each trunk now [finds its own MTU](../../decisions/mtu-of-each-hop.md), ignores ICMP, and splits a record only on a hop that is too narrow. What follows is about the mechanisms that this replaced.
 
 **How it showed.** One "fragmentation needed" that named only two addresses made a centre send about 300,000 fragments in 5 s, without GSO.
 

@@ -1,6 +1,8 @@
 # X1. Dropping long datagrams on one path triples the packets on every path
 
-Status: fixed in part
+Status: fixed
+
+Each trunk now [finds its own MTU](../../decisions/mtu-of-each-hop.md), ignores ICMP, and splits a record only on a hop that is too narrow. What follows is about the mechanisms that this replaced.
 
 **How it showed.** Somebody with no key dropped every datagram over 530 bytes on one path. A thread of 32 connections, half busy with that path cut, then had 80.4% on time
 as a sender. As a receiver it lost 38,000 to 42,000 of 65,600 messages a second.
