@@ -341,5 +341,8 @@ fn statuses_that_an_outsider_passes_on_do_not_keep_an_end_from_its_new_port() {
 /// The relay is then never silent, so no Initial would be sent.
 #[test]
 fn control_packets_that_an_outsider_passes_on_do_not_keep_an_end_from_its_new_port() {
-    assert_eq!(missed_after_a_change_of_port(|it| !it.has(kind::DATA)), 0);
+    assert_eq!(
+        missed_after_a_change_of_port(|it| !it.has(kind::DATA) && !it.has(&[kind::PART])),
+        0
+    );
 }
