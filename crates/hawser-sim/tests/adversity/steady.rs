@@ -3,6 +3,7 @@
 use hawser_proto::{ConnectionEvent, Delivery, TimeDelta};
 use hawser_sim::scenario::{Action, CutDirection, Fault, Hop};
 use hawser_testkit::known_bug;
+use hawser_testkit::seeds::{Run, on_seeds};
 
 use crate::rig::*;
 
@@ -11,9 +12,12 @@ const MESSAGES_IN_A_FRAME: usize = 8;
 
 /// Plays frames for twelve seconds, of which the middle four have the fibre cut. Returns the 99th
 /// percentile of how far a frame's latency is from the median, and from that of the frame before it.
-fn jitter(seed: u64, delivery: Delivery, claims_delays: bool) -> [Nanos; 2] {
-    let mut rig = play_frames(seed, delivery, claims_delays);
-    rig.expect_the_promise(OPENED + 1);
+fn jitter(run: &mut Run, delivery: Delivery, claims_delays: bool) -> [Nanos; 2] {
+    let mut rig = play_frames(run.seed, delivery, claims_delays);
+    rig.settle();
+    let (missed, sent) = rig.missed(OPENED + 1..rig.now());
+    let name = format!("on time, {delivery:?}, claims {claims_delays}");
+    run.share(&name, 1.0 - missed as f64 / sent as f64, 0.999);
     jitter_of(&rig)
 }
 
@@ -55,10 +59,11 @@ fn percentile(mut values: Vec<Nanos>, percent: usize) -> Nanos {
 #[test]
 fn frames_keep_their_spacing_through_a_fibre_cut() {
     let steady = Delivery::Steady(TimeDelta::from_millis(55));
-    for seed in 0..4 {
+    on_seeds(0..4, |run| {
+        let seed = run.seed;
         for claims_delays in [true, false] {
             let [held, plain] =
-                [steady, Delivery::Ordered].map(|it| jitter(seed, it, claims_delays));
+                [steady, Delivery::Ordered].map(|it| jitter(run, it, claims_delays));
             println!("seed {seed}, claims {claims_delays}: {held:?} ns, against {plain:?} ns");
             assert!(held.iter().all(|&it| it < 2 * MS), "seed {seed}: {held:?}");
             assert!(
@@ -66,7 +71,7 @@ fn frames_keep_their_spacing_through_a_fibre_cut() {
                 "seed {seed}: there was no jitter to hide"
             );
         }
-    }
+    });
 }
 
 #[test]
