@@ -31,7 +31,11 @@ On real processes in namespaces, W2's two cases now miss 0.00% and 0.01%, with n
 
 **A wrong guess.** The first version (LOSING) started at 512 bytes, as RFC 8899 asks. I expected the probe's Ack before the first message. But a session starts on its quickest
 path, and the others carry data from the moment that their trunks open. Three parts then tripled their loss for a round trip, and three tests of a thread that is overloaded from its start failed.
-Now the first probe's size is used until its Ack. A narrow hop pays for that with its first round trip, as if it had opened later, and with some repairs afterwards. Most hops are not narrow.
+Now the configured size is used until something is lost. A narrow hop pays for that with its first round trip, as if it had opened later, and with some repairs afterwards. Most hops are not narrow.
+
+**Two more.** A thin hop was at first probed when a record needed it. At 0.2 Mbit/s that probe held up the heartbeats, and `found/one-datagram-is-too-slow` reported losses late on 2 of 13 seeds.
+There the records themselves now test the size. And I expected that no rule about load would remain. But with 530 bytes on one of two paths, a nearly full thread lost 6,000 of 64,000 messages a second.
+So one rule stays, with no timer: a full thread leaves out a path that splits, while a wide one works. From 2 s on, that case then loses 3 in 4 s. The table is from before these two changes.
 
 **The cost.** One probe each way when a trunk first opens, which is the 1.6% in the row of the commands. An Ack of 10 bytes in each tick with long datagrams. On a narrow hop a packet is lost
 with either of its parts: the row with single losses misses more than shorter symbols did, for 6% fewer bytes. When an MTU falls, an IPv4 router used to fragment at once,

@@ -182,7 +182,7 @@ impl Link {
         self.limits = Some(limits);
         let size = trunk::counted_size(self.address, len);
         let Some(spare) = room.checked_sub(RecordHead::LEN + len) else {
-            self.discovery.handle_split(size);
+            self.discovery.handle_split();
             let (count, len) = self.packer.split(room, outbox);
             return count * (overhead + len);
         };

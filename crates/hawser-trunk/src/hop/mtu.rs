@@ -1,6 +1,6 @@
 //! Finds the MTU of one direction of one hop, by Datagram PLPMTUD (RFC 8899). It needs no ICMP.
 //!
-//! After its first round trip, a trunk uses only sizes that an [`Ack`] of the other side has shown. A *probe* is
+//! Once a long datagram is lost, a trunk uses only sizes that an [`Ack`] of the other side has shown. A *probe* is
 //! a datagram of padding that tests a size. A record that is too long travels in [`parts`](super::parts), so a size
 //! that is too low costs a few headers, and no message.
 //!
@@ -21,10 +21,8 @@ const LIKELY_MTU: usize = 1_280;
 const MAX_LOSSES: u32 = 3;
 /// The least time between two Acks. It is under a tick, so that each tick's control packet can carry one.
 pub const ACK_INTERVAL: TimeDelta = TimeDelta::from_millis(15);
-/// A size that no record has needed yet is probed only if that takes the hop no longer than this.
+/// A hop that takes longer than this for a probe gets none before a loss, since its heartbeats would wait behind it.
 const CHEAP_PROBE: TimeDelta = TimeDelta::from_millis(5);
-/// A record asks for the next multiple of this, so that a slightly longer one needs no other probe.
-const SIZE_STEP: usize = 256;
 /// Probes use at most one part in this many of a hop's rate.
 const PROBE_RATE_DIVISOR: u64 = 16;
 /// A probe with no Ack is sent again after this long. The wait doubles, up to so many times, and so does that
@@ -52,15 +50,14 @@ impl HopLimits {
 pub struct MtuDiscovery {
     /// The largest size that is known to pass.
     mtu: usize,
-    /// Until a probe has had its Ack: the size of the first, or zero before it. Nearly every hop passes that, and
-    /// parts would triple the loss of a path that is needed in its first round trip.
-    assumed: Option<usize>,
+    /// Nothing longer has been lost yet, so the configured MTU is used. Nearly every hop passes that, and parts would
+    /// triple the loss of a path that is needed in its first round trip.
+    is_trusted: bool,
     /// The least size above it that was lost, which bounds the search.
     too_long: Option<Lost>,
     /// The least size within it that was lost, with none as long arriving since. It may show a black hole.
     in_doubt: Option<Lost>,
-    /// The largest size that a record has lacked, and whether one has since the last probe.
-    wanted: usize,
+    /// A record has been split since the last probe.
     is_wanted: bool,
     /// The longest datagram of each [`ACK_INTERVAL`] that no Ack has covered yet. Oldest first.
     awaited: VecDeque<Sent>,
@@ -87,10 +84,9 @@ impl Default for MtuDiscovery {
     fn default() -> Self {
         Self {
             mtu: BASE_MTU,
-            assumed: Some(0),
+            is_trusted: true,
             too_long: None,
             in_doubt: None,
-            wanted: 0,
             is_wanted: false,
             awaited: VecDeque::new(),
             probe: None,
@@ -103,12 +99,12 @@ impl Default for MtuDiscovery {
 impl MtuDiscovery {
     /// What it knows, for a trunk that replaces its own.
     pub fn renewed(&self) -> Self {
-        let Self { mtu, assumed, too_long, wanted, .. } = *self;
-        Self { mtu, assumed, too_long, wanted, ..Self::default() }
+        let Self { mtu, is_trusted, too_long, .. } = *self;
+        Self { mtu, is_trusted, too_long, ..Self::default() }
     }
 
     pub fn mtu(&self) -> usize {
-        self.mtu.max(self.assumed.unwrap_or(0))
+        if self.is_trusted { usize::MAX } else { self.mtu }
     }
 
     /// The MTU, if one byte more is proved not to pass.
@@ -117,9 +113,9 @@ impl MtuDiscovery {
         self.too_long.is_some_and(is_proof).then_some(self.mtu as u16)
     }
 
-    /// Notes that a record did not fit, which would have made a datagram of this size.
-    pub fn handle_split(&mut self, size: usize) {
-        (self.wanted, self.is_wanted) = (self.wanted.max(size.next_multiple_of(SIZE_STEP)), true);
+    /// Notes that a record did not fit.
+    pub fn handle_split(&mut self) {
+        self.is_wanted = true;
     }
 
     /// Notes a datagram that is no probe.
@@ -149,13 +145,15 @@ impl MtuDiscovery {
 
         let probe = self.probe.take_if(|it| it.number <= newest);
         if probe.is_some() {
-            (self.unanswered, self.assumed) = (0, None);
+            self.unanswered = 0;
         }
-        if let Some(Sent { size, .. }) = probe.filter(|it| it.size > self.mtu) {
+        let covered = self.awaited.partition_point(|it| it.number <= newest);
+        let untried = self.awaited.iter().take(covered).filter(|_| self.is_trusted).chain(&probe);
+        if let Some(size) = untried.map(|it| it.size).filter(|&size| size > self.mtu).min() {
+            self.is_trusted = false;
             let before = self.too_long.filter(|it| it.size == size).map_or(0, |it| it.times);
             self.too_long = Some(Lost { size, times: before.saturating_add(1) });
         }
-        let covered = self.awaited.partition_point(|it| it.number <= newest);
         let sizes = self.awaited.drain(..covered).chain(probe).map(|it| it.size);
         if let Some(size) = sizes.filter(|size| (longest + 1..=self.mtu).contains(size)).min() {
             let before = self.in_doubt.unwrap_or(Lost { size, times: 0 });
@@ -164,7 +162,7 @@ impl MtuDiscovery {
         // If this was no black hole, the long datagrams that are in flight soon raise the MTU again.
         if let Some(lost) = self.in_doubt.take_if(|it| it.times >= MAX_LOSSES) {
             (self.mtu, self.too_long) = (longest.max(BASE_MTU), Some(Lost { times: 1, ..lost }));
-            (self.probe, self.probe_at) = (None, Time::default());
+            (self.is_trusted, self.probe, self.probe_at) = (false, None, Time::default());
         }
     }
 
@@ -181,10 +179,6 @@ impl MtuDiscovery {
         let pause = proof.map_or(TimeDelta::ZERO, |it| backoff(it.times));
         self.probe_at = now + pause.max(limits.rate.time_for(size) * PROBE_RATE_DIVISOR);
         self.unanswered += u32::from(self.probe.replace(Sent { number, size, at: now }).is_some());
-        // A thin hop is first probed for a message that is already on its way, which must not be put at risk.
-        if self.assumed == Some(0) && limits.rate.time_for(size) <= CHEAP_PROBE {
-            self.assumed = Some(size);
-        }
         self.is_wanted = false;
         Some(size)
     }
@@ -198,9 +192,9 @@ impl MtuDiscovery {
         if self.mtu >= ceiling || (self.limit().is_some() && !self.is_wanted) {
             return None;
         }
-        let cheap = limits.rate.scaled(CHEAP_PROBE.as_secs_f64()).0 / 8;
         let size = match self.too_long {
-            None => self.wanted.max(cheap.try_into().unwrap_or(ceiling)),
+            None if self.is_trusted && limits.rate.time_for(ceiling) > CHEAP_PROBE => return None,
+            None => ceiling,
             Some(Lost { size, times: 0 }) => size,
             Some(Lost { size, .. }) if (self.mtu + 1..size).contains(&LIKELY_MTU) => LIKELY_MTU,
             Some(Lost { size, .. }) => (self.mtu + size).div_ceil(2),
@@ -249,7 +243,7 @@ mod tests {
                 (self.now, self.number) = (self.now + TICK, self.number + 3);
                 let size = record / record.div_ceil(self.discovery.mtu());
                 if size < record {
-                    self.discovery.handle_split(record);
+                    self.discovery.handle_split();
                 }
                 self.discovery.handle_sent(self.now, self.number - 2, size);
                 let probe = self.discovery.poll_probe(self.now, self.number - 1, self.limits);
@@ -282,7 +276,7 @@ mod tests {
     fn every_mtu_is_found_to_the_byte_and_no_record_is_lost_after_the_first_ack() {
         for (real_mtu, loss) in (BASE_MTU..1_500).flat_map(|it| [(it, 0.0), (it, 0.1)]) {
             let mut hop = Hop::new(FAST, loss, real_mtu as u64);
-            while hop.discovery.assumed.is_some() {
+            while hop.discovery.is_trusted {
                 hop.run(1, real_mtu, 100);
             }
             let is_found = (0..if loss > 0.0 { 1_000 } else { 75 }).any(|_| {
@@ -325,11 +319,11 @@ mod tests {
     }
 
     #[test]
-    fn a_thin_hop_is_probed_only_for_a_record_that_needs_it() {
+    fn a_thin_hop_is_probed_only_after_a_loss() {
         let mut hop = Hop::new(100_000, 0.0, 0);
-        hop.run(500, 1_500, 200);
+        hop.run(500, 1_280, 1_200);
         assert_eq!(hop.probes, 0);
-        hop.run(500, 1_500, 1_409);
-        assert_eq!((hop.discovery.mtu(), hop.probes), (1_500, 1));
+        hop.run(3_000, 1_280, 1_409);
+        assert_eq!((hop.discovery.limit(), hop.swallowed), (Some(1_280), 3));
     }
 }
