@@ -174,27 +174,35 @@ mod tests {
         assert!(clock.date(monotonic) <= now as u64);
     }
 
+    /// The recipe of `docs/clocks.md`, for an application behind a gateway.
     #[test]
-    fn a_time_that_an_application_keeps_through_a_suspension_has_passed() {
-        let host = Host::new();
-        let clock = host.clock();
-        let valid_until = clock.to_monotonic((clock.sample().now + 60 * MS) as u64);
-        host.sleep(2_000 * MS);
-        let has_passed = host.read(CLOCK_MONOTONIC) as u64 > valid_until;
-        hawser_testkit::known_bug("N1", "still valid", || assert!(has_passed, "still valid"));
+    fn the_manuals_recipe_drops_a_message_that_was_kept_through_a_suspension() {
+        for (asleep, awake, acts) in [(0, 10, true), (0, 61, false), (2_000, 10, false)] {
+            let host = Host::new();
+            let clock = host.clock();
+            let suspended = || host.read(CLOCK_BOOTTIME) - host.read(CLOCK_MONOTONIC);
+            let while_empty = suspended();
+            let valid_until = clock.to_monotonic((clock.sample().now + 60 * MS) as u64);
+            host.sleep(asleep * MS);
+            host.run(awake * MS, 0);
+            let is_valid = host.read(CLOCK_MONOTONIC) as u64 <= valid_until;
+            assert_eq!(is_valid && suspended() - while_empty < MS, acts, "{asleep}, {awake}");
+        }
     }
 
     #[test]
-    fn a_time_from_just_after_a_suspension_is_not_made_older_by_it() {
+    fn a_time_from_just_after_a_suspension_is_never_made_younger() {
         let host = Host::new();
         let clock = host.clock();
         host.sleep(2_000 * MS);
-        host.run(MS, 0);
-        let monotonic = host.slewed.get() as u64;
-        host.run(MS, 0);
-        let dated = clock.date(monotonic) as i64;
-        let age = clock.sample().now - dated;
-        hawser_testkit::known_bug("N1", "too old", || assert_eq!(age, MS, "too old"));
+        // Only the first may be from before the suspension, for all that the clock can know.
+        for most in [2_001 * MS, MS] {
+            host.run(MS, 0);
+            let monotonic = host.slewed.get() as u64;
+            host.run(MS, 0);
+            let dated = clock.date(monotonic) as i64;
+            assert!((MS..=most).contains(&(clock.sample().now - dated)));
+        }
     }
 
     #[test]

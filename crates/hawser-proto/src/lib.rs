@@ -33,7 +33,7 @@ pub mod testing;
 #[cfg(test)]
 mod vectors;
 
-pub use clock::{Correction, HandedOver, MAX_DRIFT_PPM};
+pub use clock::{Correction, Deliveries, MAX_DRIFT_PPM};
 pub use config::*;
 pub use connection::{Connection, DELIVERY_MARGIN};
 pub use delays::Delays;

@@ -164,13 +164,7 @@ fn the_responders_frames() {
         report_every: ms(20),
         echo: None,
         wall: None,
-        report: Some(Report {
-            clock_offset,
-            wants_echo: false,
-            is_urgent: false,
-            first_path: 0,
-            paths,
-        }),
+        report: Some(Report { clock_offset, first_path: 0, paths }),
         handover: HandoverFrames { term: Some(TERM.next()), ..Default::default() },
     };
     let frames = [
@@ -195,13 +189,9 @@ fn the_responders_frames() {
     assert_frames("inviting-frames", &control, &frames);
 
     let paths = [silent].into_iter().collect();
-    let report =
-        Report { clock_offset: None, wants_echo: true, is_urgent: false, first_path: 0, paths };
-    let urgent = Some(Report { is_urgent: true, ..report.clone() });
-    assert_frames("urgent-frames", &Control { report: urgent, ..control.clone() }, &[]);
-    let report = Some(report);
+    let report = Some(Report { clock_offset: None, first_path: 0, paths });
     let frames = [StreamFrame::Refuse { number: StreamNumber(259), is_too_short: true }];
-    assert_frames("doubting-frames", &Control { report, ..control.clone() }, &frames);
+    assert_frames("refusing-frames", &Control { report, ..control.clone() }, &frames);
 
     let handover = HandoverFrames { unsaved: true, ..Default::default() };
     assert_frames("unsaved-frames", &Control { handover, ..control.clone() }, &[]);

@@ -18,10 +18,10 @@ samples, and a false claim does. A conflict in a session's first sample still dr
 `a_second_suspension_soon_after_the_first_makes_nothing_late` (A7), `a_pause_of_the_sender_that_is_shorter_than_the_rtt_makes_nothing_late`, `a_pause_of_either_end_costs_no_true_min_delay`.
 
 **Cost.** After `DriftExceeded`, a stream with a long deadline loses what was on its way. A false `min_delay` gets its alarm up to four round trips later, and one that only a rare
-packet contradicts, less than five times in a minute, gets none. A fifth short pause within a minute can still cost a true claim. For the swarm and the port days, see [N11](../open/N11-hidden-pause.md).
+packet contradicts, less than five times in a minute, gets none. A fifth short pause within a minute can still cost a true claim. For the swarm and the port days, see [N11](N11-hidden-pause.md).
 
 **Tried, and failed.** Excusing a conflict only after a sample had jumped by 0.5 ms. With jitter, a pause of 1 ms then still cost two claims.
 
 ## The attack
 
-The excuses for a conflict kept a false claim in use: see [N16](../open/N16-false-claims.md#the-attack). A pause of the sender also hid one of the receiver: see [N11](../open/N11-hidden-pause.md#the-attack).
+The excuses for a conflict kept a false claim in use: see [N16](../limits/N16-false-claims.md#the-attack). A pause of the sender also hid one of the receiver: see [N11](N11-hidden-pause.md#the-attack).

@@ -16,4 +16,4 @@ Status: fixed
 ## The attack
 
 By reading only; no fault was found. A dropped buffer gets its number and the next one `DISCONT`, also if it is the epoch's first. `create` has returned when the probe takes the lock, so they cannot block each other. A stop forgets the waiting buffer.
-A message that runs out just as it becomes a buffer can be reported as both `hawser-late` and `hawser-lost`. A pause that the clock hides does not age the waiting buffer: see [N11](../open/N11-hidden-pause.md). **Not tried:** any new pipeline, or a flush from the application.
+A message that runs out just as it becomes a buffer can be reported as both `hawser-late` and `hawser-lost`. A pause that the clock hides does not age the waiting buffer: see [N11](N11-hidden-pause.md). **Not tried:** any new pipeline, or a flush from the application.

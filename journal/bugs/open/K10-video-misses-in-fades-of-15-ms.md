@@ -24,7 +24,7 @@ They tried a far higher rate beforehand, and sent it together at the cut, before
 
 Turning off the rules of K1, of S3, or of K2, K3, K7 and O11 did not help. The cost is that long fades have only the usual repairs in that second: the first cases miss 0.093 and 0.082%. `schedule/allocate.rs` has a test of the wait.
 
-That first form (94193143) also left the margin out before a cut. With it, two tests failed on one seed each: see [N17](N17-false-late.md) and [X1](../fixed/X1-narrow-path-multiplies-packets.md#a-cut-during-the-search).
+That first form (94193143) also left the margin out before a cut. With it, two tests failed on one seed each: see [N17](../limits/N17-false-late.md) and [X1](../fixed/X1-narrow-path-multiplies-packets.md#a-cut-during-the-search).
 It was replaced by this narrower form, which misses 0.165% on the file's seed, against 0.154%, and was not played on others. That mends neither of those two bugs: it only does not meet them on those seeds.
 
 **What is left.** From 30 ms on both radios are full, with 2.1 and 1.6 copies. A repeat 30 ms later is lost again half of the time in fades of 40 ms, and one 15 ms later 70% of the time. With room for 60% of the latter,
@@ -56,7 +56,7 @@ The last two ran at the same time.
 With the last changes of K4 and K5, P10 held in `transfer-heavy` and `transfer-at-cut`, and P11 in `upload-at-cut`, at 0.011% or less (one run each).
 With no stall the mean is the simulator's. P8 was broken even then, by one video of eight at 0.13% and one status at 0.115%. That is the system: it is the spread around 0.055% that *What is left* describes.
 `slow-alone` missed 0.08 to 0.12% in the second run (51 stalls), and 2.7 to 3.0% against 2.4 to 2.7% in the pair (15 and 14 stalls). With the last change of K1 and 7 stalls it held, at 0.010% or less.
-P9 is broken only for the streams with no claim about delays, which is [U3](U3-long-cut-with-no-claim.md).
+P9 is broken only for the streams with no claim about delays, which is [U3](../limits/U3-long-cut-with-no-claim.md).
 
 At ceaafcab a black-box test cut the fibre for 45 s, with 2,000 messages a second and radios that were out for 5% of the time, in fades of a fixed length. Those of 10, 20, 40 and 100 ms cost 0.023, 0.128, 0.144 and 0.508%, in one run each.
 So the 99.9% in fades of 20 ms is shown only in the simulator.
@@ -72,7 +72,7 @@ Source files are under `crates/hawser-proto/src/connection/`. `found/` and `open
 By reading only, a separate review found no wrong data, lost number, panic or hang in 558bab75. But its wait can last far over 1 s, since a healthy path has `failing_for` zero: a quicker path that is held down, flaps (which its relay can bring about) or is left out for its MTU keeps the repairs for long fades off for that long.
 
 **A fault in the wait.** It also held the repairs back for a quicker path that was healthy but not active, as after a cut has healed, or when it is left out for its MTU. It no longer does. Nobody has attacked that change, and it has no test of its own.
-It was found when `frames_keep_their_spacing_through_a_fibre_cut` failed. That test's own weakness is [N17](N17-false-late.md). Waits of 0.5 and 2 s failed it too, and with no margin at all the two tests above failed.
+It was found when `frames_keep_their_spacing_through_a_fibre_cut` failed. That test's own weakness is [N17](../limits/N17-false-late.md). Waits of 0.5 and 2 s failed it too, and with no margin at all the two tests above failed.
 
 **A second reading** of that change (55cb4062) found it right, and added its case to `long_fades_get_more_repairs_only_once_a_cut_has_had_time_to_show_a_queue`.
 By reading: `failing_for` is also zero at the very instant of a failure, so a plan that is made then has the added repairs, until the next one. That was not measured, and was left.

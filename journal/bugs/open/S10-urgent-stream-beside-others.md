@@ -13,7 +13,7 @@ Status: fixed in part
 **The first case** (`run S10-`) passes in all three files. Of six other seeds, 404139386, 404171852 and 405112793 pass, which was not traced either.
 
 **What is left.** 770100762 (a queue of 3 ms), 770095814 (a short deadline) and 770053175 (a `target_miss`) have 99.3 to 99.7%. Expected to fail: `open/S10-upload-fills-a-short-queue-*`.
-`open/S10-short-queue-seed-770107294.toml` has passed since the fix of [N11](N11-hidden-pause.md), by chance, so it is not in `known-failures.txt`.
+`open/S10-short-queue-seed-770107294.toml` has passed since the fix of [N11](../fixed/N11-hidden-pause.md), by chance, so it is not in `known-failures.txt`.
 
 They are now traced, in part:
 

@@ -21,6 +21,7 @@ CASES = {
     "clocks-hidden-briefly": dict(seed=400, faults=["hide briefly"], paths=ONE, claims=False),
     "clocks-hidden-in-turn": dict(seed=420, faults=["hide in turn"], paths=ONE, claims=False),
     "clocks-hidden-in-turn-three": dict(seed=440, faults=["hide in turn"], paths=THREE, claims=False),
+    "clocks-hidden-and-covered": dict(seed=460, faults=["hide and cut", "hide in a queue"], paths=ONE, claims=True),
     "clocks-slewed": dict(seed=500, faults=["slew", "queue"], paths=ONE, claims=False),
     "clocks-all": dict(
         seed=600, faults=["stall", "queue", "step", "suspend", "hide", "hide briefly", "slew"], paths=THREE, claims=True
@@ -35,6 +36,7 @@ SIZES: dict[str, list[float]] = {
     "queue": [0.02, 0.041, 0.056],
     "hide briefly": BRIEF,
     "hide in turn": BRIEF,
+    "hide in a queue": BRIEF,
 }
 DELIVERIES = dict(ordered="ordered", unordered="unordered", steady="52ms")
 WALL, MONOTONIC, RAW, BOOT = range(4)
@@ -103,8 +105,8 @@ def play(seed: int, faults: list[str], paths: list[tuple[float, float]], claims:
             it.is_on = False
         rig.pause(node)
         sleep(0.01)
-        for wire in wires:
-            wire.cut(cuts)
+        for wire in wires if cuts else []:
+            wire.cut(True)
         clocks[node].begin_span(time.monotonic_ns(), STAND_STILL[fault])
         sleep(seconds)
         clocks[node].begin_span(time.monotonic_ns())
@@ -112,8 +114,13 @@ def play(seed: int, faults: list[str], paths: list[tuple[float, float]], claims:
         for it in writers[node]:
             it.is_on = True
         sleep(0.01)
-        for wire in wires:
+        for wire in wires if cuts else []:
             wire.cut(False)
+
+    def cover(is_cut: bool, queue: float) -> None:
+        for wire in wires:
+            wire.cut(is_cut)
+            wire.queue = queue
 
     rig.expect("message", 0)
     sleep(1.5)
@@ -132,6 +139,13 @@ def play(seed: int, faults: list[str], paths: list[tuple[float, float]], claims:
                 for wire in wires:
                     wire.queue = queue
                 sleep(0.4)
+        elif fault in ("hide and cut", "hide in a queue"):
+            # No heartbeat can show these pauses: either none comes, or each is slower by as much.
+            cover(fault == "hide and cut", size if fault == "hide in a queue" else 0)
+            sleep(0.015)
+            stand_still(node, "hide", size, False)
+            sleep(1.5)
+            cover(False, 0)
         elif fault == "hide in turn":
             # The other end stops 60 to 150 ms after this one has gone on. Both send and receive, so this plays both
             # orders.

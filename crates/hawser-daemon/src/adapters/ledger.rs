@@ -7,9 +7,9 @@ use hawser::now;
 use hawser::runtime::backlog::{Backlog, Record, StreamEvent, only};
 use hawser::stats::Failures;
 use hawser_io::IcmpError;
-use hawser_proto::{Correction, Epoch, HandedOver, Seq, Time, TimeDelta};
+use hawser_proto::{Correction, Deliveries, Epoch, Seq, Time, TimeDelta};
 
-use super::late_event;
+use super::late_events;
 use super::udp::frame::{Body, Frame};
 use crate::diagnosis::icmp_cause;
 use crate::log::StreamLog;
@@ -29,7 +29,7 @@ pub(super) struct Message {
 pub(super) struct Ledger {
     pub log: StreamLog,
     pub failures: Failures,
-    handed_over: HandedOver,
+    deliveries: Deliveries,
     /// If the application reads frames: its address, and the stream's id there.
     pub framing: Option<(SocketAddr, u32)>,
     /// The events whose frames must be sent before the next message.
@@ -44,8 +44,8 @@ pub(super) struct Ledger {
 
 impl Ledger {
     pub fn new(log: StreamLog, framing: Option<(SocketAddr, u32)>) -> Self {
-        let (failures, handed_over, frames, unlogged, tried_at, announced) = Default::default();
-        Self { log, failures, handed_over, framing, frames, unlogged, tried_at, announced }
+        let (failures, deliveries, frames, unlogged, tried_at, announced) = Default::default();
+        Self { log, failures, deliveries, framing, frames, unlogged, tried_at, announced }
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -66,7 +66,7 @@ impl Ledger {
         if by > valid_until {
             self.name_late(seq);
         } else {
-            self.handed_over.note(by, self.epoch(), seq, valid_until);
+            self.deliveries.note(by, self.epoch(), seq, valid_until);
         }
     }
 
@@ -76,8 +76,8 @@ impl Ledger {
     }
 
     pub fn correct(&mut self, correction: Correction) {
-        let late = self.handed_over.correct(correction);
-        if let Some(event) = late_event(late, &self.log, &mut self.failures) {
+        let late = self.deliveries.correct(correction);
+        for event in late_events(late, &self.log, &mut self.failures) {
             self.report(event);
         }
     }

@@ -42,16 +42,15 @@ fn log_ready(logger: &Logger, peer: &PeerSettings, stream: &StreamSettings, addr
     logger.write(Some(&StreamName::new(&peer.name, &stream.name)), Event::Ready { address });
 }
 
-/// Counts the messages that a correction of the clock bound has made `late`, and gives their event. There is
+/// Counts the messages that a correction of the clock bound has made `late`, and gives their events. There are
 /// none once a new epoch has begun, since nothing of an earlier one may follow.
-fn late_event(
-    late: Option<(Epoch, Range<Seq>)>,
+fn late_events(
+    late: Vec<(Epoch, Range<Seq>)>,
     log: &StreamLog,
     failures: &mut Failures,
-) -> Option<StreamEvent> {
-    let (_, numbers) = late.filter(|(epoch, _)| *epoch == log.epoch())?;
-    failures.late += numbers.end.0 - numbers.start.0;
-    Some(StreamEvent::Late(numbers))
+) -> Vec<StreamEvent> {
+    let ranges = late.into_iter().filter(|(epoch, _)| *epoch == log.epoch()).map(|it| it.1);
+    ranges.inspect(|it| failures.late += it.end.0 - it.start.0).map(StreamEvent::Late).collect()
 }
 
 /// Where to bind a socket that sends to an application. If that is on loopback, no other host can

@@ -111,7 +111,7 @@ pub fn stream(name: &str, direction: Direction) -> StreamSettings {
 
 /// One end of connection `id`, with [`STREAM`]. Its paths are named by their places.
 ///
-/// It has `same_host`, since with no claim a busy host's queues can look like a hidden pause (N17).
+/// It has `same_host`, since with no claim a busy host's queues can look like a hidden pause.
 pub fn peer(id: u32, role: Role, paths: &[Path]) -> PeerSettings {
     let key = |role| PrivateKey::from_bytes([1 + role as u8; 32]);
     let config = |path: &Path| PathConfig {

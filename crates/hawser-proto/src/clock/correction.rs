@@ -1,82 +1,120 @@
-//! The last resort: naming the messages that were handed over before the bound proved too generous.
+//! Naming the messages that were delivered before the bound proved too generous.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
 use hawser_wire::{Seq, Time, TimeDelta};
 
-use crate::Epoch;
+use crate::{DELIVERY_MARGIN, Epoch};
 
-/// Messages are remembered in runs of at least this duration, and a run is named as a whole.
-const RUN: TimeDelta = TimeDelta::from_millis(50);
-/// A correction can come four seconds after a fall of the floor, and reach back to two before it.
-const MAX_RUNS: usize = 128;
+/// Messages are remembered in runs, and a run is named as a whole. A new run lasts at least this long.
+const RUN: TimeDelta = TimeDelta::from_millis(10);
+/// With a long deadline, the messages that are still valid take about so many runs.
+const RUNS_PER_DEADLINE: u64 = 128;
+/// Older runs are joined while they last less than their age divided by this. So their number grows only with
+/// the logarithm of the epoch's age, and a correction can reach back to its start.
+const AGE_PER_RUN: u64 = 4;
+/// That is done after so many new runs.
+const JOIN_EVERY: usize = 64;
+/// Most corrections reach back less than this, so newer runs are not joined.
+const RECENT: TimeDelta = TimeDelta::from_secs(1);
 
 /// This end's clock may have stood still, or a claim about it was false.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Correction {
-    /// What was handed over before this time is not affected.
+    /// What was delivered before this time is not affected.
     pub since: Time,
-    /// Nor is what is handed over after this time, since its age was judged by the lower floor.
+    /// Nor is what is delivered after this time.
     pub until: Time,
     /// Every other `valid_until` that has been given may be too late by this much.
     pub by: TimeDelta,
 }
 
-/// The messages of one stream that a driver has lately handed to its application.
+impl Correction {
+    /// Whether no sample limits it, as when the sender was not heard again.
+    pub(crate) fn is_unbounded(self) -> bool {
+        self.by.as_nanos() == u64::MAX
+    }
+}
+
+/// The messages of one stream that a driver has delivered to its application.
 #[derive(Debug, Default)]
-pub struct HandedOver {
+pub struct Deliveries {
     epoch: Option<Epoch>,
-    runs: VecDeque<Run>,
-    /// The most time that one of this epoch had left. A suspension can make a message late for that long, so the
-    /// runs must reach back as far.
+    runs: Vec<Run>,
+    /// With so many runs, the old ones are joined.
+    join_at: usize,
+    /// The most time that one of this epoch had left. A suspension can make a message late for that long.
     most_slack: TimeDelta,
 }
 
 #[derive(Debug)]
 struct Run {
-    during: Range<Time>,
+    /// When its first and its last message were delivered.
+    first: Time,
+    last: Time,
     numbers: Range<Seq>,
     /// The least time that any of them had left.
     slack: TimeDelta,
 }
 
-impl HandedOver {
-    /// Takes note of a message that was handed over by `now`, and forgets those of other epochs.
+impl Run {
+    fn append(&mut self, next: &Self) {
+        (self.last, self.slack) = (next.last, self.slack.min(next.slack));
+        self.numbers = span(&self.numbers, &next.numbers);
+    }
+}
+
+impl Deliveries {
+    /// Takes note of a message that was delivered by `now`, and forgets those of other epochs.
     pub fn note(&mut self, now: Time, epoch: Epoch, seq: Seq, valid_until: Time) {
-        if self.epoch.replace(epoch) != Some(epoch) {
-            self.runs.clear();
-            self.most_slack = TimeDelta::ZERO;
+        if self.epoch != Some(epoch) {
+            *self = Self { epoch: Some(epoch), ..Self::default() };
         }
         let (numbers, slack) = (seq..Seq(seq.0 + 1), valid_until - now);
+        let new = Run { first: now, last: now, numbers, slack };
         self.most_slack = self.most_slack.max(slack);
-        if let Some(run) = self.runs.back_mut().filter(|run| now < run.during.end) {
-            (run.numbers, run.slack) = (span(&run.numbers, &numbers), run.slack.min(slack));
-            return;
+        let length = RUN.max(self.most_slack / RUNS_PER_DEADLINE);
+        match self.runs.last_mut().filter(|run| now - run.first < length) {
+            Some(run) => run.append(&new),
+            None => self.runs.push(new),
         }
-        if self.runs.len() == MAX_RUNS {
-            self.runs.pop_front();
+        if self.runs.len() > self.join_at {
+            self.join_old_runs(now);
         }
-        let during = now..now + RUN.max(self.most_slack / (MAX_RUNS as u64 - 1));
-        self.runs.push_back(Run { during, numbers, slack });
     }
 
-    /// A range with every message that may have been late, given this correction and the earlier ones.
-    /// It may also have numbers that were on time, or lost.
-    pub fn correct(&mut self, correction: Correction) -> Option<(Epoch, Range<Seq>)> {
-        let Correction { since, until, by } = correction;
-        let mut late: Option<Range<Seq>> = None;
-        self.runs.retain_mut(|run| {
-            let is_affected = run.during.end > since && run.during.start <= until;
-            let by = if is_affected { by } else { TimeDelta::ZERO };
-            let is_late = run.slack < by;
-            if is_late {
-                late = Some(span(late.as_ref().unwrap_or(&run.numbers), &run.numbers));
+    fn join_old_runs(&mut self, now: Time) {
+        let recent = RECENT.max(self.most_slack);
+        self.runs.dedup_by(|next, run| {
+            let age = now - next.last;
+            let joins = age > recent && next.last - run.first < age / AGE_PER_RUN;
+            if joins {
+                run.append(next);
             }
-            run.slack = run.slack - by;
+            joins
+        });
+        self.join_at = self.runs.len() + JOIN_EVERY;
+    }
+
+    /// Ranges with every message that may have been late, given this correction and the earlier ones.
+    /// They may also have numbers that were on time, or lost.
+    pub fn correct(&mut self, correction: Correction) -> Vec<(Epoch, Range<Seq>)> {
+        let Correction { since, until, by } = correction;
+        let Some(epoch) = self.epoch else { return Vec::new() };
+        let (mut late, mut was_late) = (Vec::<(Epoch, Range<Seq>)>::new(), false);
+        self.runs.retain_mut(|run| {
+            let by = if run.last >= since && run.first <= until { by } else { TimeDelta::ZERO };
+            // A further error within the margin is never corrected, so that much must be left.
+            let is_late = by > TimeDelta::ZERO && run.slack - DELIVERY_MARGIN < by;
+            match late.last_mut().filter(|(_, it)| was_late || run.numbers.start <= it.end) {
+                _ if !is_late => {}
+                Some((_, range)) => *range = span(range, &run.numbers),
+                None => late.push((epoch, run.numbers.clone())),
+            }
+            (run.slack, was_late) = (run.slack - by, is_late);
             !is_late
         });
-        self.epoch.zip(late)
+        late
     }
 }
 
@@ -88,33 +126,57 @@ fn span(one: &Range<Seq>, other: &Range<Seq>) -> Range<Seq> {
 mod tests {
     use super::*;
 
+    const EPOCH: Epoch = Epoch(2);
+
     fn at(millis: u64) -> Time {
         Time::default() + TimeDelta::from_millis(millis)
     }
 
+    /// A message every 10 ms, with so many ms left.
+    fn delivered(count: u64, slack: impl Fn(u64) -> u64) -> Deliveries {
+        let mut deliveries = Deliveries::default();
+        for seq in 0..count {
+            deliveries.note(at(10 * seq), EPOCH, Seq(seq), at(10 * seq + slack(seq)));
+        }
+        deliveries
+    }
+
     #[test]
     fn a_message_is_named_once_when_the_corrections_since_it_have_used_up_its_time() {
-        let (mut handed, epoch) = (HandedOver::default(), Epoch(2));
-        handed.note(at(1_000), Epoch(1), Seq(9), at(1_001));
+        let mut deliveries = Deliveries::default();
+        deliveries.note(at(1_000), Epoch(1), Seq(9), at(1_001));
         for (seq, time, slack) in [(0, 0, 1), (1, 1_000, 15), (2, 1_100, 5), (3, 1_200, 50)] {
-            handed.note(at(time), epoch, Seq(seq), at(time + slack));
+            deliveries.note(at(time), EPOCH, Seq(seq), at(time + slack));
         }
         let correction =
             Correction { since: at(900), until: at(1_200), by: TimeDelta::from_millis(10) };
-        assert_eq!(handed.correct(correction), Some((epoch, Seq(2)..Seq(3))));
-        assert_eq!(handed.correct(correction), Some((epoch, Seq(1)..Seq(2))));
-        assert_eq!(handed.correct(correction), None);
+        assert_eq!(deliveries.correct(correction), [(EPOCH, Seq(2)..Seq(3))]);
+        assert_eq!(deliveries.correct(correction), [(EPOCH, Seq(1)..Seq(2))]);
+        assert_eq!(deliveries.correct(correction), []);
+    }
+
+    #[test]
+    fn the_messages_between_two_late_ones_are_not_named() {
+        let mut deliveries = delivered(80, |seq| if seq % 50 == 10 { 1 } else { 40 });
+        let correction = Correction { since: at(0), until: at(800), by: TimeDelta::from_millis(2) };
+        let late = [(EPOCH, Seq(10)..Seq(11)), (EPOCH, Seq(60)..Seq(61))];
+        assert_eq!(deliveries.correct(correction), late);
     }
 
     #[test]
     fn a_message_is_remembered_for_as_long_as_it_is_valid() {
-        let (mut handed, epoch) = (HandedOver::default(), Epoch(1));
-        for seq in 0..3_000 {
-            handed.note(at(10 * seq), epoch, Seq(seq), at(10 * seq + 10_000));
-        }
         let by = TimeDelta::from_nanos(u64::MAX);
         let correction = Correction { since: at(20_000), until: at(30_000), by };
-        let (_, late) = handed.correct(correction).unwrap();
+        let [(_, late)] = &delivered(3_000, |_| 10_000).correct(correction)[..] else { panic!() };
         assert!((1_990..=2_000).contains(&late.start.0) && late.end == Seq(3_000), "{late:?}");
+    }
+
+    #[test]
+    fn a_correction_reaches_back_for_hours_in_little_memory() {
+        let mut deliveries = delivered(1_000_000, |_| 40);
+        assert!(deliveries.runs.len() < 256, "{}", deliveries.runs.len());
+        let correction =
+            Correction { since: at(50), until: at(60), by: TimeDelta::from_millis(41) };
+        assert!(deliveries.correct(correction)[0].1.contains(&Seq(5)));
     }
 }

@@ -1,16 +1,16 @@
-//! The floors that held earlier, for the messages that were stamped earlier.
+//! The lower bounds that held earlier, for the messages that were stamped earlier.
 //!
-//! If the sender's clock stands still, the offset grows by the gap. A floor from after the gap would make a
-//! message from before it look that much younger. No sample can rule such a gap out. So a floor is used only
+//! If the sender's clock stands still, the offset grows by the gap. A bound from after the gap would make a
+//! message from before it look that much younger. No sample can rule such a gap out. So a bound is used only
 //! for messages that the sender stamped after it took the sample.
 
 use std::collections::VecDeque;
 
 use hawser_wire::Time;
 
-use super::{Limit, Offset};
+use super::offset::{Bound, Offset};
 
-/// With more steps than this, two are merged under the lower floor.
+/// With more steps than this, two are merged under the lower bound.
 const MAX_STEPS: usize = 8;
 
 /// In ascending order of both their fields.
@@ -21,37 +21,37 @@ pub struct History(VecDeque<Step>);
 struct Step {
     /// The last stamp that it is for, on the sender's clock.
     until: Time,
-    floor: Limit,
+    bound: Bound,
 }
 
 impl History {
-    /// The floor for a message with this stamp, unless it is the present one.
-    pub fn floor_for(&self, stamp: Time) -> Option<Limit> {
-        self.0.iter().rev().take_while(|step| stamp <= step.until).last().map(|step| step.floor)
+    /// The bound for a message with this stamp, unless it is the present one.
+    pub fn bound_for(&self, stamp: Time) -> Option<Bound> {
+        self.0.iter().rev().take_while(|step| stamp <= step.until).last().map(|step| step.bound)
     }
 
-    /// The floor rises from `old`, by a sample that the sender took at `until` or before.
-    pub fn rise(&mut self, now: Time, old: Limit, until: Time) {
+    /// The bound rises from `old`, by a sample that the sender took at `until` or before.
+    pub fn rise(&mut self, now: Time, old: Bound, until: Time) {
         if self.0.back().is_some_and(|last| until <= last.until) {
             return;
         }
-        self.0.push_back(Step { until, floor: old });
+        self.0.push_back(Step { until, bound: old });
         if self.0.len() > MAX_STEPS {
             // A merge makes a step's messages look older. That matters least where they are old already.
             let harm = |index: usize| {
                 let (lower, step) = (self.0[index - 1], self.0[index]);
-                let rise = step.floor.as_floor(now) - lower.floor.as_floor(now);
+                let rise = step.bound.as_lower(now) - lower.bound.as_lower(now);
                 rise as f64 / ((until - step.until).as_nanos() as f64 + 1.0)
             };
             let harms = (1..self.0.len()).map(|index| (index, harm(index)));
             let (index, _) = harms.min_by(|a, b| a.1.total_cmp(&b.1)).expect("there are steps");
-            self.0[index].floor = self.0[index - 1].floor;
+            self.0[index].bound = self.0[index - 1].bound;
             self.0.remove(index - 1);
         }
     }
 
-    /// The present floor has fallen by this much, for a reason that holds for the earlier ones too.
+    /// The present bound has stepped down by this much, for a reason that holds for the earlier ones too.
     pub fn lower(&mut self, by: Offset) {
-        self.0.iter_mut().for_each(|step| step.floor.offset -= by);
+        self.0.iter_mut().for_each(|step| step.bound.offset -= by);
     }
 }

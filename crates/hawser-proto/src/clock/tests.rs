@@ -1,7 +1,8 @@
 //! The receiver's clock is five seconds ahead of the sender's here, and the deadline is 60 ms.
 
-use hawser_wire::{Seq, TICK};
+use hawser_wire::{Role, Seq, TICK};
 
+use super::claims::MinDelay;
 use super::*;
 use crate::Epoch;
 
@@ -31,8 +32,8 @@ struct Fixture {
 
 impl Fixture {
     fn claiming(min_delay_back: TimeDelta) -> Self {
-        let min_delays = vec![MinDelay { forward: TimeDelta::ZERO, back: min_delay_back }];
-        let claims = ClockClaims { min_delays, synchronised: true, any_dropped: false };
+        let mut claims = ClockClaims::new(&[], Role::Responder);
+        claims.min_delays.push(MinDelay { forward: TimeDelta::ZERO, back: min_delay_back });
         let (bound, now) = (ClockBound::new(claims, None), Time::default() + AHEAD * 2);
         Self { bound, now, ahead: AHEAD, delay: ms(10), route: [0; 2], alarms: Vec::new() }
     }
@@ -45,6 +46,7 @@ impl Fixture {
     /// The same, and the echo is queued for `echo_queued`.
     fn round_trip_with(&mut self, queued: TimeDelta, echo_queued: TimeDelta) {
         let (left, arrived) = (self.now, self.now + self.delay + queued - self.ahead);
+        self.bound.handle_report(left);
         let control = Control {
             handover: Default::default(),
             at: arrived,
@@ -66,7 +68,7 @@ impl Fixture {
     fn jitter(&mut self, trips: u64, back: TimeDelta, forward: TimeDelta) -> Option<TimeDelta> {
         let corrections = (0..trips).filter_map(|trip| {
             self.round_trip_with(back, forward + micros(trip % 2 * 600));
-            Some(self.bound.take_correction(self.now)?.by)
+            Some(self.bound.take_correction()?.by)
         });
         corrections.max()
     }
@@ -112,7 +114,7 @@ fn the_second_quick_round_trip_tightens_the_bound_of_an_idle_connection_too() {
 #[test]
 fn queues_that_keep_draining_do_not_put_off_the_report_of_a_short_pause() {
     let mut fixture = Fixture::claiming(TimeDelta::ZERO);
-    let mut handed = HandedOver::default();
+    let mut deliveries = Deliveries::default();
     let mut named = None;
     for trip in 0..500 {
         if trip == 10 {
@@ -121,9 +123,9 @@ fn queues_that_keep_draining_do_not_put_off_the_report_of_a_short_pause() {
         }
         fixture.round_trip_with(TimeDelta::ZERO, ms(if trip % 20 >= 11 { 5 } else { 0 }));
         let left = ms(if trip == 10 { 1 } else { 30 });
-        handed.note(fixture.now, Epoch(1), Seq(trip), fixture.now + left);
-        let correction = fixture.bound.take_correction(fixture.now);
-        named = named.or(correction.and_then(|it| handed.correct(it)));
+        deliveries.note(fixture.now, Epoch(1), Seq(trip), fixture.now + left);
+        let correction = fixture.bound.take_correction();
+        named = named.or(correction.and_then(|it| deliveries.correct(it).pop()));
     }
     assert!(named.is_some_and(|it| it.1.contains(&Seq(10))));
 }
@@ -132,9 +134,11 @@ fn queues_that_keep_draining_do_not_put_off_the_report_of_a_short_pause() {
 fn one_report_that_jitter_made_slow_does_not_prove_a_pause() {
     let mut fixture = Fixture::claiming(TimeDelta::ZERO);
     fixture.jitter(100, ms(0), ms(3));
-    // The queue drains for a moment.
-    fixture.jitter(2, micros(1_500), ms(0));
+    fixture.jitter(2, micros(1_500), ms(3));
     assert_eq!(fixture.jitter(200, ms(0), ms(3)), None);
+    // With quick heartbeats in the same moment, these are the samples of a pause of each end.
+    fixture.jitter(2, micros(1_500), ms(0));
+    assert!(fixture.jitter(200, ms(0), ms(3)).is_some_and(|by| by <= micros(1_500)));
 }
 
 #[test]
@@ -148,24 +152,24 @@ fn many_slow_reports_prove_a_pause_that_is_within_the_jitter_although_the_sender
 }
 
 #[test]
-fn a_small_fall_just_before_a_report_gets_its_own_chance_to_be_cleared() {
+fn a_small_step_just_before_a_report_gets_its_own_chance_to_be_cleared() {
     let mut fixture = Fixture::claiming(TimeDelta::ZERO);
     fixture.jitter(100, ms(0), ms(5));
     fixture.ahead = AHEAD - micros(700);
-    assert_eq!(fixture.jitter(76, ms(0), ms(5)), None);
+    assert_eq!(fixture.jitter(26, ms(0), ms(5)), None);
     let early = fixture.jitter(10, ms(2), micros(3_500));
     let by = early.or(fixture.jitter(100, ms(0), micros(3_500)));
     assert!(by.is_some_and(|by| by < micros(1_500)), "{by:?}");
 }
 
 #[test]
-fn a_cut_path_gets_back_what_the_echo_of_a_path_that_is_not_watched_rules_out() {
+fn a_queue_that_drains_on_another_path_costs_a_cut_path_nothing() {
     let mut fixture = Fixture::claiming(TimeDelta::ZERO);
     fixture.bound.claims.min_delays.resize(3, MinDelay::default());
     fixture.bound = ClockBound::new(fixture.bound.claims, None);
     fixture.round_trip(ms(0));
     fixture.delay = ms(20);
-    for (route, forward) in [([2, 1], 3), ([1, 1], 3), ([2, 1], 0), ([1, 1], 0)] {
+    for (route, forward) in [([1, 1], 0), ([2, 1], 3), ([1, 1], 3), ([2, 1], 0), ([1, 1], 0)] {
         fixture.route = route;
         (0..4).for_each(|_| fixture.round_trip_with(ms(0), ms(forward)));
         assert_eq!(fixture.overestimate_ms(), 10, "{route:?}");
@@ -173,30 +177,18 @@ fn a_cut_path_gets_back_what_the_echo_of_a_path_that_is_not_watched_rules_out() 
 }
 
 #[test]
-fn a_receiver_that_wants_a_new_echo_gets_the_quickest_report_since_the_last_one() {
+fn an_echo_is_of_the_quickest_report_since_the_last_echo() {
     let at = |millis| Time::default() + ms(millis);
     let mut best = BestEcho::default();
-    let mut echo_after = |reports: &[(u64, u64, bool)]| {
-        for &(left, delay, wants_new) in reports {
-            best.offer(Echo { path: 0, left: at(left), arrived: at(left + delay) }, wants_new);
+    let mut echo_after = |reports: &[(u64, u64)]| {
+        for &(left, delay) in reports {
+            best.offer(Echo { path: 0, left: at(left), arrived: at(left + delay) });
         }
         best.send().map(|echo| echo.left)
     };
-    let reports = [(0, 10, false), (20, 12, true), (40, 11, true), (60, 12, true)];
+    let reports = [(20, 12), (40, 11), (60, 12)];
     assert_eq!(echo_after(&reports), Some(at(40)));
-    assert_eq!(echo_after(&[(80, 13, true)]), Some(at(80)));
-}
-
-#[test]
-fn a_fall_is_urgent_until_its_answer_unless_it_is_small_or_within_the_jitter() {
-    for (jitter, fall, is_urgent) in [(0, 1, false), (0, 3, true), (1, 3, false), (1, 9, true)] {
-        let mut fixture = Fixture::claiming(TimeDelta::ZERO);
-        (0..99).for_each(|trip| fixture.round_trip_with(ms(0), ms(10 + trip % 2 * jitter)));
-        fixture.round_trip_with(ms(0), ms(10 - fall));
-        assert_eq!(fixture.bound.unanswered_fall().is_some(), is_urgent, "{jitter}, {fall}");
-        fixture.round_trip_with(ms(0), ms(10 - fall));
-        assert_eq!(fixture.bound.unanswered_fall(), None);
-    }
+    assert_eq!(echo_after(&[(80, 13)]), Some(at(80)));
 }
 
 #[test]
@@ -213,30 +205,29 @@ fn slow_heartbeats_do_not_shrink_a_pause_that_one_of_the_sender_then_covers() {
 }
 
 #[test]
-fn a_burst_that_drains_long_after_a_queue_has_formed_on_the_way_back_is_no_pause() {
-    let mut fixture = Fixture::claiming(TimeDelta::ZERO);
-    fixture.jitter(100, ms(0), ms(0));
-    fixture.jitter(50, ms(20), ms(0));
-    fixture.jitter(3, ms(20), ms(15));
-    assert_eq!(fixture.jitter(100, ms(20), ms(0)), None);
-}
-
-#[test]
-fn a_burst_that_drains_is_no_pause_if_the_reports_are_short_by_no_more_than_jitter() {
-    let mut fixture = Fixture::claiming(TimeDelta::ZERO);
-    fixture.jitter(100, ms(0), ms(0));
-    fixture.jitter(3, micros(1_500), ms(15));
-    assert_eq!(fixture.jitter(200, micros(1_500), ms(0)), None);
-}
-
-#[test]
-fn a_backlog_that_this_end_reads_at_once_is_no_delay_that_has_grown() {
-    let (mut masked, now) = (Masked::new(1), Time::default() + AHEAD);
-    masked.answer(now, 0);
-    for waited in [60, 40, 20, 0] {
-        masked.note(0, Limit { offset: nanos(ms(waited)), at: now }, Some(0));
+fn a_burst_that_drains_adds_nothing_to_a_queue_on_the_way_back() {
+    for back in [micros(1_500), ms(20)] {
+        let mut fixture = Fixture::claiming(TimeDelta::ZERO);
+        fixture.jitter(100, ms(0), ms(0));
+        assert!(fixture.jitter(60, back, ms(0)) <= Some(back + micros(10)));
+        assert_eq!(fixture.jitter(3, back, ms(15)).or(fixture.jitter(200, back, ms(0))), None);
+        fixture.jitter(2, ms(0), ms(0));
+        assert_eq!(fixture.overestimate_ms(), 10, "the queue has drained");
     }
-    assert!(masked.answer(now + ms(2_000), nanos(ms(20))).is_none());
+}
+
+#[test]
+fn a_sender_that_falls_silent_leaves_only_its_last_round_trip_unchecked() {
+    let mut fixture = Fixture::claiming(TimeDelta::ZERO);
+    fixture.jitter(100, ms(0), ms(0));
+    let (ticks, correction) = (1..100)
+        .find_map(|ticks| {
+            fixture.bound.tick(fixture.now + TICK * ticks);
+            Some((ticks, fixture.bound.take_correction()?))
+        })
+        .unwrap();
+    assert!(ticks == 42 && correction.is_unbounded(), "{ticks}, {correction:?}");
+    assert_eq!(fixture.now - correction.since, micros(20_600));
 }
 
 #[test]
@@ -249,7 +240,7 @@ fn a_pause_that_a_longer_route_masks_is_reported_from_its_own_time_after_a_cut()
     fixture.round_trip_with(ms(0), ms(9));
     fixture.now += ms(3_000);
     fixture.round_trip_with(ms(0), ms(9));
-    assert!(fixture.bound.take_correction(fixture.now).is_some_and(|it| it.since < paused));
+    assert!(fixture.bound.take_correction().is_some_and(|it| it.since < paused));
 }
 
 #[test]
@@ -260,7 +251,16 @@ fn a_slightly_slow_report_after_a_burst_does_not_shrink_a_later_pause() {
         fixture.jitter(trips, ms(1), ms(forward));
     }
     fixture.ahead = AHEAD - ms(8);
-    assert!(fixture.jitter(200, ms(0), ms(9)) > Some(ms(7)));
+    fixture.round_trip_with(ms(0), ms(9));
+    let (mut deliveries, mut named) = (Deliveries::default(), Vec::new());
+    deliveries.note(fixture.now, Epoch(1), Seq(0), fixture.now + ms(7));
+    for _ in 0..200 {
+        fixture.round_trip_with(ms(0), ms(9));
+        named.extend(
+            fixture.bound.take_correction().into_iter().flat_map(|it| deliveries.correct(it)),
+        );
+    }
+    assert_eq!(named, [(Epoch(1), Seq(0)..Seq(1))]);
     assert_eq!(fixture.overestimate_ms(), 10);
 }
 
@@ -271,7 +271,7 @@ fn with_one_clock_no_queue_looks_like_a_pause() {
     for trip in 0..200 {
         let (back, forward) = if trip < 5 { (0, 5) } else { (5, 0) };
         fixture.round_trip_with(ms(back), ms(forward));
-        assert_eq!(fixture.bound.unconfirmed_correction(), None, "round trip {trip}");
+        assert_eq!(fixture.bound.unchecked(), [None; 2], "round trip {trip}");
         fixture.now += TICK;
     }
     assert_eq!(fixture.alarms, []);
@@ -307,7 +307,7 @@ fn a_clock_that_jumps_voids_the_bound_until_there_are_new_samples() {
 impl ClockBound {
     /// A bound for a sender that shares the receiver's clock.
     pub fn exact() -> Self {
-        let floor = Some(Limit { offset: 0, at: Time::default() });
-        Self { floor, ..Self::new(ClockClaims::new(&[], Role::Responder), None) }
+        let lower = Some(Bound { offset: 0, at: Time::default() });
+        Self { lower, ..Self::new(ClockClaims::new(&[], Role::Responder), None) }
     }
 }

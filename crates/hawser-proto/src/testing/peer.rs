@@ -283,17 +283,7 @@ impl TestPeer {
         let counters = LossCounters { next, arrived, missing, bursts, squares };
         let path = |_| PathReport { counters, ..PathReport::default() };
         let paths = self.config.paths.iter().map(path).collect();
-        control(
-            now,
-            None,
-            Some(Report {
-                clock_offset: None,
-                wants_echo: false,
-                is_urgent: false,
-                first_path: 0,
-                paths,
-            }),
-        )
+        control(now, None, Some(Report { clock_offset: None, first_path: 0, paths }))
     }
 
     /// An Open frame for the selected stream.

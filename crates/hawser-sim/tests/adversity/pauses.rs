@@ -1,11 +1,11 @@
 //! Pauses that a hypervisor hides: the host stands still, and none of its clocks shows it afterwards.
 //!
-//! These tests judge the true ages themselves, because the checker does not know of `late` reports here.
+//! These tests judge the true ages themselves, because the checker takes no `late` report as an excuse.
 
 use hawser_proto::{Alarm, Delivery, TimeDelta};
-use hawser_sim::scenario::{Action, Hop};
+use hawser_sim::scenario::{Action, CutDirection, Fault, Hop};
+use hawser_sim::time::as_seconds;
 use hawser_sim::world::SentMessage;
-use hawser_testkit::known_bug;
 
 use crate::clocks::{synchronised, unclaimed};
 use crate::rig::*;
@@ -22,12 +22,16 @@ pub fn open(mut rig: Rig) -> Rig {
 
 /// One clean path of 25 ms each way, with a steady latency of 58 ms. So many ms are claimed as the least
 /// delays towards the crane and back.
-fn steady(mut setup: Setup, claims: [u64; 2]) -> Rig {
+fn steady(setup: Setup, claims: [u64; 2]) -> Rig {
+    steady_at(58, setup, claims)
+}
+
+fn steady_at(latency_ms: u64, mut setup: Setup, claims: [u64; 2]) -> Rig {
     setup.scenario.paths[FIBRE].far.delay_ms = Some(23.0);
     let mut rig = unclaimed(setup.streams(1, 500));
     let path = &mut rig.ends[CRANE].config.paths[FIBRE];
     [path.min_delay, path.min_delay_back] = claims.map(TimeDelta::from_millis);
-    rig.ends[CRANE].set_delivery(Delivery::Steady(TimeDelta::from_millis(58)));
+    rig.ends[CRANE].set_delivery(Delivery::Steady(TimeDelta::from_millis(latency_ms)));
     open(rig)
 }
 
@@ -52,7 +56,7 @@ pub fn late(rig: &Rig) -> impl Iterator<Item = &SentMessage> {
 }
 
 fn silently_late(rig: &Rig) -> usize {
-    late(rig).filter(|it| !it.is_named_late).count()
+    late(rig).filter(|it| !it.is_named_late).inspect(|it| println!("silently late: {it:?}")).count()
 }
 
 fn named(rig: &Rig) -> impl Iterator<Item = &SentMessage> {
@@ -172,7 +176,7 @@ fn a_route_that_grows_in_the_instant_of_a_pause_makes_nothing_silently_late() {
     rig.run(OPENED + SECOND + 25 * MS - rig.now());
     pause(&mut rig, CRANE, 15 * MS);
     rig.run(3 * SECOND);
-    known_bug("N11", "silently late", || assert_eq!(silently_late(&rig), 0, "silently late"));
+    assert_eq!(silently_late(&rig), 0);
 }
 
 #[test]
@@ -231,30 +235,37 @@ fn a_hidden_pause_and_then_a_blackout_make_nothing_silently_late() {
     rig.run(26 * MS);
     pause(&mut rig, CRANE, 2 * SECOND);
     rig.run(2 * SECOND);
-    known_bug("N11", "silently late", || assert_eq!(silently_late(&rig), 0, "silently late"));
+    assert_eq!(silently_late(&rig), 0);
 }
 
-#[test]
-fn a_false_min_delay_that_no_round_trip_exposes_makes_nothing_silently_late() {
-    // 8 ms each way, and later 61 ms forward. The claim is of 14 ms back and none forward.
-    let setup = Setup::one_clean_path(1).streams(1, 20).slowing(Hop::Far, OPENED + SECOND, 53.0);
-    let mut rig = unclaimed(setup);
-    rig.ends[CRANE].config.paths[FIBRE].min_delay_back = TimeDelta::from_millis(14);
+/// 8 ms each way, and later 61 ms forward. Its samples are those of 55 ms forward and 14 ms back.
+fn too_slow() -> Setup {
+    Setup::one_clean_path(1).streams(1, 20).slowing(Hop::Far, OPENED + SECOND, 53.0)
+}
+
+fn worst_lateness(rig: Rig) -> Option<Nanos> {
     let mut rig = open(rig);
     rig.run(2 * SECOND);
     assert_eq!(rig.alarms(CRANE), []);
-    known_bug("N16", "silently late", || assert_eq!(silently_late(&rig), 0, "silently late"));
+    late(&rig).filter_map(|it| Some(it.delivered_at? - it.at - DEADLINE)).max()
 }
 
 #[test]
-fn a_false_clock_error_that_no_round_trip_exposes_makes_nothing_silently_late() {
-    let setup = Setup::one_clean_path(1).streams(1, 20).slowing(Hop::Far, OPENED + SECOND, 53.0);
-    let mut rig = synchronised(setup);
-    rig.step_wall_clock(CRANE, -7 * MS as i64);
-    let mut rig = open(rig);
-    rig.run(2 * SECOND);
-    assert_eq!(rig.alarms(CRANE), []);
-    known_bug("N16", "silently late", || assert_eq!(silently_late(&rig), 0, "silently late"));
+fn with_no_claim_a_path_that_is_too_slow_makes_nothing_late() {
+    assert_eq!(worst_lateness(unclaimed(too_slow())), None);
+}
+
+#[test]
+fn a_false_claim_that_no_round_trip_exposes_makes_messages_late_by_no_more_than_its_error() {
+    for (longer, is_trusted) in [(53.0, true), (58.5, false)] {
+        let setup = || too_slow().slowing(Hop::Far, OPENED + SECOND, longer);
+        let (mut by_delay, mut by_wall) = (unclaimed(setup()), synchronised(setup()));
+        by_delay.ends[CRANE].config.paths[FIBRE].min_delay_back = TimeDelta::from_millis(14);
+        by_wall.step_wall_clock(CRANE, -7 * MS as i64);
+        for late_by in [by_delay, by_wall].map(worst_lateness) {
+            assert!(late_by <= Some(6 * MS) && late_by.is_some() == is_trusted, "{late_by:?}");
+        }
+    }
 }
 
 #[test]
@@ -361,7 +372,7 @@ fn a_pause_of_the_sender_before_any_report_has_reached_it_makes_nothing_silently
         rig.run(5 * MS);
     }
     rig.run(3 * SECOND);
-    known_bug("N11", "silently late", || assert_eq!(silently_late(&rig), 0, "silently late"));
+    assert_eq!(silently_late(&rig), 0);
 }
 
 #[test]
@@ -396,7 +407,7 @@ fn a_route_that_is_short_again_costs_no_margin_while_another_path_is_heard() {
     let setup = Setup::kestrel(1).slowing(Hop::Near, OPENED, 95.0);
     let mut rig = three_steady_paths(setup.slowing(Hop::Near, OPENED + 3 * SECOND, 0.0));
     rig.run(5 * SECOND);
-    // A lowered floor makes messages look older, so they are handed over sooner.
+    // A lowered bound makes messages look older, so they are delivered sooner.
     let ages = rig.history().messages.iter().filter_map(|it| Some(it.delivered_at? - it.at));
     assert!(ages.min().unwrap() > 54 * MS);
 }
@@ -451,6 +462,87 @@ fn a_pause_that_shows_only_after_the_epoch_has_ended_makes_nothing_silently_late
         silently_late(&rig)
     });
     assert_eq!(silent, [0, 0]);
+}
+
+/// The crane has just paused for 15 ms, in the instant at which its route grew by as much. Only an echo can show that.
+fn after_a_masked_pause(setup: Setup) -> Rig {
+    let mut rig = steady(setup.slowing(Hop::Near, OPENED + SECOND, 15.0), [0, 25]);
+    rig.run(OPENED + SECOND + 25 * MS - rig.now());
+    pause(&mut rig, CRANE, 15 * MS);
+    rig
+}
+
+type Ending = fn(&mut Rig);
+
+/// Each way for an epoch to end, and whether it leaves time for the check.
+const ENDINGS: [(Ending, bool); 5] = [
+    (|rig| rig.close_stream(CRANE, MAIN), true),
+    (|rig| rig.close_stream(CONSOLE, MAIN), true),
+    (|rig| reopen(rig, CRANE, 400 * MS), true),
+    (|rig| reopen(rig, CONSOLE, 0), true),
+    (
+        |rig| {
+            [Change::Kill, Change::Restart].into_iter().for_each(|it| rig.change_end(CONSOLE, it))
+        },
+        false,
+    ),
+];
+
+/// A simulated application gets no more events of a stream once it has added the next.
+fn reopen(rig: &mut Rig, end: usize, after: Nanos) {
+    rig.close_stream(end, MAIN);
+    rig.run(after);
+    rig.add_stream(end, MAIN);
+}
+
+#[test]
+fn no_end_of_an_epoch_leaves_a_message_unchecked() {
+    for (way, (end_epoch, _)) in ENDINGS.iter().enumerate() {
+        for after in [0, 30, 300] {
+            let mut rig = after_a_masked_pause(Setup::one_clean_path(1));
+            rig.run(after * MS + MS);
+            end_epoch(&mut rig);
+            rig.run(3 * SECOND);
+            assert!(late(&rig).count() > 0);
+            assert_eq!(silently_late(&rig), 0, "way {way}, after {after} ms");
+        }
+    }
+}
+
+#[test]
+fn a_clean_end_names_no_message_and_a_crash_only_the_last() {
+    for seed in 0..4 {
+        for (way, &(end_epoch, is_clean)) in ENDINGS.iter().enumerate() {
+            let mut rig = Setup::kestrel(seed).losing(0.05).streams(1, 500).open();
+            rig.cut_at_cranes(FIBRE, seed % 2 == 0);
+            rig.run(SECOND);
+            let ended = rig.now();
+            end_epoch(&mut rig);
+            rig.run(2 * SECOND);
+            assert!(named(&rig).all(|it| !is_clean && it.at > ended - 200 * MS), "{seed}, {way}");
+        }
+    }
+}
+
+#[test]
+fn a_pause_while_no_report_gets_back_is_named_when_one_does() {
+    let mut setup = Setup::one_clean_path(1);
+    let path = setup.scenario.paths[FIBRE].name.clone();
+    let action = Action::Cut { path, hop: Hop::Far, direction: CutDirection::Back };
+    let at_s = as_seconds(OPENED + 500 * MS);
+    setup.scenario.faults.push(Fault { action, at_s, for_s: Some(8.0), every_s: None });
+    let mut rig = after_a_masked_pause(setup);
+    rig.run(11 * SECOND);
+    assert!(late(&rig).count() > 0);
+    assert_eq!(silently_late(&rig), 0);
+}
+
+#[test]
+fn a_long_stall_that_the_receivers_clock_shows_names_nothing() {
+    let mut rig = open(Setup::kestrel(1).streams(1, 500).build());
+    stop(&mut rig, CRANE, 2 * SECOND, 0);
+    rig.run(3 * SECOND);
+    assert_eq!((late(&rig).count(), named(&rig).count()), (0, 0));
 }
 
 #[test]
@@ -510,50 +602,72 @@ fn a_slow_path_whose_way_back_drains_rules_out_no_pause_for_a_cut_one() {
 }
 
 #[test]
-fn a_pause_that_was_reported_stays_in_a_cut_paths_floor_when_a_way_back_drains() {
+fn a_pause_that_was_reported_stays_in_a_cut_paths_bound_when_a_way_back_drains() {
     assert_eq!([1, 2].map(|path| silently_late_if_a_way_back_drains(path, 2_000)), [0; 2]);
 }
 
 #[test]
-fn a_watched_path_whose_way_back_drains_just_after_a_pause_makes_nothing_silently_late() {
+fn a_next_quickest_path_whose_way_back_drains_just_after_a_pause_makes_nothing_silently_late() {
     let silent = silently_late_if_a_way_back_drains(1, 300);
-    known_bug("N11", "silently late", || assert_eq!(silent, 0, "silently late"));
+    assert_eq!(silent, 0);
 }
 
-fn named_after(queues: &[(u64, f64, f64)]) -> usize {
-    let mut rig = steady(queueing(Setup::one_clean_path(1), queues), [0, 25]);
+/// How many messages are named that had so many ms left, on a path with these queues.
+fn named_after(left_ms: u64, queues: &[(u64, f64, f64)]) -> usize {
+    let mut rig = steady_at(60 - left_ms, queueing(Setup::one_clean_path(1), queues), [0, 25]);
     rig.run(8 * SECOND);
     assert_eq!((late(&rig).count(), rig.alarms(CRANE)), (0, vec![]));
     named(&rig).count()
 }
 
 #[test]
-fn a_standing_queue_that_drains_makes_no_message_be_named_as_late() {
-    assert_eq!(named_after(&[(3_000, 20.0, 0.0), (6_000, 0.0, 0.0)]), 0, "forward");
-    assert_eq!(named_after(&[(3_000, 0.0, 20.0), (6_000, 0.0, 0.0)]), 0, "back");
-    assert_eq!(named_after(&[(3_000, 20.0, 20.0), (6_000, 0.0, 0.0)]), 0, "both");
-    assert_eq!(
-        named_after(&[(3_000, 20.0, 0.0), (6_000, 0.0, 0.0), (6_050, 20.0, 0.0)]),
-        0,
-        "briefly"
-    );
-    let later = [(3_000, 20.0, 20.0), (6_000, 0.0, 20.0), (6_600, 0.0, 0.0)];
-    assert_eq!(named_after(&later), 0, "one after the other");
+fn a_forward_queue_makes_no_message_be_named_as_late() {
+    let queue = [(3_000, 20.0, 0.0), (6_000, 0.0, 0.0), (6_050, 20.0, 0.0)];
+    assert_eq!([named_after(2, &queue[..2]), named_after(2, &queue)], [0, 0]);
+    for drains in (6_900..7_150).step_by(25).chain((7_900..8_100).step_by(25)) {
+        let queues = [(3_000, 21.5, 0.0), (6_000, 20.0, 0.0), (drains, 0.0, 0.0)];
+        assert_eq!(named_after(2, &queues), 0, "at {drains} ms");
+    }
 }
 
+/// Queues of 20 ms that stand on the way back.
+const STANDING: [&[(u64, f64, f64)]; 4] = [
+    &[(3_000, 0.0, 20.0), (6_000, 0.0, 0.0)],
+    &[(3_000, 20.0, 20.0), (6_000, 0.0, 0.0)],
+    &[(3_000, 20.0, 20.0), (6_000, 0.0, 20.0), (6_600, 0.0, 0.0)],
+    &[(3_000, 20.0, 0.0), (6_000, 0.0, 20.0)],
+];
+
 #[test]
-fn a_small_fall_of_the_delay_does_not_cut_short_the_check_of_a_great_one() {
+fn a_queue_on_the_only_way_back_names_only_messages_with_less_time_left_than_it() {
+    for queues in STANDING {
+        // Halved, since a message that has crossed the whole forward queue has only 15 ms left.
+        let halved = Vec::from_iter(queues.iter().map(|it| (it.0, it.1 / 2.0, it.2 / 2.0)));
+        assert_eq!(named_after(11, &halved), 0, "{queues:?}");
+        assert!(named_after(2, queues) <= 500, "only one second's messages: {queues:?}");
+    }
     for drains in (6_900..7_150).step_by(25).chain((7_900..8_100).step_by(25)) {
         let queues =
             [(3_000, 21.5, 3.0), (6_000, 20.0, 3.0), (drains, 0.0, 3.0), (drains + 200, 0.0, 0.0)];
-        assert_eq!(named_after(&queues), 0, "at {drains} ms");
+        assert_eq!(named_after(4, &queues), 0, "at {drains} ms");
     }
 }
 
 #[test]
-fn a_queue_that_moves_to_the_way_back_makes_no_message_be_named_as_late() {
-    let named = named_after(&[(3_000, 20.0, 0.0), (6_000, 0.0, 20.0)]);
-    known_bug("N17", "named as late", || assert_eq!(named, 0, "named as late"));
+fn a_short_queue_on_the_way_back_makes_no_message_be_named_as_late() {
+    assert_eq!(named_after(2, &[(3_000, 0.0, 20.0), (3_600, 0.0, 0.0)]), 0);
+}
+
+#[test]
+fn no_queue_makes_a_message_be_named_as_late_while_one_way_back_is_clear() {
+    for (queues, claims) in STANDING.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let setup = queueing(Setup::kestrel(1), queues).losing(0.0).streams(1, 500);
+        let mut rig = if claims { setup.build() } else { unclaimed(setup) };
+        rig.ends[CRANE].set_delivery(Delivery::Steady(TimeDelta::from_millis(58)));
+        let mut rig = open(rig);
+        rig.run(8 * SECOND);
+        assert_eq!((late(&rig).count(), named(&rig).count()), (0, 0), "{queues:?}, {claims}");
+    }
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 use hawser_proto::{ConnectionEvent, Delivery, TimeDelta};
 use hawser_sim::scenario::{Action, CutDirection, Fault, Hop};
-use hawser_testkit::known_bug;
 use hawser_testkit::seeds::{Run, on_seeds};
 
 use crate::rig::*;
@@ -133,9 +132,7 @@ fn a_held_link_that_drains_at_its_own_rate_releases_no_message_early() {
     };
     assert!(least_latency_ms(0.5, 0.02) >= 1_890, "if it drains at once");
     let earliest = [0.25, 0.5, 1.0].map(|hold_s| least_latency_ms(hold_s, 2.0));
-    known_bug("T31", "the least latencies", || {
-        assert!(earliest.iter().all(|&ms| ms >= 1_890), "the least latencies are {earliest:?} ms");
-    });
+    assert!(earliest.iter().all(|&ms| ms >= 1_890), "the least latencies are {earliest:?} ms");
 }
 
 /// One clean path, with a deadline of 10 s and a steady latency of 8 s.

@@ -23,10 +23,6 @@ pub struct Report {
     /// The least that the writer's clock can be ahead of the reader's, in nanoseconds, if it has a
     /// clock sample. It judges deadlines by this, unless it suspects a pause.
     pub clock_offset: Option<i64>,
-    /// The writer has lowered or discarded its floor, and wants the newest control packet echoed.
-    pub wants_echo: bool,
-    /// The writer fears a pause of its own, and wants this very packet echoed.
-    pub is_urgent: bool,
     /// The index of the path that the first of `paths` is about.
     pub first_path: usize,
     pub paths: ArrayVec<PathReport, MAX_PATHS>,
@@ -65,8 +61,7 @@ impl Report {
     /// `now` is the timestamp of the control packet.
     pub fn write(&self, now: Time, out: &mut Vec<u8>) {
         out.push(
-            (self.first_path as u8) << FIRST_PATH_SHIFT
-                | flags([self.clock_offset.is_some(), self.wants_echo, self.is_urgent]),
+            (self.first_path as u8) << FIRST_PATH_SHIFT | flags([self.clock_offset.is_some()]),
         );
         if let Some(offset) = self.clock_offset {
             out.extend(offset.to_be_bytes());
@@ -76,7 +71,6 @@ impl Report {
 
     pub fn parse(written: Time, mut reader: Reader<'_>) -> Result<Self, DropReason> {
         let head = reader.u8()?;
-        let (wants_echo, is_urgent) = (head & 2 != 0, head & 4 != 0);
         let (has_offset, first_path) = (head & 1 != 0, usize::from(head >> FIRST_PATH_SHIFT));
         let clock_offset = has_offset.then(|| reader.u64().map(u64::cast_signed)).transpose()?;
         let mut paths = ArrayVec::new();
@@ -84,7 +78,7 @@ impl Report {
             let path = PathReport::read(&mut reader.with_length()?, written)?;
             paths.try_push(path).map_err(|_| DropReason::Malformed)?;
         }
-        Ok(Self { clock_offset, wants_echo, is_urgent, first_path, paths })
+        Ok(Self { clock_offset, first_path, paths })
     }
 }
 

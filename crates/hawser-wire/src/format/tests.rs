@@ -58,8 +58,6 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
         },
         report: Some(Report {
             clock_offset: Some(-1),
-            wants_echo: true,
-            is_urgent: true,
             first_path: 0,
             paths: std::iter::repeat_n(path, MAX_PATHS).collect(),
         }),

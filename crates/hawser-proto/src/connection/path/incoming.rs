@@ -48,12 +48,7 @@ impl Incoming {
         control: &Control,
         earliest: Option<Time>,
     ) {
-        let (echo, report) =
-            (Echo { path, left: control.at, arrived: now }, control.report.as_ref());
-        self.echo.offer(echo, report.is_some_and(|report| report.wants_echo));
-        if report.is_some_and(|report| report.is_urgent) {
-            self.echo.keep_urgent(echo);
-        }
+        self.echo.offer(Echo { path, left: control.at, arrived: now });
         (self.heard_at, self.report_every) = (Some(now), control.report_every);
         self.delay = earliest.map_or(TimeDelta::ZERO, |sent| now - sent);
     }

@@ -21,17 +21,13 @@ pub struct Closing {
     began: Time,
     /// The longest silence of the sender.
     patience: TimeDelta,
-    /// The time for a round trip over the slowest path, and for a few frames to be lost.
     answer_time: TimeDelta,
     pub until: Time,
 }
 
 impl Closing {
     pub fn begin(now: Time, deadline: TimeDelta, session: Option<&Session>) -> Self {
-        let paths = session.into_iter().flat_map(|session| &session.paths);
-        let rtt = paths.filter_map(|path| path.estimator.min_rtt()).max().unwrap_or_default();
-        let longest_rtt = (deadline * 2 + SILENCE_BEYOND_DEADLINE).min(LONGEST_RTT);
-        let answer_time = rtt.min(longest_rtt) + LINK_DOWN_AFTER;
+        let answer_time = answer_time(deadline, session);
         let patience = (deadline + SILENCE_BEYOND_DEADLINE).min(LONGEST_SILENCE);
         Self { began: now, patience, answer_time, until: now + patience.max(answer_time * 2) }
     }
@@ -49,4 +45,12 @@ impl Closing {
     pub fn is_over(&self, now: Time, session: &Session) -> bool {
         now >= self.until || session.liveness.unheard_for(now) >= self.patience
     }
+}
+
+/// The time for a round trip over the slowest path, and for a few frames to be lost.
+pub fn answer_time(deadline: TimeDelta, session: Option<&Session>) -> TimeDelta {
+    let paths = session.into_iter().flat_map(|session| &session.paths);
+    let rtt = paths.filter_map(|path| path.estimator.min_rtt()).max().unwrap_or_default();
+    let longest_rtt = (deadline * 2 + SILENCE_BEYOND_DEADLINE).min(LONGEST_RTT);
+    rtt.min(longest_rtt) + LINK_DOWN_AFTER
 }

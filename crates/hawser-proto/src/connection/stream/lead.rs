@@ -73,7 +73,7 @@ mod tests {
             let mut entry = PathReport::default();
             entry.counters.next = next;
             let paths = [entry].into_iter().collect();
-            Report { clock_offset: None, wants_echo: false, is_urgent: false, first_path: 1, paths }
+            Report { clock_offset: None, first_path: 1, paths }
         };
         let mut check = LeadCheck::default();
         check.note(0, 8);

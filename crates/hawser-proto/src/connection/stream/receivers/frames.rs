@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use hawser_wire::format::control::{NameHash, StreamFrame, Tally};
+use hawser_wire::format::packet::StreamNumber;
 use hawser_wire::{MAX_STREAMS, TICK, Time};
 
 use super::{Receiver, Receivers};
@@ -86,9 +87,7 @@ impl Receivers {
                     receiver.forget_refusal();
                     self.used_numbers.record(number.0);
                 }
-                let ended = self.ended.iter().find(|(ended, _)| *ended == number);
-                let tally = ended.map_or(Tally::default(), |&(_, tally)| tally);
-                self.answer(StreamFrame::Stop { number, tally });
+                self.answer_for_ended(number);
             }
         }
         false
@@ -124,11 +123,20 @@ impl Receivers {
         events.push(receiver.stats.stream, ConnectionEvent::NewEpoch(epoch));
     }
 
-    /// The end is clean if the sender has said its last number, since all before it are then accounted for.
+    /// Ends an epoch now, and names what the clock has not checked.
     pub(super) fn end_epoch(&mut self, index: usize, events: &mut EventQueue) {
         let receiver = &mut self.receivers[index];
+        self.unchecked.into_iter().flatten().for_each(|it| receiver.correct(it, events));
+        if let Some((number, _)) = receiver.checking.take() {
+            self.answer_for_ended(number);
+        }
+        self.report_end(index, events);
+    }
+
+    /// The end is clean if the sender has said its last number, since all before it are then accounted for.
+    pub(super) fn report_end(&mut self, index: usize, events: &mut EventQueue) {
+        let receiver = &mut self.receivers[index];
         receiver.is_invited = false;
-        self.unconfirmed.into_iter().for_each(|correction| receiver.correct(correction, events));
         if let Some(mut stream) = receiver.stream.take() {
             let gaps = VecDeque::from_iter(std::iter::from_fn(|| stream.close_gap()));
             let lost: u64 = gaps.iter().map(|gap| gap.end.0 - gap.start.0).sum();
@@ -142,13 +150,23 @@ impl Receivers {
                 ConnectionEvent::EpochEnded { epoch, next, confirmed: next, clean },
             );
             let tally = Tally { next, lost: receiver.lost + lost };
-            // An idle sender's next mark may be seconds away, and a closing one does not wait for long.
-            if clean || receiver.closing.is_some() {
-                self.answer(StreamFrame::Stop { number, tally });
-            }
             self.ended.push_front((number, tally));
             self.ended.truncate(MAX_STREAMS);
+            // An idle sender's next mark may be seconds away, and a closing one does not wait for long.
+            if clean || receiver.closing.is_some() {
+                self.answer_for_ended(number);
+            }
         }
+    }
+
+    /// Gives the last tally of an epoch. It comes with a Stop once the last deliveries have been checked.
+    fn answer_for_ended(&mut self, number: StreamNumber) {
+        let ended = self.ended.iter().find(|(ended, _)| *ended == number);
+        let tally = ended.map_or(Tally::default(), |&(_, tally)| tally);
+        self.answer(match self.is_checking(number) {
+            true => StreamFrame::Tally { number, tally, arrived: Default::default() },
+            false => StreamFrame::Stop { number, tally },
+        });
     }
 
     fn answer(&mut self, frame: StreamFrame) {

@@ -1,5 +1,6 @@
 //! The streams that this end receives: adding and closing them, and polling each for deliveries.
 
+mod corrections;
 mod frames;
 
 use std::collections::VecDeque;
@@ -15,7 +16,6 @@ use super::reassembler::Step;
 use super::recv::RecvStream;
 use super::set::StreamSet;
 use super::tally::TallyTimer;
-use crate::clock::ClockBound;
 use crate::connection::MessageCounts;
 use crate::connection::budgets::{Budgets, Depth};
 use crate::connection::session::Session;
@@ -53,8 +53,8 @@ pub struct Receivers {
     pub is_changing: bool,
     /// The last counters of the streams that have closed, oldest first, until they are taken.
     closed: VecDeque<RecvStats>,
-    /// A correction of the clock bound that new echoes may yet clear. An epoch that ends cannot wait for them.
-    unconfirmed: Option<Correction>,
+    /// The corrections for an epoch that cannot wait for more echoes.
+    unchecked: [Option<Correction>; 2],
     /// It has sent Invite frames in this session, so a Mark does not show that the peer has the Accept.
     has_invited: bool,
 }
@@ -89,6 +89,9 @@ struct Receiver {
     paced: u64,
     /// Its last message had less than [`MIN_SLACK`] left.
     is_tight: bool,
+    delivered_at: Option<Time>,
+    /// An epoch that has ended, but whose last deliveries still wait for the clock's check, and until when.
+    checking: Option<(StreamNumber, Time)>,
     stats: RecvStats,
 }
 
@@ -107,7 +110,7 @@ impl Default for Receivers {
             paused_from: None,
             is_changing: false,
             closed: VecDeque::new(),
-            unconfirmed: None,
+            unchecked: [None; 2],
             has_invited: false,
         }
     }
@@ -142,6 +145,8 @@ impl Receivers {
             pace: Pace::default(),
             paced: 0,
             is_tight: false,
+            delivered_at: None,
+            checking: None,
             stats: RecvStats { stream, ..RecvStats::default() },
         });
         Ok(())
@@ -149,10 +154,6 @@ impl Receivers {
 
     fn position(&self, stream: StreamId) -> Option<usize> {
         self.receivers.iter().position(|receiver| receiver.stats.stream == stream)
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.receivers.is_empty()
     }
 
     pub fn contains(&self, stream: StreamId) -> bool {
@@ -307,6 +308,8 @@ impl Receivers {
         events: &mut EventQueue,
     ) {
         self.answers.retain_mut(|(_, ticks)| std::mem::replace(ticks, ticks.saturating_sub(1)) > 0);
+        session.clock.tick(now);
+        self.follow_clock(now, &mut session.clock, events);
         self.end_waits(now, session, events);
         // A relay is checked even when it is over its budget, so that it cannot avoid the check.
         for (index, path) in session.paths.iter_mut().enumerate() {
@@ -340,18 +343,10 @@ impl Receivers {
             self.receivers[index].forget_refusal();
         }
         self.remove_closed();
-        (self.used_numbers, self.unconfirmed) = (ReplayWindow::new(0), None);
+        (self.used_numbers, self.unchecked) = (ReplayWindow::new(0), [None; 2]);
         self.answers.clear();
         self.ended.clear();
         self.has_invited = false;
-    }
-
-    /// Passes on the corrections of the clock bound.
-    pub fn follow_clock(&mut self, now: Time, clock: &mut ClockBound, events: &mut EventQueue) {
-        if let Some(correction) = clock.take_correction(now) {
-            self.receivers.iter().for_each(|receiver| receiver.correct(correction, events));
-        }
-        self.unconfirmed = clock.unconfirmed_correction();
     }
 
     /// `is_down` says whether the link is down for a stream with this deadline.
@@ -374,12 +369,20 @@ impl Receivers {
     ) -> Option<(StreamId, Event<'_>)> {
         let (index, step) = self.step(now, session, budgets, events)?;
         if let Step::Finish = step {
-            self.end_epoch(index, events);
+            self.finish_epoch(now, index, session, events);
             self.remove_closed();
             return None;
         }
-        let Receiver { stream, stats, lost: lost_in_epoch, pace, is_tight, closing, .. } =
-            &mut self.receivers[index];
+        let Receiver {
+            stream,
+            stats,
+            lost: lost_in_epoch,
+            pace,
+            is_tight,
+            closing,
+            delivered_at,
+            ..
+        } = &mut self.receivers[index];
         let stream = stream.as_mut()?;
         stats.given_up = stats.given_up.saturating_add(stream.take_given_up());
         let may_deliver = closing.is_none_or(|it| it.may_deliver(now, stream.parameters.deadline));
@@ -390,6 +393,7 @@ impl Receivers {
         match step {
             Step::Deliver { seq, valid_until } => {
                 stats.received += 1;
+                *delivered_at = Some(now);
                 *is_tight = valid_until - now < MIN_SLACK;
                 let (payload, sent_at) =
                     (stream.payload(), valid_until - stream.parameters.deadline);
@@ -488,16 +492,10 @@ impl Receivers {
 
 impl Receiver {
     fn is_closed(&self) -> bool {
-        self.closing.is_some() && self.stream.is_none() && !self.is_invited
-    }
-
-    fn correct(&self, correction: Correction, events: &mut EventQueue) {
-        // Also with no epoch, since a pause may show only after the last one has ended.
-        if self.stats.received > 0 {
-            // A message may wait in the driver for its whole deadline.
-            let until = correction.until + self.deadline;
-            events.correct(self.stats.stream, Correction { until, ..correction });
-        }
+        self.closing.is_some()
+            && self.stream.is_none()
+            && self.checking.is_none()
+            && !self.is_invited
     }
 
     /// A shorter one would cut the steady latency.

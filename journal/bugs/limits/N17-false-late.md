@@ -1,7 +1,12 @@
 # N17. Messages that were on time were reported as `late`
-Status: fixed in part
+Status: a limit
 
-**How it showed.** It came with the fix of [N11](N11-hidden-pause.md). Four copies of `endpoints_hold_many_peers…` shared two cores of a busy machine, and 3 of 32 runs failed; at another time, 5 of 20.
+**Proof.** A hidden pause of *d*, in whose instant the forward delay grows by *d*, leaves the heartbeats as they were and makes every report seem slower by *d*. So does a queue of *d* on every way back.
+The samples are equal, so a receiver either reports both or neither.
+
+**The safe default** is to report both, as [the second check](../../decisions/checking-deliveries-again.md) does. That entry has the rate of needless reports, and the tests. The rest is the earlier record.
+
+**How it showed.** It came with the fix of [N11](../fixed/N11-hidden-pause.md). Four copies of `endpoints_hold_many_peers…` shared two cores of a busy machine, and 3 of 32 runs failed; at another time, 5 of 20.
 
 **Causes, and fixes.**
 
@@ -29,7 +34,7 @@ A fall that large needs a queue as long. The others, GStreamer's, the lab's and 
 
 **With the second attempt at N11.** A report now begins at the last echo that reached the floor, and not two seconds earlier, unless a claim is in doubt. Test: `what_was_delivered_well_before_a_pause_is_not_named`.
 On 400 random days with hidden pauses, 168,900 messages were named though on time, against 191,050. But falls of under 2 ms are now reported too, and name messages that had less left than that. With no hidden pause, at a steady latency
-of 58 ms, one of those days had a false report, where none had before; 620 more days had none. That is the price of [N11](N11-hidden-pause.md#the-second-attempt). The rate on a busy host was not measured again.
+of 58 ms, one of those days had a false report, where none had before; 620 more days had none. That is the price of [N11](../fixed/N11-hidden-pause.md#the-second-attempt). The rate on a busy host was not measured again.
 
 ## The attack on the second attempt
 
@@ -81,11 +86,11 @@ The false corrections that are left name only a message with under 1 ms left. Th
 ## The attack on that fix
 
 A separate review found that "any path's echo counts" **made about 3,000 messages silently late** after a real pause, where the earlier rule made none: the fibre was cut, and a queue on microwave's way back drained.
-[It is mended](N11-hidden-pause.md#the-attack-on-the-third-attempt), with no more false corrections in 100 runs. The other four rules were only read, and showed no fault beyond the costs above.
+[It is mended](../fixed/N11-hidden-pause.md#the-attack-on-the-third-attempt), with no more false corrections in 100 runs. The other four rules were only read, and showed no fault beyond the costs above.
 
 ## What is left
 
-The proof above was read again, and holds: a queue that moves to the way back gives the very samples of a pause, so whatever spares it leaves that pause silently late. [N11's third attempt](N11-hidden-pause.md#the-third-attempt) adds a burst that drains as such a queue forms.
+The proof above was read again, and holds: a queue that moves to the way back gives the very samples of a pause, so whatever spares it leaves that pause silently late. [N11's third attempt](../fixed/N11-hidden-pause.md#the-third-attempt) adds a burst that drains as such a queue forms.
 
 On an overloaded host the queues are its threads' waits, and the same proof holds for the samples that are taken.
 

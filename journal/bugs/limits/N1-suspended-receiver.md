@@ -1,5 +1,11 @@
 # N1. After the receiver's host was suspended, old messages were delivered as fresh
-Status: fixed in part
+Status: a limit
+
+**Proof.** An application that compares a kept `valid_until` with `CLOCK_MONOTONIC` reads the same two numbers with and without a suspension. `CLOCK_BOOTTIME` in the frame would silently disable
+the check of every existing program on a host that has ever slept.
+
+**The safe default.** The libraries' expiry counts suspensions, and a gateway sends `late` after waking. The four expected failures demanded the impossible. In their place are
+`the_manuals_recipe_drops_a_message_that_was_kept_through_a_suspension`, `a_time_from_just_after_a_suspension_is_never_made_younger` and `a_frame_that_waited_through_a_suspension_is_followed_by_its_late_frame`.
 
 **How it showed.** The host slept for 2 s. Then 10 to 15 messages were delivered 2 s old, and nothing named them as late.
 

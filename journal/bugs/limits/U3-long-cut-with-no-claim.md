@@ -1,6 +1,9 @@
 # U3. With no claim about delays, a long cut breaks the 99.9%
 
-Status: open
+Status: a limit
+
+**The safe default.** No file that Hawser writes leaves the claim out unasked. `init --tunnel` did, and so did `fleet` for an inventory with only a tunnel. With the example's 6, 22 and 35 ms,
+a cut of ten minutes kept 99.9992, 99.9936 and 99.9974% on three seeds (`program/clocks/long_cut.rs`), against 97.3% with no claim.
 
 **How it shows.** The last ten seconds of a cut of 30, 45, 60 and 120 s miss 0.035, 0.5, 1.9 and 3.0%. On real processes it began after about 25 s. With each path's `min_delay`, the test's run misses nothing.
 `hawser check` and `hawser endpoint` warn of such a file, and `hawser fleet` does not write one.

@@ -1,6 +1,8 @@
 # T31. After a held link, a steady latency released messages early
 
-Status: fixed in part
+Status: fixed
+
+With [the second check](../../decisions/checking-deliveries-again.md), only a round trip that is shorter than ever lowers the bound at once, and a queue cannot make one. The expected failure passes. The rest is the earlier record.
 
 **How it showed.** A black-box test found it, on real processes. After a link had held its datagrams for 0.2 or 0.5 s, messages with a steady latency of 2 s left up to 0.67 s early.
 
@@ -15,7 +17,7 @@ The rest of the queue then fell below that level, which looks like a hidden paus
 A third run of the black-box test's had messages about 0.1 s early, after a take with no hold and no claim about clocks. Its record is gone, and one more run of it on the old build had no early message. It is not explained.
 
 **Cost.** If a route grows and a hidden pause begins within the next two control packets, the pause is found later, by the echoes, if at all (reasoned). That is close to a case that [no fix can mend](N11-hidden-pause.md#what-no-fix-can-mend).
-A queue that stands for over a second can still look like a pause: see [N17](N17-false-late.md). So does one that drains more slowly: see [what is left](#what-is-left).
+A queue that stands for over a second can still look like a pause: see [N17](../limits/N17-false-late.md). So does one that drains more slowly: see [what is left](#what-is-left).
 
 ## The attack
 

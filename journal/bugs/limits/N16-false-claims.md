@@ -1,5 +1,8 @@
 # N16. A false `min_delay` or `clock_error` can make messages silently late
-Status: fixed in part
+Status: a limit
+
+**The safe default.** Hawser invents no claim: `init` writes only the verified `same_host`, and `init --tunnel` and `fleet` ask. The example claims 6, 22 and 35 ms, below the nominal delays.
+In place of the two expected failures, `with_no_claim_a_path_that_is_too_slow_makes_nothing_late` holds the default, and `a_false_claim_that_no_round_trip_exposes_…` the bound on the harm. The proof is below.
 
 **How it shows.** A path takes 61 ms forward and 8 ms back, and the file claims 14 ms back. Or the receiver's wall clock is 7 ms behind, and the file claims 1 ms. Messages are then delivered 61 ms old, with no alarm.
 

@@ -1,5 +1,8 @@
 # N11. A pause of the receiver that no clock shows made messages silently late
-Status: fixed in part
+Status: fixed
+
+The rules below were replaced by [the second check](../../decisions/checking-deliveries-again.md), and the four expected failures pass. "What no fix can mend" was wrong to call its cases hopeless:
+they cannot be told from harmless ones, but both can be reported.
 
 **How it showed.** A hypervisor hid a pause of 2 s, and 9 to 17 messages were delivered 2 s old. After a hidden pause of 45 ms, on a path of 25 ms, every message was 70 ms old, with no alarm.
 
@@ -39,7 +42,7 @@ The receiver's decisions depend only on the packets that it gets and on its own 
 3. **Both ends paused together,** with the network between them. No clock and no packet differs from a history with no pause.
 
 **Left at first** (see [the second attempt](#the-second-attempt)). A pause of under about 1 ms is not seen. One of under 2 ms, or a short one in a session's first half second, lowers the floor, but the few messages
-that waited through it are not named: that is the price of no false reports. A pause under `clock_error` makes that claim false: see [N16](N16-false-claims.md).
+that waited through it are not named: that is the price of no false reports. A pause under `clock_error` makes that claim false: see [N16](../limits/N16-false-claims.md).
 
 ## The attack
 
@@ -50,7 +53,7 @@ The outside check (`clocks-hidden-briefly`) was broken at both of the two seeds 
 | The sender paused, and within two seconds the receiver. The ceilings only came back to their old level, so **every later message was silently late**, 1,600 and more in the test | The levels rise with the floor | `a_pause_of_one_end_does_not_hide_an_equal_pause_of_the_other`, `many_short_pauses_of_both_ends_make_nothing_silently_late` |
 | The other order. The sender's pause restored the floor, and nothing was named | A floor that comes back late clears the doubt only as far as the ceiling stays low | the same |
 | A new epoch began before the doubt was confirmed, and nothing was named | An epoch that ends gets the correction at once | `a_new_epoch_soon_after_a_pause_makes_nothing_silently_late` |
-| Reports of messages that were on time | See [N17](N17-false-late.md) | |
+| Reports of messages that were on time | See [N17](../limits/N17-false-late.md) | |
 
 After that, three seeds of that case and the five other cases of clocks held.
 
@@ -68,7 +71,7 @@ By reading: a pause and then a new session is the case of the blackout, since a 
 **A third review** read those fixes, and found one fault that they had caused. A stream with no epoch got no correction. So if a short cut hid a pause until the epoch had ended, its last messages were silently late: 5 in the first run.
 Such a stream gets corrections again. Test: `a_pause_that_shows_only_after_the_epoch_has_ended_makes_nothing_silently_late`, which failed before. The cost: an ended epoch can get one doubt more than once, and then more
 of its messages are named than need be. The lab took a `late` after its epoch's end for mixed epochs. It now passes over one that comes before the next epoch, and takes no excuse from it. That change has not had a second reading.
-No other fault was found by reading. The five unit tests that gained `until`, and the changed test of [N1](N1-suspended-receiver.md), are as strict as before; the last is stricter.
+No other fault was found by reading. The five unit tests that gained `until`, and the changed test of [N1](../limits/N1-suspended-receiver.md), are as strict as before; the last is stricter.
 
 One more review covered c763fad6 and 41fb7a53. The loopback tests have their exact assertions again. The lab now passes over a `late` frame only for the epoch that has just ended, and only until the next begins. That mixes no epochs, and it excuses no late message.
 
@@ -102,7 +105,7 @@ Of 3,000 days, 25 had a silently late message. One had no excuse, and is the tab
 - **The sender pauses before a report has reached it** since the receiver's pause. The heartbeats were quick for a moment, and every report took its usual time: just a queue that drained briefly.
   The same holds for the other order, with a queue that stood briefly. Test: `a_pause_of_the_sender_before_any_report_has_reached_it_makes_nothing_silently_late`.
   The real limit is up to 60 ms longer than this proof's, since a heartbeat, a report and an echo each wait for a tick. Sending them at once was not tried.
-- **The forward delay has just grown:** by jitter, by a route in the last eight heartbeats, or by a queue in the last two seconds. The samples are those of a burst that drains while a queue forms on the way back. To name these is possible, but would make [N17](N17-false-late.md) an everyday event.
+- **The forward delay has just grown:** by jitter, by a route in the last eight heartbeats, or by a queue in the last two seconds. The samples are those of a burst that drains while a queue forms on the way back. To name these is possible, but would make [N17](../limits/N17-false-late.md) an everyday event.
 - By reading: a pause of under 0.5 ms, if the hand-over has also used up the margin.
 
 **Tried, and failed.** Moving the watch to any path that was at its usual level, whenever the watched one had a queue. A path with a long route was then watched when it returned: 1,613 misses on 2,000 days, against 385.
@@ -128,7 +131,7 @@ Four faults were found by reading it. Each test failed before its fix.
 | --- | --- | --- |
 | Each great fall began a small doubt's wait again. So a queue that kept draining put off the report for ever, and a message was **silently late** | The report comes at most four seconds after the first fall, and drift since then does not shrink it. Drivers remember 6.4 s, in the same memory | `queues_that_keep_draining_do_not_put_off_the_report_of_a_short_pause` |
 | The second round trip for a sudden rise had to come within 100 ms. An idle connection's did not, so its floor stayed low | The next echo counts, whenever it comes | `the_second_quick_round_trip_tightens_the_bound_of_an_idle_connection_too` |
-| Two kinds of false report | See [N17](N17-false-late.md#the-attack-on-the-second-attempt) | |
+| Two kinds of false report | See [N17](../limits/N17-false-late.md#the-attack-on-the-second-attempt) | |
 
 **The excuses of `random_pauses.rs` were wider than the README's.** They allowed 110 ms whatever the round trip, and a longer route on any path. Now a fibre that is well gets its own round trip and 60 ms, and the other paths excuse nothing.
 The README now names the rest: a cut of the only path, and an error that lasts. Before the rule for drift, of 2,000 fresh days 13 had silently late messages, 46 in all, and each was within these excuses.
@@ -159,7 +162,7 @@ It took up what had no proof. Each of these tests failed before. The fixes add n
 
 More unit tests in `clock/tests.rs` hold the lesser rules. In `random_pauses.rs` a new route now excuses 80 ms, in place of 160.
 
-**Cost.** More of [N17](N17-false-late.md): a burst that drains within 1.3 s after a lasting queue has formed on every way back counts as a pause.
+**Cost.** More of [N17](../limits/N17-false-late.md): a burst that drains within 1.3 s after a lasting queue has formed on every way back counts as a pause.
 
 ### The attack on the third attempt
 
@@ -177,7 +180,7 @@ Now the jitter's range is allowed: six of those runs then had 1 false pause, aga
 
 So the parts that change what is sent without a pause were left out. A masked fall now waits until the sender renews its echo by itself, which takes 1.5 s in place of 0.65. Both files then lose exactly as many as without the fix, 179 and 222.
 
-**A cut path got a real pause back.** [N17's fix](N17-false-late.md#the-attack-on-that-fix) let any path's echo restore a cut path's floor, but a way back that drains gives the same echo as a false fall.
+**A cut path got a real pause back.** [N17's fix](../limits/N17-false-late.md#the-attack-on-that-fix) let any path's echo restore a cut path's floor, but a way back that drains gives the same echo as a false fall.
 
 | with the fibre cut and a pause of 10 ms | silently late | fix | test |
 | --- | --- | --- | --- |
@@ -216,7 +219,7 @@ A fall is great if it is over 2 ms and over four times the path's jitter. An end
 | 300 runs of the swarm from 2,100,880,000: failures | not run | 0 |
 | three seeds with 8 streams: missed in `busy-host`, and in `jitter-spells` | 205 and 231 | 205 and 193 |
 
-The last three rows had [the trial of arrival times](N17-false-late.md#the-kernels-arrival-times) built in too. It changes nothing where no thread is simulated.
+The last three rows had [the trial of arrival times](../limits/N17-false-late.md#the-kernels-arrival-times) built in too. It changes nothing where no thread is simulated.
 
 **Cost.** One control packet for each great fall, and a flag on the wire, which older ends ignore. For a round trip, each path carries its own echo, and not the others'.
 

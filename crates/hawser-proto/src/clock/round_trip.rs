@@ -1,0 +1,37 @@
+//! The quick sign of a hidden pause: a round trip that is shorter than ever.
+//!
+//! A queue can only lengthen a round trip. So this is either a shorter route, or this end's clock has stood still.
+//! Lowering the bound at once keeps the next messages from being late, and an echo soon tells which it was.
+
+use super::offset::{Bound, Offset, TOLERANCE};
+use super::recheck::PATIENCE;
+
+/// One path's shortest round trip. A round trip is a heartbeat's upper bound minus the path's lower bound.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MinRtt {
+    least: Option<Offset>,
+    previous: Offset,
+    /// The heartbeat that last showed a step, and its round trip.
+    suspect: Option<(Bound, Offset)>,
+}
+
+impl MinRtt {
+    /// Returns by how much the offset may have stepped down. A pause shows on every path, so only
+    /// the path that brings the sender's `newest` heartbeat reports it.
+    pub fn sample(&mut self, upper: Bound, lower: Offset, is_newest: bool) -> Option<Offset> {
+        let rtt = upper.offset - lower;
+        let previous = std::mem::replace(&mut self.previous, rtt);
+        let least = self.least.get_or_insert(rtt);
+        if let Some((suspect, seen)) = self.suspect.filter(|it| upper.at - it.0.at <= PATIENCE) {
+            // As far as echoes have restored the lower bound since, the round trip was really that short.
+            *least = (*least).min(seen.max(suspect.offset - lower));
+        }
+        if is_newest && *least - rtt > TOLERANCE {
+            self.suspect = Some((upper, rtt));
+            return Some(*least - rtt);
+        }
+        // One short sample of a slower path may be from a pause that the quickest has yet to show.
+        *least = (*least).min(if is_newest { rtt } else { rtt.max(previous) });
+        None
+    }
+}

@@ -1,0 +1,68 @@
+//! Telling the streams what the clock's second check has found.
+//!
+//! That check takes a round trip. So after a clean end of an epoch the Stop frame waits for it, which keeps the sender
+//! from leaving or beginning the next. Any other end cannot wait, and its last messages are named as late.
+
+use hawser_wire::format::packet::StreamNumber;
+use hawser_wire::{Time, TimeDelta};
+
+use super::{Receiver, Receivers};
+use crate::Correction;
+use crate::clock::ClockBound;
+use crate::connection::session::Session;
+use crate::connection::stream::closing::answer_time;
+use crate::event_queue::EventQueue;
+
+impl Receivers {
+    /// Passes on the corrections of the clock bound, and ends the waits for its check.
+    pub fn follow_clock(&mut self, now: Time, clock: &mut ClockBound, events: &mut EventQueue) {
+        while let Some(correction) = clock.take_correction() {
+            self.receivers.iter().for_each(|receiver| receiver.correct(correction, events));
+        }
+        self.unchecked = clock.unchecked();
+        while let Some(index) = self.receivers.iter().position(|it| {
+            it.checking.is_some_and(|(_, until)| until <= now || self.is_checked(it))
+        }) {
+            self.end_epoch(index, events);
+            self.remove_closed();
+        }
+    }
+
+    /// Ends an epoch whose numbers are all accounted for.
+    pub(super) fn finish_epoch(
+        &mut self,
+        now: Time,
+        index: usize,
+        session: &Session,
+        events: &mut EventQueue,
+    ) {
+        if self.is_checked(&self.receivers[index]) {
+            return self.end_epoch(index, events);
+        }
+        let receiver = &mut self.receivers[index];
+        let until = now + answer_time(receiver.deadline, Some(session));
+        receiver.checking = receiver.number().map(|number| (number, until));
+        self.report_end(index, events);
+    }
+
+    pub(super) fn is_checking(&self, number: StreamNumber) -> bool {
+        self.receivers.iter().any(|it| it.checking.is_some_and(|(ended, _)| ended == number))
+    }
+
+    fn is_checked(&self, receiver: &Receiver) -> bool {
+        self.unchecked.iter().flatten().all(|it| Some(it.since) > receiver.delivered_at)
+    }
+}
+
+impl Receiver {
+    pub(super) fn correct(&self, correction: Correction, events: &mut EventQueue) {
+        let Some(last) = self.delivered_at else { return };
+        // A message may wait in the driver for its whole deadline. But a sender that merely falls silent after
+        // the last delivery was confirmed must not cost those.
+        let reach = if correction.is_unbounded() { TimeDelta::ZERO } else { self.deadline };
+        if last + reach >= correction.since {
+            let until = correction.until.min(last) + self.deadline;
+            events.correct(self.stats.stream, Correction { until, ..correction });
+        }
+    }
+}

@@ -1,0 +1,55 @@
+# The sender's clock checks each delivery again
+
+## The problem
+
+A hypervisor can pause a receiver so that none of its clocks shows it. The lower bound of the clock offset is then too high, and old messages look new.
+Version 0.2 watched the heartbeats for a sudden fall of their delay, with about twenty rules for telling that from a queue that drains. [Four attempts](../bugs/fixed/N11-hidden-pause.md) left four
+expected failures, with 1,540, 14, 2 and 2,325 messages silently late. The same rules took [a held link](../bugs/fixed/T31-held-link-looks-like-a-pause.md) for a pause.
+
+Heartbeats are the wrong witness: a longer route or a blackout hides the pause from them. A report that leaves after a delivery is timed by the sender's clock, which also stamped the message.
+
+## The design
+
+- Messages are delivered by the bound from before them, as they were.
+- Each interval between two reports waits for an echo that comes up to the bound that it used. After 0.8 s without one, its messages with less time left than the shortfall are named, and the bound is lowered.
+- If the sender falls silent, or an epoch ends uncleanly, all that is unchecked is named. After a clean end, the Stop frame waits for the check.
+- One quick rule stays: a round trip that is shorter than ever lowers the bound at once. No queue can cause one.
+- The sender always echoes its quickest report since the last echo. So the flags *wants echo* and *urgent* are gone.
+
+## The options
+
+On `random_pauses.rs`, from seed 5,000. The first two columns are from an earlier trial, which was never committed.
+
+| | 0.2 | the best echo of 0.8 s decides | chosen: the same, less any rise of the upper bound |
+| --- | --- | --- | --- |
+| N11's four tests, and T31's | fail | pass | pass |
+| seed 108: the route grows, and both ends pause within 0.2 s | passes | fails | passes |
+| 200 days with no hidden pause, 2 ms left: named, of 644,000 | 0 | 7,271 | 6,551 |
+| the same: lost | 21,986 | 22,398 | 22,333 |
+| the same with default delivery: named | not run | 0.68% with one path, 0.08% with more | 1,092 with one path, 112 with more |
+
+On 2,000 days on which both ends hide up to four pauses, 382 of 6.4 million messages were silently late, on 9 days. The test's own rule excuses all but 5, since no sample could show those pauses.
+Those 5 were on seeds 5,657 and 6,229, each with four pauses.
+
+On 300 fresh port days (from 731,000,000), with needless reports counted as misses, the old clock missed 0.0005 ± 0.0002% and the new one 0.0004 ± 0.0001%, both at a wire ratio of 3.07.
+So needless reports are well under the 0.002% that was the aim. A blackout of 2 s names about 55 ms of messages.
+
+**`congestion/busy-host`** allows 191 misses, which is about its mean. On 40 other seeds the new clock missed 192 ± 6. The old one missed 185 ± 6 on 38 of them, and 1,828 and 3,587 on the other two.
+The file's own seed now misses 203, against 179, and its eight test seeds 176 on average, so it passes with little margin.
+[Its misses come from the time that is left for repairs](../bugs/fixed/N11-hidden-pause.md#the-fourth-attempt), which the clock cannot change.
+
+## What failed
+
+| wrong guess | what happened | what is done |
+| --- | --- | --- |
+| Taking off the rise of the upper bound mends seed 108 | Messages stamped just before the sender's pause were still silently late, since their first echo came after it | A correction reaches until the echoes rose |
+| A good echo and any later low heartbeat clear an interval | A second pause of the receiver gave that heartbeat. Demanding it within 60 ms did not help, since one always follows an echo | The next echo must agree |
+| A slower path is a witness unless it beats its highest sample | A cut path came back with a sample from before an earlier pause: 1,246 messages were 0.5 ms late | It is compared with its lowered bound |
+| An epoch's end can wait for the check | With a round trip of 600 ms, it came that much later than promised | Only the Stop frame waits |
+
+## Two choices that were reasoned, and not measured
+
+**With no report getting back, the check waits.** Naming every message would be simpler, but then `promises/no-feedback` could not keep its 99.9%. Heartbeats still show a pause unless the route has grown too.
+Such a pause is named when the way back returns, as far as it exceeds the drift of that time.
+
+**A slower path's echo counts against that path's own bound,** also while the quickest path is heard. Otherwise, with no claim, a queue on the fibre's way back would cost 17 ms at once, which is worse than its cut.
