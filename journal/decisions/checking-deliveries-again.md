@@ -24,15 +24,17 @@ On `random_pauses.rs`, from seed 5,000. The first two columns are from an earlie
 | --- | --- | --- | --- |
 | N11's four tests, and T31's | fail | pass | pass |
 | seed 108: the route grows, and both ends pause within 0.2 s | passes | fails | passes |
-| 200 days with no hidden pause, 2 ms left: named, of 644,000 | 0 | 7,271 | 6,551 |
-| the same: lost | 21,986 | 22,398 | 22,333 |
-| the same with default delivery: named | not run | 0.68% with one path, 0.08% with more | 1,092 with one path, 112 with more |
+| 200 days with no hidden pause, 2 ms left: named, of 644,000 | 0 | 7,271 | 7,452 |
+| the same: lost | 21,986 | 22,398 | 22,334 |
+| the same with default delivery: named | not run | 0.68% with one path, 0.08% with more | 0.21% in all: 1,257 with one path, 112 with more |
 
-On 2,000 days on which both ends hide up to four pauses, 382 of 6.4 million messages were silently late, on 9 days. The test's own rule excuses all but 5, since no sample could show those pauses.
-Those 5 were on seeds 5,657 and 6,229, each with four pauses.
+On 2,000 days on which both ends hide up to four pauses, 167 of 6.4 million messages were silently late, on 4 days. The test's own rule excuses all but 3, since no sample could show those pauses.
+Those 3 are [N18](../bugs/open/N18-four-hidden-pauses-in-turn.md).
 
 On 300 fresh port days (from 731,000,000), with needless reports counted as misses, the old clock missed 0.0005 ± 0.0002% and the new one 0.0004 ± 0.0001%, both at a wire ratio of 3.07.
 So needless reports are well under the 0.002% that was the aim. A blackout of 2 s names about 55 ms of messages.
+On real processes, all nine `clocks-` cases held. 0.2 passes the new `clocks-hidden-and-covered` too, so only the tests in virtual time show the gain.
+These runs, and those of the next paragraph, were made before the last two fixes in the table below.
 
 **`congestion/busy-host`** allows 191 misses, which is about its mean. On 40 other seeds the new clock missed 192 ± 6. The old one missed 185 ± 6 on 38 of them, and 1,828 and 3,587 on the other two.
 The file's own seed now misses 203, against 179, and its eight test seeds 176 on average, so it passes with little margin.
@@ -46,6 +48,8 @@ The file's own seed now misses 203, against 179, and its eight test seeds 176 on
 | A good echo and any later low heartbeat clear an interval | A second pause of the receiver gave that heartbeat. Demanding it within 60 ms did not help, since one always follows an echo | The next echo must agree |
 | A slower path is a witness unless it beats its highest sample | A cut path came back with a sample from before an earlier pause: 1,246 messages were 0.5 ms late | It is compared with its lowered bound |
 | An epoch's end can wait for the check | With a round trip of 600 ms, it came that much later than promised | Only the Stop frame waits |
+| A message with more time left than a correction is on time | A further error within the margin of 0.5 ms made two messages late | The margin must be left too |
+| Drift counts from an interval's start | After 8 s with no report, that excused 1.3 ms for a message that had just been delivered | It counts from the end |
 
 ## Two choices that were reasoned, and not measured
 

@@ -171,3 +171,9 @@ fn a_message_is_silently_late_only_by_a_pause_that_no_sample_could_show() {
         }
     }
 }
+
+#[test]
+fn four_hidden_pauses_in_turn_make_nothing_silently_late() {
+    let silent = late(&Day::draw(6_229).play()).filter(|it| !it.is_named_late).count();
+    hawser_testkit::known_bug("N18", "silently late", || assert_eq!(silent, 0, "silently late"));
+}
