@@ -29,7 +29,7 @@ and never fragments, so its first column shows the old search. *Single* losses a
 
 On real processes in namespaces, W2's two cases now miss 0.00% and 0.01%, with no fragment. A message of 1,316 bytes takes 3.1 datagrams on three paths, in place of 6.0.
 
-**A wrong guess.** The first version (LOSING) started at 512 bytes, as RFC 8899 asks. I expected the probe's Ack before the first message. But a session starts on its quickest
+**A wrong guess.** The first version (bfbbf155) started at 512 bytes, as RFC 8899 asks. I expected the probe's Ack before the first message. But a session starts on its quickest
 path, and the others carry data from the moment that their trunks open. Three parts then tripled their loss for a round trip, and three tests of a thread that is overloaded from its start failed.
 Now the configured size is used until something is lost. A narrow hop pays for that with its first round trip, as if it had opened later, and with some repairs afterwards. Most hops are not narrow.
 

@@ -103,6 +103,7 @@ impl MtuDiscovery {
         Self { mtu, is_trusted, too_long, ..Self::default() }
     }
 
+    /// The most that a datagram may have, unless the configured MTU is lower.
     pub fn mtu(&self) -> usize {
         if self.is_trusted { usize::MAX } else { self.mtu }
     }
@@ -267,7 +268,7 @@ mod tests {
     fn a_link_of_the_configured_mtu_takes_one_probe() {
         let mut hop = Hop::new(FAST, 0.0, 0);
         hop.run(3, 1_500, 100);
-        assert_eq!(hop.discovery.mtu(), 1_500);
+        assert_eq!(hop.discovery.mtu, 1_500);
         hop.run(5_000, 1_500, 1_409);
         assert_eq!((hop.probes, hop.discovery.limit()), (1, None));
     }
@@ -295,7 +296,7 @@ mod tests {
         assert_eq!((hop.swallowed, hop.discovery.limit()), (3 + 2, Some(1_280)));
         assert!(hop.probes < 25, "{}", hop.probes);
         hop.run(700, 1_500, 1_409);
-        assert_eq!(hop.discovery.mtu(), 1_500);
+        assert_eq!(hop.discovery.mtu, 1_500);
     }
 
     #[test]
@@ -315,7 +316,7 @@ mod tests {
         hop.run(50, 1_500, 1_409);
         hop.loss = 1.0;
         hop.run(500, 1_500, 1_409);
-        assert_eq!((hop.discovery.mtu(), hop.probes), (1_500, 1));
+        assert_eq!((hop.discovery.mtu, hop.probes), (1_500, 1));
     }
 
     #[test]
