@@ -198,18 +198,18 @@ tests:
     interval: 15s
     input_series:
       - series: 'hawser_dropped_datagrams_total{instance="north", reason="overflowed"}'
-        values: 0+10x28
+        values: 0+10x20
       - series: 'hawser_dropped_datagrams_total{instance="hiccup", reason="overflowed"}'
-        values: 0 0 500x26
+        values: 0 0 500x18
       - series: 'hawser_dropped_datagrams_total{instance="flooded", reason="forged"}'
-        values: 0+9000x28
+        values: 0+9000x20
       - series: 'hawser_paused_messages_total{instance="south"}'
-        values: 0+9000x28
+        values: 0+9000x20
       - series: 'hawser_relay_shed_batches_total{instance="fibre-1"}'
-        values: 0+5x28
+        values: 0+5x20
     alert_rule_test:
-      - { eval_time: 5m, alertname: HawserOverloaded }
-      - eval_time: 6m
+      - { eval_time: 3m, alertname: HawserOverloaded }
+      - eval_time: 4m
         alertname: HawserOverloaded
         exp_alerts:
           - exp_labels: { instance: north, severity: warning }
@@ -292,3 +292,13 @@ tests:
           - exp_labels: { job: pods, instance: fibre-2, severity: critical }
             exp_annotations:
               summary: fibre-2 is stopped, stuck or out of reach
+
+  - name: Two short stalls are no overload
+    interval: 15s
+    input_series:
+      - series: 'hawser_dropped_datagrams_total{instance="north", reason="overflowed"}'
+        values: 0 0 1x11 2x26
+    alert_rule_test:
+      - { eval_time: 4m, alertname: HawserOverloaded }
+      - { eval_time: 6m, alertname: HawserOverloaded }
+      - { eval_time: 7m, alertname: HawserOverloaded }

@@ -87,13 +87,19 @@ groups:
           summary: "{{ $labels.path }} drops one stream of {{ $labels.instance }}, and passes the others"
           peers: 'Among them:{{ range printf `hawser_peer_path_dropped_streams_total{instance="%s"} > 0` $labels.instance | query | sortByLabel "peer" }} {{ .Labels.peer }}{{ end }}'
 
-      # It waits for longer than the range, so that one short stall does not fire it.
+      # A count must have risen in each minute. A rate over the whole range would join two short stalls into an
+      # overload. `irate` is for a minute that holds no new scrape.
       - alert: HawserOverloaded
         expr: |
-          sum without (reason) (rate(hawser_dropped_datagrams_total{reason=~"overflowed|overloaded"}[4m])) > 0
-            or rate(hawser_paused_messages_total[4m]) > 0
-            or rate(hawser_relay_shed_batches_total[4m]) > 0
-        for: 5m
+          sum without (reason) (
+            hawser_dropped_datagrams_total{reason=~"overflowed|overloaded"} > hawser_dropped_datagrams_total offset 1m
+              or irate(hawser_dropped_datagrams_total{reason=~"overflowed|overloaded"}[4m]) > 0
+              or hawser_paused_messages_total > hawser_paused_messages_total offset 1m
+              or irate(hawser_paused_messages_total[4m]) > 0
+              or hawser_relay_shed_batches_total > hawser_relay_shed_batches_total offset 1m
+              or irate(hawser_relay_shed_batches_total[4m]) > 0
+          )
+        for: 3m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is not keeping up with its datagrams"
