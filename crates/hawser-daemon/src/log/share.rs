@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use hawser_proto::{Time, TimeDelta};
+use parking_lot::Mutex;
 
 /// The process may write one line in this time, and save that up for [`BURST`]. That makes 6,000 lines in 30 s, where
 /// journald by default allows a service 10,000.
@@ -15,17 +16,42 @@ const BURST: TimeDelta = TimeDelta::from_secs(30);
 /// More streams do not make a share smaller, so that each still gets a line every 10 s.
 const MOST_SHARES: u64 = 1_000;
 
+/// More than one event in this time, with [`FLOOD_BURST`] saved up, is a flood. A million messages a second that keep
+/// the 99.9% have no more losses than that.
+const FLOOD_EVENT: TimeDelta = TimeDelta::from_millis(1);
+const FLOOD_BURST: TimeDelta = TimeDelta::from_secs(10);
+/// A flood is over at most this long after its last event.
+const FLOOD_ENDS: TimeDelta = TimeDelta::from_secs(1);
+
+/// What the streams of a process have in common.
+#[derive(Default)]
+pub(super) struct Budget {
+    /// How many buckets are not full.
+    users: AtomicU64,
+    /// When the events that were [noted](Share::note_event) will have drained.
+    drained_at: Mutex<Time>,
+}
+
 /// A token bucket that fills more slowly the more streams use theirs.
 pub(super) struct Share {
-    /// How many buckets of the process are not full.
-    users: Arc<AtomicU64>,
+    budget: Arc<Budget>,
     /// When it will be full again, unless it is.
     full_at: Option<Time>,
 }
 
 impl Share {
-    pub fn new(users: Arc<AtomicU64>) -> Self {
-        Self { users, full_at: None }
+    pub fn new(budget: Arc<Budget>) -> Self {
+        Self { budget, full_at: None }
+    }
+
+    /// Counts an event towards a flood, whether or not it gets a line.
+    pub fn note_event(&self, now: Time) {
+        let mut drained_at = self.budget.drained_at.lock();
+        *drained_at = (now.max(*drained_at) + FLOOD_EVENT).min(now + FLOOD_BURST + FLOOD_ENDS);
+    }
+
+    pub fn is_flooded(&self, now: Time) -> bool {
+        *self.budget.drained_at.lock() > now + FLOOD_BURST
     }
 
     pub fn is_in_use(&self) -> bool {
@@ -35,7 +61,7 @@ impl Share {
     /// Whether any of it is left. Call this periodically, so that the others learn when it is no longer in use.
     pub fn has_room(&mut self, now: Time) -> bool {
         if self.full_at.take_if(|full_at| *full_at <= now).is_some() {
-            self.users.fetch_sub(1, Relaxed);
+            self.budget.users.fetch_sub(1, Relaxed);
         }
         self.full_at.is_none_or(|full_at| full_at < now + BURST)
     }
@@ -43,16 +69,16 @@ impl Share {
     /// Pays for one line. A summary of several lines may overdraw the bucket.
     pub fn spend(&mut self, now: Time) {
         if self.full_at.is_none() {
-            self.users.fetch_add(1, Relaxed);
+            self.budget.users.fetch_add(1, Relaxed);
         }
-        let cost = LINE * self.users.load(Relaxed).min(MOST_SHARES);
+        let cost = LINE * self.budget.users.load(Relaxed).min(MOST_SHARES);
         self.full_at = Some(self.full_at.unwrap_or(now).max(now) + cost);
     }
 }
 
 impl Drop for Share {
     fn drop(&mut self) {
-        self.users.fetch_sub(self.full_at.is_some().into(), Relaxed);
+        self.budget.users.fetch_sub(self.full_at.is_some().into(), Relaxed);
     }
 }
 
@@ -76,8 +102,8 @@ mod tests {
 
     #[test]
     fn streams_divide_one_budget_evenly_and_quiet_ones_leave_theirs() {
-        let users = Arc::default();
-        let mut shares = Vec::from_iter((0..1_000).map(|_| Share::new(Arc::clone(&users))));
+        let budget = Arc::default();
+        let mut shares = Vec::from_iter((0..1_000).map(|_| Share::new(Arc::clone(&budget))));
         assert!(flood(&mut shares, 0..30).iter().sum::<u64>() <= 7_000);
         assert_eq!(flood(&mut shares, 30..130), [10; 1_000]);
         let later = Time::default() + TimeDelta::from_secs(200);

@@ -22,7 +22,7 @@ use crate::diagnosis::Fault;
 /// Lines about messages: how many at once, and the interval once those are used up. An ordinary
 /// failover takes a few dozen.
 const MESSAGES: (u64, TimeDelta) = (200, TimeDelta::from_secs(1));
-/// The same if the log is the only report of the numbers. Such a stream may use its whole share.
+/// The same if the log is the only report of the numbers. Only a flood makes such a stream wait, for its share.
 const EXACT_LOSSES: (u64, TimeDelta) = (0, TimeDelta::ZERO);
 /// The same for epochs, link changes and alarms.
 const CHANGES: (u64, TimeDelta) = (50, TimeDelta::from_secs(1));
@@ -122,11 +122,14 @@ impl StreamLog {
         let is_change = matches!(record.event, StreamEvent::Connection(_));
         self.held.push(record.clone());
         self.holds_messages |= !is_change;
-        let limit = if is_change { &mut self.changes } else { &mut self.messages };
+        if let Some(runs) = &mut self.runs {
+            runs.push(&record);
+            self.share.note_event(record.at);
+        }
         // A summary keeps only one epoch, so these must not wait for the other streams.
-        let is_allowed = (bounds_an_epoch(&record.event) || self.share.has_room(record.at))
-            && limit.allows(record.at);
-        self.runs.iter_mut().for_each(|runs| runs.push(&record));
+        let has_turn = bounds_an_epoch(&record.event) || self.has_turn(record.at);
+        let limit = if is_change { &mut self.changes } else { &mut self.messages };
+        let is_allowed = has_turn && limit.allows(record.at);
         if is_allowed || self.runs.as_ref().is_some_and(|runs| runs.len() >= RUNS_IN_A_LINE) {
             self.release(record.at);
         }
@@ -141,20 +144,37 @@ impl StreamLog {
 
     /// Writes the held events if the limit now allows that. Call this periodically.
     pub fn poll(&mut self) {
-        let limit = if self.holds_messages { &mut self.messages } else { &mut self.changes };
         if self.held.front().is_none() && !self.share.is_in_use() {
             return;
         }
         let now = now();
-        if self.share.has_room(now) && self.held.front().is_some() && limit.allows(now) {
+        let has_turn = self.has_turn(now);
+        let limit = if self.holds_messages { &mut self.messages } else { &mut self.changes };
+        if has_turn && self.held.front().is_some() && limit.allows(now) {
             self.release(now);
         }
+    }
+
+    /// Whether the other streams leave it a line.
+    fn has_turn(&mut self, now: Time) -> bool {
+        self.share.has_room(now) || !self.needs_share(now)
+    }
+
+    /// Where the log is the only report, it must keep the promise that a loss is reported at once.
+    fn needs_share(&self, now: Time) -> bool {
+        self.runs.is_none() || self.share.is_flooded(now)
     }
 
     fn release(&mut self, now: Time) {
         self.holds_messages = false;
         let runs = self.runs.as_mut().map(std::mem::take).unwrap_or_default();
-        let records = std::iter::from_fn(|| self.held.pop()).inspect(|_| self.share.spend(now));
+        // What cannot wait for room is free, or its debt could silence the stream for hours.
+        let pays = self.needs_share(now) && self.share.has_room(now);
+        let records = std::iter::from_fn(|| self.held.pop()).inspect(|_| {
+            if pays {
+                self.share.spend(now);
+            }
+        });
         self.logger.write_records(&self.queue, records, runs);
     }
 }
@@ -190,7 +210,7 @@ impl StreamLog {
 #[cfg(test)]
 mod tests {
     use std::io::{self, BufRead, BufReader};
-    use std::time::Instant;
+    use std::time::{Duration, Instant};
 
     use hawser::runtime::backlog::only;
     use hawser_proto::Seq;
@@ -210,10 +230,9 @@ mod tests {
             stream.write(StreamEvent::lost(only(Seq(2 * number))));
         }
         stream.write(StreamEvent::Connection(ConnectionEvent::LinkDown));
-        hawser_testkit::eventually("its share has room", || {
-            stream.poll();
-            stream.held.front().is_none()
-        });
+        std::thread::sleep(Duration::from_millis(50));
+        stream.poll();
+        assert!(stream.held.front().is_none(), "the losses hold up the link's change");
 
         let (mut next, mut counts) = (0, Vec::new());
         for line in BufReader::new(lines).lines() {
@@ -277,10 +296,7 @@ mod tests {
                 BufReader::new(lines).lines().map(|it| it.unwrap().parse::<Line>().unwrap()),
             )
         });
-        let mut streams = Vec::from_iter((0..STREAMS).map(|index| {
-            let name = StreamName::new(&index.to_string(), "video");
-            StreamLog::new(&log.logger, name, Default::default(), Losses::Exact)
-        }));
+        let mut streams = many_streams(&log, STREAMS);
         let start = Instant::now();
         for round in 0..ROUNDS {
             for stream in &mut streams {
@@ -309,6 +325,43 @@ mod tests {
         }
         let expected = [0, 1].map(|kind| Vec::from_iter((0..ROUNDS).map(|it| 3 * it + kind)));
         assert!(named.iter().all(|it| *it == expected));
+    }
+
+    fn many_streams(log: &Log, count: usize) -> Vec<StreamLog> {
+        Vec::from_iter((0..count).map(|index| {
+            let name = StreamName::new(&index.to_string(), "video");
+            StreamLog::new(&log.logger, name, Default::default(), Losses::Exact)
+        }))
+    }
+
+    #[test]
+    fn no_report_waits_when_all_cranes_of_a_host_fail_over() {
+        let (log, _) = Log::new();
+        let mut streams = many_streams(&log, 250);
+        for round in 0..12 {
+            for stream in &mut streams {
+                for event in [
+                    StreamEvent::Connection(ConnectionEvent::LinkDown),
+                    StreamEvent::lost(only(Seq(3 * round))),
+                    StreamEvent::Late(only(Seq(3 * round + 1))),
+                ] {
+                    stream.write(event);
+                    assert_eq!(stream.held.front(), None);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn no_report_waits_a_second_after_a_flood() {
+        let (log, _) = Log::new();
+        let mut streams = many_streams(&log, 250);
+        for round in 0..3_100 {
+            streams.iter_mut().for_each(|it| _ = it.write(StreamEvent::lost(only(Seq(2 * round)))));
+        }
+        std::thread::sleep(Duration::from_millis(1_100));
+        streams.iter_mut().for_each(StreamLog::poll);
+        assert!(streams.iter().all(|it| it.held.front().is_none()));
     }
 
     #[test]
