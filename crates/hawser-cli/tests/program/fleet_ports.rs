@@ -135,3 +135,33 @@ fn spaced_ports_overlap_no_others() {
         }
     }
 }
+
+#[test]
+fn a_renamed_stream_gives_no_port_to_another_crane_in_silence() {
+    let fixture = fleet_with(&video("port_step = 1"));
+    write_inventory(&fixture, &stream("camera", "crane", (10_000, 7_300), "port_step = 1"));
+    fixture.run(RUN);
+    write_inventory(&fixture, &stream("boom", "crane", (9_982, 7_300), "port_step = 2"));
+    warns(&fixture, &["10016 was crane 16's", "now crane 17's"]);
+}
+
+#[test]
+fn a_step_that_cannot_be_compared_with_the_last_run_says_so() {
+    for is_missing in [true, false] {
+        let fixture = fleet_with(&video("port_step = 1"));
+        match is_missing {
+            true => std::fs::remove_dir_all(fixture.path("out/centres")).unwrap(),
+            false => _ = fixture.write(CENTRE, &(fixture.read(CENTRE) + "threads =")),
+        }
+        write_inventory(&fixture, &video("port_step = 2"));
+        warns(&fixture, &["cannot be compared"]);
+    }
+}
+
+#[test]
+fn the_port_for_rtcp_is_checked_at_the_crane_too() {
+    let fixture = Fixture::new();
+    let commands = stream("commands", "centre", (20_000, 7_301), "framed = true");
+    write_inventory(&fixture, &(video("port_step = 2") + &commands));
+    warns(&fixture, &["stream[video].crane_gateway", "7301", "`commands`"]);
+}

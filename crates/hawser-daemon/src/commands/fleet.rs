@@ -32,7 +32,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let key_file = args.key.clone().unwrap_or_else(|| args.out.join("fleet.key"));
     let key = FleetKey::open(&key_file, output.is_empty())?;
 
-    let deployed = (key.is_new() || !output.is_empty()).then(|| output.ports());
+    let deployed = if key.is_new() { Some(Default::default()) } else { output.ports() };
     let of_ports = inventory.check_steps(deployed.as_ref()).map_err(in_inventory)?;
     let plan = fleet::plan(&inventory, &key).map_err(in_inventory)?;
     let needs_take = output.check(&plan.files).map_err(in_inventory)?;

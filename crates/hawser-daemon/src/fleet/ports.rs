@@ -3,7 +3,7 @@
 //! An application knows a crane only by its port. So no two cranes may have one port, counting the next port that an
 //! RTP program takes for RTCP (RFC 3550, section 11), and no port may move unless the operator is told.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
 
@@ -49,6 +49,12 @@ impl CentrePorts<'_> {
         Some(address)
     }
 
+    /// The number of the crane that would have this port.
+    fn crane_at(&self, address: SocketAddr) -> Option<u16> {
+        let crane = address.port().checked_sub(self.base.port())? / self.step.map_or(1, u16::from);
+        (self.of(crane)?.port() == address.port() && overlap(self.base, address)).then_some(crane)
+    }
+
     fn is_spaced(&self) -> bool {
         self.step.is_some_and(|step| step.get() > 1)
     }
@@ -87,7 +93,7 @@ impl CentrePorts<'_> {
 #[derive(Default)]
 pub struct DeployedPorts {
     /// By whether it is a stream and its name, and then by crane.
-    addresses: HashMap<(bool, String), BTreeMap<u16, SocketAddr>>,
+    addresses: BTreeMap<(bool, String), BTreeMap<u16, SocketAddr>>,
 }
 
 impl FromIterator<PeerEntry> for DeployedPorts {
@@ -157,7 +163,7 @@ impl Inventory {
 
     /// Refuses a new unframed stream that has no step. Returns a warning for each older one, and for all ports that move.
     ///
-    /// `deployed` is None for a fleet of which only the key was kept. Any of its streams may then be an older one.
+    /// `deployed` is None if the centres' files were not kept. Any of its streams may then be an older one.
     pub fn check_steps(
         &self,
         deployed: Option<&DeployedPorts>,
@@ -187,7 +193,50 @@ impl Inventory {
                      and start them with the new ports"
                 ))
             }));
+            warnings.extend(match deployed {
+                Some(deployed) if before.is_none() => self.taken_over(&ports, deployed),
+                None if ports.is_spaced() => {
+                    let message = "the centres' files of the last run are missing or damaged, so \
+                        these ports cannot be compared with theirs; if this step or its base is \
+                        new, stop the centres' applications before you deploy this";
+                    Some(ports.error("port_step", message))
+                }
+                _ => None,
+            });
+            warnings.extend(self.rtcp_at_the_crane(&ports));
         }
         Ok(warnings)
+    }
+
+    /// Warns if a new or renamed stream gives a crane a port that was another crane's.
+    fn taken_over(&self, ports: &CentrePorts<'_>, deployed: &DeployedPorts) -> Option<ConfigError> {
+        let hosts = || self.centres.values().flat_map(|centre| centre.hosts.values());
+        deployed.addresses.iter().find_map(|((_, name), addresses)| {
+            addresses.iter().find_map(|(&old, &address)| {
+                let is_another = |&new: &u16| new != old && hosts().any(|it| it.contains(new));
+                let (new, port) = (ports.crane_at(address).filter(is_another)?, address.port());
+                Some(ports.base_error(format!(
+                    "port {port} was crane {old}'s for `{name}`, and is now crane {new}'s; stop the \
+                     centres' applications before you deploy this, and start them with the new ports"
+                )))
+            })
+        })
+    }
+
+    /// Only a warning, since an older fleet must be able to space its centres' ports without a change on each crane.
+    fn rtcp_at_the_crane(&self, rtp: &CentrePorts<'_>) -> Option<ConfigError> {
+        let all = self.centre_ports();
+        let may_be_rtp =
+            rtp.is_spaced() && rtp.is_unframed_stream() && !all.iter().any(|it| rtp.is_rtcp_of(it));
+        let own = rtp.stream.filter(|_| may_be_rtp)?.crane_gateway;
+        let port = own.port().checked_add(1)?;
+        let streams = self.streams.iter().filter(|it| !it.centre_ports().is_rtcp_of(rtp));
+        let (name, _) = (streams.map(|it| (&it.name, it.crane_gateway)))
+            .chain(self.two_way.iter().map(|it| (&it.name, it.crane_address)))
+            .find(|&(_, address)| address.port() == port && overlap(own, address))?;
+        let message = format!(
+            "an RTP program here also uses port {port}, for RTCP, and `{name}` has that port; move one of them"
+        );
+        Some(rtp.error("crane_gateway", message))
     }
 }
