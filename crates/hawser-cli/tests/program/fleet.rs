@@ -81,7 +81,7 @@ fn the_whole_port_has_two_matching_ends_for_every_connection() {
 #[test]
 fn a_crane_with_six_streams_and_three_paths_takes_at_most_fifty_lines() {
     let stream = |number: u16| {
-        let (crane, centre) = (7_410 + number, 30_000 + 5_000 * number);
+        let (crane, centre) = (7_410 + 2 * number, 30_000 + 5_000 * number);
         format!(
             "[[stream]]\nname = 'extra-{number}'\nfrom = 'centre'\npriority = 'low'\nport_step = 2\n\
              crane_gateway = '127.0.0.1:{crane}'\ncentre_gateway_base = '127.0.0.1:{centre}'\n"

@@ -60,7 +60,7 @@ fn nothing_is_ever_overwritten() {
 }
 
 #[test]
-fn the_name_that_the_token_command_had_in_version_0_1_still_works() {
+fn a_new_token_can_replace_the_one_that_init_wrote() {
     let fixture = Fixture::new();
     fixture.run("init");
     fixture.run("token keys/5g.secret --id 1 --role initiator --rate 40Mbit/s --out new.pass");
