@@ -38,3 +38,15 @@ so the bytes still grow with scattered losses, by about 12 for each run in place
 
 The cost is delay. With 1,000 streams writing, a summary of four lines comes every 40 s, and SIGKILL loses what was still waiting.
 Each line has the time of its first event. Frames and metrics do not wait.
+
+## Reports wait only in a flood
+
+At first the share applied at all times. That was wrong: 250 quiet cranes that each lost one message in 0.8 s used it up. On real processes their `lost` lines
+then waited up to 9.7 s, and a kill left 124 of 6,000 losses in no line. With a4f87b33 the longest wait was 3 ms.
+
+Unframed receivers now need their share only while they together exceed 10,000 events and 1,000 a second, which was one stream's limit before.
+The longest wait in that run is 1 ms. The overload above writes 19,171 and 29,015 lines, and 7.3 MB. [D14](../bugs/open/D14-reports-wait-in-a-flood.md) is what remains.
+
+To let the alarm `overloaded` start the limit was not built: the receiver of an overloaded sender has no alarm, and floods the log too.
+
+A line that left with no room also ran up a debt with no bound, so its stream stayed silent long after the flood. Such lines are now free.

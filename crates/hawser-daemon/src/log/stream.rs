@@ -334,10 +334,9 @@ mod tests {
         }))
     }
 
-    #[test]
-    fn no_report_waits_when_all_cranes_of_a_host_fail_over() {
+    fn assert_no_report_waits_in_a_failover(cranes: usize) {
         let (log, _) = Log::new();
-        let mut streams = many_streams(&log, 250);
+        let mut streams = many_streams(&log, cranes);
         for round in 0..12 {
             for stream in &mut streams {
                 for event in [
@@ -346,10 +345,20 @@ mod tests {
                     StreamEvent::Late(only(Seq(3 * round + 1))),
                 ] {
                     stream.write(event);
-                    assert_eq!(stream.held.front(), None);
+                    assert!(stream.held.front().is_none(), "a report waits");
                 }
             }
         }
+    }
+
+    #[test]
+    fn no_report_waits_when_all_cranes_of_a_host_fail_over() {
+        assert_no_report_waits_in_a_failover(250);
+    }
+
+    #[test]
+    fn no_report_waits_in_a_flood() {
+        hawser_testkit::known_bug("D14", "waits", || assert_no_report_waits_in_a_failover(4_000));
     }
 
     #[test]
