@@ -29,7 +29,7 @@ In the project's formats the stream check alone grew from 3,400 lines to 4,200. 
 | `tests/independent --cranes 8 --seconds 80 --strict` | `every-fault-long` with `--timed` | The same |
 
 The `every-fault-` cases keep the script, its seed and order, the traffic's rates and sizes, the paths and the limits. Which datagram is lost and each message's size now come from the
-stream check's generator, and the sizes repeat after 20 s. Each console has its own socket, so a frame's id is no longer checked. The stream check's rules on frames and processes apply too.
+stream check's generator, and the sizes repeat after 20 s. Each console has its own socket. The stream check's rules on frames and processes apply too.
 The lies about bytes and order are planted in the gateway with no frames there, and in gateways with frames in `self-test`.
 
 ## The same verdicts

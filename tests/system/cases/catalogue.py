@@ -23,6 +23,7 @@ from cases import (
     terms,
     traffic,
 )
+from rig.network import Loop
 from rig.processes import Rig
 from rig.record import now, of
 from rig.verdict import LEAST_DELIVERED, UNTESTED, Case, Outcome
@@ -43,16 +44,12 @@ STARVED = 0.05
 TAKEOVERS = {"right-console", "reason"}
 # Where the margin is a few milliseconds, or the case starves its own nodes.
 ALSO_TIMED = {takeovers: {"right-console", "resumes"}, takes: {"take-works"}, loaded: PROGRESS, pauses: PROGRESS}
-# The fixed sequences whose one rule is timed, by the starts of their names.
-TIMED_SEQUENCES = (
-    "h5",
-    "h11",
-    "control_an_idle",
-    "control_times",
-    "control_of_two",
-    "control_no_tunnel",
-    "control_a_tunnel",
-)
+# The fixed sequences that a busy machine can break, by the starts of their names. Their one rule counts unless the
+# proxies were later than this.
+MOST_LAG = {
+    **dict.fromkeys(("h5", "h11", "control_an_idle", "control_a_tunnel"), STARVED),
+    **dict.fromkeys(("control_times", "control_of_two", "control_no_tunnel"), 0.005),
+}
 
 
 def judged(module: ModuleType, name: str, seed: int) -> Outcome:
@@ -84,7 +81,10 @@ def sequences(group: str, module: ModuleType) -> Iterator[Case]:
     def play(name: str, seed: int) -> Outcome:
         held, words = getattr(module, name)()
         findings = [] if held else [("its-promise", now(), "it did not hold")]
-        return Outcome(findings, words, ["its-promise"] * name.startswith(TIMED_SEQUENCES), Rig.record)
+        lag = Loop.worst_lag
+        is_timed = any(name.startswith(start) and lag > most for start, most in MOST_LAG.items())
+        words += f"; the proxies were up to {lag * 1e3:.0f} ms late"
+        return Outcome(findings, words, ["its-promise"] * is_timed, Rig.record)
 
     for name in filter(re.compile(r"h\d|control_").match, vars(module)):
         yield Case(f"{group}-{name.replace('_', '-')}", 0, partial(play, name), 30 if "h5" in name else 5, 0.3)

@@ -52,6 +52,9 @@ def send(it: socket.socket, data: bytes | bytearray, to: int | Address) -> None:
 class Loop:
     """One thread for all the proxies and applications."""
 
+    # The greatest `lag` in this process. Nothing resets it.
+    worst_lag = 0.0
+
     def __init__(self) -> None:
         self.poll, self.order, self.lock = select.epoll(), itertools.count(), threading.Lock()
         self.readers: dict[int, tuple[socket.socket, Handler]] = {}
@@ -103,6 +106,7 @@ class Loop:
             with self.lock:
                 when, _, call = heapq.heappop(self.timers)
             self.lag = max(self.lag, until - when)
+            Loop.worst_lag = max(Loop.worst_lag, self.lag)
             call()
 
 

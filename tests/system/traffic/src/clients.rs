@@ -143,11 +143,16 @@ pub fn send(senders: &mut [Sender], case: &Case, shared: &Shared) -> Timing {
     timing
 }
 
-fn parse(at: u64, bytes: &[u8], framed: bool) -> Frame {
+/// A frame with a wrong version, `id` or length counts as a message that nobody sent.
+fn parse(at: u64, bytes: &[u8], framed: bool, id: Option<u64>) -> Frame {
     let field = |bytes: &[u8]| bytes.iter().fold(0, |value, byte| value << 8 | u64::from(*byte));
     let mut frame = Frame { at, kind: MESSAGE, source: u32::MAX, ..Frame::default() };
     let mut body = bytes;
     if framed && bytes.len() >= 32 {
+        let has_wrong_id = id.is_some_and(|id| id != field(&bytes[4..8]));
+        if bytes[0] != 1 || has_wrong_id || (bytes[1] != MESSAGE && bytes.len() > 32) {
+            return frame;
+        }
         frame.kind = bytes[1];
         (frame.epoch, frame.number, frame.value) =
             (field(&bytes[8..16]), field(&bytes[16..24]), field(&bytes[24..32]));
@@ -185,7 +190,8 @@ pub fn receive(receivers: &mut [(UdpSocket, Sink)], case: &Case, shared: &Shared
             let (count, full) = if stops { (0, false) } else { reader.read(socket) };
             more |= full;
             for (at, _, bytes) in (0..count).map(|i| reader.get(i)) {
-                let frame = parse(at, bytes, !case.is_bare(sink.stream, sink.crane));
+                let id = case.phased.then(|| sink.crane as u64 - 1);
+                let frame = parse(at, bytes, !case.is_bare(sink.stream, sink.crane), id);
                 if frame.kind == MESSAGE {
                     shared.last_message_at[key].store(at, Relaxed);
                     latest[key] = shared.progress.get(frame.source as usize);
