@@ -151,7 +151,7 @@ fn a_step_that_cannot_be_compared_with_the_last_run_says_so() {
         let fixture = fleet_with(&video("port_step = 1"));
         match is_missing {
             true => std::fs::remove_dir_all(fixture.path("out/centres")).unwrap(),
-            false => _ = fixture.write(CENTRE, &(fixture.read(CENTRE) + "threads =")),
+            false => fixture.write(CENTRE, &(fixture.read(CENTRE) + "threads =")),
         }
         write_inventory(&fixture, &video("port_step = 2"));
         warns(&fixture, &["cannot be compared"]);
