@@ -32,9 +32,9 @@ On 2,000 days on which both ends hide up to four pauses, 167 of 6.4 million mess
 Those 3 are [N18](../bugs/open/N18-four-hidden-pauses-in-turn.md).
 
 On 300 fresh port days (from 731,000,000), with needless reports counted as misses, the old clock missed 0.0005 ± 0.0002% and the new one 0.0004 ± 0.0001%, both at a wire ratio of 3.07.
-So needless reports are well under the 0.002% that was the aim. A blackout of 2 s names about 55 ms of messages.
+On 264 more (from 732,000,000), the final code made no needless report in 12.7 million messages, and missed 0.0008%. The aim was under 0.002%. A blackout of 2 s names about 55 ms of messages.
 On real processes, all nine `clocks-` cases held. 0.2 passes the new `clocks-hidden-and-covered` too, so only the tests in virtual time show the gain.
-These runs, and those of the next paragraph, were made before the last two fixes in the table below.
+The other runs, and those of the next paragraph, were made before the last two fixes in the table below.
 
 **`congestion/busy-host`** allows 191 misses, which is about its mean. On 40 other seeds the new clock missed 192 ± 6. The old one missed 185 ± 6 on 38 of them, and 1,828 and 3,587 on the other two.
 The file's own seed now misses 203, against 179, and its eight test seeds 176 on average, so it passes with little margin.
