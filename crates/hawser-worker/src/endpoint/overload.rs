@@ -127,7 +127,7 @@ impl Endpoint {
     }
 
     /// The earliest time for the next turn, whatever input comes, if there is such a limit now. It does not
-    /// apply while there is input left to read, or while the endpoint [is behind](Self::is_behind).
+    /// apply while there is input left to read, or while the endpoint is behind.
     pub fn rests_until(&self) -> Option<Time> {
         let has_paused = self.overload.is_full && !self.overload.paused.is_empty();
         let turn = if self.overload.mostly_sends { SENDERS_TURN } else { OVERLOADED_TURN };
