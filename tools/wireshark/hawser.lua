@@ -100,6 +100,7 @@ flag("status.repairs", 32, "Offers repairs")
 flag("status.only_urgent", 64, "Carries only urgent streams")
 flag("status.dropped", 128, "Has just dropped packets in an overload")
 flag("status.renew", 1, "Asks for a new trunk")
+flag("status.rush", 2, "Many look for their peers")
 number("status.onward_mtu", 2, "MTU of the hop to the other end")
 
 number("ack.newest", PACKET_NUMBER, "Newest packet number")
@@ -251,7 +252,7 @@ local function relay_status(r)
     for index, word in ipairs { "peer present", "refusing", "carrying", "wake", "taken", "offers repairs", "only urgent", "dropped" } do
         if bits(flags, index - 1, 1) == 1 then table.insert(words, word) end
     end
-    if r:left() > 0 and bits(r:flags("status.renew"), 0, 1) == 1 then table.insert(words, "renew") end
+    if r:left() > 0 and bits(r:flags("status.renew", "status.rush"), 0, 1) == 1 then table.insert(words, "renew") end
     if r:left() >= 2 then r:field("status.onward_mtu") end
     return table.concat(words, ", ")
 end

@@ -11,6 +11,7 @@ pub mod fair_queue;
 #[cfg(feature = "testing")]
 pub mod load_generator;
 mod relay;
+mod rush;
 mod stats;
 #[cfg(test)]
 mod vectors;
@@ -21,4 +22,5 @@ pub mod hop;
 
 pub use config::*;
 pub use relay::{Backlog, Relay};
+pub use rush::Rush;
 pub use stats::*;

@@ -139,3 +139,7 @@ The draft's text was not kept, so it was written again from those figures. It fa
 **By reading, not mended.** A relay learns of the slower tick only with the next hop report. Until then one lost keep-alive can make it say that the peer is absent.
 
 **Second reading** of the rule for crowded threads, and of the calls on a last path: no fault, by reading only.
+
+## With paced recovery
+
+[A rush](../../decisions/paced-recovery.md) now paces such calls, also in a new session. The three expected failures in `idle_peers.rs` have about 91%, 65% and 71% on time. So they still fail.

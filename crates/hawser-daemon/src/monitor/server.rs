@@ -48,6 +48,9 @@ pub struct Cranes {
     pub names: Vec<(String, bool)>,
     /// The endpoint's own clock, which a command gives back to show its age.
     pub(super) listed_at: u64,
+    /// The same when the command began, if this list is for a later batch of it.
+    #[serde(default)]
+    pub(super) first_listed_at: u64,
 }
 
 pub(super) struct Server {
@@ -205,20 +208,28 @@ impl Handler {
     }
 
     /// A GET gives the [`Cranes`] of this console. The other methods take or release those in the query, which is
-    /// that answer's time and then their names, with commas between. They give each one's error, or null.
-    /// A POST takes those that wait for it, and gives their names with their errors.
+    /// that answer's two times and then their names, with commas between. They give each one's error, or null.
+    /// A POST takes those of them that wait for it, and gives their names with their errors.
     fn control(&self, method: &str, query: &str) -> Answer {
         let Subject::Endpoint(control) = &self.subject else {
             return plain("404 Not Found", "only an endpoint can be a console");
         };
         let mut words = query.split(',');
-        let listed_at = Time::from_nanos(words.next().and_then(|it| it.parse().ok()).unwrap_or(0));
-        let (cranes, start_by) = (Vec::from_iter(words), listed_at.min(now()) + TAKE_STARTS_WITHIN);
+        let mut time =
+            || Time::from_nanos(words.next().and_then(|it| it.parse().ok()).unwrap_or(0));
+        let times = Some([time(), time().min(now()) + TAKE_STARTS_WITHIN]);
+        let (cranes, listed_at) = (Vec::from_iter(words), now().as_nanos());
         let outcomes = match method {
-            "GET" => return json(&Cranes { listed_at: now().as_nanos(), names: control.cranes() }),
-            "PUT" if self.trusted => control.take(&cranes, Some(start_by)),
+            "GET" => {
+                return json(&Cranes {
+                    listed_at,
+                    first_listed_at: listed_at,
+                    names: control.cranes(),
+                });
+            }
+            "PUT" if self.trusted => control.take(&cranes, times),
             "POST" if self.trusted => {
-                let taken = control.take_waiting(Some(start_by)).into_iter();
+                let taken = control.take_waiting(&cranes, times).into_iter();
                 return json(&Vec::from_iter(
                     taken.map(|(name, it)| (name, it.err().map(|it| it.to_string()))),
                 ));

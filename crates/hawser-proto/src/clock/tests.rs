@@ -55,6 +55,7 @@ impl Fixture {
             interval: TICK,
             report: None,
             report_every: TICK,
+            rush: false,
             echo: Some(Echo { path: self.route[0], left, arrived }),
             wall: Some(WallOffset(AHEAD.as_nanos() as i64)),
         };

@@ -4,9 +4,11 @@
 //! | --- | --- | --- |
 //! | busy | this end has recent messages, or waits for an answer | [`TICK`]; it asks the peer for the same |
 //! | awake | either end was busy a moment ago | [`TICK`] |
-//! | idle | otherwise | the keep-alive interval |
+//! | idle | otherwise, and always while it is [paced](super::calls) | the keep-alive interval |
 
 use hawser_wire::{TICK, Time, TimeDelta};
+
+use super::search::RETRY_INTERVAL;
 
 /// How long an end stays awake after either end was busy.
 const STAY_AWAKE: TimeDelta = TimeDelta::from_millis(300);
@@ -19,9 +21,15 @@ pub struct Activity {
     keep_alive: TimeDelta,
     /// The keep-alive interval at the last tick.
     longest_sleep: TimeDelta,
+    /// When it last had a reason to be busy.
+    asked_at: Time,
     busy_until: Time,
     awake_until: Time,
     idle: bool,
+    is_paced: bool,
+    /// A paced end has been called since its last tick, and that tick was only an answer.
+    owes_answer: bool,
+    is_answering: bool,
     last_tick: Time,
     next_tick: Time,
 }
@@ -39,9 +47,13 @@ impl Activity {
         Self {
             keep_alive,
             longest_sleep: keep_alive,
+            asked_at: now,
             busy_until: now,
             awake_until: now + STAY_AWAKE,
             idle: false,
+            is_paced: false,
+            owes_answer: false,
+            is_answering: false,
             last_tick: now,
             next_tick: now,
         }
@@ -51,9 +63,34 @@ impl Activity {
         self.keep_alive = keep_alive;
     }
 
-    pub fn keep_busy(&mut self, until: Time) {
-        self.busy_until = self.busy_until.max(until);
-        self.keep_awake(until);
+    /// Returns whether that makes an end idle which was awake.
+    pub fn set_paced(&mut self, is_paced: bool) -> bool {
+        !std::mem::replace(&mut self.is_paced, is_paced) && is_paced && !self.idle
+    }
+
+    pub fn keep_alive(&self) -> TimeDelta {
+        self.keep_alive
+    }
+
+    pub fn is_paced(&self) -> bool {
+        self.is_paced
+    }
+
+    pub fn keep_busy(&mut self, now: Time, duration: TimeDelta) {
+        (self.asked_at, self.busy_until) = (now, self.busy_until.max(now + duration));
+        self.keep_awake(now + duration);
+    }
+
+    /// At a paced end: the peer has answered the packets up to this time, and may have called.
+    pub fn handle_paced_control(&mut self, now: Time, answered: Option<Time>, is_call: bool) {
+        self.owes_answer |= is_call;
+        if answered >= Some(self.asked_at) {
+            (self.busy_until, self.awake_until) = (now, now);
+        }
+    }
+
+    pub fn is_answering(&self) -> bool {
+        self.is_answering
     }
 
     /// Notes that an end was busy at this time.
@@ -65,13 +102,18 @@ impl Activity {
         now < self.busy_until
     }
 
+    pub fn keeps_peer_awake(&self, now: Time) -> bool {
+        self.is_busy(now) && !self.is_paced
+    }
+
     pub fn is_idle(&self) -> bool {
         self.idle
     }
 
     /// The longest time to the next tick, as the peer and the relays are told it.
     pub fn announced_interval(&self, now: Time) -> TimeDelta {
-        if self.awake_until - now <= ANNOUNCE_IDLE { self.keep_alive } else { TICK }
+        let goes_idle = self.is_paced || self.awake_until - now <= ANNOUNCE_IDLE;
+        if goes_idle { self.keep_alive } else { TICK }
     }
 
     pub fn tick_now(&mut self, now: Time) {
@@ -80,11 +122,18 @@ impl Activity {
 
     /// An idle end's next tick comes after the keep-alive interval, or after `at_most`.
     pub fn poll_tick(&mut self, now: Time, at_most: Option<TimeDelta>) -> Option<Tick> {
-        let awake = now < self.awake_until || self.keep_alive == TICK;
+        let awake = (now < self.awake_until && !self.is_paced) || self.keep_alive == TICK;
         let waking = self.idle && awake;
-        if now < self.next_tick && !waking {
+        if self.is_paced {
+            let for_news = (self.asked_at > self.last_tick).then_some(RETRY_INTERVAL);
+            let calls = at_most.into_iter().chain(for_news).map(|it| self.last_tick + it);
+            self.next_tick = calls.fold(self.next_tick, Time::min);
+        }
+        let is_due = now >= self.next_tick || waking;
+        if !std::mem::take(&mut self.owes_answer) && !is_due {
             return None;
         }
+        self.is_answering = !is_due;
         // Any time beyond the keep-alive interval was a pause of this process.
         let slept = (now - self.last_tick).min(self.longest_sleep);
         let idle_time = if self.idle { slept - TICK } else { TimeDelta::ZERO };

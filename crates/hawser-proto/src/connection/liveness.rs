@@ -193,6 +193,11 @@ impl Liveness {
         now < self.deaf_until || self.unheard_for(now) <= LINK_DOWN_AFTER
     }
 
+    /// If the link is down: when the peer was last heard.
+    pub fn down_since(&self, now: Time) -> Option<Time> {
+        (!self.link_is_up(now)).then_some(self.heard_at.min(self.newest_arrived_at))
+    }
+
     /// Whether a newer control packet than all before it was read lately, however long it had waited.
     pub fn has_news(&self, now: Time) -> bool {
         now - self.newest_arrived_at <= LINK_DOWN_AFTER
@@ -230,6 +235,7 @@ mod tests {
             load: Default::default(),
             interval,
             report_every: TICK,
+            rush: false,
             echo,
             wall,
             report,

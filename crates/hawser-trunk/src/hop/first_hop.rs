@@ -396,9 +396,21 @@ impl FirstHop {
     /// Whether the last record showed that a new process has come for one end of the connection.
     pub fn take_wake_request(&mut self) -> bool {
         match &mut self.side {
-            Side::Client(pool) => pool.take_wake_request(),
+            Side::Client(pool) => pool.last_status().is_some_and(|it| std::mem::take(&mut it.wake)),
             Side::Server(listener) => std::mem::take(&mut listener.wake_requested),
         }
+    }
+
+    /// Whether the last record said that its relay is in a [rush](crate::Rush).
+    pub fn take_news_of_rush(&mut self) -> bool {
+        let Side::Client(pool) = &mut self.side else { return false };
+        pool.last_status().is_some_and(|status| std::mem::take(&mut status.rush))
+    }
+
+    /// Whether the last record's relay still carries the connection, but asks it to leave.
+    pub fn is_relay_draining(&mut self) -> bool {
+        let Side::Client(pool) = &mut self.side else { return false };
+        pool.last_status().is_some_and(|status| status.refusing && status.carrying)
     }
 
     /// Whether the server says that another process holds this end's attachment.

@@ -25,6 +25,7 @@ const STATUS: RelayStatus = RelayStatus {
     dropped: false,
     renew: false,
     onward_mtu: None,
+    rush: false,
 };
 /// Cookie replies get at most this rate, and at most this share of the path.
 const COOKIE_REPLY_RATE: Rate = Rate(1_000_000);

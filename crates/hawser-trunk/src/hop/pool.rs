@@ -398,8 +398,11 @@ impl Pool {
         }
     }
 
-    /// See [`HopClient::skip_idle_time`]. At a wake-up the relays are also told at once.
+    /// See [`HopClient::skip_idle_time`]. If it is `waking`, this tick asks every relay, also the silent ones.
     pub fn skip_idle_time(&mut self, now: Time, idle: TimeDelta, waking: bool) {
+        if waking {
+            self.idle_ticks = IDLE_RETRY_TICKS - 1;
+        }
         for client in clients(&mut self.members) {
             client.skip_idle_time(now, idle);
             if waking {
@@ -413,10 +416,9 @@ impl Pool {
         clients(&mut self.members).for_each(HopClient::report_now);
     }
 
-    /// Whether the relay that sent the last record asks this end to wake up.
-    pub fn take_wake_request(&mut self) -> bool {
-        let client = self.members.get_mut(self.last).and_then(|member| member.client.as_mut());
-        client.is_some_and(|client| std::mem::take(&mut client.status.wake))
+    /// The status of the relay that sent the last record.
+    pub fn last_status(&mut self) -> Option<&mut RelayStatus> {
+        Some(&mut self.members.get_mut(self.last)?.client.as_mut()?.status)
     }
 
     pub fn last_was_active(&self) -> bool {

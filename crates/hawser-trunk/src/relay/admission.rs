@@ -2,10 +2,10 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use hawser_wire::{Rate, Time, TimeDelta};
+use hawser_wire::{ConnectionId, Rate, Time, TimeDelta};
 
 use super::overload::Overload;
-use crate::{Recode, RelayConfig};
+use crate::{Recode, RelayConfig, Rush};
 
 /// A connection that has sent nothing for this long uses the relay only as a standby.
 pub const IDLE_AFTER: TimeDelta = TimeDelta::from_millis(500);
@@ -13,6 +13,7 @@ pub const IDLE_AFTER: TimeDelta = TimeDelta::from_millis(500);
 pub struct Admission {
     pub draining: bool,
     pub overload: Overload,
+    pub rush: Rush,
     /// The relay makes the sparse repairs that it is asked for.
     pub repairs: bool,
     max_connections: usize,
@@ -40,8 +41,8 @@ pub struct Reservation {
 impl Admission {
     pub fn new(config: &RelayConfig) -> Self {
         let RelayConfig { max_connections, max_rate, recode, .. } = *config;
-        let (repairs, (overload, totals)) = (recode == Recode::Fitted, Default::default());
-        Self { draining: false, overload, repairs, max_connections, max_rate, totals }
+        let (repairs, (overload, rush, totals)) = (recode == Recode::Fitted, Default::default());
+        Self { draining: false, overload, rush, repairs, max_connections, max_rate, totals }
     }
 
     pub fn share_totals_with(&mut self, other: &Self) {
@@ -52,6 +53,14 @@ impl Admission {
     pub fn set_limits(&mut self, config: &RelayConfig) {
         (self.max_connections, self.max_rate) = (config.max_connections, config.max_rate);
         self.repairs = config.recode == Recode::Fitted;
+    }
+
+    /// Counts a connection that looks for its peer towards a rush. One that `is_new` here always counts. Peers can stay
+    /// away for days, so the others count only while the thread is late.
+    pub fn count_caller(&mut self, now: Time, connection: ConnectionId, is_new: bool) {
+        if is_new || self.overload.is_late() {
+            self.rush.count(now, connection, self.overload.is_late());
+        }
     }
 
     /// Whether another connection of this rate may become active.

@@ -14,7 +14,7 @@ use hawser_wire::{
 };
 
 use super::admission::{Admission, IDLE_AFTER, Reservation};
-use super::overload::{Rank, Service};
+use super::overload::{Overload, Rank, Service};
 use super::recoding::{Plan, Recoding};
 use super::tokens::{Limits, Tokens};
 use super::urgency::UrgentAllowance;
@@ -180,9 +180,20 @@ impl ForwardingEntry {
         self.is_active() && self.attachments().any(is_slow)
     }
 
+    /// Whether no end has messages. To refuse it would save nothing, and would only make its ends call.
+    pub fn is_idle(&self) -> bool {
+        self.attachments().all(Attachment::is_idle)
+    }
+
+    /// The service that its rank gives one kind of record. Data gains nothing from an end's word that it is idle.
+    pub fn service_for(&self, kind: Kind, overload: &Overload) -> Service {
+        let is_spared = overload.refuses_any() && !kind.is_data() && self.is_idle();
+        if is_spared { Service::Everything } else { overload.service(self.rank) }
+    }
+
     /// What the relay's load lets it forward of this connection.
     pub fn service(&self, now: Time, admission: &Admission) -> Service {
-        match admission.overload.service(self.rank) {
+        match self.service_for(Kind::Control, &admission.overload) {
             Service::Urgent if !self.has_urgent_streams(now) => Service::Nothing,
             service => service,
         }
@@ -520,6 +531,7 @@ impl ForwardingEntry {
                 taken: false,
                 renew: false,
                 onward_mtu,
+                rush: admission.rush.is_on(now),
                 repairs,
                 only_urgent,
                 dropped: service == Service::Nothing || admission.overload.has_just_dropped(now),

@@ -35,7 +35,8 @@ use crate::fair_queue::FairQueue;
 use crate::hop::{Answer, Attached, Request, TrunkId, TrunkServer};
 use crate::{Recode, RelayConfig, RelayStats};
 
-/// An Initial or an Attach that waited longer in the socket is dropped. Its client has sent a newer one.
+/// An Initial or an Attach that waited longer in the socket is dropped, since its client has sent a newer one.
+/// In a rush that would wait as long, and only an answer makes the client slow down.
 const STALE_REQUEST: TimeDelta = TimeDelta::from_millis(100);
 /// Forwarding entries beyond `max_connections`, for connections that use this relay as a standby. The last
 /// relay of a pool that has room is every connection's standby, so this is sized for a whole pool.
@@ -135,9 +136,6 @@ impl Relay {
         received: Received<'_>,
         outbox: &mut Outbox,
     ) -> Result<(), DropReason> {
-        if now - received.envelope.arrived > STALE_REQUEST {
-            return Err(DropReason::Stale);
-        }
         let caller =
             self.server.check_caller(now, self.wall.unix_seconds(now), header, received, outbox)?;
         let (key, claims) = ((header.connection, header.path as u8), caller.initial.claims);
@@ -146,6 +144,13 @@ impl Relay {
             .get_mut(&key)
             .and_then(|entry| entry.find(claims.role, claims.console).map(|end| (entry, end)));
         let attachment = known.as_mut().and_then(|(entry, end)| entry.attachment(*end).as_ref());
+        // An Initial for an end that is attached may be anyone's replay.
+        if attachment.is_none() {
+            self.admission.count_caller(now, header.connection, true);
+        }
+        if is_stale(now, received.envelope.arrived, &self.admission) {
+            return Err(DropReason::Stale);
+        }
         match (self.server.answer(now, &caller, attachment, outbox)?, known) {
             (Answer::Opened(request), _) => return self.attach(now, key, *request, outbox),
             (Answer::Kept, Some((entry, end))) => {
@@ -176,6 +181,7 @@ impl Relay {
         let end = entry.find_or_add(claims.role, claims.console);
         let attached = self.server.attach(now, request, entry.attachment(end), outbox)?;
         let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
+        self.admission.count_caller(now, key.0, attached != Attached::SameProcess);
         if attached == Attached::Contested {
             // Both ends wake up, so that the peer too finds out whether the client is dead.
             entry.wake(claims.role, &self.admission, out);
@@ -201,7 +207,9 @@ impl Relay {
     ) -> Result<(), DropReason> {
         let (key, RecordHead { kind, .. }) = ((connection, path), record.head);
         match (kind, role) {
-            (Kind::Attach, _) if now - arrived > STALE_REQUEST => return Err(DropReason::Stale),
+            (Kind::Attach, _) if is_stale(now, arrived, &self.admission) => {
+                return Err(DropReason::Stale);
+            }
             (Kind::Attach, _) => {
                 let date = self.wall.unix_seconds(now);
                 let request = self.server.check_attach(date, trunk, connection, record.body)?;
@@ -226,7 +234,7 @@ impl Relay {
             return Ok(());
         }
         let overload = &mut self.admission.overload;
-        let service = overload.service(entry.rank);
+        let service = entry.service_for(kind, overload);
         let is_whole = service == Service::Everything;
         let may_end_bar = !is_whole && entry.may_end_bar(now, (role, Some(author)), kind);
         if may_end_bar || (overload.minds_urgency() && entry.is_urgent(now, role, record)) {
@@ -283,19 +291,23 @@ impl Relay {
             entry.is_urgent(now, role, record)
                 || entry.may_end_bar(now, (role, trunk.and_then(|it| entry.author_in(it))), kind)
         };
+        let overload = &self.admission.overload;
+        let refuses = |entry: &ForwardingEntry| match entry.service_for(kind, overload) {
+            Service::Everything => false,
+            Service::Urgent => !is_urgent(entry),
+            Service::Nothing => true,
+        };
         (kind.is_data() || matches!(kind, Kind::Control | Kind::Initiation))
-            && match self.admission.overload.service(Rank::of(key.0, key.1)) {
-                Service::Everything => false,
-                Service::Urgent => !self.entries.get(&key).is_some_and(is_urgent),
-                Service::Nothing => true,
-            }
+            && overload.service(Rank::of(key.0, key.1)) != Service::Everything
+            && self.entries.get(&key).is_none_or(refuses)
     }
 
     /// Tells the connections that it has begun or ceased to refuse, without waiting for their reports.
     fn announce_refusals(&mut self, now: Time, outbox: &mut Outbox) {
         let Some(has_changed) = self.admission.overload.take_change() else { return };
         let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
-        for entry in self.entries.values_mut().filter(|entry| has_changed(entry.rank)) {
+        // To tell thousands of idle ends of a stall would be another stall.
+        for entry in self.entries.values_mut().filter(|it| has_changed(it.rank) && !it.is_idle()) {
             entry.send_status_to_all(&self.admission, out);
         }
     }
@@ -403,6 +415,10 @@ impl Relay {
     pub fn drops(&self) -> &Drops {
         &self.drops
     }
+}
+
+fn is_stale(now: Time, arrived: Time, admission: &Admission) -> bool {
+    now - arrived > STALE_REQUEST && !admission.rush.is_on(now)
 }
 
 /// Acts on the hop report that an end has just given, and sends it a Status.

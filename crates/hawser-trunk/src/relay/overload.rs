@@ -87,7 +87,7 @@ pub enum Demand {
     /// The same, but it has waited too long.
     Stale,
     Refused,
-    /// Anyone could have sent it, or one connection sends more than is fair.
+    /// Anyone could have sent it, one connection sends more than is fair, or it is a call in a rush.
     Excess,
 }
 

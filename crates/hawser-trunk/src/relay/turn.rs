@@ -125,7 +125,7 @@ impl Relay {
         });
     }
 
-    /// Handles an Initial, or queues it if it is a known replay, or if its connection has had enough in this turn.
+    /// Handles an Initial, or queues it in a rush, if it is a known replay, or if its connection has had enough in this turn.
     fn offer_initial(
         &mut self,
         now: Time,
@@ -135,7 +135,9 @@ impl Relay {
     ) -> Result<(), DropReason> {
         // Anyone can replay one.
         self.admission.overload.count(Demand::Excess);
-        if self.server.is_replay(now, received.bytes) || self.initials.must_wait(header.connection)
+        if self.server.is_replay(now, received.bytes)
+            || self.initials.must_wait(header.connection)
+            || self.admission.rush.is_on(now)
         {
             let initial =
                 Waiting { header, envelope: received.envelope, bytes: received.bytes.into() };
@@ -171,11 +173,12 @@ impl Relay {
         self.initials.is_busy() && !self.admission.overload.is_late()
     }
 
-    /// Gives the Initials that wait one slice, all together.
+    /// Gives the Initials that wait one slice, all together. In a rush a late thread does so too, since only
+    /// its answers make the callers slow down.
     fn take_waiting_initials(&mut self, now: Time, outbox: &mut Outbox) {
         let mut used = TimeDelta::ZERO;
         while used < SLICE
-            && self.may_take_initials()
+            && (self.may_take_initials() || self.admission.rush.is_on(now))
             && let Some(Waiting { header, envelope, bytes }) = self.initials.pop()
         {
             let received = Received { envelope, bytes: &bytes };
@@ -205,7 +208,13 @@ impl Relay {
         }
         let (outcome, time) = self.handle(now, payer, origin, record, outbox);
         self.turn_time = self.turn_time + time;
-        self.count(outcome);
+        let is_idle = || self.entries.get(&(payer, origin.path)).is_some_and(|it| it.is_idle());
+        if self.admission.rush.is_on(now) && !record.head.kind.is_data() && is_idle() {
+            self.drops.count(outcome);
+            self.admission.overload.count(Demand::Excess);
+        } else {
+            self.count(outcome);
+        }
         outcome
     }
 

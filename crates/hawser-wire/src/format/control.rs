@@ -52,6 +52,8 @@ pub struct Control {
     /// The writer wants control packets at every tick, and not only at the keep-alive interval.
     pub busy: bool,
     pub load: ThreadLoad,
+    /// At the writer's thread or at one of its relays, many connections look for their peers at once.
+    pub rush: bool,
     /// The longest time until the writer's next control packet.
     pub interval: TimeDelta,
     /// How often the writer wants control packets on this path, if that is more often than a tick.
@@ -184,6 +186,7 @@ impl Control {
             self.busy,
             matches!(self.load, ThreadLoad::Moderate | ThreadLoad::Full),
             self.load >= ThreadLoad::High,
+            self.rush,
         ]));
         write_varint(self.interval.as_micros().div_ceil(1_000), out);
         out.push((self.report_every.as_micros() / 1_000) as u8);
@@ -237,7 +240,7 @@ impl Control {
     /// Parses a whole payload. The stream frames replace what was in `streams`.
     pub fn parse(text: &[u8], streams: &mut Vec<StreamFrame>) -> Result<Self, DropReason> {
         let mut reader = Reader::new(text);
-        let (at, [busy, low_bit, high_bit]) = (reader.time()?, reader.flags()?);
+        let (at, [busy, low_bit, high_bit, rush]) = (reader.time()?, reader.flags()?);
         let load = match (high_bit, low_bit) {
             (false, false) => ThreadLoad::Light,
             (false, true) => ThreadLoad::Moderate,
@@ -250,6 +253,7 @@ impl Control {
             at,
             busy,
             load,
+            rush,
             interval,
             report_every,
             echo: None,

@@ -388,6 +388,8 @@ pub struct RelayStatus {
     pub renew: bool,
     /// The MTU of the hop from the relay to the other end, if it was found to be below the configured one.
     pub onward_mtu: Option<u16>,
+    /// Many connections look for their peers at once, and should pace their calls.
+    pub rush: bool,
 }
 
 impl RelayStatus {
@@ -408,6 +410,7 @@ impl RelayStatus {
             dropped,
             renew,
             onward_mtu,
+            rush,
         } = *self;
         out.push(flags([
             peer_present,
@@ -419,14 +422,14 @@ impl RelayStatus {
             only_urgent,
             dropped,
         ]));
-        out.extend((renew || onward_mtu.is_some()).then_some(flags([renew])));
+        out.extend((renew || rush || onward_mtu.is_some()).then_some(flags([renew, rush])));
         out.extend(onward_mtu.into_iter().flat_map(u16::to_be_bytes));
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
         let [peer_present, refusing, carrying, wake, taken, repairs, only_urgent, dropped] =
             reader.flags()?;
-        let [renew] = reader.flags().unwrap_or_default();
+        let [renew, rush] = reader.flags().unwrap_or_default();
         Ok(Self {
             peer_present,
             refusing,
@@ -438,6 +441,7 @@ impl RelayStatus {
             dropped,
             renew,
             onward_mtu: reader.u16().ok(),
+            rush,
         })
     }
 }

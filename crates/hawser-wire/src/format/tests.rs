@@ -25,6 +25,7 @@ fn bare_control() -> Control {
         load: Default::default(),
         interval: TICK,
         report_every: TICK,
+        rush: false,
         echo,
         wall,
         report,
@@ -255,7 +256,7 @@ fn an_unknown_intent_only_asks_who_is_in_control() {
 
 #[test]
 fn a_relay_statuss_unknown_bytes_are_ignored() {
-    let status = RelayStatus::read(&mut Reader::new(&[0x04, 0xfe, 0xff]));
+    let status = RelayStatus::read(&mut Reader::new(&[0x04, 0xfc, 0xff]));
     assert_eq!(status, Ok(RelayStatus { carrying: true, ..RelayStatus::default() }));
 }
 

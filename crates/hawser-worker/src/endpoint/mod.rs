@@ -21,6 +21,7 @@ use hawser_codec::Work;
 use hawser_proto::for_worker::RelayBudgets;
 use hawser_proto::{Connection, ConnectionConfig};
 use hawser_trunk::Route;
+use hawser_trunk::Rush;
 use hawser_trunk::fair_queue::FairQueue;
 use hawser_trunk::hop::Trunks;
 use hawser_wire::{ConnectionId, Drops, Role, StreamId, Time, TimeDelta, WallOffset};
@@ -88,6 +89,7 @@ pub struct Endpoint {
     timers: Timers,
     /// The timers of the connections whose peer is missing. They get the time that the others leave.
     searches: Timers,
+    rush: Rush,
     fair_queue: FairQueue<ConnectionHandle, route::Input>,
     /// When this turn began, and the last reading of the clock.
     turn_began: Time,

@@ -259,7 +259,14 @@ impl Endpoint {
         };
         let is_late = self.load.behind_for > 0 || self.meter.is_turn_late();
         let is_crowded = self.load.is_crowded;
-        self.slots[handle.0].connection.set_thread_load(now, load, is_late, is_crowded);
+        let connection = &mut self.slots[handle.0].connection;
+        connection.set_thread_load(now, load, is_late, is_crowded);
+        if connection.is_searching(now) {
+            self.rush.count(now, connection.config().id, is_late);
+        }
+        if self.rush.is_on(now) {
+            connection.note_rush(now);
+        }
     }
 
     #[cfg(test)]

@@ -32,5 +32,6 @@ mod worker;
 pub use adapter::{Adapter, PeerKey, SendStream, Sink, StreamKey, Watcher};
 pub use control::EndpointControl;
 pub use engine::{Changes, Engine};
+pub use handover::RUSH_FROM;
 pub use sockets::try_socket;
 pub use uplinks::uplinks;

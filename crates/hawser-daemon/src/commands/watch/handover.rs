@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow, bail};
 use hawser::config::text::check_name;
 
+use super::batches::{self, BATCH, Outcome};
 use crate::monitor::{self, Target};
 use crate::{errln, outln};
 
@@ -18,11 +19,14 @@ use crate::{errln, outln};
 const OTHERS_WAIT: Duration = Duration::from_millis(50);
 /// With `--all`, any process may have more cranes, so they all get this long.
 const ALL_WAIT: Duration = Duration::from_secs(1);
+/// How often a long command says how far it has got.
+const PROGRESS_EVERY: Duration = Duration::from_secs(1);
 
 /// Take control of cranes, with all their streams, from whichever consoles have them
 ///
 /// Run it on the console's machine, as root or as the endpoint's user. It returns when each crane has
 /// confirmed it, and fails if one has not. Each crane must list this console in its `consoles`.
+/// Many cranes are taken in batches, and each is then tried up to three times.
 #[derive(clap::Args)]
 pub struct Take {
     #[command(flatten)]
@@ -57,31 +61,49 @@ struct Cranes {
     pid: Option<u32>,
 }
 
-/// The machine's processes, and the index of the one that is each crane's console.
+/// The machine's processes.
 struct Consoles {
     processes: Vec<Target>,
-    of_crane: BTreeMap<String, usize>,
-    /// What each process has answered, by its index.
+    /// By each one's index, those of its cranes that the command is for.
     listed: BTreeMap<usize, monitor::Cranes>,
     /// Those that have not answered, and may have cranes that the command is for.
     silent: Vec<Target>,
 }
 
-/// A crane's name, and its error.
-type Outcome = (String, Option<String>);
-
 pub fn take(Take { cranes, waiting }: Take) -> anyhow::Result<ExitCode> {
     let consoles = cranes.find_consoles(waiting)?;
-    let outcomes = if waiting { consoles.take_waiting() } else { consoles.set_in_control(true) };
-    if outcomes.is_empty() {
+    let count = consoles.command("is in control of", |process, listed, names, report| {
+        let take = |batch: &[&str]| {
+            let renewed = (names.len() > BATCH).then(|| process.renew(listed)).transpose()?;
+            let listed = renewed.as_ref().unwrap_or(listed);
+            match waiting {
+                true => process.take_waiting(listed, batch),
+                false => {
+                    process.set_in_control(listed, batch, true).map(|it| with_names(batch, it))
+                }
+            }
+        };
+        batches::run(names, take, report);
+    })?;
+    if count == 0 {
         errln!("no crane in reach waits for this console");
     }
-    consoles.report(outcomes, "is in control of")
+    Ok(ExitCode::SUCCESS)
 }
 
+/// It has no batches, since the console must stop sending to all at once.
 pub fn release(Release { cranes }: Release) -> anyhow::Result<ExitCode> {
-    let consoles = cranes.find_consoles(false)?;
-    consoles.report(consoles.set_in_control(false), "has released")
+    cranes.find_consoles(false)?.command("has released", |process, listed, names, report| {
+        match process.set_in_control(listed, names, false) {
+            Ok(errors) => with_names(names, errors).into_iter().for_each(report),
+            Err(error) => names.iter().for_each(|name| report(batches::failure(name, &error))),
+        }
+    })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn with_names(names: &[&str], errors: Vec<Option<String>>) -> Vec<Outcome> {
+    names.iter().map(|&name| name.to_owned()).zip(errors).collect()
 }
 
 impl Cranes {
@@ -139,7 +161,11 @@ impl Cranes {
             );
         }
         silent.retain(|_| needs_all);
-        Ok(Consoles { processes, of_crane, listed, silent })
+        for (index, cranes) in &mut listed {
+            cranes.names.retain(|(name, _)| waiting || of_crane.get(name) == Some(index));
+        }
+        listed.retain(|_, cranes| !cranes.names.is_empty());
+        Ok(Consoles { processes, listed, silent })
     }
 }
 
@@ -155,49 +181,47 @@ fn cranes_of(process: &Target, named: Option<u32>) -> Option<monitor::Cranes> {
 }
 
 impl Consoles {
-    fn set_in_control(&self, in_control: bool) -> Vec<Outcome> {
-        let mut by_process = BTreeMap::<_, Vec<&str>>::new();
-        self.of_crane.iter().for_each(|(name, &it)| by_process.entry(it).or_default().push(name));
-        at_once(by_process, |(index, names)| {
-            let errors = self.processes[index]
-                .set_in_control(&self.listed[&index], &names, in_control)
-                .unwrap_or_else(|error| {
-                    names.iter().map(|name| Some(format!("peer `{name}`: {error}"))).collect()
+    /// Commands each process on a thread of its own, and prints the outcomes as they come. Returns their number.
+    fn command(
+        &self,
+        success: &str,
+        command: impl Fn(&Target, &monitor::Cranes, &[&str], &dyn Fn(Outcome)) + Sync,
+    ) -> anyhow::Result<usize> {
+        thread::scope(|scope| {
+            let (report, outcomes) = mpsc::channel();
+            for (&index, listed) in &self.listed {
+                let (report, command) = (report.clone(), &command);
+                let names = Vec::from_iter(listed.names.iter().map(|(name, _)| name.as_str()));
+                scope.spawn(move || {
+                    command(&self.processes[index], listed, &names, &|it| _ = report.send(it));
                 });
-            names.into_iter().map(str::to_owned).zip(errors).collect()
+            }
+            drop(report);
+            self.report(outcomes, success)
         })
     }
 
-    fn take_waiting(&self) -> Vec<Outcome> {
-        at_once(self.listed.iter().filter(|(_, it)| !it.names.is_empty()), |(&index, listed)| {
-            let process = &self.processes[index];
-            let failure = |error| vec![(String::new(), Some(format!("{process}: {error}")))];
-            process.take_waiting(listed).unwrap_or_else(failure)
-        })
-    }
-
-    fn report(&self, outcomes: Vec<Outcome>, success: &str) -> anyhow::Result<ExitCode> {
-        let mut errors = Vec::new();
+    fn report(&self, outcomes: mpsc::Receiver<Outcome>, success: &str) -> anyhow::Result<usize> {
+        let total: usize = self.listed.values().map(|it| it.names.len()).sum();
+        let (mut done, mut errors, mut shown_at) = (0, Vec::new(), Instant::now());
+        let show = |done| errln!("done for {done} of {total} cranes");
         for (name, error) in outcomes {
+            done += usize::from(error.is_none());
             match error {
                 Some(error) => errors.push(error),
                 None => outln!("this console {success} {name}")?,
             }
+            if total > BATCH && shown_at.elapsed() >= PROGRESS_EVERY {
+                show(done);
+                shown_at = Instant::now();
+            }
+        }
+        if total > BATCH && done > 0 {
+            show(done);
         }
         let skipped = self.silent.iter();
         errors
             .extend(skipped.map(|it| format!("{it} does not answer, so its cranes were left out")));
-        if errors.is_empty() { Ok(ExitCode::SUCCESS) } else { Err(anyhow!(errors.join("\n"))) }
+        if errors.is_empty() { Ok(done) } else { Err(anyhow!(errors.join("\n"))) }
     }
-}
-
-/// Commands each process on a thread of its own.
-fn at_once<T: Send>(
-    processes: impl IntoIterator<Item = T>,
-    command: impl Fn(T) -> Vec<Outcome> + Sync,
-) -> Vec<Outcome> {
-    thread::scope(|scope| {
-        let threads = Vec::from_iter(processes.into_iter().map(|it| scope.spawn(|| command(it))));
-        threads.into_iter().flat_map(|it| it.join().expect("asking does not panic")).collect()
-    })
 }

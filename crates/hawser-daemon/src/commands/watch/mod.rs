@@ -1,5 +1,6 @@
 //! The commands for running processes: `hawser status`, `top`, `drain`, `reload`, `take` and `release`.
 
+mod batches;
 pub mod drain;
 pub mod handover;
 pub mod reload;

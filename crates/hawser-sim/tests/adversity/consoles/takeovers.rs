@@ -1,4 +1,6 @@
-//! A takeover that races the controller's restart.
+//! A takeover that races the controller's restart, or the end of an outage.
+
+use hawser_testkit::seeds::on_seeds;
 
 use super::*;
 
@@ -23,4 +25,52 @@ fn a_controller_that_restarts_just_within_the_time_keeps_the_crane() {
         }
     }
     assert!(lost.is_empty(), "the standby has taken over: {lost:?}");
+}
+
+fn run_in_a_rush(port: &mut Port, span: Nanos) {
+    for _ in 0..span / (10 * MS) {
+        for end in [CRANE, A, B] {
+            let now = port.ends[end].host.clock.read(port.now());
+            port.connection(end).note_rush(now);
+        }
+        port.run(10 * MS);
+    }
+}
+
+#[test]
+fn in_a_rush_relays_that_fail_and_return_are_no_reason_for_a_takeover() {
+    on_seeds([1], |run| {
+        let mut port = Port::open(lossless(run.seed).all_via(Via::Relays(4)), 2, Some(500 * MS));
+        port.fall_silent();
+        for dead in [9, 9, 9, 9, 12, 12, 12, 12] {
+            let mut relays = Vec::from_iter(0..port.relays.len());
+            port.rng.shuffle(&mut relays);
+            relays[..dead].iter().for_each(|&relay| port.change_relay(relay, Change::Kill));
+            run_in_a_rush(&mut port, 2 * SECOND);
+            for &relay in &relays[..dead] {
+                port.start_relay(relay);
+                run_in_a_rush(&mut port, 400 * MS);
+            }
+            assert_eq!(port.controllers(CRANE), [Some(A)]);
+        }
+    });
+}
+
+/// The crane has missed one keep-alive, and has backed off when its outage ends. The controller has noticed nothing.
+#[test]
+fn a_rush_does_not_make_the_cranes_own_outage_a_reason_for_a_takeover() {
+    on_seeds([1], |run| {
+        let mut port = Port::open(lossless(run.seed), 2, Some(500 * MS));
+        for (end, millis) in [(CRANE, 5_000), (A, 3_000)] {
+            port.ends[end].config.keep_alive = TimeDelta::from_millis(millis);
+            port.start(end);
+            port.run(SECOND);
+        }
+        port.fall_silent();
+        for cut in [CUT, WHOLE] {
+            port.partition(CRANE, cut);
+            run_in_a_rush(&mut port, 3 * SECOND);
+        }
+        assert!(!port.controllers(CRANE).contains(&Some(B)));
+    });
 }
