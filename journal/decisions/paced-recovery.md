@@ -60,6 +60,7 @@ Cranes that list their consoles need 12 to 15 s, because a listed console never 
 - **That back-off was harmless to a takeover.** A crane would have counted its controller's silence without calling it. Now each standby's question makes it call.
   And when six of eight relays died, 8 of 60 idle cranes went to their spare: the controller needed seven ticks to fail over, and those were now far apart. So a paced controller asks every relay at each call,
   and after an outage a crane in a rush gives it ten seconds more. None went then, nor did any of 1,500 after an outage of all relays.
+  With no rush there was such a race too, since a distant relay is called only every 400 ms. When relays returned one by one, 3 of 180 cranes went, and so did those of 3 seeds in 32. With half a second more, none of the 32 does.
 - **That every Initial should count at a late relay.** Sixteen replayed ones then began a rush, and cost a stream messages. Now only those of ends that are not attached count.
 - **The first model in virtual time** charged a slow thread 160 µs inside each connection's step, which is more than a slice. Deferred connections then read one packet in two slices, and a few links
   went up and down for ever. No real packet costs that, so the same time is now charged to reading. Its slowest case also got a longer outage, so that all ends notice it.

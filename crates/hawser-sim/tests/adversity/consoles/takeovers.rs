@@ -67,10 +67,33 @@ fn a_rush_does_not_make_the_cranes_own_outage_a_reason_for_a_takeover() {
             port.run(SECOND);
         }
         port.fall_silent();
-        for cut in [CUT, WHOLE] {
-            port.partition(CRANE, cut);
-            run_in_a_rush(&mut port, 3 * SECOND);
+        for outage in [500, 700, 1_100, 1_700] {
+            port.partition(CRANE, CUT);
+            while !port.connection(CRANE).is_calling() {
+                run_in_a_rush(&mut port, 10 * MS);
+            }
+            run_in_a_rush(&mut port, outage * MS);
+            port.partition(CRANE, WHOLE);
+            run_in_a_rush(&mut port, 2 * SECOND);
         }
         assert!(!port.controllers(CRANE).contains(&Some(B)));
+    });
+}
+
+/// An end calls a distant relay seldom, so the standby may find the first that returns before the controller does.
+#[test]
+fn relays_that_return_one_by_one_are_no_reason_for_a_takeover() {
+    on_seeds([8_810, 8_815, 8_818], |run| {
+        let setup = lossless(run.seed).all_via(Via::Relays(8)).streams(1, 20);
+        let mut port = Port::open(setup, 2, Some(500 * MS));
+        for _ in 0..24 {
+            (0..port.relays.len()).for_each(|relay| port.change_relay(relay, Change::Kill));
+            let (outage, relays) = (port.rng.u64(2 * SECOND..3 * SECOND), port.relays.len());
+            port.run(outage);
+            let first = port.rng.usize(..relays);
+            port.start_relay(first);
+            port.run(2 * SECOND);
+            assert_eq!(port.controllers(CRANE), [Some(A)]);
+        }
     });
 }
