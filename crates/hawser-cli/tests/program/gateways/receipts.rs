@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hawser_daemon::adapters::udp::frame::{Body, Frame};
 use hawser_daemon::log::Event;
-use hawser_testkit::{TIMEOUT, eventually};
+use hawser_testkit::{TIMEOUT, eventually, known_bug};
 use parking_lot::Mutex;
 use rustix::process::Signal;
 
@@ -139,6 +139,25 @@ fn a_message_that_begins_to_wait_as_its_epoch_ends_is_named_before_that_end() {
     ends.console.signal(Signal::HUP);
     eventually("the epoch ends", || ends.fixture.read("log").contains("epoch_ended"));
     assert_eq!(ends.late_and_lost(), [0..1, 1..2].map(BTreeSet::from_iter));
+}
+
+#[test]
+fn a_message_that_waits_in_a_gateway_which_is_killed_is_not_confirmed() {
+    let Some(()) = network() else { return };
+    run(PATIENT);
+    let mut ends = Ends::towards(ONE_WAY, "10.9.0.2:7301", "30s");
+    for number in 0..30 {
+        ends.send(number, 8);
+        sleep(Duration::from_millis(100));
+    }
+    wait_until_the_kernel_asks();
+    ends.crane.signal(Signal::KILL);
+    ends.console.stop(Signal::TERM);
+    assert_eq!(ends.late_and_lost(), [const { BTreeSet::new() }; 2]);
+    let end = ends.console.wait_for(|it| matches!(it, Event::EpochEnded { .. }));
+    known_bug("H22", "are confirmed", || {
+        assert!(matches!(end, Event::EpochEnded { confirmed: 0, .. }), "some are confirmed");
+    });
 }
 
 /// The kernel drops a frame in the first outage, and a message in the second.
