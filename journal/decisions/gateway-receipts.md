@@ -17,6 +17,8 @@ On real processes, with 2,000 messages a second and three outages, each of 28,00
 ## What the trial did not have
 
 - **All two-way clients share one socket,** so the rule holds for each host, and receipts are told apart by `SOF_TIMESTAMPING_OPT_ID`. Whether a send that fails takes a number depends on where it fails, so the numbers restart after one.
+- **A receipt comes with the first fragment.** The next message overtook one of 60,000 bytes in 4 of 658 outages, and one of 20,000 in none of 724. To spin until the socket is empty still failed the test in 8 runs of 10.
+  So what follows a long message waits 2 ms, and then for the next message or maintenance. That can cost 50 ms, once for each outage.
 - **No receipt is not always a loss.** A full receive buffer drops receipts, and a fragmented datagram may get none. Such a message is `late`, unless "host unreachable" comes for it.
 - **On loopback a whole batch was blamed** for one error. It now goes one GSO run at a time, since a run finds its listener or fails as one.
 - **An IPv4 datagram leaves without DF,** so a narrow link behind a router drops none.

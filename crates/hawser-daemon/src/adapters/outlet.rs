@@ -29,6 +29,10 @@ const MOST_WAITING: usize = 4 << 20;
 const KERNEL_GIVES_UP: TimeDelta = TimeDelta::from_secs(4);
 /// A longer datagram may be fragmented, and the kernel does not always give a receipt for fragments.
 const NEVER_FRAGMENTED: usize = 1_232;
+/// A receipt comes with the first fragment. Above this length, another core may still be sending the rest when this
+/// thread wakes. So the next datagram waits at least this long.
+const MANY_FRAGMENTS: usize = 9_000;
+const FRAGMENTS_LEAVE_WITHIN: TimeDelta = TimeDelta::from_millis(2);
 
 /// Goes with one socket, which each call must be given.
 pub(super) struct Outlet {
@@ -59,6 +63,9 @@ struct Lane {
     /// The socket's count of drops at the send. A buffer that drops datagrams may drop the receipt too.
     drops: u32,
     forget_at: Time,
+    has_many_fragments: bool,
+    /// Nothing may follow before this time.
+    clear_at: Time,
     waiting: VecDeque<Waiting>,
     bytes: usize,
 }
@@ -113,6 +120,11 @@ impl Outlet {
     /// Whether it sends to a multicast or broadcast address.
     pub fn is_to_group(&self) -> bool {
         self.way == Way::Group
+    }
+
+    /// Whether messages wait although the kernel has let go of the one before them.
+    pub fn has_cleared(&self) -> bool {
+        self.lanes.values().any(|lane| lane.state == Held::NoLonger)
     }
 
     /// Sends messages that are all for one address, or keeps them until the way there is clear.
@@ -179,9 +191,17 @@ impl Outlet {
             if lane.state != Held::NoLonger && (buffers.is_crowded || buffers.drops != lane.drops) {
                 lane.state = Held::Perhaps;
             }
+            if lane.state == Held::NoLonger && std::mem::take(&mut lane.has_many_fragments) {
+                lane.clear_at = now + FRAGMENTS_LEAVE_WITHIN;
+                if let Cargo::Message(it) = std::mem::replace(&mut lane.cargo, Cargo::Past) {
+                    ledger.hand_over(it, now);
+                }
+            }
         }
-        let is_over =
-            |it: &Lane| it.state == Held::NoLonger || !buffers.has_unsent || now > it.forget_at;
+        let is_over = |it: &Lane| {
+            now >= it.clear_at
+                && (it.state == Held::NoLonger || !buffers.has_unsent || now > it.forget_at)
+        };
         for (_, mut lane) in Vec::from_iter(self.lanes.extract_if(|_, it| is_over(it))) {
             let is_dropped =
                 lane.state == Held::InVain || (lane.state == Held::Surely && !buffers.has_unsent);
@@ -282,7 +302,18 @@ impl Outlet {
                 _ => now + KERNEL_GIVES_UP,
             };
             let (drops, waiting) = (buffers.drops, VecDeque::new());
-            let lane = Lane { cargo, receipt, state, drops, forget_at, waiting, bytes: 0 };
+            let (has_many_fragments, clear_at) = (first.bytes.len() > MANY_FRAGMENTS, now);
+            let lane = Lane {
+                cargo,
+                receipt,
+                state,
+                drops,
+                forget_at,
+                has_many_fragments,
+                clear_at,
+                waiting,
+                bytes: 0,
+            };
             self.lanes.insert(host(first.to), lane);
             return Ok(count);
         }

@@ -14,7 +14,7 @@ use rustix::process::Signal;
 
 use super::{Ends, FRAMED, ONE_WAY, TWO_WAY, network, socket_at_plc, switch_plc_on};
 use crate::background::Background;
-use crate::namespace::run;
+use crate::namespace::{run, within};
 
 /// The kernel asks often, and never gives up.
 const PATIENT: &str = "for table in arp_cache ndisc_cache; do
@@ -101,6 +101,26 @@ fn a_burst_loses_nothing_if_a_slow_host_answers_before_the_deadline() {
     switch_plc_on();
     eventually("all arrive in order", || plc.numbers() == Vec::from_iter(0..150));
     assert_eq!(ends.late_and_lost(), [const { BTreeSet::new() }; 2]);
+}
+
+/// The receipt comes with the first fragment. Only a few outages show the race.
+#[test]
+fn no_message_overtakes_the_fragments_of_one_that_has_waited() {
+    let Some(()) = network() else { return };
+    switch_plc_on();
+    run("ip ntable change name arp_cache dev near retrans 10 mcast_probes 10000");
+    let (plc, ends) =
+        (socket_at_plc("10.9.0.2:7301"), Ends::towards(ONE_WAY, "10.9.0.2:7301", "30s"));
+    let ignore_arp =
+        |how| within("plc", || std::fs::write("/proc/sys/net/ipv4/conf/far/arp_ignore", how));
+    for _ in 0..300 {
+        ignore_arp("8").unwrap();
+        run("ip neighbour flush dev near");
+        [(0, 65_000), (1, 8)].into_iter().for_each(|(number, len)| ends.send(number, len));
+        sleep(Duration::from_millis(10));
+        ignore_arp("0").unwrap();
+        assert_eq!([(); 2].map(|()| plc.recv(&mut [0; 9]).unwrap()), [9, 8]);
+    }
 }
 
 /// The crane stands still while the kernel gives up, the host comes back, and another program finds it.
