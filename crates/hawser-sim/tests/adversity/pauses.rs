@@ -402,6 +402,32 @@ fn another_path_shows_a_pause_in_which_the_quickest_route_grows() {
     assert_eq!(silently_late(&rig), 0);
 }
 
+/// True claims then conflict with the earlier samples, so the samples are taken again.
+#[test]
+fn a_pause_in_which_every_route_grows_makes_nothing_silently_late() {
+    let silent = [(5, 5), (12, 12), (20, 20), (30, 30), (12, 6), (20, 10), (20, 15), (30, 20)].map(
+        |(paused_ms, longer_ms)| {
+            let mut setup = Setup::kestrel(1).losing(0.0).streams(1, 500);
+            for _ in 0..3 {
+                // The last quick packet of each path arrives as the pause begins.
+                let path = &setup.scenario.paths[0];
+                let delay_ms = path.near.delay_ms.unwrap() + path.far.delay_ms.unwrap();
+                let at = OPENED + SECOND - delay_ms as u64 * MS;
+                setup = setup.slowing(Hop::Near, at, longer_ms.into());
+                setup.scenario.paths.rotate_left(1);
+            }
+            let mut rig = setup.build();
+            rig.ends[CRANE].set_delivery(Delivery::Steady(TimeDelta::from_millis(58)));
+            let mut rig = open(rig);
+            rig.run(OPENED + SECOND - rig.now());
+            pause(&mut rig, CRANE, paused_ms * MS);
+            rig.run(4 * SECOND);
+            silently_late(&rig)
+        },
+    );
+    assert_eq!(silent, [0; 8]);
+}
+
 #[test]
 fn a_route_that_is_short_again_costs_no_margin_while_another_path_is_heard() {
     let setup = Setup::kestrel(1).slowing(Hop::Near, OPENED, 95.0);
@@ -640,6 +666,7 @@ const STANDING: [&[(u64, f64, f64)]; 4] = [
 
 #[test]
 fn a_queue_on_the_only_way_back_names_only_messages_with_less_time_left_than_it() {
+    assert_eq!(named_after(21, STANDING[0]), 0);
     for queues in STANDING {
         // Halved, since a message that has crossed the whole forward queue has only 15 ms left.
         let halved = Vec::from_iter(queues.iter().map(|it| (it.0, it.1 / 2.0, it.2 / 2.0)));
