@@ -21,10 +21,15 @@ fn names_mtu(status: &str, path: &str) -> bool {
 
 /// Puts a black hole between `end` and the relay of each of `holed`. No message fits through it whole.
 fn is_named_and_messages_arrive(end: &str, holed: &[&str], per_second: u32) {
+    the_same_on_a_link(end, holed, per_second, <[u8]>::len);
+}
+
+/// `size` gives the bytes that a datagram takes on the link.
+fn the_same_on_a_link(end: &str, holed: &[&str], per_second: u32, size: fn(&[u8]) -> usize) {
     let quickstart = Quickstart::new();
     let proxies = Vec::from_iter(holed.iter().map(|path| Proxy::insert(&quickstart, end, path)));
     for proxy in &proxies {
-        proxy.filter(|_, datagram| HEADERS + datagram.len() <= REAL_MTU);
+        proxy.filter(move |_, datagram| HEADERS + size(datagram) <= REAL_MTU);
     }
     let source = quickstart.source(per_second, |_| REAL_MTU);
     let sink = quickstart.sink("receiver", RECEIVER, &source);
@@ -63,4 +68,12 @@ fn a_stream_passes_black_holes_behind_every_relay() {
 #[test]
 fn a_black_hole_on_one_path_is_named_though_it_costs_no_message() {
     is_named_and_messages_arrive("sender", &["fibre"], 500);
+}
+
+/// A VPN that compresses passes any number of zeros, but no long datagram of encrypted bytes.
+#[test]
+fn a_link_that_compresses_does_not_seem_wider_than_it_is() {
+    the_same_on_a_link("sender", &PATHS, 500, |datagram| {
+        datagram.chunks(32).filter(|it| *it != [0; 32]).map(<[u8]>::len).sum()
+    });
 }

@@ -242,7 +242,8 @@ impl Link {
             self.limits.take().and_then(|it| self.discovery.poll_probe(self.heard, number, it));
         if let Some(size) = probe {
             let range = bytes.len()..bytes.len() + size - headers;
-            bytes.resize(range.end, 0);
+            bytes.extend([0; trunk::HEAD_LEN]);
+            self.packer.pad(bytes, range.end);
             transmits.push(seal(&mut bytes[range.clone()], range, None, scratch));
             self.own_bytes += size;
         }

@@ -32,6 +32,8 @@ pub struct Packer {
     room: usize,
     /// How many records it has split.
     splits: u32,
+    /// The seed of the next padding.
+    padding_seed: u64,
 }
 
 struct Waiting {
@@ -156,7 +158,7 @@ impl Packer {
     }
 
     /// Puts a datagram's records together, padded to `size`. Returns the place of the whole datagram.
-    fn assemble(&self, layout: Layout, size: usize, bytes: &mut Vec<u8>) -> Range<usize> {
+    fn assemble(&mut self, layout: Layout, size: usize, bytes: &mut Vec<u8>) -> Range<usize> {
         let len = HEAD_LEN + size + SHORT_TAG_LEN;
         if layout.first == layout.last && size - layout.len <= LONE_PADDING {
             let start = self.records[layout.first].range.start - HEAD_LEN;
@@ -168,8 +170,17 @@ impl Packer {
             bytes.extend_from_within(record.range.clone());
             next = record.next;
         }
-        bytes.resize(start + len, 0);
+        self.pad(bytes, start + len);
         start..start + len
+    }
+
+    /// Appends a zero, which ends the records, and random bytes up to `end`. A link that compresses would pass
+    /// any number of zeros, and so seem wider than it is.
+    pub fn pad(&mut self, bytes: &mut Vec<u8>, end: usize) {
+        let (start, mut rng) = (bytes.len(), fastrand::Rng::with_seed(self.padding_seed));
+        bytes.resize(end, 0);
+        rng.fill(&mut bytes[start + 1..]);
+        self.padding_seed = rng.get_seed();
     }
 }
 
