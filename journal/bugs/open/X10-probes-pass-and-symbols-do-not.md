@@ -11,3 +11,5 @@ By reading, a route that shares one flow among links of different MTUs would mak
 **A possible fix.** After a size has become a black hole twice, wait longer each time before it is probed. Chance losses on a radio look the same, so that needs measuring.
 
 **The test** is `an_outsider_who_withholds_only_whole_symbols_costs_no_message`, an expected failure. It is the body that `control_packets_that_an_outsider_passes_on_do_not_keep_an_end_from_its_new_port` had before parts existed.
+
+[The manual](../../../docs/limits.md#security) lists it.

@@ -137,6 +137,26 @@ fn a_hop_whose_mtu_has_fallen_is_ready_for_a_cut_within_200_ms() {
 }
 
 #[test]
+fn a_narrow_path_that_fades_at_the_cut_misses_nothing_after_its_fade() {
+    for seed in 1..=4 {
+        let mut setup = Setup::kestrel(seed).losing(0.0).streams(1, 500).work_ns(1.0);
+        setup.scenario.paths[FIBRE].far.loss = Some(0.05);
+        setup.scenario.paths[FIVE_G].far.real_mtu = Some(1_280);
+        let mut rig = setup.open();
+        rig.thread_keys(End::Receiver).message_us = 1_000.0;
+        rig.run(SECOND);
+        [FIBRE, FIVE_G].into_iter().for_each(|path| rig.cut_at_cranes(path, true));
+        rig.run(150 * MS);
+        rig.cut_at_cranes(FIVE_G, false);
+        let since = rig.now();
+        rig.run(150 * MS);
+        rig.cut_at_cranes(MICROWAVE, true);
+        rig.run(SECOND);
+        rig.expect_no_miss(since);
+    }
+}
+
+#[test]
 fn a_fall_of_the_only_paths_mtu_costs_under_150_ms() {
     for hop in ["near", "far"] {
         for cut_at_s in [0.3, 1.0] {
