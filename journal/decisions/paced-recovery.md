@@ -72,3 +72,6 @@ that loses 5%, and keep-alives are a third more. Whoever replays the Initials of
 
 The longer keep-alive of a crowded thread, and the excuse for a full thread's peers, are still there. They are for keep-alives that fill a thread, where nobody is calling.
 A standby console still asks four times a second through every relay, which is most of the load in the runs with takes.
+
+A take of 1,500 from a dead centre lasted 1.5 to 1.7 s in three runs. In a fourth it lasted 4 s, and busy cranes were out for 2.5 s. That run had missed 8% of its video before the fault, so its cores were probably disturbed.
+To count at a relay each end that ceases to hear its peer gained nothing in two more runs, and was left out.
