@@ -13,3 +13,5 @@ By reading, the console's restart alone is enough if the crane never heard the r
 A lead is to save the time of the last take after a release, and to reset unknown connections for some minutes after it.
 
 **Test.** `restarts_of_both_ends_let_no_write_through_to_a_crane_with_no_list`.
+
+[The manual](../../../docs/limits.md#wrong-answers) lists it.

@@ -11,3 +11,5 @@ A `state_directory` in the file prevents it. A console that has stayed up stops 
 **Why it is open.** The two may run as different users, and the unit can write only to its own directories. A lead is that a run by hand looks in those for the crane's files, and refuses to start beside them.
 
 **Test.** `a_service_does_not_undo_a_release_that_a_trial_by_hand_has_confirmed`.
+
+[The manual](../../../docs/limits.md#wrong-answers) lists it.

@@ -10,3 +10,5 @@ It takes at most one deadline's messages. By reading, `hawser_sent_outcomes_tota
 **Why it is open.** The driver would have to tell the protocol what it still holds, and what it has lost. That was not built.
 
 **Test.** `a_message_that_waits_in_a_gateway_which_is_killed_is_not_confirmed`.
+
+[The manual](../../../docs/limits.md#wrong-answers) lists it.

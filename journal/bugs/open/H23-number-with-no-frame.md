@@ -9,3 +9,5 @@ One of the two had a `late` frame. The present code looks less often, and 8 runs
 And a datagram that the kernel drops straight after its send, with no receipt, counts as handed over.
 
 **Test.** None, since it needs a race of microseconds.
+
+[The manual](../../../docs/limits.md#wrong-answers) lists it.

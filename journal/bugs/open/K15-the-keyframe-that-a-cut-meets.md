@@ -8,3 +8,5 @@ All are numbered losses. [About one cut in fifteen does that](../../decisions/la
 **Cause.** Not traced. The frame is sent by the plan from before the cut, so probably one radio's fade is enough.
 
 **Test.** `the_keyframe_that_a_cut_meets_keeps_the_promise_too`. It is the first form of the test beside it, which leaves that frame out. It goes on to further sets of eight seeds, so that luck cannot hide the bug.
+
+[The manual](../../../docs/limits.md#misses-with-a-path-cut) lists it.
