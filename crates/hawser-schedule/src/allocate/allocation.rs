@@ -111,10 +111,21 @@ impl Allocation {
 /// Each path's allocation, by its index in the configuration. `paths` are quickest first.
 pub fn allocate(goal: Goal, paths: &[PathEstimate]) -> [Allocation; MAX_PATHS] {
     let mut paths: ArrayVec<_, MAX_PATHS> = paths.iter().copied().collect();
+    if goal.allowance.ratio < 2.0 && !goal.urgent {
+        put_thin_lossy_paths_last(&mut paths);
+    }
     if goal.allowance.ratio < ONLY_ONE_COPY && !goal.urgent {
         put_the_safest_first(&mut paths);
     }
     with_droppers_cut(goal, &paths, |paths| allocate_trusting(goal, paths))
+}
+
+/// With less than two copies, no other path covers a path's sources. So one that has room for only a part of the
+/// stream takes none from a slower path that has room for all, and loses far less.
+fn put_thin_lossy_paths_last(paths: &mut [PathEstimate]) {
+    let wide = paths.iter().filter(|it| !it.is_down() && it.capacity >= SPARE_CAPACITY);
+    let least = wide.map(PathEstimate::failure).fold(1.0, f64::min);
+    paths.sort_by_key(|it| it.capacity < 1.0 && it.failure() > least * SAFER_BY + COVER_FAILURE);
 }
 
 /// With no redundancy, a stream misses whatever its one path loses. So a path that clearly loses less goes before
@@ -535,6 +546,19 @@ mod tests {
         assert!(first(1.0, PathEstimate { capacity: 1.2, ..safer }));
         assert!(first(1.0, PathEstimate { congested: true, ..safer }));
         assert!(first(1.0, PATH(1, 50, 0.005)));
+    }
+
+    #[test]
+    fn under_a_budget_a_thin_path_that_loses_much_takes_no_sources_from_a_slower_one() {
+        let sources = |loss, capacity| {
+            let mut goal = Goal::example(Redundancy { budget: Some(1.5), ..Redundancy::default() });
+            goal.allowance.ratio = 1.3;
+            let thin = PathEstimate { capacity: 0.6, proven_loss: None, ..PATH(0, 30, loss) };
+            allocate(goal, &[thin, PathEstimate { capacity, ..PATH(1, 50, 0.05) }])[0]
+                .sources
+                .size()
+        };
+        assert_eq!([sources(0.4, 8.0), sources(0.1, 8.0), sources(0.4, 1.2)], [0.0, 0.6, 0.6]);
     }
 
     #[test]
