@@ -4,7 +4,7 @@ use gst::glib;
 use gst::prelude::*;
 
 /// The share of the target rate that the encoder gets by default. The target is a mean rate, but a frame is a
-/// burst, and needs every one of its packets in time. See `journal/target-rate.md`.
+/// burst, and needs every one of its packets in time. See `journal/decisions/target-rate.md`.
 pub const DEFAULT_SHARE: f64 = 0.65;
 
 /// An element whose property `bitrate` is in kbit/s.

@@ -129,7 +129,7 @@ impl ObjectImpl for Sink {
             // In the simulator, with video that followed the rate as a named encoder does, 99.7% of
             // the frames were whole on two radios of 4 Mbit/s, at 1.6 Mbit/s of video. It is off by
             // default, because the sink cannot know which element it may steer. Name one wherever
-            // the paths can carry less than the video. See journal/target-rate.md.
+            // the paths can carry less than the video. See journal/decisions/target-rate.md.
             let encoder = glib::ParamSpecString::builder("encoder")
                 .blurb("The name of an encoder whose `bitrate` is to follow the target rate, up to its own value")
                 .mutable_ready();

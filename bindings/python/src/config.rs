@@ -25,17 +25,17 @@ pub struct PeerConfig<'py> {
     keep_alive: Option<f64>,
     generation: u32,
     // Off by default: `PeerEntry::clock_error` says why, and when to turn it on. See
-    // journal/clock-claims.md.
+    // journal/decisions/clock-claims.md.
     clock_error: Option<f64>,
     // Off by default: `PeerEntry::same_host` says why, and when to turn it on. See
-    // journal/clock-claims.md.
+    // journal/decisions/clock-claims.md.
     same_host: bool,
     consoles: Vec<Bound<'py, PyAny>>,
     standby: Option<bool>,
     // Off by default: `PeerEntry::take_waiting` says why, and when to turn it on.
     take_waiting: bool,
     // Off by default: `PeerEntry::takeover_after` says why, and when to turn it on. See
-    // journal/handover.md.
+    // journal/decisions/handover.md.
     takeover_after: Option<f64>,
     state_directory: Option<PathBuf>,
 }
@@ -57,13 +57,13 @@ struct PathConfig {
     rate: Option<u64>,
     mtu: Option<u16>,
     // Off by default: `PathEntry::min_delay` says why, and when to turn it on. See
-    // journal/clock-claims.md.
+    // journal/decisions/clock-claims.md.
     min_delay: Option<f64>,
     min_delay_back: Option<f64>,
     bind: Option<String>,
     interface: Option<String>,
     // Off by default: `PathEntry::shared_interface` says why, and when to turn it on. See
-    // journal/modems.md.
+    // journal/decisions/modems.md.
     shared_interface: bool,
     // Off by default: `PathEntry::dscp` says why, and when to turn it on. No journal entry is about
     // it.
@@ -79,20 +79,20 @@ pub enum StreamConfig {
         priority: String,
         policy: Option<String>,
         // Off by default: `SendEntry::target_miss` says why, and when to turn it on. See
-        // journal/redundancy-that-sets-itself.md.
+        // journal/decisions/redundancy-that-sets-itself.md.
         target_miss: Option<f64>,
         // Off by default: `SendEntry::budget` says why, and when to turn it on. See
-        // journal/redundancy-that-sets-itself.md.
+        // journal/decisions/redundancy-that-sets-itself.md.
         budget: Option<f64>,
     },
     Receive {
         name: String,
         deadline: Option<f64>,
         // Off by default: `Delivery::Unordered` says why, and when to turn it on. See
-        // journal/library.md.
+        // journal/decisions/library.md.
         unordered: bool,
         // Off by default: `Delivery::Steady` says why, and when to turn it on. See
-        // journal/library.md.
+        // journal/decisions/library.md.
         steady_latency: Option<f64>,
     },
 }

@@ -35,11 +35,11 @@ pub struct hawser_peer_config {
     pub generation: u32,
     /// A claim that this host's wall clock is within this many microseconds of true time.
     // Off by default: `PeerEntry::clock_error` says why, and when to turn it on. See
-    // journal/clock-claims.md.
+    // journal/decisions/clock-claims.md.
     pub clock_error_us: u32,
     /// A claim that both ends run on one host.
     // Off by default: `PeerEntry::same_host` says why, and when to turn it on. See
-    // journal/clock-claims.md.
+    // journal/decisions/clock-claims.md.
     pub same_host: bool,
     /// In the same order at both ends.
     pub paths: *const hawser_path_config,
@@ -57,7 +57,7 @@ pub struct hawser_peer_config {
     pub standby: i32,
     /// At the responder: a standby takes over once the controller has been silent for this many microseconds.
     // Off by default: `PeerEntry::takeover_after` says why, and when to turn it on. See
-    // journal/handover.md.
+    // journal/decisions/handover.md.
     pub takeover_after_us: u32,
     /// Where a responder saves a release, and each end its peer's generation.
     pub state_directory: *const c_char,
@@ -99,7 +99,7 @@ pub struct hawser_path_config {
     pub mtu: u16,
     /// A claim of the minimum one-way delay from initiator to responder, in microseconds.
     // Off by default: `PathEntry::min_delay` says why, and when to turn it on. See
-    // journal/clock-claims.md.
+    // journal/decisions/clock-claims.md.
     pub min_delay_us: u32,
     /// The same from responder to initiator; by default `min_delay_us`.
     pub min_delay_back_us: u32,
@@ -109,13 +109,13 @@ pub struct hawser_path_config {
     pub dscp: u8,
     /// The path is meant to leave by the same interface as others that say so.
     // Off by default: `PathEntry::shared_interface` says why, and when to turn it on. See
-    // journal/modems.md.
+    // journal/decisions/modems.md.
     pub shared_interface: bool,
     /// Do not send datagrams as ECN-capable. Some networks drop those.
     // On, a path works through a network that drops ECN-capable datagrams. The gain was not
     // measured. It is off by default, so that a full router can mark datagrams and need not drop
     // them. Turn it on only for such a network, at both ends and in the relays. See
-    // journal/worse-than-copies.md.
+    // journal/decisions/worse-than-copies.md.
     pub no_ecn: bool,
     /// The local IP address to send from.
     pub bind: *const c_char,
@@ -135,11 +135,11 @@ pub struct hawser_stream_config {
     /// From send to delivery, in microseconds. The default is 60 ms.
     pub deadline_us: u32,
     /// For a receive stream: hold each message until it is this many microseconds old, as a jitter buffer does.
-    // Off by default: `Delivery::Steady` says why, and when to turn it on. See journal/library.md.
+    // Off by default: `Delivery::Steady` says why, and when to turn it on. See journal/decisions/library.md.
     pub steady_latency_us: u32,
     /// For a receive stream: hand over each message as soon as it has arrived, in any order.
     // Off by default: `Delivery::Unordered` says why, and when to turn it on. See
-    // journal/library.md.
+    // journal/decisions/library.md.
     pub unordered: bool,
     /// This and the rest are for a send stream. "high", "normal" or "low".
     pub priority: *const c_char,
@@ -147,11 +147,11 @@ pub struct hawser_stream_config {
     pub policy: *const c_char,
     /// The share of messages that may miss the deadline with one path cut.
     // Off by default: `SendEntry::target_miss` says why, and when to turn it on. See
-    // journal/redundancy-that-sets-itself.md.
+    // journal/decisions/redundancy-that-sets-itself.md.
     pub target_miss: f64,
     /// The most bytes on the wire for each byte of messages.
     // Off by default: `SendEntry::budget` says why, and when to turn it on. See
-    // journal/redundancy-that-sets-itself.md.
+    // journal/decisions/redundancy-that-sets-itself.md.
     pub budget: f64,
 }
 

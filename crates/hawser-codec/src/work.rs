@@ -6,7 +6,7 @@ use std::ops::{Add, AddAssign};
 /// An amount of work. One unit is about one nanosecond on a server core with AVX2.
 ///
 /// It is counted from the sizes of the operands and never from a clock, so the same input always
-/// costs the same. `journal/isolation.md` compares it with measured time.
+/// costs the same. `journal/decisions/isolation.md` compares it with measured time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Work(pub u64);
 

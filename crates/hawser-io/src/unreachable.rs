@@ -2,7 +2,7 @@
 //!
 //! The kernel would only queue them, and after three seconds answer each with an ICMP error. It does
 //! that in a timer on the sending thread's CPU. With 1,000 dead peers, that stops the thread for
-//! 60 ms or more (`journal/isolation.md`).
+//! 60 ms or more (`journal/decisions/isolation.md`).
 //!
 //! The kernel's neighbour table is asked, because silence is not enough: a peer whose datagrams are
 //! lost on the way back must still get ours.

@@ -28,7 +28,7 @@ pub struct ConnectionConfig {
     /// The operator's claim that this host's wall clock is within this much of true time. It is
     /// used only if both ends make it.
     // Off by default: `PeerEntry::clock_error` says why, and when to turn it on. See
-    // journal/clock-claims.md.
+    // journal/decisions/clock-claims.md.
     pub clock_error: Option<TimeDelta>,
     /// The time between control packets while there is nothing to send, within [`KEEP_ALIVE_RANGE`].
     pub keep_alive: TimeDelta,
@@ -61,7 +61,7 @@ pub struct Handover {
     pub take_waiting: bool,
     /// At the responder: a standby gets control by itself once the controller has been silent for this long.
     // Off by default: `PeerEntry::takeover_after` says why, and when to turn it on. See
-    // journal/handover.md.
+    // journal/decisions/handover.md.
     pub takeover_after: Option<TimeDelta>,
 }
 
@@ -117,14 +117,14 @@ pub enum Delivery {
     /// At once. Losses are still reported in ascending order, and no later than in an ordered stream.
     // A lost message then holds up no other. The gain was not measured. It is off by default,
     // because the promise is an ordered stream. Choose it if each message stands alone. See
-    // journal/library.md.
+    // journal/decisions/library.md.
     Unordered,
     /// In order, and not before the message has this age by the clock bound: a jitter buffer. A
     /// message that arrives later is still delivered until its deadline.
     // Through a cut of the fibre, the latency then varied by 0.16 ms at p99 in the simulator, or by
     // 0.5 to 0.9 with no `min_delay`, against 33 to 34 ms in order. It is off by default, because
     // every message waits that long. Choose it for an application that needs even spacing and has
-    // no buffer of its own. See journal/library.md.
+    // no buffer of its own. See journal/decisions/library.md.
     Steady(TimeDelta),
 }
 

@@ -12,11 +12,11 @@ pub struct Redundancy {
     pub policy: Option<Policy>,
     /// The fraction of messages that may miss the deadline with one path cut.
     // Off by default: `SendEntry::target_miss` says why, and when to turn it on. See
-    // journal/redundancy-that-sets-itself.md.
+    // journal/decisions/redundancy-that-sets-itself.md.
     pub target_miss: Option<f64>,
     /// The overhead budget: the most bytes on the wire for each byte of messages.
     // Off by default: `SendEntry::budget` says why, and when to turn it on. See
-    // journal/redundancy-that-sets-itself.md.
+    // journal/decisions/redundancy-that-sets-itself.md.
     pub budget: Option<f64>,
 }
 
@@ -28,13 +28,13 @@ pub enum Policy {
     /// A copy of every source on every path, with no FEC. It is the baseline for comparisons.
     // It needs no decoding, and misses less on a few networks. It is off by default, because it
     // mostly misses far more for as many bytes. Turn it on to compare, or where `hawser sim` shows
-    // that it does better. See journal/worse-than-copies.md.
+    // that it does better. See journal/decisions/worse-than-copies.md.
     Copies,
     /// As little as possible on the slower paths while the fastest path is healthy.
     // With all paths up, it sent 1.21 bytes for each byte in the simulator, against 2.81. It is off
     // by default under a deadline of 250 ms, because a cut must then be noticed and made good in
     // time: ten cuts cost 0.012%, against 0.009%. Turn it on where bytes on the slower paths are
-    // dear. See journal/redundancy-that-sets-itself.md.
+    // dear. See journal/decisions/redundancy-that-sets-itself.md.
     Lean,
 }
 

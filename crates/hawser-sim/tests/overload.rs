@@ -140,7 +140,7 @@ fn it_recovers_within_a_second() {
 }
 
 /// A real thread is always busy long before it is full, since it takes more in larger batches.
-/// A receiver does not pass this yet: see `journal/overload.md`.
+/// A receiver does not pass this yet: see `journal/decisions/overload.md`.
 #[test]
 fn a_sender_that_is_always_busy_recovers_too() {
     let (end, capacity) = (End::Sender, CAPACITY[End::Sender as usize]);

@@ -4,7 +4,7 @@
 //! - [`reserve_ports`] gives it ports that no other test gets. That needs no privilege.
 //! - An [`Author`] writes messages that name their test, so that a stray one is not taken for corruption.
 //!
-//! `journal/test-isolation.md` has the failure that led to this.
+//! `journal/decisions/test-isolation.md` has the failure that led to this.
 //!
 //! A test in virtual time is judged over several [`seeds`]. One that no seed changes is marked as an
 //! expected failure with [`known_bug()`].

@@ -64,3 +64,11 @@ fn every_expected_failure_is_open_in_the_journal() {
     let unrecorded = &tested - &unfixed().iter().flat_map(|file| ids_in(file)).collect();
     assert!(unrecorded.is_empty(), "`journal/bugs/open` has no file for {unrecorded:?}");
 }
+
+/// Another test checks that each link leads to a heading.
+#[test]
+fn every_open_bug_points_to_its_place_in_the_manual() {
+    for file in unfixed() {
+        assert!(read(&file).contains("docs/limits.md#"), "{} has no link", file.display());
+    }
+}

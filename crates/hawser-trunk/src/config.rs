@@ -14,7 +14,7 @@ pub struct PathConfig {
     /// The operator's claim of the minimum one-way delay from initiator to responder. Zero means no
     /// claim.
     // Off by default: `PathEntry::min_delay` says why, and when to turn it on. See
-    // journal/clock-claims.md.
+    // journal/decisions/clock-claims.md.
     pub min_delay: TimeDelta,
     /// The same from responder to initiator.
     pub min_delay_back: TimeDelta,
@@ -81,14 +81,14 @@ pub enum Recode {
     // It saves the relay's time for recoding; the gain is not recorded. It is not the default,
     // because behind a thin first hop 106 to 130 messages of 960,000 were then missed, against 0 to
     // 21. Choose it to compare, or if every sender's own hop has room. See
-    // journal/code-variants.md.
+    // journal/decisions/code-variants.md.
     Off,
     /// Replaces each source or repair by a new combination of the last `window` packets. This is
     /// the heaviest load for a relay, and is meant for capacity planning.
     // It gains a stream nothing that was measured. It is off by default, because it takes 2 to 18
     // cores for 500,000 packets a second, and leaves the receiver nothing to check before decoding.
     // It also makes its path seem lossy. Turn it on only to size a relay. See
-    // journal/code-variants.md and journal/bug-T33-recode-all-looks-like-loss.md.
+    // journal/decisions/code-variants.md and journal/bugs/open/T33-recode-all-looks-like-loss.md.
     All {
         /// The number of packets in each combination.
         window: u16,

@@ -35,7 +35,7 @@ impl ConnectionId {
 pub struct Group(pub u32);
 
 impl Group {
-    /// The ids in a group. `journal/trunks.md` has the reasons for this number.
+    /// The ids in a group. `journal/decisions/trunks.md` has the reasons for this number.
     pub const SIZE: u32 = 32;
 
     #[doc(hidden)]

@@ -9,7 +9,7 @@ use hawser_codec::Work;
 use crate::{Rate, Time, TimeDelta};
 
 /// The rate that earns a whole thread: two units of work for each bit. A connection with the 115 Mbit/s
-/// of three typical paths may use 23% of a thread. `journal/isolation.md` has what honest connections use.
+/// of three typical paths may use 23% of a thread. `journal/decisions/isolation.md` has what honest connections use.
 const RATE_PER_THREAD: Rate = Rate(500_000_000);
 /// The smallest share of a thread. Small messages on a thin path cost more for each bit.
 const MIN_SHARE: f64 = 0.05;

@@ -72,3 +72,5 @@ The others are expected failures now.
 ## The attack on real processes
 
 By a black-box test, at 68912aa6. With a long deadline, all 5,347 messages that a suspension had outdated were named. The build before left out 505 of 1,600.
+
+[The manual](../../../docs/limits.md#wrong-answers) lists it.

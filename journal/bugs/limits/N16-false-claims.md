@@ -28,3 +28,5 @@ The fix of C1 excused four conflicts a minute. So a false `min_delay` that only 
 - **What is left** is a round trip that is quick both ways at once, under five times a minute, where neither half conflicts with another sample. That is what one pause of the receiver looks like with a true claim, so the proof above covers it.
 
 One more review covered `clock/excuses.rs` and the last proof, and found no fault. True claims raised no alarm on 1,000 random days with no hidden pause.
+
+[The manual](../../../docs/limits.md#wrong-answers) lists it.

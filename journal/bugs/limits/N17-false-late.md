@@ -113,3 +113,5 @@ The four that fail are `a_stream_that_takes_all_of_a_connections_time…`, with 
 So the trial would trade fewer false reports, which are safe, for a late report of a loss and missed commands. Whoever finds that cause should try it again. The waits of the sender and of a relay would remain, so it cannot end this bug.
 
 A simulated host that has had a hidden pause must give the time of the read: its kernel stood still too. With the true arrival times, two expected failures of N11 pass for no real reason.
+
+[The manual](../../../docs/limits.md#wrong-answers) lists it.

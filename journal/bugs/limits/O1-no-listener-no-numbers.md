@@ -56,3 +56,5 @@ A fourth review covered the proof again. It holds for the messages that draw no 
 **Cost.** One more system call for each such request, and for each read of a flow's replies. A server that starts within the round trip of an error can have one request reported wrongly, as at a gateway.
 
 **No fix is left** for the messages that draw no error.
+
+[The manual](../../../docs/limits.md#wrong-answers) lists it.

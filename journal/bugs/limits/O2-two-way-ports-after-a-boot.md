@@ -63,3 +63,5 @@ It counts the ports that it found busy, of which a test in its own network has n
 Each wait comes before the test's first time-out begins. `no_port_is_used_again_soon_even_after_a_restart` is exact, as said.
 
 **Second reading** of that wait: it is as strict. It only adds the wait before the test starts. So no test shows the files of `init --two-way` in a boot's first two minutes.
+
+[The manual](../../../docs/limits.md#wrong-answers) lists it.

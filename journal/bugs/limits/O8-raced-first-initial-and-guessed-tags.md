@@ -87,3 +87,5 @@ An end with no NAT could compare the observed address with its own. That was not
 A separate review changed a crane's port three times, 0.3 and 2 s apart, with the checks and without them. There were one and eight connections, 0 to 60% of loss, and 0.25 and 45 Mbit/s, with ten seeds each.
 The checks cost no message and no epoch, and opened no more trunks, beyond chance. `an_address_that_was_left_is_preferred_once_and_not_for_long` fails without either of its two rules.
 The two tests whose set-up moved into helpers are as strict as before. A NAT that changes between two ports for each datagram was not tried.
+
+[The manual](../../../docs/limits.md#security) lists it.

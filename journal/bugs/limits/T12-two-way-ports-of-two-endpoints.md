@@ -46,3 +46,5 @@ With the bound, the first case again has 1,000 right and none wrong. The neighbo
 **The stall is shorter, but not gone.** In turns on a machine with a load of about 150, it was 44 to 55 ms with no loss in six stops, against 13 to 18 lost with the first form. Under more load, 2 of 3 other stops lost 5 and 12.
 A release build from before T12 stalls for 33 to 39 ms, and lost 54 in one stop of six. The others were dev builds. By reading, most of it is the closing of 3,072 sockets in one turn. It is in the README's known issues.
 No test shows it: virtual time has no sockets, and on real processes the loss depends on the machine's load, so an expected failure would sometimes pass.
+
+[The manual](../../../docs/limits.md#wrong-answers) lists it.

@@ -14,3 +14,5 @@ This proves nothing about shorter fades, which are [K10](../open/K10-video-misse
 **Tests,** expected to fail: `open/U1-*`.
 
 The figures are of 2b92335. `open/` is in `crates/hawser-sim/tests/`.
+
+[The manual](../../../docs/limits.md#what-no-transport-can-do) lists it.

@@ -12,3 +12,5 @@ With 5% loss in exponential fades of mean *m*, that is 5% × e^(−35 ms / *m*).
 **Tests,** expected to fail: `open/U2-*`.
 
 The figures are of 2b92335. `open/` is in `crates/hawser-sim/tests/`.
+
+[The manual](../../../docs/limits.md#what-no-transport-can-do) lists it.

@@ -17,3 +17,5 @@ So "never silently late" and the 99.9% cannot both hold, and we keep the first.
 **Tests,** expected to fail: `open/U3-*`.
 
 The figures are of 2b92335. `open/` is in `crates/hawser-sim/tests/`.
+
+[The manual](../../../docs/limits.md#misses-with-a-path-cut) lists it.

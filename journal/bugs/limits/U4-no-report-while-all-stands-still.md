@@ -12,3 +12,5 @@ A receiver that is not running can report nothing at all.
 **Tests,** expected to fail: `losses_are_reported_in_time_while_every_path_stands_still`, `losses_are_reported_in_time_while_the_receiver_stands_still`.
 
 The figures are of 2b92335.
+
+[The manual](../../../docs/limits.md#what-no-transport-can-do) lists it.

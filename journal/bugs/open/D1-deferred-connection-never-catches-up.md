@@ -178,3 +178,5 @@ The checks of shed packets show no fault. A packet that is only believed never e
 ## Worse on real processes
 
 At e49cb26a, `stalls-receiving` missed 18% of the video, against 2.5% for 99ec7fc5 beside it. That was the speed of the core, and no commit: see [D2](../fixed/D2-passing-stall-pauses-streams.md#a-nearly-full-thread).
+
+[The manual](../../../docs/limits.md#stalls-and-overload) lists it.

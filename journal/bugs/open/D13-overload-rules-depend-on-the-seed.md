@@ -19,3 +19,5 @@ Status: open
 **Cause.** Not looked for. In the first row the test's own seed was the exception, so that behaviour was never really there.
 
 **Tests.** Each has a ceiling for D13 in `stalls.rs`, but for the third row, which the rule allows.
+
+[The manual](../../../docs/limits.md#stalls-and-overload) lists it.

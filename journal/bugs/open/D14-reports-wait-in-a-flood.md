@@ -10,3 +10,5 @@ SIGKILL loses those that wait, so a late message may never be named. Frames and 
 A line that reports many streams would keep both aims, but every reader of the log would have to change.
 
 **Test.** `log::stream::tests::no_report_waits_in_a_flood` in `hawser-daemon`.
+
+[The manual](../../../docs/limits.md#wrong-answers) lists it.

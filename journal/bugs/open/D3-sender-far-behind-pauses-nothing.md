@@ -208,3 +208,5 @@ By a black-box test, at 68912aa6. With the late turn's look at urgent streams, s
 
 **Is that look worse on real processes?** The last check missed more commands in `overload-deep` than the one before it. So the final build and one without the look were played in eight pairs, four runs at a time.
 That overloaded the host: all were spoiled, and missed 40 to 100% of the commands. The look was better in five pairs and worse in three. It is kept, on the evidence of virtual time alone.
+
+[The manual](../../../docs/limits.md#stalls-and-overload) lists it.

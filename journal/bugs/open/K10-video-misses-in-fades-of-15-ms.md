@@ -76,3 +76,5 @@ It was found when `frames_keep_their_spacing_through_a_fibre_cut` failed. That t
 
 **A second reading** of that change (55cb4062) found it right, and added its case to `long_fades_get_more_repairs_only_once_a_cut_has_had_time_to_show_a_queue`.
 By reading: `failing_for` is also zero at the very instant of a failure, so a plan that is made then has the added repairs, until the next one. That was not measured, and was left.
+
+[The manual](../../../docs/limits.md#misses-with-a-path-cut) lists it.

@@ -99,3 +99,5 @@ The changes to the tiers and to the limit on gap repairs (K6) show no panic or h
 Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. Figures are from the simulator, unless they say otherwise.
 
 The mixes of [the second attack on K4](../fixed/K4-light-low-priority-stream-misses.md) include transfers. Those that fit miss as much as at 05bc39f0. Those that do not fit miss 12.2% in place of 11.6%, and 48% in place of 46% with low priority.
+
+[The manual](../../../docs/limits.md#misses-with-a-path-cut) lists it.

@@ -14,3 +14,5 @@ So it would have passed by luck, and TCP can get less. Without the test for grow
 **Tests,** expected to fail: `open/k8-*`.
 
 The first figures are of 2b92335. Source files are under `crates/hawser-proto/src/`. `open/` is in `crates/hawser-sim/tests/`.
+
+[The manual](../../../docs/limits.md#congestion-control) lists it.

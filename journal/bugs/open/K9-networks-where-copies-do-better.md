@@ -15,3 +15,5 @@ Status: open
 **Tests,** expected to fail: `open/k9-*`.
 
 The first figures are of 2b92335. `open/` is in `crates/hawser-sim/tests/`.
+
+[The manual](../../../docs/limits.md#congestion-control) lists it.

@@ -11,3 +11,5 @@ a part of the upper bound's rise, and the fourth pause gives the echo that has t
 **A lead.** Do not learn a shorter round trip while the upper bound has risen with the lower one. That was not tried, and may cost needless reports on a path with jitter.
 
 **Test,** expected to fail: `four_hidden_pauses_in_turn_make_nothing_silently_late`.
+
+[The manual](../../../docs/limits.md#wrong-answers) lists it.

@@ -103,3 +103,5 @@ A repeated one finds the stream open, and an overtaken one is ignored. The Open 
 
 **Second reading** of these fixes, by reading. A close cannot hang: it keeps the tick fast, its wait has the same bound as any other, and the end of that wait or of the session withdraws the invitation.
 The moved test keeps its assertions, and the diskless swarm's excuse is narrower than before.
+
+[The manual](../../../docs/limits.md#slow-resuming-and-late-reports) lists it.

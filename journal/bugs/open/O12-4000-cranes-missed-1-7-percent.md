@@ -9,3 +9,5 @@ Status: open
 **Lead.** Mend D1 and D2, and run it again on machines that do not stall. It has not been run again.
 
 No test on one machine can show it, because the run needs about 350 cores.
+
+[The manual](../../../docs/limits.md#stalls-and-overload) lists it.

@@ -26,3 +26,5 @@ Each of the six needs 10 to 70 ms of a core to empty its sockets. So in the case
 With a draft of [D1's second fix](D1-deferred-connection-never-catches-up.md#the-second-fix), the unchanged case lost nothing there in four runs of four. That is too few to call it fixed.
 
 A separate review found no way to an expected failure, by reading. Simulated processes do not compete for cores, and a stall of 79 ms that is put in by hand must cost messages with a deadline of 60.
+
+[The manual](../../../docs/limits.md#stalls-and-overload) lists it.

@@ -56,3 +56,5 @@ Not tried: hostile cranes on real processes, and cranes that change their rate t
 ## A second reading
 
 e94edd5d was read by a separate review, which found no fault. It weakens no existing test. The quarter is of all that is offered, with the paused streams, so in a deep overload false claims can take more than a quarter of what the thread carries. That was not played.
+
+[The manual](../../../docs/limits.md#security) lists it.

@@ -40,3 +40,5 @@ The test's thread is too slow for its cranes even while they live. These are the
 | 50, as in the expected failure | 30 and 0 | 44 and 452 |
 
 So in the simulator, dead cranes cost a message only on a thread that was overloaded anyway, and less in all than live ones do. No change was made. A thread cannot spare itself their work before it has missed their reports.
+
+[The manual](../../../docs/limits.md#security) lists it.

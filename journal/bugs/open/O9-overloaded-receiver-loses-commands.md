@@ -129,3 +129,5 @@ The last two columns are close to the thread's capacity, and it resumes streams 
 
 Another review covered `DEEP_SHARE`, ran nothing, and found no fault. Once the caution has passed, a thread with the reserve runs at 83%, so only a load that does not fit can keep over a fifth paused.
 The changed fixture keeps its three assertions. A relapse with less than a fifth paused now has no reserve, which has not been played on real processes.
+
+[The manual](../../../docs/limits.md#stalls-and-overload) lists it.

@@ -32,3 +32,5 @@ They are now traced, in part:
 A separate review only covered the fix for thin paths, and found nothing. The moved files are unchanged. The seeds that are left were not traced.
 
 Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. Figures are from the simulator, unless they say otherwise.
+
+[The manual](../../../docs/limits.md#misses-with-a-path-cut) lists it.

@@ -31,3 +31,5 @@ A separate review only covered the fix for the repair limit, and found nothing. 
 Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. Figures are from the simulator, unless they say otherwise.
 
 A separate review attacked the choice of the only copy with 30 runs: budgets of 1.05 to 1.15, three lossy paths and a cut. They missed 1.08%, against 1.07% at 05bc39f0. Nothing was changed.
+
+[The manual](../../../docs/limits.md#congestion-control) lists it.

@@ -18,3 +18,5 @@ That is mended where the report names no new packet. Beside a new one, the error
 **Lead.** Mend what those tests show, and then make the whole fix.
 
 **Test,** expected to fail: `a_known_arrival_beside_a_new_one_shows_no_backlog`, in `crates/hawser-proto/src/connection/path/estimator.rs`. The scenarios are in `crates/hawser-sim/tests/`.
+
+[The manual](../../../docs/limits.md#congestion-control) lists it.

@@ -32,3 +32,5 @@ It grows by 5% a second, and is forgotten once the link carries more with no que
 The new draws first included this combination. Seeds 363, 474 and 596 of `a_swarm_passes` then failed, and **it was taken out of the draws after that.** So the swarm passes without showing that S15 is gone, and its counts of failures leave S15 out.
 No older test lost anything: the swarm never drew it before. Seed 596 is an expected failure, and 363 and 474 are played only with their rates.
 The README, `docs/testing.md` and `swarm/tight.rs` all name the bug. Three of the 13 failures were not looked at.
+
+[The manual](../../../docs/limits.md#slow-resuming-and-late-reports) lists it.

@@ -26,3 +26,5 @@ Source files are under `crates/hawser-proto/src/connection/`, and scenario files
 ## The attack
 
 A separate review covered the fix and found no fault. No case of it was run.
+
+[The manual](../../../docs/limits.md#congestion-control) lists it.

@@ -21,3 +21,5 @@ It finds the higher one after 1.5 s. The file also fails on each of the seeds 1 
 With that receiver's quickest path at 2.6 Mbit/s it fails on five seeds of five, and at 2.75 on none. It is not S23 or O10: no listener returns, and the new session begins in time.
 
 Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. All figures are from the simulator.
+
+[The manual](../../../docs/limits.md#slow-resuming-and-late-reports) lists it.

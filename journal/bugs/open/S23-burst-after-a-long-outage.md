@@ -19,3 +19,5 @@ A centre that returns would get that from each of its cranes at once.
 **The tests.** Expected to fail: `open/S23-*`.
 
 Source files are under `crates/hawser-proto/src/`, and scenario files under `crates/hawser-sim/tests/`. All figures are from the simulator.
+
+[The manual](../../../docs/limits.md#slow-resuming-and-late-reports) lists it.

@@ -13,3 +13,5 @@ At 2b92335 that path returns even later. So the difference may be in what the po
 **Tried.** Nothing yet.
 
 **Test,** expected to fail: `crates/hawser-sim/tests/open/S25-*`. All figures are from the simulator.
+
+[The manual](../../../docs/limits.md#slow-resuming-and-late-reports) lists it.

@@ -101,3 +101,5 @@ Another review covered the room for the highest priority, and played 16 seeds of
 | 5G alone, 2,000 | 97 | 134 | 220 |
 
 With no such stream, or with two or three paths, the misses did not rise. On links far slower than configured they went both ways. The room is worth that cost, since it keeps commands whole.
+
+[The manual](../../../docs/limits.md#slow-resuming-and-late-reports) lists it.

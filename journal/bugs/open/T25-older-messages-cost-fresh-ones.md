@@ -21,3 +21,5 @@ To wait would give up messages that are there and in time, all those of 20 ms fo
 ## The attack on real processes
 
 By a black-box test, at 68912aa6. Of 12,082 fresh messages, 2 were lost, and no loss was reported late.
+
+[The manual](../../../docs/limits.md#misses-with-a-path-cut) lists it.

@@ -39,3 +39,5 @@ A lead is a rule on the outcome: the share that the thread has shed or dropped i
 
 No test shows this case. In virtual time, a receiver had a quarter of its core in turns of 3 to 6 ms, with work that cost 1 to 8 times the usual. Each of the 24 cases either missed under 0.2% or raised the alarm.
 On real processes the outcome depends on the speed of the core, so a test there would not be certain.
+
+[The manual](../../../docs/limits.md#stalls-and-overload) lists it.

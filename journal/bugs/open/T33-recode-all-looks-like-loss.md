@@ -13,3 +13,5 @@ The relay also drops filler, which has no equation.
 **Not tried.** To count recoded packets as arrivals would let any relay hide its losses. To forward each packet as well would double what the relay sends, and the setting exists only to measure a relay at a given rate.
 
 **Test,** expected to fail: `a_relay_that_recodes_everything_does_not_make_a_clean_path_seem_lossy`.
+
+[The manual](../../../docs/limits.md#congestion-control) lists it.

@@ -75,3 +75,5 @@ Leaving that path would not stop them either. A true equation proves no lie, so 
 A separate review played 32 honest connections on a thread that was 75 to 93% busy, with 10 to 30% of loss, on three, two and one path. In ten such runs no relay was ever taken to ask for too much.
 Then every relay was treated so, as costly cranes could bring about. Of 256,000 messages, three runs lost 85, 11 and 527, in place of 87, 6 and 403.
 The unit test fails if no relay is treated so, and if every one is. Threads with more connections were not tried.
+
+[The manual](../../../docs/limits.md#security) lists it.

@@ -8,3 +8,5 @@ On 2 of 17 [seeds](../../decisions/seeds.md), in one of eight cases each, the li
 **Cause.** Not looked for. The test does not tell a return to the liar from a late departure.
 
 **Test.** `liars::a_stream_leaves_a_liar_for_an_honest_relay_of_the_same_pool` has a ceiling. Seed 8811 shows it, so play `HAWSER_SEEDS=12`.
+
+[The manual](../../../docs/limits.md#security) lists it.

@@ -45,7 +45,7 @@ struct Relay {
     /// Make every packet out a fresh dense combination of the window
     // On, it gives the heaviest load: 2 to 18 cores for 500,000 packets a second. It is off by
     // default, because a relay in service does not recode everything. Turn it on for an upper
-    // bound. See journal/code-variants.md.
+    // bound. See journal/decisions/code-variants.md.
     #[arg(long)]
     recode_all: bool,
     /// How long to measure for
@@ -54,7 +54,7 @@ struct Relay {
     /// Send each packet by itself, and not in frames or with the others of its trunk
     // On, it gives the cost where a link spreads each frame out: 8.1 to 8.4 µs a packet, against
     // 4.8 to 5.4 (docs/performance.md). It is off by default, because senders do send in frames.
-    // Turn it on to size a relay behind links as slow as 45 Mbit/s. See journal/relay-speed.md.
+    // Turn it on to size a relay behind links as slow as 45 Mbit/s. See journal/decisions/relay-speed.md.
     #[arg(long)]
     unbatched: bool,
     /// The relay's threads [default: the relay's own]

@@ -149,7 +149,7 @@ struct Options {
     /// Give every shared hop this MTU, such as 9000 for jumbo frames
     // With jumbo frames, a run took 2% less processor time. It is off by default, because few
     // networks carry them from end to end. Turn it on to size hosts on one that does. See
-    // journal/endpoint-speed.md.
+    // journal/decisions/endpoint-speed.md.
     #[arg(long, value_name = "N")]
     shared_mtu: Option<u16>,
     /// Cut the streams and every pool into this many blocks, each with only its own relays
@@ -180,7 +180,7 @@ struct Options {
     /// Cut every GSO run in software, on veth pairs in place of loopback; needs root and ethtool
     // On, the costs are nearer to those of a network card with no offload. The journal has no
     // figure for the difference. It is off by default, because it needs root. Turn it on to size a
-    // host. See journal/bars-of-0.2.md.
+    // host. See journal/runs/bars-of-0.2.md.
     #[arg(long)]
     veth: bool,
     /// Give each endpoint a monotonic clock of its own, in a time namespace

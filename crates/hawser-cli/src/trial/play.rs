@@ -37,7 +37,7 @@ pub struct Args {
     /// Do not tell the ends their paths' rates
     // On, a run shows what an operator gets who states no `rate`: 9 of the 10 files of `promises/`
     // still passed. It is off by default, because the guides say to state it. Turn it on to test
-    // congestion control. See journal/bars-of-0.2.md.
+    // congestion control. See journal/runs/bars-of-0.2.md.
     #[arg(long)]
     no_rates: bool,
 }

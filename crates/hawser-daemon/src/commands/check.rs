@@ -28,13 +28,13 @@ pub struct Args {
     /// Like the service, only warn of a name that is not found or a token that has expired
     // On, `check` accepts what the service would start with. It has no gain to measure. It is off
     // by default, so that a dead path is found before it is deployed. Turn it on before a restart
-    // or a reload during an outage. See journal/reloading.md.
+    // or a reload during an outage. See journal/decisions/reloading.md.
     #[arg(long)]
     allow_outages: bool,
     /// The files are for other hosts, so do not look at this one's interfaces and routes
     // On, there are no false warnings about this host. It has no gain to measure. It is off by
     // default, because those warnings find a missing modem or route. Turn it on where you prepare
-    // files for other hosts. See journal/modems.md.
+    // files for other hosts. See journal/decisions/modems.md.
     #[arg(long)]
     other_host: bool,
 }

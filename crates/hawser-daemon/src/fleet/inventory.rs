@@ -23,7 +23,7 @@ pub struct Inventory {
     #[serde(alias = "passes_expire")]
     pub tokens_expire: Date,
     // Off by default: `PeerEntry::clock_error` says why, and when to turn it on. See
-    // journal/clock-claims.md.
+    // journal/decisions/clock-claims.md.
     #[serde(default, with = "text::optional")]
     pub clock_error: Option<TimeDelta>,
     #[serde(default, with = "text::optional")]
@@ -34,7 +34,7 @@ pub struct Inventory {
     pub take_waiting: bool,
     /// For the cranes that have a standby.
     // Off by default: `PeerEntry::takeover_after` says why, and when to turn it on. See
-    // journal/handover.md.
+    // journal/decisions/handover.md.
     #[serde(default, with = "text::optional")]
     pub takeover_after: Option<TimeDelta>,
     #[serde(default, with = "text::optional")]
@@ -64,7 +64,7 @@ pub struct Pool {
     pub mtu: Option<u16>,
     /// In either direction.
     // Off by default: `PathEntry::min_delay` says why, and when to turn it on. See
-    // journal/clock-claims.md.
+    // journal/decisions/clock-claims.md.
     #[serde(default, with = "text::optional")]
     pub min_delay: Option<TimeDelta>,
     // Off by default: `PathEntry::dscp` says why, and when to turn it on. No journal entry is about
@@ -115,7 +115,7 @@ pub struct Stream {
     #[serde(with = "text")]
     pub crane_gateway: SocketAddr,
     // Off by default: `ReceiveEntry::framed` says why, and when to turn it on. See
-    // journal/independent-check.md.
+    // journal/reviews/independent-check.md.
     #[serde(default)]
     pub framed: bool,
     pub frame_id: Option<u32>,
@@ -124,18 +124,18 @@ pub struct Stream {
     #[serde(default, with = "text::optional")]
     pub policy: Option<Policy>,
     // Off by default: `SendEntry::target_miss` says why, and when to turn it on. See
-    // journal/redundancy-that-sets-itself.md.
+    // journal/decisions/redundancy-that-sets-itself.md.
     #[serde(default, deserialize_with = "text::share")]
     pub target_miss: Option<f64>,
     // Off by default: `SendEntry::budget` says why, and when to turn it on. See
-    // journal/redundancy-that-sets-itself.md.
+    // journal/decisions/redundancy-that-sets-itself.md.
     pub budget: Option<f64>,
     // Off by default: `SendEntry::feedback` says why, and when to turn it on. See
-    // journal/target-rate.md.
+    // journal/decisions/target-rate.md.
     #[serde(default)]
     pub feedback: bool,
     // The other modes are off by default: `Delivery` says why, and when to choose each. See
-    // journal/library.md.
+    // journal/decisions/library.md.
     #[serde(default, with = "text::optional")]
     pub delivery: Option<Delivery>,
 }
@@ -162,7 +162,7 @@ pub struct TwoWay {
     #[serde(default, with = "text::optional")]
     pub policy: Option<Policy>,
     // The other modes are off by default: `Delivery` says why, and when to choose each. See
-    // journal/library.md.
+    // journal/decisions/library.md.
     #[serde(default, with = "text::optional")]
     pub delivery: Option<Delivery>,
     pub max_clients: Option<std::num::NonZeroU16>,

@@ -21,7 +21,7 @@ use super::writer::Logger;
 
 // Set, it shows why a path or a stream changed state. That gain was not measured. It is unset by
 // default, because it can write 1,000 lines a second. Set it while you look for a fault. No journal
-// entry is about it; journal/watching.md has the rest of the monitoring.
+// entry is about it; journal/decisions/watching.md has the rest of the monitoring.
 const VARIABLE: &str = "HAWSER_LOG";
 /// A service logs at most this many events at once, and this many a second after that.
 const LINES_PER_SECOND: u64 = 1_000;

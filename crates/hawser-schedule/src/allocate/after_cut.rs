@@ -3,7 +3,7 @@
 //! Two paths that each lose 5% lose 0.25% together. Only packets that leave after one of the two bursts has ended
 //! can save those symbols. A fast stream ends a burst soon, and its symbols share their repairs. A slow stream does
 //! neither. So each path repeats its symbols at their last chance, and sends filler in between.
-//! `journal/bug-K1-slow-stream-misses-in-bursts.md` has the measurements.
+//! `journal/bugs/open/K1-slow-stream-misses-in-bursts.md` has the measurements.
 
 use hawser_wire::TimeDelta;
 

@@ -1,6 +1,6 @@
 //! How many repairs it takes to reach a miss rate, given how the paths lose packets.
 //!
-//! The curves are fitted to measurements (`journal/redundancy-that-sets-itself.md`). They need to
+//! The curves are fitted to measurements (`journal/decisions/redundancy-that-sets-itself.md`). They need to
 //! be right only to within a small factor, and they mostly err towards sending more.
 
 use super::estimate::PathEstimate;

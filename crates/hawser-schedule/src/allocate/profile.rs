@@ -18,7 +18,7 @@ pub struct RepairProfile {
     pub stagger_below: f64,
 }
 
-/// The figures are missed deadlines with the fibre cut, from `journal/what-goes-where.md`.
+/// The figures are missed deadlines with the fibre cut, from `journal/decisions/what-goes-where.md`.
 const PROFILES: [RepairProfile; 4] = [
     // Fades of 2 ms: all dense misses 0.0013%, and all sparse 0.0070%.
     RepairProfile { from: 12.0, dense_share: 1.0, stagger_below: f64::INFINITY },
@@ -38,7 +38,7 @@ impl RepairProfile {
     }
 }
 
-// The lags are from the search in `journal/repair-shape.md`.
+// The lags are from the search in `journal/decisions/repair-shape.md`.
 
 /// A staggered copy: the new symbol, coded with one older symbol that is near its deadline.
 pub const STAGGERED_LAGS: &[Lags] = &[Lags::AT_ONCE, Lags::optional_from(0.72)];

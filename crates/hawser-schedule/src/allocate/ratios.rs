@@ -19,12 +19,12 @@ const CHEAP_REPAIRS: f64 = 0.485;
 /// ...and for this one at any cost. It leaves some margin under the promised 0.1%.
 const PROMISE_TARGET: f64 = 6e-4;
 /// Long fades are few, so their estimate is rough, and each costs many messages. So that margin grows with this power
-/// of their length. From `journal/bug-K10-video-misses-in-fades-of-15-ms.md`.
+/// of their length. From `journal/bugs/open/K10-video-misses-in-fades-of-15-ms.md`.
 const MARGIN_GROWTH: i32 = 6;
 /// A cut moves every connection to the slower paths at once. The margin waits this long, for a shared one to show its queue.
 const MARGIN_AFTER: TimeDelta = TimeDelta::from_secs(1);
 
-/// The repairs to add when only dense ones can be used and fades are long. From `journal/connection.md`.
+/// The repairs to add when only dense ones can be used and fades are long. From `journal/decisions/connection.md`.
 const FORCED_DENSE_REPAIRS: f64 = 0.35;
 /// A few repairs beside the sources repair a single loss sooner than a slower path can.
 const MIN_REPAIRS: f64 = 0.02;
@@ -32,7 +32,7 @@ const MIN_REPAIRS: f64 = 0.02;
 /// repairs on the others for the time between a cut and its detection.
 const ONE_COPY_TOTAL: f64 = 2.4;
 /// Those repairs leave this share of the misses that a whole copy on the second path would leave.
-/// From `journal/repair-shape.md`, "A cut that nobody has noticed".
+/// From `journal/decisions/repair-shape.md`, "A cut that nobody has noticed".
 const ONE_COPY_GAIN: f64 = 0.2;
 /// That was measured with a second path that loses about this much. A cleaner one does no better, since it has only
 /// a part of the symbols, and the rest of a burst waits for repairs on all the others.

@@ -15,7 +15,7 @@
 //! | congestion window | all data | a stall, within one report |
 //!
 //! Behind them all stands the queue limit, which keeps loss reports in time.
-//! `journal/congestion-control.md` has the measurements behind the constants.
+//! `journal/decisions/congestion-control.md` has the measurements behind the constants.
 
 use std::ops::Range;
 

@@ -3,7 +3,7 @@
 //! The [congestion controller](super::controller) is patient, because a delay may be no queue, and
 //! sending less would then only lose messages. Meanwhile an upload keeps a short queue full, and that
 //! queue drops the commands too. So low priority is *lower effort* (RFC 6297): it gives way at the
-//! first sign of a queue, whatever the cause and whatever the policy. See `journal/urgency.md`.
+//! first sign of a queue, whatever the cause and whatever the policy. See `journal/decisions/urgency.md`.
 //!
 //! It never gives way far below the controller's rate. But that rate runs up to the configured one while this limit keeps
 //! the queue away. So if the link has been full at far less than the configured rate, its [`Capacity`] counts instead.

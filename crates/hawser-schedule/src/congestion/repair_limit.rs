@@ -2,7 +2,7 @@
 //!
 //! Repairs are optional, so they must never build the queue that makes sources late. They go only a
 //! little beyond a rate that the path has been seen to carry. After congestion they try a higher rate
-//! only as quickly as that is worth the risk. See `journal/worse-than-copies.md`.
+//! only as quickly as that is worth the risk. See `journal/decisions/worse-than-copies.md`.
 
 use hawser_wire::TimeDelta;
 
@@ -16,7 +16,7 @@ pub const UNPROVEN_FACTOR: f64 = 1.3;
 const GROWTH_PER_LOSS: f64 = 8.0;
 /// After the first attempt, it grows by at most this share in a second while it is just below the rate that
 /// failed last. That takes over five seconds, however slow the path is. To be this slow at every rate costs
-/// a busy host's path its repairs: see `journal/bug-F3-low-rate-is-tried-again-quickly.md`.
+/// a busy host's path its repairs: see `journal/bugs/fixed/F3-low-rate-is-tried-again-quickly.md`.
 const GROWTH_NEAR_FAILURE: f64 = 0.03;
 /// Congestion that returns after this long is new, and ends the first attempt.
 const RELAPSE_AFTER: TimeDelta = TimeDelta::from_millis(200);

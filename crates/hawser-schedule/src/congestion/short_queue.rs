@@ -5,7 +5,7 @@
 //! the same rate, and jitter does not. So if loss lasts and the measurements agree, the path is paced at their rate.
 //!
 //! A paced path cannot show by its trains that the link has become faster. So the limit grows while it is in use,
-//! and ends if it does not stop the loss. See `journal/bug-S7-short-queue-is-never-seen.md`.
+//! and ends if it does not stop the loss. See `journal/bugs/open/S7-short-queue-is-never-seen.md`.
 
 use hawser_wire::TimeDelta;
 

@@ -2,7 +2,7 @@
 //!
 //! The controller's limits regrow slowly, because only a queue would show that they are too high. But
 //! packets that leave back to back also measure the bottleneck, with no queue that lasts: it is at least as
-//! fast as they arrive (Keshav, 1991). See `journal/swarm.md`.
+//! fast as they arrive (Keshav, 1991). See `journal/runs/swarm.md`.
 
 use super::controller::{DELAY_NOISE, MIN_QUEUE};
 use crate::estimate::{Interval, Recent};

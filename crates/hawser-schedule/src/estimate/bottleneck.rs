@@ -5,7 +5,7 @@
 //! predicted, from the newest packet that was reported and all that was sent after it.
 //!
 //! The prediction uses a rate that the link has been seen to carry. Unlike the [controller's](crate::congestion::controller), it
-//! falls at once and has almost no floor. See `journal/bug-S8-late-reports-on-a-slow-last-path.md`.
+//! falls at once and has almost no floor. See `journal/bugs/open/S8-late-reports-on-a-slow-last-path.md`.
 
 use hawser_wire::{LINK_DOWN_AFTER, Rate, Time, TimeDelta};
 

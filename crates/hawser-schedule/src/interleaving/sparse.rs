@@ -6,7 +6,7 @@ use hawser_wire::Time;
 
 use super::{EncodingWindow, Interleaver, Lags, Symbol};
 
-/// The lags for the degrees one, two and three. They are from the search in `journal/repair-shape.md`.
+/// The lags for the degrees one, two and three. They are from the search in `journal/decisions/repair-shape.md`.
 const LAGS: [&[Lags]; MAX_DEGREE] = [
     &[Lags::between(0.95, 0.97)],
     // If the early branch could wait much longer, its symbols would be neighbours of the late

@@ -2,7 +2,7 @@
 //!
 //! A send costs far more than its bytes. UDP segmentation offload (GSO) sends a *run* of datagrams in one
 //! call, if all but the last have the same size. So short records share datagrams, datagrams are padded to
-//! the size of the longest, and the short ones go last. `journal/trunks.md` has the measurements.
+//! the size of the longest, and the short ones go last. `journal/decisions/trunks.md` has the measurements.
 //!
 //! A trunk with one connection is usually a radio, where bytes are dear. It pads only a few bytes.
 

@@ -8,7 +8,7 @@
 //!
 //! The urgent streams have the first part of the share. So a connection is first left with only those, and
 //! loses them only when no connection has anything else.
-//! `journal/relay-overload.md` has the measurements.
+//! `journal/decisions/relay-overload.md` has the measurements.
 
 use std::ops::RangeInclusive;
 

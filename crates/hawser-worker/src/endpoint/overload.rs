@@ -5,7 +5,7 @@
 //! lowest priority first. A paused stream's sender only numbers its messages, so they are reported as
 //! lost in time and cost little. Streams resume as the thread's [load](super::load) leaves room for them.
 //!
-//! Rates here are source packets a second. `journal/overload.md` has the measurements behind the constants.
+//! Rates here are source packets a second. `journal/decisions/overload.md` has the measurements behind the constants.
 
 mod rank;
 

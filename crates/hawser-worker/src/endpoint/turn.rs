@@ -27,7 +27,7 @@ const NEXT_TURN: TimeDelta = TimeDelta::from_micros(1);
 /// A missing symbol is urgent for this long before its stream stops waiting for it. That time is set by the
 /// next message, which may be a few frames newer.
 const URGENT_WITHIN: TimeDelta = TimeDelta::from_millis(12);
-/// How long input may gather when nothing is urgent. `journal/wake-ups.md` has the measurements.
+/// How long input may gather when nothing is urgent. `journal/decisions/wake-ups.md` has the measurements.
 const SPARE_TIME: TimeDelta = TimeDelta::from_millis(1);
 /// The same for a thread that only receives, has no stream of high priority, and is less busy than the second
 /// figure. Most of such a thread's time goes to waking.

@@ -96,7 +96,7 @@ impl PeerBuilder {
 
     /// At the responder: lets a standby take over by itself once the controller has been silent for this long.
     // Off by default: `PeerEntry::takeover_after` says why, and when to turn it on. See
-    // journal/handover.md.
+    // journal/decisions/handover.md.
     pub fn takeover_after(mut self, silence: Duration) -> Self {
         self.entry.takeover_after = Some(silence.into());
         self
@@ -123,7 +123,7 @@ impl PeerBuilder {
 
     /// Claims that this host's wall clock is within this much of true time.
     // Off by default: `PeerEntry::clock_error` says why, and when to turn it on. See
-    // journal/clock-claims.md.
+    // journal/decisions/clock-claims.md.
     pub fn clock_error(mut self, error: Duration) -> Self {
         self.entry.clock_error = Some(error.into());
         self
@@ -131,7 +131,7 @@ impl PeerBuilder {
 
     /// Claims that both ends run on one host.
     // Off by default: `PeerEntry::same_host` says why, and when to turn it on. See
-    // journal/clock-claims.md.
+    // journal/decisions/clock-claims.md.
     pub fn same_host(mut self) -> Self {
         self.entry.same_host = true;
         self
@@ -217,7 +217,7 @@ impl PathBuilder {
 
     /// Claims the minimum one-way delay from initiator to responder, and by default also back.
     // Off by default: `PathEntry::min_delay` says why, and when to turn it on. See
-    // journal/clock-claims.md.
+    // journal/decisions/clock-claims.md.
     pub fn min_delay(mut self, delay: Duration) -> Self {
         self.entry.min_delay = Some(delay.into());
         self
@@ -237,7 +237,7 @@ impl PathBuilder {
 
     /// Says that the path is meant to leave by the same interface as others that say so.
     // Off by default: `PathEntry::shared_interface` says why, and when to turn it on. See
-    // journal/modems.md.
+    // journal/decisions/modems.md.
     pub fn shared_interface(mut self) -> Self {
         self.entry.shared_interface = Some(true);
         self
@@ -298,14 +298,14 @@ impl StreamBuilder {
     /// Makes a receive stream hand over each message as soon as it has arrived, so that a lost message
     /// holds up no other. Each number is still delivered in time or reported as lost, exactly once.
     // Off by default: `Delivery::Unordered` says why, and when to turn it on. See
-    // journal/library.md.
+    // journal/decisions/library.md.
     pub fn unordered(self) -> Self {
         Self(StreamSettings { delivery: Delivery::Unordered, ..self.0 })
     }
 
     /// Makes a receive stream hold each message until it has this [age](crate::Message::age), as a jitter
     /// buffer does. It must be at least 2 ms below the deadline. The stream is then ordered.
-    // Off by default: `Delivery::Steady` says why, and when to turn it on. See journal/library.md.
+    // Off by default: `Delivery::Steady` says why, and when to turn it on. See journal/decisions/library.md.
     pub fn steady_latency(self, latency: Duration) -> Self {
         Self(StreamSettings { delivery: Delivery::Steady(latency.into()), ..self.0 })
     }
@@ -323,7 +323,7 @@ impl StreamBuilder {
 
     /// The share of a send stream's messages that may miss the deadline with one path cut.
     // Off by default: `SendEntry::target_miss` says why, and when to turn it on. See
-    // journal/redundancy-that-sets-itself.md.
+    // journal/decisions/redundancy-that-sets-itself.md.
     pub fn target_miss(mut self, share: f64) -> Self {
         self.0.redundancy.target_miss = Some(share);
         self
@@ -331,7 +331,7 @@ impl StreamBuilder {
 
     /// The most bytes that a send stream puts on the wire for each byte of messages.
     // Off by default: `SendEntry::budget` says why, and when to turn it on. See
-    // journal/redundancy-that-sets-itself.md.
+    // journal/decisions/redundancy-that-sets-itself.md.
     pub fn budget(mut self, ratio: f64) -> Self {
         self.0.redundancy.budget = Some(ratio);
         self

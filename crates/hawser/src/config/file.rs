@@ -42,7 +42,7 @@ pub struct EndpointFile {
     pub metrics: Option<SocketAddr>,
     /// The default of [`PathEntry::shared_interface`].
     // Off by default, for the reason given there. Turn it on at a centre whose paths all leave
-    // through one switch. See journal/modems.md.
+    // through one switch. See journal/decisions/modems.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub shared_interface: bool,
     /// A network device whose packets go to the peers that have `allowed` addresses.
@@ -95,8 +95,8 @@ pub struct PeerEntry {
     // On, a crane whose console has died gets a standby about 0.3 to 0.6 s after this time, with no
     // command, or up to a `keep_alive` later if it was idle. It is off by default, because the
     // crane then changes hands with no person deciding it. Turn it on only if every standby is
-    // ready to drive at any moment. See journal/handover.md and
-    // journal/bug-T28-restart-races-the-takeover.md.
+    // ready to drive at any moment. See journal/decisions/handover.md and
+    // journal/bugs/fixed/T28-restart-races-the-takeover.md.
     #[serde(default, with = "text::optional")]
     pub takeover_after: Option<TimeDelta>,
     /// Where a responder saves a release, and each end its peer's generation. By default systemd's `StateDirectory`, or else
@@ -113,13 +113,13 @@ pub struct PeerEntry {
     // With 100 µs at both ends and the fibre cut, a message's age is overestimated by at most 1 ms
     // and not by 25 (docs/clocks.md), so the slowest path stays useful. It is off by default,
     // because a false claim makes messages silently late. Turn it on if both hosts have PTP or GPS
-    // time, and the claim also holds while they have lost it. See journal/clock-claims.md.
+    // time, and the claim also holds while they have lost it. See journal/decisions/clock-claims.md.
     #[serde(default, with = "text::optional")]
     pub clock_error: Option<TimeDelta>,
     /// Both ends run on one host, and so read one clock. The ends verify this.
     // On, 99.999% were on time in a cut of the fibre for ten minutes, against 97.6% with no claim.
     // It is off by default, because the two ends are nearly always on two machines. Turn it on for
-    // a trial on one machine, as `hawser init` does. See journal/clock-claims.md.
+    // a trial on one machine, as `hawser init` does. See journal/decisions/clock-claims.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub same_host: bool,
     /// The addresses in the tunnel that are this peer's. It gets the packets to them, and may send
@@ -202,20 +202,20 @@ pub struct SendEntry {
     // On, the sender spends what it forecasts this share to need, so a loose target saves
     // bandwidth. The journal has no figure for that saving. It is off by default, because the
     // sender then aims at the promise by itself. Turn it on for a stream that may miss more than
-    // that, or must miss less. See journal/redundancy-that-sets-itself.md.
+    // that, or must miss less. See journal/decisions/redundancy-that-sets-itself.md.
     #[serde(default, deserialize_with = "text::share")]
     pub target_miss: Option<f64>,
     /// The most bytes on the wire for each byte of messages.
     // On, it bounds the bill: in fades of 10 ms, a budget of 2.6 sent 2.61 bytes for each byte and
     // missed 0.094%, against 2.94 and 0.052% with none. It is off by default, because it prevails
     // over the 99.9%. Turn it on where bytes cost more than losses do. See
-    // journal/redundancy-that-sets-itself.md.
+    // journal/decisions/redundancy-that-sets-itself.md.
     pub budget: Option<f64>,
     /// The gateway tells the application its target rate, in frames.
     // On, an encoder can send less when the paths carry less. In the simulator's overload, video
     // that followed the rate missed 0.12 to 0.22%, and video that did not missed 45%. It is off by
     // default, because an ordinary UDP application does not expect datagrams back. Turn it on if
-    // the application reads the frames and can change its rate. See journal/target-rate.md.
+    // the application reads the frames and can change its rate. See journal/decisions/target-rate.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub feedback: bool,
 }
@@ -241,7 +241,7 @@ pub struct ReceiveEntry {
     pub deadline: Option<TimeDelta>,
     /// When a message that has arrived is handed over; by default in order.
     // The other modes are off by default: `Delivery` in hawser-proto says what each gains, and when
-    // to choose it. See journal/library.md.
+    // to choose it. See journal/decisions/library.md.
     #[serde(default, with = "text::optional")]
     pub delivery: Option<Delivery>,
     /// The gateway sends frames, not bare messages.
@@ -249,7 +249,7 @@ pub struct ReceiveEntry {
     // the stream itself. That gain is information, and was not measured. It is off by default,
     // because an application that knows nothing of Hawser would take the header for data. Turn it
     // on for anything that moves a crane. No journal entry is about this choice;
-    // journal/independent-check.md checks what frames promise.
+    // journal/reviews/independent-check.md checks what frames promise.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub framed: bool,
     /// The number that names this stream in its frames; by default the peer's `id`.
@@ -286,7 +286,7 @@ pub struct TwoWayEntry {
     pub policy: Option<Policy>,
     /// Of what this end receives; by default in order.
     // As for a stream. Choose `unordered` if the clients are independent, so that one client's lost
-    // datagram holds up no other. The gain was not measured. See journal/library.md.
+    // datagram holds up no other. The gain was not measured. See journal/decisions/library.md.
     #[serde(default, with = "text::optional")]
     pub delivery: Option<Delivery>,
     /// The most clients at once; by default 4,096, or fewer if other entries of the process have many.
@@ -312,7 +312,7 @@ pub struct PathEntry {
     // On, 99.999% were on time in a cut of the fibre for ten minutes, against 97.6% with no claim.
     // It is off by default, because only the operator knows the delay, and a value that is too high
     // makes messages silently late. Turn it on for every path whose least delay you have measured.
-    // See journal/clock-claims.md.
+    // See journal/decisions/clock-claims.md.
     #[serde(default, with = "text::optional")]
     pub min_delay: Option<TimeDelta>,
     /// The same from responder to initiator; by default `min_delay`.
@@ -337,7 +337,7 @@ pub struct PathEntry {
     /// The path is meant to leave by the same interface as others that say so.
     // On, it silences the warning and the alert about paths that leave by one interface. It changes
     // no traffic, so no gain was measured. It is off by default, because such paths fail together,
-    // and that is usually a mistake. Turn it on only where it is meant. See journal/modems.md.
+    // and that is usually a mistake. Turn it on only where it is meant. See journal/decisions/modems.md.
     pub shared_interface: Option<bool>,
     /// The DSCP to mark datagrams with, 0 to 63.
     // On, routers that honour the mark can serve this path first. The gain was not measured. It is
@@ -438,7 +438,7 @@ pub struct RelayFile {
     // On, a relay sends new connections to the next relay before its link is full. The gain was not
     // measured. It is off by default, because a relay does not know its link's rate. Turn it on if
     // that link is slower than the relay's cores. No journal entry is about it;
-    // journal/relay-overload.md says what a relay does when its cores are full.
+    // journal/decisions/relay-overload.md says what a relay does when its cores are full.
     #[serde(default, with = "text::optional")]
     pub max_rate: Option<Rate>,
     /// What the relay adds; by default `"fitted"`.
@@ -483,7 +483,7 @@ pub enum RecodeEntry {
     /// `"off"`
     Off,
     /// `{ all = WINDOW }`
-    // Off by default: see `Recode::All` in hawser-proto, and journal/code-variants.md.
+    // Off by default: see `Recode::All` in hawser-proto, and journal/decisions/code-variants.md.
     All(u16),
 }
 

@@ -33,7 +33,7 @@ pub struct TunnelEntry {
     // On, the tunnel can join a bridge and carry protocols that are not IP. That gain was not
     // measured. It is off by default, because each broadcast then goes to every peer, and IP
     // addresses are not checked. Turn it on only for a few peers whose devices need Ethernet. See
-    // journal/tunnel.md.
+    // journal/decisions/tunnel.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub ethernet: bool,
     /// The device's own addresses, each with the prefix length of its network.

@@ -2,7 +2,7 @@
 //!
 //! The promise needs a whole copy on a path that can keep it alone, or on each of two paths. The
 //! target is the rate at which that still holds after the worst cut. If hardly any rate would survive
-//! a cut, it is the rate at which that holds now. `journal/target-rate.md` has the measurements.
+//! a cut, it is the rate at which that holds now. `journal/decisions/target-rate.md` has the measurements.
 
 use std::collections::VecDeque;
 
