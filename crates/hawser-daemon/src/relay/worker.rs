@@ -196,6 +196,7 @@ mod tests {
         worker.socket.send([(worker.socket.local_addr(), &b"junk"[..]); 70]);
         std::thread::sleep(TimeDelta::from_millis(8).into());
         while worker.turn(&[SOCKET]) == AT_ONCE {}
-        assert_eq!((worker.counts.datagrams.received, worker.counts.shed_batches), (70, 2));
+        let counts = worker.snapshot();
+        assert_eq!((counts.datagrams.received, counts.shed_batches), (70, 2));
     }
 }
