@@ -143,3 +143,5 @@ The draft's text was not kept, so it was written again from those figures. It fa
 ## With paced recovery
 
 [A rush](../../decisions/paced-recovery.md) now paces such calls, also in a new session. The three expected failures in `idle_peers.rs` have about 91%, 65% and 71% on time. So they still fail.
+
+[The manual](../../../docs/limits.md#stalls-and-overload) lists it.
