@@ -49,7 +49,7 @@ With 512 bytes and 5% of loss on both hops, a lone path missed 4 to 7% of messag
 | `clock`: a cut path's bound when another path's queue drains | Weaker: the other path's shortest round trip must now have been seen before. N11's fourth test needs that, and it errs on the safe side |
 | `clock`: the rest; N1's and N16's expected failures | As strict, for the new time of 0.8 s and the proved limits. Two went with their mechanism |
 | N11's four, T31's, X1's and X2's | Stricter: expected failures became assertions |
-| `icmp`: narrow links | They demanded fragments, and now forbid them. No test on real processes carries messages over a narrow kernel link; the runs above did |
+| `icmp`: narrow links | They demanded fragments, and now forbid them. That left no test that messages pass a narrow link of the kernel, so `modems` has one now |
 | `ecn`, `modems`, `wireshark`, the lying relay | As strict or stricter |
 
 ## The scripts of the field reports

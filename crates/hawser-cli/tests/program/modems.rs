@@ -272,6 +272,32 @@ fn ecn_is_given_up_where_a_router_drops_it() {
     assert!(run("ip netns exec router nft list ruleset").contains("packets 0 bytes 0 drop"));
 }
 
+#[test]
+fn long_messages_pass_a_narrow_modem_and_a_narrow_router_with_no_ip_fragment() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let fixture = network(&[PLUG_IN_MODEM, MODEM_ROUTE, NAT]);
+    write(&fixture, "", &[&[MODEM]]);
+    let source = within("crane", || UdpSocket::bind("127.0.0.1:0").unwrap());
+    for (modem, router) in [(1_280, 1_500), (1_500, 1_280)] {
+        run(&format!(
+            "ip -n crane link set wwan0 mtu {modem} gso_max_segs 1
+            ip -n router link set wan mtu {router}"
+        ));
+        let sink = within("centre", || UdpSocket::bind("127.0.0.1:6001").unwrap());
+        sink.set_read_timeout(Some(hawser_testkit::TIMEOUT)).unwrap();
+        let ends = ["centre", "crane"]
+            .map(|host| within(host, || fixture.start(&format!("endpoint {host}.toml"))));
+        ends[1].wait_for(|it| matches!(it, Event::NewEpoch { .. }));
+        for number in 0..10 {
+            let (message, mut frame) = ([number; 1_316], [0; 1_348]);
+            source.send_to(&message, "127.0.0.1:6001").unwrap();
+            while sink.recv(&mut frame).unwrap() < frame.len() {}
+            assert!(frame.ends_with(&message));
+        }
+    }
+    assert!(!run("ip netns exec centre nstat -as").contains("Reasm"));
+}
+
 /// The first address has no route, and nothing answers at the second and the third.
 #[test]
 fn a_path_works_if_any_address_of_its_name_does() {
