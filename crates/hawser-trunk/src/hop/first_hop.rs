@@ -59,7 +59,8 @@ impl FirstHop {
         let instance = entropy.u64();
         let hop = |(path, &PathConfig { rate, mtu, ref route, .. }): (usize, &PathConfig)| {
             let (direct, socket) = (direct.to_vec(), sockets[path]);
-            let side = Side::Server(listener(role, &direct, rate, entropy));
+            let limits = HopLimits { rate, mtu };
+            let side = Side::Server(listener(role, &direct, limits, entropy));
             let controller = console_of(role.peer(), direct[0].0);
             let entropy = entropy.fork();
             let mut hop = Self {
@@ -67,7 +68,7 @@ impl FirstHop {
                 role,
                 path,
                 socket,
-                limits: HopLimits { rate, mtu },
+                limits,
                 direct,
                 controller,
                 instance,
@@ -97,12 +98,8 @@ impl FirstHop {
             Route::Listen => {
                 if let Side::Client(pool) = &mut self.side {
                     pool.close(trunks);
-                    self.side = Side::Server(listener(
-                        role,
-                        &self.direct,
-                        self.limits.rate,
-                        &mut self.entropy,
-                    ));
+                    self.side =
+                        Side::Server(listener(role, &self.direct, self.limits, &mut self.entropy));
                 }
                 return;
             }
@@ -468,10 +465,10 @@ fn console_of(role: Role, console: Console) -> Console {
 fn listener(
     role: Role,
     direct: &[(Console, PoolSecret)],
-    rate: Rate,
+    limits: HopLimits,
     entropy: &mut Entropy,
 ) -> Box<Listener> {
     let clients =
         direct.iter().map(|(console, secret)| (console_of(role.peer(), *console), secret.clone()));
-    Listener::new(&Vec::from_iter(clients), rate, entropy.secret()).into()
+    Listener::new(&Vec::from_iter(clients), limits, entropy.secret()).into()
 }

@@ -9,6 +9,7 @@ use hawser_wire::{
 };
 
 use super::attachment::{Attached, Attachment, Request};
+use super::mtu::HopLimits;
 use super::server::{Answer, TrunkId, TrunkServer};
 use crate::Obstacle;
 
@@ -42,13 +43,13 @@ pub struct Listener {
 }
 
 impl Listener {
-    /// `direct` has the secret of each client's tokens, and `rate` is the path's configured rate.
-    pub fn new(direct: &[(Console, PoolSecret)], rate: Rate, cookie_key: Secret) -> Self {
-        let cookie_rate = rate.scaled(COOKIE_REPLY_SHARE).min(COOKIE_REPLY_RATE);
+    /// `direct` has the secret of each client's tokens, and `limits` are the path's.
+    pub fn new(direct: &[(Console, PoolSecret)], limits: HopLimits, cookie_key: Secret) -> Self {
+        let cookie_rate = limits.rate.scaled(COOKIE_REPLY_SHARE).min(COOKIE_REPLY_RATE);
         let (consoles, secrets): (Vec<_>, _) = direct.iter().cloned().unzip();
         let last = consoles.iter().max().map_or(0, |console| console.number());
         let mut server = TrunkServer::new(secrets, cookie_key, Some(cookie_rate));
-        server.consoles = consoles;
+        (server.consoles, server.ceiling) = (consoles, limits);
         Self {
             server,
             attachments: (0..=last).map(|_| None).collect(),

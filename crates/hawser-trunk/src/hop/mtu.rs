@@ -40,9 +40,15 @@ pub struct HopLimits {
 }
 
 impl HopLimits {
+    pub const MAX: Self = Self { rate: Rate(u64::MAX), mtu: *MTU_RANGE.end() };
+
     /// For what a server sends to the client with this token and report.
     pub fn of(claims: TokenClaims, report: &HopReport) -> Self {
-        Self { rate: claims.rate.min(report.rate), mtu: report.mtu.min(*MTU_RANGE.end()) }
+        Self { rate: claims.rate.min(report.rate), mtu: report.mtu }
+    }
+
+    pub fn within(self, ceiling: Self) -> Self {
+        Self { rate: self.rate.min(ceiling.rate), mtu: self.mtu.min(ceiling.mtu) }
     }
 }
 

@@ -56,6 +56,8 @@ pub struct TrunkServer {
     pub secrets: Vec<PoolSecret>,
     /// At a responder that listens: the only console that each secret admits.
     pub consoles: Vec<Console>,
+    /// No client can ask for more. At an end that listens, these are its own path's limits.
+    pub ceiling: HopLimits,
     /// Random for each process, so that cookies from before a restart are invalid.
     cookie_key: Secret,
     trunks: Slab<ServerTrunk>,
@@ -114,6 +116,7 @@ impl TrunkServer {
         Self {
             secrets,
             consoles: Vec::new(),
+            ceiling: HopLimits::MAX,
             cookie_key,
             trunks: Slab::new(),
             by_opener: FxHashMap::default(),
@@ -426,7 +429,7 @@ impl TrunkServer {
         if !link.has_unsealed_records() {
             self.unsealed.push(id.index);
         }
-        link.send(head, limits, outbox, write)
+        link.send(head, limits.within(self.ceiling), outbox, write)
     }
 
     /// Makes datagrams of all the records that have been sent.
