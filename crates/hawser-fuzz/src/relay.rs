@@ -1,14 +1,15 @@
 //! A real relay, and malicious clients with valid tokens.
 
+use std::collections::HashSet;
 use std::net::SocketAddr;
 
 use hawser_codec::Equation;
-use hawser_proto::testing::{HopPayload, TestHops, peek_records, sign_initial};
+use hawser_proto::testing::{HopPayload, TestHops, is_probe, peek_records, sign_initial};
 use hawser_proto::*;
 
 use crate::fixture::{START, address, connection, routed};
 use crate::forge::{
-    self, FIRST, INITIAL, INITIAL_WITH_COOKIE, KINDS, RECODED, REPAIR, SOURCE, STATUS,
+    self, COOKIE_REPLY, FIRST, INITIAL, INITIAL_WITH_COOKIE, KINDS, RECODED, REPAIR, SOURCE, STATUS,
 };
 use crate::tape::{Tape, assert_connects};
 
@@ -33,11 +34,18 @@ pub fn relay(input: &[u8]) {
     let clients = CLIENTS.map(|(id, role)| {
         let claims = TokenClaims::new(ConnectionId(id), role, ends.paths[0].rate, EXPIRY);
         let (token, hops) = (secret(0).issue(claims), None);
-        Client { token, hops, shown: vec![claims.connection], from: 0, next: FIRST }
+        Client {
+            token,
+            hops,
+            shown: vec![claims.connection],
+            from: 0,
+            next: FIRST,
+            has_spoken: false,
+        }
     });
     let relay = Relay::new(config(tape), [0xee; 32], WallOffset(0));
-    let (outbox, last_initial) = Default::default();
-    let mut world = World { relay, outbox, now: START, ends, clients, last_initial };
+    let (outbox, last_initial, cookies) = Default::default();
+    let mut world = World { relay, outbox, now: START, ends, clients, last_initial, cookies };
     for client in [0, 1] {
         world.start(tape, client);
         world.say(client, STATUS, forge::hop_report(tape), TimeDelta::ZERO);
@@ -76,6 +84,8 @@ struct World {
     ends: ConnectionConfig,
     clients: [Client; CLIENTS.len()],
     last_initial: Vec<u8>,
+    /// The cookies that have not earned a probe yet, each with the address that it was sent to.
+    cookies: HashSet<(SocketAddr, Vec<u8>)>,
 }
 
 struct Client {
@@ -87,6 +97,8 @@ struct Client {
     from: usize,
     /// Its next symbol number.
     next: u64,
+    /// It has sent in a trunk since that last earned it a probe.
+    has_spoken: bool,
 }
 
 impl World {
@@ -256,14 +268,29 @@ impl World {
         let (from, kind) = (self.address(client), datagram.first().map(|first| first >> 4));
         let received = Received::new(from, self.now - age, datagram);
         if !matches!(kind, Some(INITIAL | INITIAL_WITH_COOKIE)) {
+            self.clients[client].has_spoken = true;
             _ = self.relay.handle_datagram(self.now, received, &mut self.outbox);
             return;
         }
         _ = self.answer_alone(received);
-        let answered: usize = self.outbox.iter().map(|(_, answer)| answer.len()).sum();
+        let (probes, answers): (Vec<_>, Vec<_>) =
+            self.outbox.iter().partition(|(_, it)| is_probe(it));
+        // A trunk's probe may go out with a Status. Its receiver must earn each one, with a cookie that proves its
+        // address, or by sending in its trunk. So a replay or a forged address earns none.
+        for (Transmit { to, .. }, _) in probes {
+            let cookie =
+                datagram.get(67..83).filter(|_| kind == Some(INITIAL_WITH_COOKIE) && *to == from);
+            let is_earned = cookie.is_some_and(|it| self.cookies.remove(&(from, it.to_vec())))
+                || std::mem::take(&mut self.clients[Self::client_at(*to)].has_spoken);
+            assert!(is_earned, "an Initial is amplified by a probe");
+            assert!(
+                answers.iter().any(|(it, bytes)| it.to == *to && !peek_records(bytes).is_empty())
+            );
+        }
+        let answered: usize = answers.iter().map(|(_, answer)| answer.len()).sum();
         assert!(answered < datagram.len(), "an Initial is amplified");
         // An Initial with a cookie may also wake the ends of its own connection, and nobody else.
-        for (_, other) in self.outbox.iter().filter(|(answer, _)| answer.to != from) {
+        for (_, other) in answers.iter().filter(|(answer, _)| answer.to != from) {
             let wakes = |&(id, kind, body): &(ConnectionId, u8, &[u8])| {
                 kind == STATUS && body[0] & 8 != 0 && id.0.to_be_bytes() == datagram[1..5]
             };
@@ -311,9 +338,10 @@ impl World {
 
     fn deliver(&mut self) {
         for (transmit, datagram) in std::mem::take(&mut self.outbox).iter() {
-            let has_used =
-                |&it: &usize| (0..3).any(|from| Self::address_of(it, from) == transmit.to);
-            let client = (0..CLIENTS.len()).find(has_used).expect("nothing goes to a stranger");
+            let client = Self::client_at(transmit.to);
+            if datagram[0] >> 4 == COOKIE_REPLY {
+                self.cookies.insert((transmit.to, datagram[13..29].to_vec()));
+            }
             for (connection, kind, body) in peek_records(datagram) {
                 assert!(
                     self.clients[client].shown.contains(&connection),
@@ -329,6 +357,11 @@ impl World {
                 hops.receive(self.now, address(0), datagram);
             }
         }
+    }
+
+    fn client_at(address: SocketAddr) -> usize {
+        let has_used = |&it: &usize| (0..3).any(|from| Self::address_of(it, from) == address);
+        (0..CLIENTS.len()).find(has_used).expect("nothing goes to a stranger")
     }
 
     fn address(&self, client: usize) -> SocketAddr {

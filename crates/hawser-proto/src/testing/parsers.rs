@@ -29,6 +29,12 @@ pub fn peek_records(datagram: &[u8]) -> Vec<(ConnectionId, u8, &[u8])> {
     }
 }
 
+/// Whether this is a trunk's datagram with only padding, which tests the MTU.
+pub fn is_probe(datagram: &[u8]) -> bool {
+    Header::parse(datagram).is_ok_and(|it| it.kind == DatagramType::Trunk)
+        && TrunkDatagram::parse(datagram).is_ok_and(|it| it.records.unpadded().is_empty())
+}
+
 /// Gives `bytes` to every parser in this crate.
 ///
 /// # Panics
