@@ -74,6 +74,28 @@ The files left out are the longest. **`busy-host` and `slow-catch-up` failed:** 
 So each count that varies as much as its mean, and was seen on at most 20 seeds of a Rust test, now has twice its worst as its ceiling. These ceilings have not met a fresh salt.
 A shift can still break a test now and then. Compare both commits on many seeds before you blame luck.
 
+## The first real shift
+
+[The MTU of each hop](mtu-of-each-hop.md) and [the clock's second check](checking-deliveries-again.md) broke these tests. Each was compared on the seeds from 8801 on. Only two were luck.
+
+| test and figure | seeds | a4f87b33 | after | cause |
+| --- | --- | --- | --- | --- |
+| `S8-last-radio-slows-down`: runs above the ceiling of 140 | 1,000 | 4, at most 300 | 2, at most 172 | luck. The next shift made it pass, so the ceiling stays |
+| `no-feedback` under `lean`: missed | 30 | 36 ± 5 | 35 ± 5 | luck. It passes again too |
+| `S17-the-same-at-normal-priority`: commands missed | 32 | 529 ± 38 | 813 ± 32 | below. With the fix, 352 ± 11 |
+| idle peers in their first seconds (D10): on time | 6 | 28% | 1.4% | the trunks' probes and Acks; without them, 27%. Since connections are paced at their start, 59% |
+| `narrow-path-at-a-thread-that-batches-more`: missed | 32 | 6.5 ± 1.0 | 4.5 ± 0.7 | on its own seed, corrections of about 1 ms named 146 messages as late |
+| T33: seeming loss | 64 | 0.773, none above 0.79 | 0.793 | below |
+
+**S17.** The guess was that Acks or probes used up its budget, but it missed as much without either. Its thin path loses about half, and took 60% of the sources from a far better one, for being quicker.
+a4f87b33 gave it about half as many, probably because the old search took it for a black hole. Now such a path goes last while a budget allows less than two copies. To do that only with a single copy left 744 misses.
+
+**T33.** The figure is the share of the sender's packets that are data. The old search took this path for a black hole too, and its needless probes arrived, which lowered the figure.
+With only that search switched off, a4f87b33 has 0.793, and is above 0.79 on 27 of 32 seeds.
+
+**The main figure did not move beyond noise.** With 4 streams for 30 s, `frontier/fibre-cut` missed 0.0018 ± 0.0002% before and 0.0021 ± 0.0002% after, on 120 seeds, at a wire ratio of 2.866.
+`frontier/long-fades` missed 0.057 ± 0.004% and 0.056 ± 0.005%, on 30 seeds, at 2.939.
+
 ## The cost
 
 The folders take 11 core-minutes for each seed, and `stalls.rs` 5. All runs of the folders go into one queue, longest first by the recorded times.

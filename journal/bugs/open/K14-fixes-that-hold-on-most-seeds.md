@@ -21,6 +21,8 @@ Status: open
 
 The first file counts only four messages of a stream that sends one a second. They wait behind bursts of high priority that come three times a second, so probably the seed's phase decides all four at once.
 
+The S17 file now fails on only 1 of 64 seeds, since [a thin, lossy path takes no sources under a budget](../../decisions/seeds.md#the-first-real-shift).
+
 One Rust test belongs here too: `clocks::synchronised_clocks_make_the_microwave_path_enough_by_itself`. On 14 of 64 seeds, its one lossless path loses up to 11 messages. Those that were looked at are of the first 85 ms after a silence.
 So does `steady::frames_keep_their_spacing_through_a_fibre_cut` with no claims. Since trunks probe their MTU, 1 of 32 seeds misses 30 of 24,000, where 24 are allowed. That looks like luck: the mean is 5.5 ± 1.2, and just before it was 4.5 ± 1.0, with 23 at worst.
 
