@@ -424,11 +424,16 @@ impl Receivers {
         let mut next_poll = None;
         let mut poll_at = |at: Time| next_poll = Some(next_poll.map_or(at, |it: Time| it.min(at)));
         for index in self.ready.union(self.waiting).iter() {
-            let Receiver { stream: Some(stream), depth, .. } = &mut self.receivers[index] else {
+            let Receiver { stream: Some(stream), depth, closing, .. } = &mut self.receivers[index]
+            else {
                 self.ready.remove(index);
                 self.waiting.remove(index);
                 continue;
             };
+            // Its messages then become losses, and those are reported in order.
+            if closing.is_some_and(|it| !it.may_deliver(now, stream.parameters.deadline)) {
+                stream.keep_order();
+            }
             if stream.gives_up_at().is_some_and(|at| at <= now) {
                 self.ready.insert(index);
             }
