@@ -54,6 +54,8 @@ struct World {
 struct End {
     end: TestEnd,
     sends: StreamId,
+    /// Its command to take has no outcome yet.
+    is_taking: bool,
 }
 
 impl World {
@@ -105,7 +107,11 @@ impl World {
         match tape.below(16) {
             0..4 => self.wait(tape.pause()),
             4 | 5 => (0..tape.below(32)).for_each(|_| self.wait(TimeDelta::from_millis(20))),
-            6 | 7 => self.may_get[console] |= self.ends[console].end.take(now).is_ok(),
+            6 | 7 => {
+                let has_begun = self.ends[console].end.take(now).is_ok();
+                self.may_get[console] |= has_begun;
+                self.ends[console].is_taking |= has_begun;
+            }
             8 => _ = self.ends[console].end.release(now),
             9..12 => self.cut[console] = [tape.flag(), tape.flag()],
             12 => self.restart(tape.pick(&[console, CRANE]), console == 0),
@@ -125,6 +131,10 @@ impl World {
                 saved.filter(|_| !boots),
             ));
             self.is_untaken |= boots;
+            // A boot may undo a take before it is confirmed, and the console then goes on asking.
+            for (may_get, end) in self.may_get.iter_mut().zip(&self.ends) {
+                *may_get |= boots && end.is_taking;
+            }
         }
         self.ends[index] = new;
         self.open = if index == CRANE { 0 } else { self.open };
@@ -152,7 +162,7 @@ impl World {
         for index in 0..self.ends.len() {
             // Each message names the console that it is from or for.
             let console = if index == CRANE { self.controller.unwrap_or(CRANE) } else { index };
-            let (End { end, sends }, mut outbox) = (&mut self.ends[index], Outbox::default());
+            let (End { end, sends, .. }, mut outbox) = (&mut self.ends[index], Outbox::default());
             _ = end.send(self.now, *sends, self.now, &[console as u8]);
             end.poll_transmit(self.now, &mut outbox);
             for (transmit, datagram) in outbox.iter() {
@@ -198,12 +208,13 @@ impl World {
     }
 
     fn check(&mut self, index: usize) {
-        let (end, is_crane) = (&mut self.ends[index].end, index == CRANE);
+        let (End { end, is_taking, .. }, is_crane) = (&mut self.ends[index], index == CRANE);
         while end.poll_control_record(self.now).is_some() {
             end.note_control_record_saved();
         }
-        if matches!(end.poll_outcome(), Some(Err(_))) {
-            self.may_get[index] = false;
+        if let Some(outcome) = end.poll_outcome() {
+            *is_taking = false;
+            self.may_get[index] &= outcome.is_ok();
         }
         while let Some((_, event)) = end.poll_event(self.now) {
             match event {
@@ -250,6 +261,6 @@ impl End {
         let (priority, redundancy, delivery) = Default::default();
         end.add_receiver(now, RecvConfig { name: receives, deadline, delivery }).unwrap();
         let sends = end.add_sender(now, SendConfig { name: sends, deadline, priority, redundancy });
-        Self { end, sends: sends.unwrap() }
+        Self { end, sends: sends.unwrap(), is_taking: false }
     }
 }
