@@ -142,8 +142,8 @@ impl Senders {
     /// Ends an epoch that the peer has not accepted as it was begun. The stream opens again after the peer's Stop.
     fn abandon(&mut self, now: Time, index: usize, events: &mut EventQueue) {
         let sender = &mut self.senders[index];
-        let Some(stream) = sender.stream() else { return };
-        let (number, name, mark) = (stream.parameters.number, sender.name, stream.mark(now));
+        let Some(stream) = sender.stream_mut() else { return };
+        let (number, mark, name) = (stream.parameters.number, stream.last_mark(now), sender.name);
         sender.end_epoch(false, events);
         self.awake.insert(index);
         if sender.closing_until.is_some() {
