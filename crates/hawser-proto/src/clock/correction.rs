@@ -6,8 +6,15 @@ use hawser_wire::{Seq, Time, TimeDelta};
 
 use crate::{DELIVERY_MARGIN, Epoch};
 
-/// Messages are remembered in runs, and a run is named as a whole. A new run lasts at least this long.
+/// Messages are remembered in runs, and a run is named as a whole. A new run lasts up to this long.
 const RUN: TimeDelta = TimeDelta::from_millis(10);
+/// It ends sooner if the time left changes by this much. The messages that waited behind a loss are delivered
+/// together, and only the first few are near their deadline.
+const SLACK_STEP: TimeDelta = TimeDelta::from_micros(250);
+/// The corrections that busy hosts cause are smaller than this, so more time left makes no difference.
+const AMPLE_SLACK: TimeDelta = TimeDelta::from_millis(8);
+/// With so many runs none ends sooner, which limits the memory.
+const MANY_RUNS: usize = 768;
 /// With a long deadline, the messages that are still valid take about so many runs.
 const RUNS_PER_DEADLINE: u64 = 128;
 /// Older runs are joined while they last less than their age divided by this. So their number grows only with
@@ -16,7 +23,7 @@ const AGE_PER_RUN: u64 = 4;
 /// That is done after so many new runs.
 const JOIN_EVERY: usize = 64;
 /// Most corrections reach back less than this, so newer runs are not joined.
-const RECENT: TimeDelta = TimeDelta::from_secs(1);
+const RECENT: TimeDelta = TimeDelta::from_millis(1_250);
 
 /// This end's clock may have stood still, or a claim about it was false.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +65,11 @@ struct Run {
 }
 
 impl Run {
+    fn has_about(&self, slack: TimeDelta) -> bool {
+        let [own, other] = [self.slack, slack].map(|it| it.min(AMPLE_SLACK));
+        own.max(other) - own.min(other) < SLACK_STEP
+    }
+
     fn append(&mut self, next: &Self) {
         (self.last, self.slack) = (next.last, self.slack.min(next.slack));
         self.numbers = span(&self.numbers, &next.numbers);
@@ -74,7 +86,10 @@ impl Deliveries {
         let new = Run { first: now, last: now, numbers, slack };
         self.most_slack = self.most_slack.max(slack);
         let length = RUN.max(self.most_slack / RUNS_PER_DEADLINE);
-        match self.runs.last_mut().filter(|run| now - run.first < length) {
+        let is_full = self.runs.len() >= MANY_RUNS;
+        let goes_on =
+            |run: &&mut Run| now - run.first < length && (is_full || run.has_about(slack));
+        match self.runs.last_mut().filter(goes_on) {
             Some(run) => run.append(&new),
             None => self.runs.push(new),
         }
@@ -161,6 +176,27 @@ mod tests {
         let correction = Correction { since: at(0), until: at(800), by: TimeDelta::from_millis(2) };
         let late = [(EPOCH, Seq(10)..Seq(11)), (EPOCH, Seq(60)..Seq(61))];
         assert_eq!(deliveries.correct(correction), late);
+    }
+
+    #[test]
+    fn of_the_messages_that_waited_behind_a_loss_only_the_oldest_are_named() {
+        let mut deliveries = Deliveries::default();
+        (1..35).for_each(|seq| deliveries.note(at(0), EPOCH, Seq(seq), at(seq)));
+        let correction = Correction { since: at(0), until: at(0), by: TimeDelta::from_millis(2) };
+        assert_eq!(deliveries.correct(correction), [(EPOCH, Seq(1)..Seq(3))]);
+        assert_eq!(deliveries.correct(correction), [(EPOCH, Seq(3)..Seq(5))]);
+    }
+
+    #[test]
+    fn a_time_left_that_always_changes_takes_little_memory_and_hides_no_message() {
+        let mut deliveries = Deliveries::default();
+        for seq in 0..100_000 {
+            deliveries.note(at(seq / 20), EPOCH, Seq(seq), at(seq / 20 + 1 + seq % 2 * 30));
+            assert!(deliveries.runs.len() <= 1_024);
+        }
+        let by = TimeDelta::from_millis(1);
+        let late = deliveries.correct(Correction { since: at(0), until: at(5_000), by });
+        assert!((0..100_000).step_by(2).all(|seq| late.iter().any(|it| it.1.contains(&Seq(seq)))));
     }
 
     #[test]
