@@ -105,6 +105,7 @@ impl Trial {
                     from,
                     to: None,
                     arrived,
+                    arrived_by: arrived,
                     congested: false,
                     ecn_capable: false,
                 };

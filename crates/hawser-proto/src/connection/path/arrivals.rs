@@ -17,6 +17,8 @@ pub struct Packet {
     pub size: usize,
     /// The kernel's timestamp.
     pub arrived: Time,
+    /// The same, but never too early.
+    pub arrived_by: Time,
     /// It had the ECN mark CE on either hop.
     pub congested: bool,
     /// When its socket last overflowed because this end was behind, if that was lately.
@@ -28,6 +30,7 @@ impl Packet {
         Self {
             size: counted_size(envelope.from, body.len()),
             arrived: envelope.arrived,
+            arrived_by: envelope.arrived_by,
             congested: head.congested || envelope.congested,
             overflowed_at: None,
         }
