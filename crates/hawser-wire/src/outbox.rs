@@ -25,8 +25,6 @@ pub struct Envelope {
     pub to: Option<IpAddr>,
     /// The kernel's timestamp. The time in the socket is then not taken for a queue in the network.
     pub arrived: Time,
-    /// The same, but never too early, since the peer's clock bound relies on it. A time in the future means now.
-    pub arrived_by: Time,
     /// It has the ECN mark CE, "congestion experienced" (RFC 3168).
     pub congested: bool,
     /// It is ECN-capable, and has no such mark.
@@ -42,7 +40,6 @@ impl<'a> Received<'a> {
                 from,
                 to: None,
                 arrived,
-                arrived_by: Time::from_nanos(u64::MAX),
                 congested: false,
                 ecn_capable: false,
             },

@@ -105,7 +105,6 @@ impl Trial {
                     from,
                     to: None,
                     arrived,
-                    arrived_by: arrived,
                     congested: false,
                     ecn_capable: false,
                 };

@@ -274,9 +274,7 @@ impl EndHost {
         let Some(Process { endpoint, .. }) = self.host.takes(arrived, route, datagram) else {
             return Ok(());
         };
-        let mut received = route.received(route.path(), stamp, datagram);
-        // Only a pause makes it wait here. If that was hidden, `stamp` is earlier than the clock ever read then.
-        received.envelope.arrived_by = now;
+        let received = route.received(route.path(), stamp, datagram);
         let (streams, send, handle) = (&mut [], &mut |_: &Outbox| {}, &mut |_, _: Event<'_>| {});
         endpoint.handle_datagrams(&mut SimDriver { now, disk, streams, send, handle }, [received])
     }

@@ -286,15 +286,8 @@ impl Ends {
     fn shed(&mut self, body: &[u8]) {
         let record = Record { head: RecordHead::new(Kind::Repair, Console::FIRST, 1), body };
         let (from, arrived) = (address(0, 0), self.now);
-        let envelope = Envelope {
-            socket: 0,
-            from,
-            to: None,
-            arrived,
-            arrived_by: arrived,
-            congested: false,
-            ecn_capable: false,
-        };
+        let envelope =
+            Envelope { socket: 0, from, to: None, arrived, congested: false, ecn_capable: false };
         self.ends[1].count_unread((0, envelope), None, record);
     }
 

@@ -6,11 +6,10 @@ use hawser_worker::Batch;
 
 /// A datagram from the socket with this number, for the protocol.
 pub fn received(socket: usize, datagram: Datagram<'_>) -> Received<'_> {
-    let Datagram { bytes, from, to, arrived, arrived_by, ecn, .. } = datagram;
-    let [arrived, arrived_by] = [arrived, arrived_by].map(Time::from_nanos);
-    let (congested, ecn_capable) = (ecn == Ecn::Ce, matches!(ecn, Ecn::Ect0 | Ecn::Ect1));
-    let envelope = Envelope { socket, from, to, arrived, arrived_by, congested, ecn_capable };
-    Received { envelope, bytes }
+    let Datagram { bytes, from, to, arrived, ecn, .. } = datagram;
+    let (arrived, congested) = (Time::from_nanos(arrived), ecn == Ecn::Ce);
+    let ecn_capable = matches!(ecn, Ecn::Ect0 | Ecn::Ect1);
+    Received { envelope: Envelope { socket, from, to, arrived, congested, ecn_capable }, bytes }
 }
 
 /// What `inbox` has read, of which the protocol gets `datagrams`.

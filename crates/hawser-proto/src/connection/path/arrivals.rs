@@ -17,8 +17,6 @@ pub struct Packet {
     pub size: usize,
     /// The kernel's timestamp.
     pub arrived: Time,
-    /// The same, but never too early.
-    pub arrived_by: Time,
     /// It had the ECN mark CE on either hop.
     pub congested: bool,
     /// When its socket last overflowed because this end was behind, if that was lately.
@@ -30,7 +28,6 @@ impl Packet {
         Self {
             size: counted_size(envelope.from, body.len()),
             arrived: envelope.arrived,
-            arrived_by: envelope.arrived_by,
             congested: head.congested || envelope.congested,
             overflowed_at: None,
         }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use hawser_schedule::estimate::{CountsByStream, Recent};
-use hawser_wire::format::control::Control;
+use hawser_wire::format::control::{Control, Echo};
 use hawser_wire::format::packet::RecodedPacket;
 use hawser_wire::{DropReason, LINK_DOWN_AFTER, TICK, Time, TimeDelta};
 
@@ -41,7 +41,14 @@ pub struct Incoming {
 
 impl Incoming {
     /// `earliest` is the earliest that the packet can have been written, by this end's clock.
-    pub fn handle_control(&mut self, now: Time, control: &Control, earliest: Option<Time>) {
+    pub fn handle_control(
+        &mut self,
+        now: Time,
+        path: usize,
+        control: &Control,
+        earliest: Option<Time>,
+    ) {
+        self.echo.offer(Echo { path, left: control.at, arrived: now });
         (self.heard_at, self.report_every) = (Some(now), control.report_every);
         self.delay = earliest.map_or(TimeDelta::ZERO, |sent| now - sent);
     }
