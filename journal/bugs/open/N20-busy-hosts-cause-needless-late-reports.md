@@ -22,7 +22,7 @@ Status: open
 
 The 250 cranes were not measured again on a quiet machine.
 
-**Tried, and not kept.** In the commit "Echo a report's arrival by the kernel's stamp", the sender leaves its own wait out of each echo. That is the sample that an idle sender would have taken, so the proof is the same.
+**Tried, and not kept.** In commit 72ff42a1, the sender leaves its own wait out of each echo. That is the sample that an idle sender would have taken, so the proof is the same.
 The tests of pauses pass, if a simulated host that was paused gives the time of the read. But the misses in all did not fall, and it is not known whether the added losses are luck.
 It also changes every simulation with a thread, and `stalls.rs` and `overload.rs` were not run to their end. Settle those two points, and then restore it.
 
