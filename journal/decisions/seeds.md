@@ -92,6 +92,7 @@ a4f87b33 gave it about half as many, probably because the old search took it for
 
 **T33.** The figure is the share of the sender's packets that are data. The old search took this path for a black hole too, and its needless probes arrived, which lowered the figure.
 With only that search switched off, a4f87b33 has 0.793, and is above 0.79 on 27 of 32 seeds.
+So the first ceiling of 0.79 measured the old search, and not this bug. After a second reading it is 0.805; the limit of 0.01 is unchanged.
 
 **The main figure did not move beyond noise.** With 4 streams for 30 s, `frontier/fibre-cut` missed 0.0018 ± 0.0002% before and 0.0021 ± 0.0002% after, on 120 seeds, at a wire ratio of 2.866.
 `frontier/long-fades` missed 0.057 ± 0.004% and 0.056 ± 0.005%, on 30 seeds, at 2.939.

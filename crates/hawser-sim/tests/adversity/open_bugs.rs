@@ -43,6 +43,6 @@ fn a_relay_that_recodes_everything_does_not_make_a_clean_path_seem_lossy() {
             rig.connection(CONSOLE).stats().paths[FIBRE].send.loss
         });
         assert!(fitted < 0.01);
-        run.at_most("seeming loss", all, 0.01).known_bug("T33", 0.79);
+        run.at_most("seeming loss", all, 0.01).known_bug("T33", 0.805);
     });
 }
