@@ -438,9 +438,11 @@ local function is_initial(tvb, at)
     return fits and tvb(at + HEADER, 1):uint() == VERSION and tvb:raw(at + HEADER + 1, 4) == tvb:raw(at + 1, 4)
 end
 
--- Whether the bytes from `start` to `stop` are a trunk's datagram: whole records, then zeros and a tag.
+-- Whether the bytes from `start` to `stop` are a trunk's datagram: whole records, then zeros and a tag. A probe
+-- has no records, and any padding.
 local function is_whole(tvb, start, stop)
     local at, tag_at = start + FIRST_RECORD_AT, stop - TAG
+    if at < tag_at and tvb(at, 1):uint() == 0 then return true end
     while at + RECORD_HEAD <= tag_at and tvb(at, 1):uint() >= 16 do at = at + RECORD_HEAD + tvb(at + 2, 2):uint() end
     return at == tag_at or (at < tag_at and not tvb:raw(at, tag_at - at):find("[\1-\255]"))
 end
@@ -461,6 +463,7 @@ local function end_of(tvb, raw, start)
     if type == INITIAL and (tvb:len() - start) % DATED_INITIAL == 0 then return start + DATED_INITIAL end
     if FIXED_LENGTHS[type] then return math.min(tvb:len(), start + FIXED_LENGTHS[type]) end
     local opener, at = raw:sub(start + 2, start + HEADER), start + FIRST_RECORD_AT + TAG
+    if type == INITIAL_WITH_COOKIE then at = start + SHORTEST_INITIAL_WITH_COOKIE - 1 end
     while true do
         -- Lua counts from 1, so a datagram that starts at `at` has its opener from at + 2.
         local found = raw:find(opener, at + 3, true)

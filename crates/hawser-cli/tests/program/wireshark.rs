@@ -106,6 +106,8 @@ fn dissect(datagrams: &[String], options: &[&str], fields: &[&str]) -> Vec<Strin
 fn a_records_body_is_not_taken_for_a_run() {
     let control = format!("e200000000000146600000756a6a6a6a6a6a6ae2{}", "00".repeat(117));
     assert_eq!(dissect(&[control], &[], &["hawser.type"]), ["14"]);
+    let initial = format!("2a0000000004{}ea{}", "00".repeat(84), "00".repeat(39));
+    assert_eq!(dissect(&[initial], &[], &["hawser.type"]), ["2"]);
 }
 
 #[test]
