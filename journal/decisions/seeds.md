@@ -101,3 +101,6 @@ So the first ceiling of 0.79 measured the old search, and not this bug. After a 
 
 The folders take 11 core-minutes for each seed, and `stalls.rs` 5. All runs of the folders go into one queue, longest first by the recorded times.
 A profile showed no cheap gain: `memmove` has 8%, and no other function has 3%.
+
+**O9's fourfold overload.** Its commands fell from 0.934 to 0.922 with paced recovery, below the first ceiling of 0.924. The first guess, the trunks' Acks, was wrong. The seeds all share one phase between the handshakes and the first message, and a rush moves that phase.
+With no rush, starting the traffic 0, 10, 50, 150, 400 and 1,000 ms later gives 0.934, 0.922, 0.936, 0.921, 0.932 and 0.929, each over eight seeds. So that ceiling held only for some phases. It is now 0.914; the limit of 0.999 is unchanged.

@@ -523,7 +523,7 @@ fn a_receiver_keeps_the_commands_from_the_start_of_an_overload() {
 fn a_receiver_keeps_the_commands_from_the_start_of_a_fourfold_overload() {
     on_seeds([1], |run| {
         let outcome = play(run, Receiver, &with_commands(72), (0.0, 0.8), "");
-        run.share("commands", commands(&outcome), 0.999).known_bug("O9", 0.924);
+        run.share("commands", commands(&outcome), 0.999).known_bug("O9", 0.914);
     });
 }
 
