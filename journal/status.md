@@ -21,6 +21,7 @@ paced recovery, five protocol crates with one turn, tests over eight seeds, one 
 
 - X10: an outsider can withhold only whole symbols. S9: a very thin last path reports half as many again of its losses late.
 - The ceilings of S9, T33 and O9 were loosened after they had failed. [The reasons](decisions/seeds.md) have the numbers.
+- [Other checks](runs/cost-of-right-answers.md) are weaker too. The flapping in the first model of `rush.rs` needs a bug file and a test.
 - After an outage a takeover waits longer, and a take of over 16 cranes can last over 3 s.
 
 ## Not done

@@ -15,3 +15,15 @@ The second machine's host stalled in the first pair of runs, and somewhat in a4f
 
 A message costs up to 3% more where the machine keeps up. The clock's second check names messages needlessly on busy threads, which port days in virtual time did not show.
 c604cd55, between the two builds, mended a part. The rest is N20: 0.005 to 0.013% at 96 cranes, where the aim is 0.002%.
+
+## The outside check, at c6d3b512
+
+`tests/system/run --timed`, once, on 32 idle cores: 48 of 48 cases held, with none spoiled. They were the cut, relay faults and upgrades, restarts, `storm`, takeovers, two overloads and the hand-over.
+In `takeovers-`, 8 of 24 restarts began too slowly to count. The other 94 cases were not played with their timed rules.
+
+A second reading found these changed checks weaker:
+
+- The ceilings of T33 and O9, each for a measured reason. **That of S9 accepts a real regression, against the rule on fault tests.**
+- `rush.rs`, whose cost moved from packets to reads. The flapping that the first model showed is neither fixed nor tested.
+- The fuzzer's bound on amplification, which does not fully check that a replay earns no probe, and its rule for a pending take across a boot.
+- P40 and P42 now promise less: for a take of over 16 cranes, and for a takeover after an outage.
