@@ -30,23 +30,21 @@ Only the last was built.
 A summary keeps only the newest epoch, so lines about epochs and controllers do not wait for the share. They still have each stream's own
 limit. A fault that ended the epochs of all streams again and again would therefore still write many lines. This overload ended none.
 
-## No number is lost
+## Reports do not wait
 
-Merging kept the count of losses, but not which they were. For an unframed receiver the log is the only report, so it had a limit of 1,000
-lines a second, which no budget could include. Now its merged line lists the runs. A line leaves when it has 1,000 runs, whatever the budget says,
-so the bytes still grow with scattered losses, by about 12 for each run in place of 150.
+For an unframed receiver the log is the only report of its losses, and they are promised within 100 ms. Three designs put such streams under the budget, and each broke that promise.
 
-The cost is delay. With 1,000 streams writing, a summary of four lines comes every 40 s, and SIGKILL loses what was still waiting.
-Each line has the time of its first event. Frames and metrics do not wait.
+| design | what happened |
+| --- | --- |
+| the share applies at all times, and a merged line lists its runs | 250 quiet cranes that each lost one message in 0.8 s used it up. Their `lost` lines waited up to 9.7 s, and a kill left 124 of 6,000 losses in no line. With a4f87b33 the longest wait was 3 ms |
+| the share applies only in a flood: over 10,000 events, and 1,000 a second | 1 ms in that run, and 29,015 lines for the receiver above. But a failover of over 250 cranes is a flood, and lines then waited up to a minute: [D14](../bugs/fixed/D14-reports-wait-in-a-flood.md) |
+| one line reports many streams (not built) | every reader must change. It saves little: each stream in trouble still needs its name ten times a second, which is a third of a line's bytes |
+| **they have no share, and a limit merges but never holds** | chosen |
 
-## Reports wait only in a flood
+The wrong guess was that the two aims could both be kept. A thousand streams that keep losing need 10,000 reports a second, whatever the format.
+So such a receiver writes as much in an overload as a4f87b33 did, and `framed` is the way to a short log. Senders, tunnels and framed receivers keep the budget.
 
-At first the share applied at all times. That was wrong: 250 quiet cranes that each lost one message in 0.8 s used it up. On real processes their `lost` lines
-then waited up to 9.7 s, and a kill left 124 of 6,000 losses in no line. With a4f87b33 the longest wait was 3 ms.
+A loss goes to the writing thread at once. That thread pauses for 1 ms after each round, and a stream over its own limit gets one summary a round, which lists its runs. So a hostile
+peer still gets only a few thousand lines a second, and nothing depends on the worker's next poll, which can be 50 ms away.
 
-Unframed receivers now need their share only while they together exceed 10,000 events and 1,000 a second, which was one stream's limit before.
-The longest wait in that run is 1 ms. The overload above writes 19,171 and 29,015 lines, and 7.3 MB. [D14](../bugs/open/D14-reports-wait-in-a-flood.md) is what remains.
-
-To let the alarm `overloaded` start the limit was not built: the receiver of an overloaded sender has no alarm, and floods the log too.
-
-A line that left with no room also ran up a debt with no bound, so its stream stayed silent long after the flood. Such lines are now free.
+A line that left with no room once ran up a debt with no bound, so its stream stayed silent long after the flood. Such lines are now free.

@@ -60,7 +60,7 @@ Each fault has a test that fails without its fix. All but the second also showed
 
 | what a user does | what happened | now |
 | --- | --- | --- |
-| Runs 250 unframed streams that each lose a message every 0.8 s | `lost` lines waited up to 9.7 s, and a kill left 124 losses in no line | 1 ms, and none. In a flood they still wait: [D14](../bugs/open/D14-reports-wait-in-a-flood.md) |
+| Runs 250 unframed streams that each lose a message every 0.8 s | `lost` lines waited up to 9.7 s, and a kill left 124 losses in no line | 1 ms, and none. In a flood they still wait: [D14](../bugs/fixed/D14-reports-wait-in-a-flood.md) |
 | Has a long flood of losses | The streams' lines waited long after it | They leave within a second |
 | Renames a stream of an old fleet, with a new step or base | Crane 2's port became crane 1's, in silence | A warning |
 | Changes a step while the centres' files are missing or damaged | The ports moved in silence | A warning |

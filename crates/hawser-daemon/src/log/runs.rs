@@ -7,7 +7,7 @@ use hawser::runtime::backlog::{Record, StreamEvent};
 use hawser_proto::{Epoch, Seq};
 
 /// The runs in one line. With more, it could pass the 48 KiB at which journald cuts a line.
-pub(super) const RUNS_IN_A_LINE: usize = 1_000;
+const RUNS_IN_A_LINE: usize = 1_000;
 /// The runs of a stream that wait for an output that is blocked.
 const MOST_RUNS: usize = 4 * RUNS_IN_A_LINE;
 
@@ -23,6 +23,7 @@ pub(super) struct Runs {
 impl Runs {
     /// Notes the numbers of a record that may be merged with others.
     pub fn push(&mut self, record: &Record) {
+        let is_full = self.lost.len() + self.late.len() >= MOST_RUNS;
         let (runs, run) = match &record.event {
             StreamEvent::Lost { among, count } if length(among) == *count => {
                 (&mut self.lost, among)
@@ -31,22 +32,12 @@ impl Runs {
             _ => return,
         };
         match runs.back_mut() {
+            _ if self.has_overflowed => {}
             Some((epoch, last)) if *epoch == record.epoch && last.end == run.start => {
                 last.end = run.end
             }
+            _ if is_full => self.has_overflowed = true,
             _ => runs.push_back((record.epoch, run.clone())),
-        }
-    }
-
-    pub fn len(&self) -> usize {
-        self.lost.len() + self.late.len()
-    }
-
-    pub fn append(&mut self, later: Self) {
-        self.has_overflowed |= self.len() + later.len() > MOST_RUNS;
-        if !self.has_overflowed {
-            self.lost.extend(later.lost);
-            self.late.extend(later.late);
         }
     }
 

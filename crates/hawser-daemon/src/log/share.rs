@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use hawser_proto::{Time, TimeDelta};
-use parking_lot::Mutex;
 
 /// The process may write one line in this time, and save that up for [`BURST`]. That makes 6,000 lines in 30 s, where
 /// journald by default allows a service 10,000.
@@ -16,20 +15,11 @@ const BURST: TimeDelta = TimeDelta::from_secs(30);
 /// More streams do not make a share smaller, so that each still gets a line every 10 s.
 const MOST_SHARES: u64 = 1_000;
 
-/// More than one event in this time, with [`FLOOD_BURST`] saved up, is a flood. A million messages a second that keep
-/// the 99.9% have no more losses than that.
-const FLOOD_EVENT: TimeDelta = TimeDelta::from_millis(1);
-const FLOOD_BURST: TimeDelta = TimeDelta::from_secs(10);
-/// A flood is over at most this long after its last event.
-const FLOOD_ENDS: TimeDelta = TimeDelta::from_secs(1);
-
 /// What the streams of a process have in common.
 #[derive(Default)]
 pub(super) struct Budget {
     /// How many buckets are not full.
     users: AtomicU64,
-    /// When the events that were [noted](Share::note_event) will have drained.
-    drained_at: Mutex<Time>,
 }
 
 /// A token bucket that fills more slowly the more streams use theirs.
@@ -42,16 +32,6 @@ pub(super) struct Share {
 impl Share {
     pub fn new(budget: Arc<Budget>) -> Self {
         Self { budget, full_at: None }
-    }
-
-    /// Counts an event towards a flood, whether or not it gets a line.
-    pub fn note_event(&self, now: Time) {
-        let mut drained_at = self.budget.drained_at.lock();
-        *drained_at = (now.max(*drained_at) + FLOOD_EVENT).min(now + FLOOD_BURST + FLOOD_ENDS);
-    }
-
-    pub fn is_flooded(&self, now: Time) -> bool {
-        *self.budget.drained_at.lock() > now + FLOOD_BURST
     }
 
     pub fn is_in_use(&self) -> bool {

@@ -4,6 +4,8 @@
 //! of the log. Over the limit, events wait in a summary. Those that have a count (`lost`, `late`,
 //! `refused`) are merged, so the totals stay exact. Of the others, the latest of each kind is kept,
 //! and the rest are counted. A stream has limits of its own, and a [`Share`] of those of the process.
+//!
+//! Where the log is an application's only report of its losses, they never wait: see [`Losses::Exact`].
 
 use std::sync::Arc;
 
@@ -14,7 +16,6 @@ use hawser_proto::{ConnectionEvent, Epoch, TargetRate, Time, TimeDelta};
 
 use super::line::StreamName;
 use super::rate_limit::RateLimit;
-use super::runs::{RUNS_IN_A_LINE, Runs};
 use super::share::Share;
 use super::writer::{Logger, StreamQueue};
 use crate::diagnosis::Fault;
@@ -22,8 +23,9 @@ use crate::diagnosis::Fault;
 /// Lines about messages: how many at once, and the interval once those are used up. An ordinary
 /// failover takes a few dozen.
 const MESSAGES: (u64, TimeDelta) = (200, TimeDelta::from_secs(1));
-/// The same if the log is the only report of the numbers. Only a flood makes such a stream wait, for its share.
-const EXACT_LOSSES: (u64, TimeDelta) = (0, TimeDelta::ZERO);
+/// The same if the log is the only report of the numbers. It is enough for a stream of 2,000 messages
+/// a second that loses every second one.
+const EXACT_LOSSES: (u64, TimeDelta) = (10_000, TimeDelta::from_millis(1));
 /// The same for epochs, link changes and alarms.
 const CHANGES: (u64, TimeDelta) = (50, TimeDelta::from_secs(1));
 /// A target rate gets a line when it has changed by this factor, or its missed share has crossed
@@ -42,19 +44,19 @@ pub(crate) struct StreamLog {
     /// other.
     messages: RateLimit,
     changes: RateLimit,
-    share: Share,
+    /// A stream with [`Losses::Exact`] needs none.
+    share: Option<Share>,
     /// The events that wait for a limit. Any line that is allowed takes them along, to keep the order.
     held: Backlog,
     /// Whether one of those is about messages.
     holds_messages: bool,
-    /// Their numbers, with [`Losses::Exact`].
-    runs: Option<Runs>,
 }
 
 /// How much the log must say about lost and late messages.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Losses {
-    /// The application learns their numbers only from the log, so a merged line lists them all.
+    /// The application learns their numbers only from the log, so each goes to the writer at once. Over the stream's
+    /// limit, those that the writer finds together share a line, which lists them all.
     Exact,
     /// The application has them from elsewhere, so a flood of them may be merged.
     Summarised,
@@ -78,8 +80,7 @@ impl StreamLog {
             changes: limit(CHANGES),
             held: Backlog::summary(),
             holds_messages: false,
-            share: logger.new_share(),
-            runs: (losses == Losses::Exact).then(Runs::default),
+            share: (losses == Losses::Summarised).then(|| logger.new_share()),
         }
     }
 
@@ -120,20 +121,32 @@ impl StreamLog {
             self.target = Some(target);
         }
         let is_change = matches!(record.event, StreamEvent::Connection(_));
+        if !is_change && self.share.is_none() {
+            self.report(&record);
+            return record;
+        }
         self.held.push(record.clone());
         self.holds_messages |= !is_change;
-        if let Some(runs) = &mut self.runs {
-            runs.push(&record);
-            self.share.note_event(record.at);
-        }
         // A summary keeps only one epoch, so these must not wait for the other streams.
         let has_turn = bounds_an_epoch(&record.event) || self.has_turn(record.at);
         let limit = if is_change { &mut self.changes } else { &mut self.messages };
-        let is_allowed = has_turn && limit.allows(record.at);
-        if is_allowed || self.runs.as_ref().is_some_and(|runs| runs.len() >= RUNS_IN_A_LINE) {
+        if has_turn && limit.allows(record.at) {
             self.release(record.at);
         }
         record
+    }
+
+    /// Writes a record of a stream with [`Losses::Exact`], behind the changes that wait.
+    fn report(&mut self, record: &Record) {
+        let is_over_limit = !self.messages.allows(record.at);
+        self.logger.write_records(&self.queue, |backlog, runs| {
+            if is_over_limit {
+                backlog.summarise_the_rest();
+            }
+            std::iter::from_fn(|| self.held.pop()).for_each(|it| backlog.push(it));
+            backlog.push(record.clone());
+            runs.push(record);
+        });
     }
 
     /// Logs an alarm of the stream's gateway. The caller limits their rate.
@@ -144,7 +157,7 @@ impl StreamLog {
 
     /// Writes the held events if the limit now allows that. Call this periodically.
     pub fn poll(&mut self) {
-        if self.held.front().is_none() && !self.share.is_in_use() {
+        if self.held.front().is_none() && !self.share.as_ref().is_some_and(Share::is_in_use) {
             return;
         }
         let now = now();
@@ -157,25 +170,19 @@ impl StreamLog {
 
     /// Whether the other streams leave it a line.
     fn has_turn(&mut self, now: Time) -> bool {
-        self.share.has_room(now) || !self.needs_share(now)
-    }
-
-    /// Where the log is the only report, it must keep the promise that a loss is reported at once.
-    fn needs_share(&self, now: Time) -> bool {
-        self.runs.is_none() || self.share.is_flooded(now)
+        self.share.as_mut().is_none_or(|share| share.has_room(now))
     }
 
     fn release(&mut self, now: Time) {
         self.holds_messages = false;
-        let runs = self.runs.as_mut().map(std::mem::take).unwrap_or_default();
         // What cannot wait for room is free, or its debt could silence the stream for hours.
-        let pays = self.needs_share(now) && self.share.has_room(now);
-        let records = std::iter::from_fn(|| self.held.pop()).inspect(|_| {
-            if pays {
-                self.share.spend(now);
+        let mut payer = self.share.as_mut().and_then(|it| it.has_room(now).then_some(it));
+        self.logger.write_records(&self.queue, |backlog, _| {
+            while let Some(record) = self.held.pop() {
+                payer.iter_mut().for_each(|share| share.spend(now));
+                backlog.push(record);
             }
         });
-        self.logger.write_records(&self.queue, records, runs);
     }
 }
 
@@ -216,7 +223,7 @@ mod tests {
     use hawser_proto::Seq;
 
     use super::*;
-    use crate::log::{Event, Line, Log};
+    use crate::log::{Event, Line, Log, Numbers};
 
     /// Logs the loss of every second message while nobody reads the output. Checks that the lines
     /// cover them all in order, and returns how many losses each line stands for.
@@ -284,19 +291,20 @@ mod tests {
         );
     }
 
-    #[test]
-    fn an_overload_of_many_streams_takes_few_lines_and_keeps_every_number() {
-        const STREAMS: usize = 500;
-        const ROUNDS: u64 = 600;
+    const STREAMS: usize = 500;
+    const ROUNDS: u64 = 600;
+
+    /// The lines of 1,200,000 events, and how long those took.
+    fn overload(losses: Losses) -> (Vec<Line>, Duration) {
         let (lines, out) = io::pipe().unwrap();
         let (log, writer) = Log::new();
         writer.start(out.into()).unwrap();
         let reader = std::thread::spawn(move || {
-            Vec::from_iter(
-                BufReader::new(lines).lines().map(|it| it.unwrap().parse::<Line>().unwrap()),
-            )
+            let lines =
+                BufReader::new(lines).lines().map(|it| it.unwrap().parse::<Line>().unwrap());
+            Vec::from_iter(lines.take_while(|it| it.peer.is_some()))
         });
-        let mut streams = many_streams(&log, STREAMS);
+        let mut streams = many_streams(&log, STREAMS, losses);
         let start = Instant::now();
         for round in 0..ROUNDS {
             for stream in &mut streams {
@@ -306,13 +314,28 @@ mod tests {
                 stream.write(StreamEvent::Late(only(Seq(3 * round + 1))));
             }
         }
-        let most = 20_000 + 100 * start.elapsed().as_secs() as usize;
-        drop((streams, log));
-        let lines = reader.join().unwrap();
-        assert!(lines.len() <= most, "{} lines for 1,200,000 events", lines.len());
+        let took = start.elapsed();
+        drop(streams);
+        log.logger.write(None, Event::LinkUp);
+        (reader.join().unwrap(), took)
+    }
 
+    #[test]
+    fn an_overload_of_many_streams_takes_few_lines_and_keeps_the_counts() {
+        let (lines, took) = overload(Losses::Summarised);
+        let most = 20_000 + 100 * took.as_secs() as usize;
+        assert!(lines.len() <= most, "{} lines for 1,200,000 events", lines.len());
+        let lost = lines.iter().map(|line| match line.event {
+            Event::Lost(Numbers { count: lost, .. }) | Event::LostAmong { lost, .. } => lost,
+            _ => 0,
+        });
+        assert_eq!(lost.sum::<u64>(), STREAMS as u64 * ROUNDS);
+    }
+
+    #[test]
+    fn an_overload_of_many_unframed_receivers_keeps_every_number() {
         let mut named = vec![[Vec::new(), Vec::new()]; STREAMS];
-        for line in lines {
+        for line in overload(Losses::Exact).0 {
             let (kind, span) = match line.event {
                 Event::Lost(span) | Event::LostAmong { among: span, .. } => (0, span),
                 Event::Late(span) => (1, span),
@@ -327,16 +350,16 @@ mod tests {
         assert!(named.iter().all(|it| *it == expected));
     }
 
-    fn many_streams(log: &Log, count: usize) -> Vec<StreamLog> {
+    fn many_streams(log: &Log, count: usize, losses: Losses) -> Vec<StreamLog> {
         Vec::from_iter((0..count).map(|index| {
             let name = StreamName::new(&index.to_string(), "video");
-            StreamLog::new(&log.logger, name, Default::default(), Losses::Exact)
+            StreamLog::new(&log.logger, name, Default::default(), losses)
         }))
     }
 
     fn assert_no_report_waits_in_a_failover(cranes: usize) {
         let (log, _) = Log::new();
-        let mut streams = many_streams(&log, cranes);
+        let mut streams = many_streams(&log, cranes, Losses::Exact);
         for round in 0..12 {
             for stream in &mut streams {
                 for event in [
@@ -358,19 +381,29 @@ mod tests {
 
     #[test]
     fn no_report_waits_in_a_flood() {
-        hawser_testkit::known_bug("D14", "waits", || assert_no_report_waits_in_a_failover(4_000));
+        assert_no_report_waits_in_a_failover(4_000);
     }
 
     #[test]
-    fn no_report_waits_a_second_after_a_flood() {
+    fn no_report_waits_in_a_long_flood() {
         let (log, _) = Log::new();
-        let mut streams = many_streams(&log, 250);
+        let mut streams = many_streams(&log, 250, Losses::Exact);
         for round in 0..3_100 {
             streams.iter_mut().for_each(|it| _ = it.write(StreamEvent::lost(only(Seq(2 * round)))));
         }
-        std::thread::sleep(Duration::from_millis(1_100));
-        streams.iter_mut().for_each(StreamLog::poll);
         assert!(streams.iter().all(|it| it.held.front().is_none()));
+    }
+
+    #[test]
+    fn over_its_limit_an_unframed_receiver_merges_its_losses_and_names_them_with_no_poll() {
+        let (lines, out) = io::pipe().unwrap();
+        let (log, writer) = Log::new();
+        let mut stream = many_streams(&log, 1, Losses::Exact).remove(0);
+        stream.messages = RateLimit::new(10, TimeDelta::from_secs(3_600));
+        (0..1_000).for_each(|it| _ = stream.write(StreamEvent::lost(only(Seq(2 * it)))));
+        writer.start(out.into()).unwrap();
+        let last = BufReader::new(lines).lines().nth(10).unwrap().unwrap().parse::<Line>().unwrap();
+        assert_eq!(last.runs, Vec::from_iter((10..1_000).map(|it| [2 * it, 1])));
     }
 
     #[test]

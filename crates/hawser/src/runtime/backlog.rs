@@ -79,6 +79,11 @@ impl Backlog {
         Self { detailed: 0, ..Self::default() }
     }
 
+    /// Keeps the records that it has, and only a summary of the later ones.
+    pub fn summarise_the_rest(&mut self) {
+        self.detailed = self.detailed.min(self.records.len());
+    }
+
     /// Adds a record. It merges with the previous one if that loses no detail.
     pub fn push(&mut self, record: Record) {
         if let Some(last) = self.records.back_mut()
