@@ -15,7 +15,7 @@ paced recovery, five protocol crates with one turn, tests over eight seeds, one 
 | N18 | several hidden pauses of both ends leave messages silently late |
 | H22, H23, D14 | a gateway's message can lack its number, or its line |
 | N20 | needless `late` reports on busy threads are [over the aim](runs/cost-of-right-answers.md). Kernel stamps (72ff42a1) are a lead |
-| no file yet | `hawser fleet` gives no warning if a later run reuses a removed stream's ports, or moves a base while the centres' files are missing. Overlapping `late` ranges may count twice |
+| no file yet | Overlapping `late` ranges may count twice |
 
 ## What has got worse
 

@@ -29,6 +29,9 @@ The files of the last run say which streams are older. If only the key was kept,
 inventory still gives the same files. Spaced ports may not overlap anywhere in the fleet, even on two hosts' loopback, because a crane can
 move to any host.
 
+Comparing with the last run alone left two silent moves: a removed stream's ports could go to other cranes two runs later, and a base with a step of 1 could
+move while the centres' files were missing. Now the output keeps every port that was given up until it is used again, and a run that cannot compare always says so.
+
 ## The units
 
 - They start before the network is online. So a gateway, `metrics` and a relay bind with `IP_FREEBIND`, as paths did, and warn of a missing address.

@@ -165,3 +165,26 @@ fn the_port_for_rtcp_is_checked_at_the_crane_too() {
     write_inventory(&fixture, &(video("port_step = 2") + &commands));
     warns(&fixture, &["stream[video].crane_gateway", "7301", "`commands`"]);
 }
+
+#[test]
+fn a_port_that_was_given_up_goes_to_no_other_crane_in_silence() {
+    let status = stream("status", "crane", (20_000, 7_310), "framed = true");
+    let fixture = fleet_with(&(video("port_step = 1") + &status));
+    write_inventory(&fixture, &status);
+    fixture.run(RUN);
+    fixture.run(RUN);
+    write_inventory(
+        &fixture,
+        &(stream("boom", "crane", (9_982, 7_300), "port_step = 2") + &status),
+    );
+    warns(&fixture, &["10016 was crane 16's for `video`", "now crane 17's"]);
+    fixture.run(RUN);
+}
+
+#[test]
+fn a_base_that_cannot_be_compared_with_the_last_run_says_so() {
+    let fixture = fleet_with(&video("port_step = 1"));
+    std::fs::remove_dir_all(fixture.path("out/centres")).unwrap();
+    write_inventory(&fixture, &stream("video", "crane", (10_001, 7_300), "port_step = 1"));
+    warns(&fixture, &["cannot be compared"]);
+}

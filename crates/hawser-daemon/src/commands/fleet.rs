@@ -32,16 +32,16 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let key_file = args.key.clone().unwrap_or_else(|| args.out.join("fleet.key"));
     let key = FleetKey::open(&key_file, output.is_empty())?;
 
-    let deployed = if key.is_new() { Some(Default::default()) } else { output.ports() };
-    let of_ports = inventory.check_steps(deployed.as_ref()).map_err(in_inventory)?;
+    let ports = inventory.compare_ports(output.ports(key.is_new())?).map_err(in_inventory)?;
     let plan = fleet::plan(&inventory, &key).map_err(in_inventory)?;
     let needs_take = output.check(&plan.files).map_err(in_inventory)?;
-    let warnings = plan.warnings.into_iter().chain(needs_take).chain(of_ports);
+    let warnings = plan.warnings.into_iter().chain(needs_take).chain(ports.warnings);
     warn(&Vec::from_iter(warnings.map(in_inventory)));
     if key.keep(&key_file)? {
         let advice = "Back it up, and copy it to no host.";
         errln!("Every secret of the fleet comes from {}. {advice}", key_file.display());
     }
+    output.retire(ports.retired)?;
     output.update(&plan.files)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroU16;
 
 use hawser::config::{ConfigError, PeerEntry, overlap};
+use serde::{Deserialize, Serialize};
 
 use super::inventory::{Inventory, Side, Stream, TwoWay};
 
@@ -89,27 +90,46 @@ impl CentrePorts<'_> {
     }
 }
 
-/// The centres' ports as the last run wrote them.
-#[derive(Default)]
-pub struct DeployedPorts {
-    /// By whether it is a stream and its name, and then by crane.
-    addresses: BTreeMap<(bool, String), BTreeMap<u16, SocketAddr>>,
+/// One crane's port at a centre.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Port {
+    /// That of its stream, or of its two-way entry.
+    name: String,
+    two_way: bool,
+    crane: u16,
+    address: SocketAddr,
 }
 
-impl FromIterator<PeerEntry> for DeployedPorts {
-    fn from_iter<I: IntoIterator<Item = PeerEntry>>(peers: I) -> Self {
-        let mut deployed = Self::default();
-        for peer in peers {
-            let sent = peer.send.into_iter().map(|it| ((true, it.name), it.gateway));
-            let received = peer.receive.into_iter().map(|it| ((true, it.name), it.gateway));
-            let two_way = peer.two_way.into_iter().map(|it| ((false, it.name), it.listen));
-            for (name, address) in sent.chain(received).chain(two_way) {
-                let crane = u16::try_from(peer.id).ok();
-                deployed.addresses.entry(name).or_default().extend(crane.zip(address));
-            }
-        }
-        deployed
+impl Port {
+    /// Those in a centre's entry for one crane.
+    pub fn all_of(peer: PeerEntry) -> impl Iterator<Item = Self> {
+        let sent = peer.send.into_iter().map(|it| (it.name, false, it.gateway));
+        let received = peer.receive.into_iter().map(|it| (it.name, false, it.gateway));
+        let two_way = peer.two_way.into_iter().map(|it| (it.name, true, it.listen));
+        sent.chain(received).chain(two_way).filter_map(move |(name, two_way, address)| {
+            Some(Self { name, two_way, crane: peer.id.try_into().ok()?, address: address? })
+        })
     }
+
+    fn is_of(&self, ports: &CentrePorts<'_>) -> bool {
+        self.name == ports.name && self.two_way == ports.stream.is_none()
+    }
+}
+
+/// The ports that applications may still use.
+#[derive(Default)]
+pub struct PortHistory {
+    /// As the last run wrote them. None if the centres' files were not kept.
+    pub deployed: Option<Vec<Port>>,
+    /// Those of earlier runs, which have had no use since.
+    pub retired: Vec<Port>,
+}
+
+/// What a run finds when it compares its ports with those of the earlier ones.
+pub struct PortChanges {
+    pub warnings: Vec<ConfigError>,
+    /// The next run's [`PortHistory::retired`].
+    pub retired: Vec<Port>,
 }
 
 impl Inventory {
@@ -161,23 +181,36 @@ impl Inventory {
         Ok(())
     }
 
-    /// Refuses a new unframed stream that has no step. Returns a warning for each older one, and for all ports that move.
-    ///
-    /// `deployed` is None if the centres' files were not kept. Any of its streams may then be an older one.
-    pub fn check_steps(
-        &self,
-        deployed: Option<&DeployedPorts>,
-    ) -> Result<Vec<ConfigError>, ConfigError> {
-        let mut warnings = Vec::new();
-        for ports in self.centre_ports() {
-            let name = (ports.stream.is_some(), ports.name.to_owned());
-            let before = deployed.and_then(|it| it.addresses.get(&name));
-            let moved = before.into_iter().flatten().find_map(|(&crane, old)| {
-                let new = ports.of(crane)?.port();
-                (new != old.port()).then_some((crane, old.port(), new))
+    /// Refuses a new unframed stream that has no step. Warns of each older one, of all ports that move, and of
+    /// those that pass to another crane. Without the centres' files, any stream may be an older one.
+    pub fn compare_ports(&self, history: PortHistory) -> Result<PortChanges, ConfigError> {
+        let PortHistory { deployed, mut retired } = history;
+        let (all, mut warnings) = (self.centre_ports(), Vec::new());
+        let hosts = || self.centres.values().flat_map(|centre| centre.hosts.values());
+        let owner = |ports: &CentrePorts<'_>, old: &Port| {
+            ports.crane_at(old.address).filter(|&it| hosts().any(|cranes| cranes.contains(it)))
+        };
+        retired.extend(deployed.iter().flatten().cloned());
+        retired
+            .retain(|old| !all.iter().any(|it| old.is_of(it) && owner(it, old) == Some(old.crane)));
+        retired.sort();
+        retired.dedup();
+        if deployed.is_none() && !all.is_empty() {
+            let message = "the centres' files of the last run are missing or damaged, so their \
+                ports cannot be compared with these; if a base or a step is new, stop the \
+                centres' applications before you deploy this";
+            warnings.push(ConfigError::new("", message));
+        }
+        for ports in &all {
+            let before = || deployed.iter().flatten().filter(|it| it.is_of(ports));
+            let moved = before().find_map(|&Port { crane, address, .. }| {
+                let (old, new) = (address.port(), ports.of(crane)?.port());
+                (new != old).then(|| format!(
+                    "the ports move, crane {crane}'s from {old} to {new}, and an old port may now be another crane's"
+                ))
             });
             if ports.step.is_none() && ports.is_unframed_stream() {
-                if moved.is_some() || (deployed.is_some() && before.is_none()) {
+                if moved.is_some() || (deployed.is_some() && before().next().is_none()) {
                     return Err(ports.error("port_step", format!("missing; {STEPS}")));
                 }
                 let message = "missing, so the cranes keep their neighbouring ports, and an RTP \
@@ -186,41 +219,21 @@ impl Inventory {
                     stream carries no RTP, write `port_step = 1`, which moves nothing";
                 warnings.push(ports.error("port_step", message));
             }
-            warnings.extend(moved.map(|(crane, old, new)| {
+            let passed_on = |old @ Port { name, crane, address, .. }: &Port| {
+                let (new, port) = (owner(ports, old).filter(|it| it != crane)?, address.port());
+                Some(format!(
+                    "port {port} was crane {crane}'s for `{name}`, and is now crane {new}'s"
+                ))
+            };
+            warnings.extend(moved.or_else(|| retired.iter().find_map(passed_on)).map(|change| {
                 ports.base_error(format!(
-                    "the ports move, crane {crane}'s from {old} to {new}, and an old port may now \
-                     be another crane's; stop the centres' applications before you deploy this, \
-                     and start them with the new ports"
+                    "{change}; stop the centres' applications before you deploy this, and start them with the new ports"
                 ))
             }));
-            warnings.extend(match deployed {
-                Some(deployed) if before.is_none() => self.taken_over(&ports, deployed),
-                None if ports.is_spaced() => {
-                    let message = "the centres' files of the last run are missing or damaged, so \
-                        these ports cannot be compared with theirs; if this step or its base is \
-                        new, stop the centres' applications before you deploy this";
-                    Some(ports.error("port_step", message))
-                }
-                _ => None,
-            });
-            warnings.extend(self.rtcp_at_the_crane(&ports));
+            warnings.extend(self.rtcp_at_the_crane(ports));
         }
-        Ok(warnings)
-    }
-
-    /// Warns if a new or renamed stream gives a crane a port that was another crane's.
-    fn taken_over(&self, ports: &CentrePorts<'_>, deployed: &DeployedPorts) -> Option<ConfigError> {
-        let hosts = || self.centres.values().flat_map(|centre| centre.hosts.values());
-        deployed.addresses.iter().find_map(|((_, name), addresses)| {
-            addresses.iter().find_map(|(&old, &address)| {
-                let is_another = |&new: &u16| new != old && hosts().any(|it| it.contains(new));
-                let (new, port) = (ports.crane_at(address).filter(is_another)?, address.port());
-                Some(ports.base_error(format!(
-                    "port {port} was crane {old}'s for `{name}`, and is now crane {new}'s; stop the \
-                     centres' applications before you deploy this, and start them with the new ports"
-                )))
-            })
-        })
+        retired.retain(|old| all.iter().all(|ports| owner(ports, old).is_none()));
+        Ok(PortChanges { warnings, retired })
     }
 
     /// Only a warning, since an older fleet must be able to space its centres' ports without a change on each crane.
