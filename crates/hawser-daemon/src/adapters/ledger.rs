@@ -76,8 +76,7 @@ impl Ledger {
     }
 
     pub fn correct(&mut self, correction: Correction) {
-        let late = self.deliveries.correct(correction);
-        for event in late_events(late, &self.log, &mut self.failures) {
+        for event in late_events(&mut self.deliveries, correction, &self.log, &mut self.failures) {
             self.report(event);
         }
     }
@@ -212,5 +211,20 @@ mod tests {
         let by = TimeDelta::from_secs(101);
         ledger.correct(Correction { since: Time::default(), until: now, by });
         assert_eq!(ledger.failures.late, 2, "the first is late too if the clock stood still");
+    }
+
+    /// One correction names the middle run, and the next names the runs on both sides of it as one range.
+    #[test]
+    fn a_message_that_several_reports_cover_is_counted_once() {
+        let (mut ledger, now, ms) = (Ledger::for_test(), now(), TimeDelta::from_millis);
+        for (seq, left) in [(0, 30), (1, 0), (2, 30), (4, 2), (5, 30)] {
+            let valid_until = now + ms(left) - ms(1);
+            ledger.hand_over(Message { seq: Seq(seq), valid_until }, now);
+        }
+        let counts = [2, 40].map(|by| {
+            ledger.correct(Correction { since: Time::default(), until: now, by: ms(by) });
+            ledger.failures.late
+        });
+        assert_eq!(counts, [2, 5], "number 3 was lost, and is not late too");
     }
 }

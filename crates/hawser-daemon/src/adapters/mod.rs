@@ -10,13 +10,12 @@ pub(crate) mod two_way;
 pub mod udp;
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::ops::Range;
 
 use hawser::Error;
 use hawser::config::{GatewaySettings, PeerSettings, StreamSettings};
 use hawser::runtime::backlog::StreamEvent;
 use hawser::stats::Failures;
-use hawser_proto::{Epoch, Seq};
+use hawser_proto::{Correction, Deliveries};
 
 use crate::log::{Event, Logger, StreamLog, StreamName};
 
@@ -42,15 +41,20 @@ fn log_ready(logger: &Logger, peer: &PeerSettings, stream: &StreamSettings, addr
     logger.write(Some(&StreamName::new(&peer.name, &stream.name)), Event::Ready { address });
 }
 
-/// Counts the messages that a correction of the clock bound has made `late`, and gives their events. There are
+/// Counts the messages that a correction of the clock bound has made late, and gives their events. There are
 /// none once a new epoch has begun, since nothing of an earlier one may follow.
 fn late_events(
-    late: Vec<(Epoch, Range<Seq>)>,
+    deliveries: &mut Deliveries,
+    correction: Correction,
     log: &StreamLog,
     failures: &mut Failures,
 ) -> Vec<StreamEvent> {
-    let ranges = late.into_iter().filter(|(epoch, _)| *epoch == log.epoch()).map(|it| it.1);
-    ranges.inspect(|it| failures.late += it.end.0 - it.start.0).map(StreamEvent::Late).collect()
+    let late = deliveries.correct(correction).into_iter();
+    let ranges = late.filter(|(epoch, _)| *epoch == log.epoch()).map(|it| it.1);
+    let (events, count) =
+        (Vec::from_iter(ranges.map(StreamEvent::Late)), deliveries.take_newly_named());
+    failures.late += if events.is_empty() { 0 } else { count };
+    events
 }
 
 /// Where to bind a socket that sends to an application. If that is on loopback, no other host can

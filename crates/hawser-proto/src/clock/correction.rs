@@ -52,6 +52,8 @@ pub struct Deliveries {
     join_at: usize,
     /// The most time that one of this epoch had left. A suspension can make a message late for that long.
     most_slack: TimeDelta,
+    /// How many messages have been named for the first time, since that was last asked.
+    newly_named: u64,
 }
 
 #[derive(Debug)]
@@ -60,6 +62,8 @@ struct Run {
     first: Time,
     last: Time,
     numbers: Range<Seq>,
+    /// How many of those are its own, and have not been named. The others were lost, or are counted elsewhere.
+    unnamed: u64,
     /// The least time that any of them had left.
     slack: TimeDelta,
 }
@@ -73,6 +77,7 @@ impl Run {
     fn append(&mut self, next: &Self) {
         (self.last, self.slack) = (next.last, self.slack.min(next.slack));
         self.numbers = span(&self.numbers, &next.numbers);
+        self.unnamed += next.unnamed;
     }
 }
 
@@ -83,7 +88,7 @@ impl Deliveries {
             *self = Self { epoch: Some(epoch), ..Self::default() };
         }
         let (numbers, slack) = (seq..Seq(seq.0 + 1), valid_until - now);
-        let new = Run { first: now, last: now, numbers, slack };
+        let new = Run { first: now, last: now, numbers, unnamed: 1, slack };
         self.most_slack = self.most_slack.max(slack);
         let length = RUN.max(self.most_slack / RUNS_PER_DEADLINE);
         let is_full = self.runs.len() >= MANY_RUNS;
@@ -112,7 +117,7 @@ impl Deliveries {
     }
 
     /// Ranges with every message that may have been late, given this correction and the earlier ones.
-    /// They may also have numbers that were on time, or lost.
+    /// They may also have numbers that were on time, or lost, or named before.
     pub fn correct(&mut self, correction: Correction) -> Vec<(Epoch, Range<Seq>)> {
         let Correction { since, until, by } = correction;
         let Some(epoch) = self.epoch else { return Vec::new() };
@@ -127,9 +132,27 @@ impl Deliveries {
                 None => late.push((epoch, run.numbers.clone())),
             }
             (run.slack, was_late) = (run.slack - by, is_late);
+            self.newly_named += if is_late { run.unnamed } else { 0 };
             !is_late
         });
         late
+    }
+
+    /// Takes note that a message which was [noted](Self::note) has been named as late for another reason.
+    pub fn name(&mut self, epoch: Epoch, seq: Seq) {
+        if self.epoch != Some(epoch) {
+            self.newly_named += 1;
+        } else if let Some(run) =
+            self.runs.iter_mut().rfind(|it| it.numbers.contains(&seq) && it.unnamed > 0)
+        {
+            (run.unnamed, self.newly_named) = (run.unnamed - 1, self.newly_named + 1);
+        }
+    }
+
+    /// How many messages have been named for the first time since the last call. Reports may overlap, so a
+    /// counter must add this, and not their lengths.
+    pub fn take_newly_named(&mut self) -> u64 {
+        std::mem::take(&mut self.newly_named)
     }
 }
 

@@ -1,0 +1,15 @@
+# N21. A message that several `late` reports covered was counted for each
+
+Status: fixed
+
+**How it showed.** Five delivered messages gave `hawser_delivery_failures_total{reason="late"}` a value of 8.
+
+**Cause.** The counters added the length of each range. A range may span numbers that were lost, that were named alone at the hand-over, or that an earlier correction had named.
+In the library, a message that was dropped after its `valid_until` was counted then, and again by a correction.
+
+**Fix.** Each run in `Deliveries` counts its own messages that have not been named, and the counters add those. The reports are as before, and may still overlap.
+
+**Tests.** `a_message_that_several_reports_cover_is_counted_once` and `a_message_that_is_dropped_late_and_named_by_a_correction_is_counted_once`. Both failed before.
+
+**Left.** The library finds a dropped message's run by its number. If a correction has named it, and the program drops it only after the next epoch has begun, or after the runs on both sides have been joined
+(over a second later), it still counts again.
