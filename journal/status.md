@@ -11,7 +11,6 @@ paced recovery, five protocol crates with one turn, tests over eight seeds, one 
 | --- | --- |
 | H24 | a take that is not confirmed can act twice, and undo a newer one |
 | H21 | a service undoes a release that a run by hand has confirmed |
-| H20 | after restarts, a TCP write that was made without control arrives |
 | N18 | several hidden pauses of both ends leave messages silently late |
 | H22, H23, D14 | a gateway's message can lack its number, or its line |
 | N20 | needless `late` reports on busy threads are [over the aim](runs/cost-of-right-answers.md). Kernel stamps (72ff42a1) are a lead |

@@ -15,6 +15,24 @@ Both ends apply the rule. The crane sees every change of control, and the consol
 **It costs** a new connection after each change of control. A crane that lists its consoles cannot know what happened just before its process started, so its restart counts as such a change.
 A connection that is reset while the console has no control stays half open at the PLC, which nothing can tell. `keep_tcp` turns the rule off.
 
+## Across a restart
+
+At first a process that had seen no change of control passed the connections that it did not know. That was [H20](../bugs/fixed/H20-restarts-forget-a-write-without-control.md): not having seen a change is no proof that there was none.
+
+| option | outcome, by reasoning |
+| --- | --- |
+| reset every unknown connection, and keep nothing | safe, but each restart ends the ssh sessions of a plain tunnel |
+| save the time of the last take, and reset unknown connections for some minutes | a lost or old disk allows the write, and a closed window can hold one for any time |
+| keep one mark in memory, "control has never changed" | the first process after a boot cannot know that, so it could never set the mark |
+| save the term with the connections | a crane with no list makes a new term at each start, and an unheard release makes none |
+| **keep the allowed connections in a file in memory** | the rule loses its exception. What is lost or damaged allows less |
+
+Each end appends a line when a connection opens or closes, so a crash keeps it too. It removes the file at a change of control, and a console already at its command to release, which the crane may never hear.
+A packet of an open connection costs nothing more.
+
+**It costs** a plain tunnel its connections at a boot of either end, in a new container, and once at the upgrade. A connection that opened by another route is reset.
+**It does not cover** a process in between that has other memory, as in a trial by hand ([H21](../bugs/open/H21-service-misses-a-trial-by-hand.md)). Both ends must then miss the change, and the host must not repeat the write during the trial.
+
 ## The other places where a write can wait
 
 | where | what stops it |

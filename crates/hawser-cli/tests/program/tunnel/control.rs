@@ -6,7 +6,8 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use hawser_daemon::log::Event;
-use hawser_testkit::{TIMEOUT, eventually, known_bug};
+use hawser_testkit::{TIMEOUT, eventually};
+use rustix::process::Signal;
 
 use super::{may_make_devices, on, reaches};
 use crate::fixture::{Fixture, Service};
@@ -73,6 +74,25 @@ impl Port {
         let port = Self { fixture, north, crane: Some(crane), _south };
         port.command("take", "north");
         port
+    }
+
+    fn with_no_list() -> Self {
+        let mut port = Self::start("");
+        let north = port.fixture.run("keygen --public north.key");
+        port.fixture.edit("crane.toml", "consoles", &format!("public_key = '{}' #", north.trim()));
+        port.fixture.edit("north.toml", "consoles", "#");
+        port.restart();
+        port.command("take", "north");
+        reaches("desk", "10.50.0.1");
+        port
+    }
+
+    /// The console stops, and the crane crashes.
+    fn restart(&mut self) {
+        self.north.stop(Signal::TERM);
+        self.crane = None;
+        self.crane = Some(start(&self.fixture, "crane"));
+        self.north = start(&self.fixture, "north");
     }
 
     fn command(&self, command: &str, console: &str) {
@@ -145,7 +165,7 @@ fn the_crane_stops_a_tcp_write_of_which_no_running_process_knows_the_time() {
         port.lose_control("take", "south");
         client.write_all(b"stale").unwrap();
         port.command("take", "north");
-        port.north.stop(rustix::process::Signal::TERM);
+        port.north.stop(Signal::TERM);
         port.north = start(&port.fixture, "north");
         if restarts_crane {
             port.crane = None;
@@ -178,30 +198,59 @@ fn a_write_after_a_release_that_was_not_confirmed_does_not_follow_the_next_take(
 #[test]
 fn restarts_of_both_ends_let_no_write_through_to_a_crane_with_no_list() {
     let Some(()) = may_make_devices() else { return };
-    let mut port = Port::start("");
-    let north =
-        format!("public_key = '{}' #", port.fixture.run("keygen --public north.key").trim());
-    port.fixture.edit("crane.toml", "consoles", &north);
-    port.fixture.edit("north.toml", "consoles", "#");
-    let restart = |port: &mut Port| {
-        port.north.stop(rustix::process::Signal::TERM);
-        port.crane = None;
-        port.crane = Some(start(&port.fixture, "crane"));
-        port.north = start(&port.fixture, "north");
-    };
-    restart(&mut port);
-    port.command("take", "north");
-    reaches("desk", "10.50.0.1");
-    let [mut client, mut served] = connect(["desk", "plc"], PLC);
+    let mut port = Port::with_no_list();
+    let [mut client, served] = connect(["desk", "plc"], PLC);
     run("ip -n north route add blackhole 10.50.0.1");
     port.command("release", "north");
     client.write_all(b"stale").unwrap();
     port.command("take", "north");
-    restart(&mut port);
+    port.restart();
     reaches("north", "10.88.0.2");
     run("ip -n north route delete blackhole 10.50.0.1");
-    let has_arrived = served.read(&mut [0; 8]).is_ok();
-    known_bug("H20", "has arrived", || assert!(!has_arrived, "the write has arrived"));
+    [served, client].into_iter().for_each(expect_reset);
+}
+
+/// The crane never hears of the release, and the console's next process resumes with no take.
+#[test]
+fn a_crash_of_the_console_after_a_release_that_was_not_confirmed_lets_no_write_through() {
+    let Some(()) = may_make_devices() else { return };
+    let mut port = Port::start("");
+    reaches("desk", "10.50.0.1");
+    let [mut client, served] = connect(["desk", "plc"], PLC);
+    run("ip -n north route add blackhole 10.1.0.2; ip -n north route add blackhole 10.50.0.1");
+    within("north", || port.fixture.refuses("release peer", &["has not confirmed"]));
+    client.write_all(b"stale").unwrap();
+    port.north.signal(Signal::KILL);
+    eventually("the device goes", || !on("north", "ip link").contains("hawser0"));
+    run("ip -n north route delete blackhole 10.1.0.2");
+    port.north = start(&port.fixture, "north");
+    reaches("north", "10.88.0.2");
+    run("ip -n north route delete blackhole 10.50.0.1");
+    [served, client].into_iter().for_each(expect_reset);
+}
+
+#[test]
+fn while_control_stays_a_connection_outlasts_restarts_but_not_a_boot() {
+    let Some(()) = may_make_devices() else { return };
+    let mut port = Port::with_no_list();
+    let [mut client, mut served] = connect(["desk", "plc"], PLC);
+    // These make the guards write their memories anew.
+    for _ in 0..100 {
+        within("desk", || TcpStream::connect(PLC).unwrap_err());
+        let [brief, _] = connect(["desk", "plc"], "10.50.0.1:503");
+        socket2::SockRef::from(&brief).set_linger(Some(Duration::ZERO)).unwrap();
+    }
+    for _ in 0..2 {
+        port.restart();
+        reaches("desk", "10.50.0.1");
+        client.write_all(b"kept").unwrap();
+        served.read_exact(&mut [0; 4]).unwrap();
+    }
+    port.fixture.boot();
+    port.restart();
+    reaches("desk", "10.50.0.1");
+    client.write_all(b"of unknown age").unwrap();
+    [served, client].into_iter().for_each(expect_reset);
 }
 
 #[test]

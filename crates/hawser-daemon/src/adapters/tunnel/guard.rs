@@ -2,7 +2,8 @@
 //!
 //! The tunnel drops such packets. But a host's kernel keeps what TCP has not had acknowledged, and sends it again after
 //! the next take. No segment shows when its bytes were written. So a TCP connection may carry data to the crane only in
-//! the *period* of control in which it was opened, and is reset at its first try after that.
+//! the *period* of control in which it was opened, and is reset at its first try after that. One that is not known is
+//! reset too, so the known ones are kept in a [`Memory`] for the next process.
 //!
 //! Both ends apply this to the packets that go towards the crane. The crane knows of every change, also while a console
 //! is cut off. The console can tell the application at once. See `journal/decisions/writes-without-control.md`.
@@ -12,8 +13,9 @@ use std::net::{IpAddr, SocketAddr};
 
 use etherparse::{IpNumber, LaxNetSlice, icmpv6};
 use hawser_io::Layer;
-use hawser_proto::{ConnectionConfig, Console, Role, Time, TimeDelta};
+use hawser_proto::{Console, Time, TimeDelta};
 
+use super::memory::Memory;
 use super::segment::{Segment, slice};
 
 /// The most connections and neighbours that are remembered for one peer. A connection that is forgotten is reset.
@@ -23,6 +25,9 @@ const LINGER: TimeDelta = TimeDelta::from_secs(120);
 /// A host that learns a neighbour's MAC address has sent all that waited for it within this time.
 const FLUSHED_WITHIN: TimeDelta = TimeDelta::from_millis(50);
 
+/// So that the memory of a few connections is not written anew for each.
+const SPARE_LINES: usize = 64;
+
 /// Guards one peer.
 pub(super) struct Guard {
     layer: Layer,
@@ -30,12 +35,16 @@ pub(super) struct Guard {
     own: Option<Console>,
     /// What this end was last told.
     controller: Option<Option<Console>>,
-    /// Counts the changes of control. While it is zero, no write can have been made without control.
+    /// Counts the changes of control.
     period: u64,
+    /// This console has given the command to release in this period. The crane may never hear of it.
+    has_released: bool,
     changed_at: Time,
     /// Packets that the host has sent before this time may have been written without control.
     stale_until: Time,
     connections: HashMap<[SocketAddr; 2], Connection>,
+    /// Those of them that may carry data.
+    memory: Memory,
     /// The table is thinned out when it has so many.
     thin_at: usize,
     /// The addresses that ARP or neighbour discovery asks for, each with the period in which that began.
@@ -65,23 +74,23 @@ pub(super) enum Verdict<'a> {
 }
 
 impl Guard {
-    pub fn of(layer: Layer, config: &ConnectionConfig) -> Self {
-        Self::new(layer, (config.role == Role::Initiator).then(|| config.peers[0].console))
-    }
-
-    pub fn new(layer: Layer, own: Option<Console>) -> Self {
-        let (controller, period, changed_at, stale_until, connections, thin_at, unresolved) =
-            Default::default();
+    /// `own` is this end's console, unless it is the crane.
+    pub fn new(layer: Layer, own: Option<Console>, mut memory: Memory) -> Self {
+        let now = hawser::now();
+        let connections =
+            memory.read().lines().filter_map(|it| Connection::parse(it, now)).collect();
         Self {
             layer,
             own,
-            controller,
-            period,
-            changed_at,
-            stale_until,
+            controller: None,
+            period: 0,
+            has_released: false,
+            changed_at: Time::default(),
+            stale_until: Time::default(),
             connections,
-            thin_at,
-            unresolved,
+            memory,
+            thin_at: 0,
+            unresolved: HashMap::new(),
         }
     }
 
@@ -98,8 +107,15 @@ impl Guard {
         let before = self.controller.replace(controller).or(self.own.map(Some));
         if before != Some(controller) {
             self.period += 1;
-            (self.changed_at, self.stale_until) = (now, now);
+            (self.changed_at, self.stale_until, self.has_released) = (now, now, false);
+            self.memory.clear();
         }
+    }
+
+    /// The change of control is told only with the crane's answer, and this process may end before that.
+    pub fn note_release(&mut self) {
+        self.has_released = true;
+        self.memory.clear();
     }
 
     /// Judges a packet that goes towards the crane. The host has sent it after `sent_at`.
@@ -147,17 +163,31 @@ impl Guard {
             (_, false) => Stage::Open,
             (_, true) => Stage::Closing,
         };
-        if header.syn() && self.connections.get(ends).is_none_or(|it| it.first != first) {
+        let is_new = header.syn() && self.connections.get(ends).is_none_or(|it| it.first != first);
+        if is_new {
             self.thin_out(sent_at);
             let connection = Connection { first, period: self.period, used_at: sent_at, stage };
             self.connections.insert(*ends, connection);
         }
-        let period = self.connections.get_mut(ends).map_or(0, |connection| {
-            connection.used_at = sent_at;
-            connection.stage = connection.stage.max(stage);
-            connection.period
-        });
-        (self.has_control() && period == self.period) || (*len == 0 && !header.syn())
+        let (has_control, has_no_data) = (self.has_control(), *len == 0 && !header.syn());
+        let Some(connection) = self.connections.get_mut(ends) else { return has_no_data };
+        let has_changed = is_new || stage > connection.stage;
+        (connection.used_at, connection.stage) = (sent_at, connection.stage.max(stage));
+        let may_write = has_control && connection.period == self.period;
+        if may_write && has_changed && !self.has_released {
+            self.remember(ends);
+        }
+        may_write || has_no_data
+    }
+
+    /// A later line replaces an earlier one. The file is written anew when most of its lines are of no use.
+    fn remember(&mut self, ends: &[SocketAddr; 2]) {
+        if self.memory.lines < SPARE_LINES + 4 * self.connections.len() {
+            return self.memory.append([self.connections[ends].line(ends)]);
+        }
+        let present = self.connections.iter().filter(|(_, it)| it.period == self.period);
+        self.memory.clear();
+        self.memory.append(present.map(|(ends, it)| it.line(ends)));
     }
 
     fn thin_out(&mut self, now: Time) {
@@ -174,6 +204,23 @@ impl Guard {
             self.connections.retain(|_, it| worth(it) > least);
         }
         self.thin_at = 2 * self.connections.len();
+    }
+}
+
+impl Connection {
+    fn line(&self, [source, destination]: &[SocketAddr; 2]) -> String {
+        format!("{source} {destination} {} {}\n", self.first, self.stage as u8)
+    }
+
+    /// It is of a new guard's first period.
+    fn parse(line: &str, now: Time) -> Option<([SocketAddr; 2], Self)> {
+        let [source, destination, first, stage] = Vec::from_iter(line.split(' '))[..] else {
+            return None;
+        };
+        let stage =
+            *[Stage::Opening, Stage::Open, Stage::Closing].get(stage.parse::<usize>().ok()?)?;
+        let connection = Self { first: first.parse().ok()?, period: 0, used_at: now, stage };
+        Some(([source.parse().ok()?, destination.parse().ok()?], connection))
     }
 }
 
@@ -233,8 +280,8 @@ mod tests {
     #[test]
     fn a_connection_carries_data_only_in_the_period_of_its_first_syn() {
         for own in [None, NORTH] {
-            let mut guard = Guard::new(Layer::Ip, own);
-            assert!(passes(&mut guard, 9, 1, Some(b"control has never changed")));
+            let mut guard = Guard::new(Layer::Ip, own, Memory::default());
+            assert!(!passes(&mut guard, 9, 1, Some(b"its SYN was not seen")));
             guard.set_controller(Time::default(), NORTH);
             assert!(passes(&mut guard, 1, 100, None));
             guard.set_controller(Time::default(), NORTH);
@@ -253,7 +300,7 @@ mod tests {
 
     #[test]
     fn a_port_scan_does_not_push_out_a_connection_that_is_idle() {
-        let mut guard = Guard::new(Layer::Ip, None);
+        let mut guard = Guard::new(Layer::Ip, None, Memory::default());
         guard.set_controller(Time::default(), NORTH);
         assert!(passes(&mut guard, 0, 0, None) && passes(&mut guard, 0, 1, Some(b"")));
         assert!((1..=u16::MAX).all(|port| passes(&mut guard, port, 0, None)));
@@ -262,7 +309,7 @@ mod tests {
 
     #[test]
     fn a_flood_of_connections_is_bounded_and_spares_one_that_is_in_use() {
-        let mut guard = Guard::new(Layer::Ip, None);
+        let mut guard = Guard::new(Layer::Ip, None, Memory::default());
         guard.set_controller(Time::default(), NORTH);
         for port in 0..=u16::MAX {
             assert!(passes(&mut guard, port, 0, None) && passes(&mut guard, 0, 1, Some(b"hoist")));

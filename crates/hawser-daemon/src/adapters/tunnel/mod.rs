@@ -8,6 +8,7 @@
 
 mod adapter;
 mod guard;
+mod memory;
 mod packet;
 mod refusals;
 mod segment;
@@ -25,6 +26,7 @@ use hawser_proto::{Priority, Time};
 use parking_lot::RwLock;
 
 pub(crate) use self::adapter::TunnelAdapter;
+use self::memory::Memories;
 use self::packet::Headers;
 use self::refusals::DeviceDrops;
 use crate::log::Logger;
@@ -52,6 +54,7 @@ struct Shared {
     /// For each worker, the packets that the kernel gave to another.
     passed: RwLock<Vec<Arc<BatchQueue<Label>>>>,
     device_drops: Arc<DeviceDrops>,
+    memories: Memories,
 }
 
 /// Where packets go.
@@ -109,6 +112,7 @@ impl Tunnel {
             table: Arc::new(Table::new(settings)).into(),
             passed: RwLock::default(),
             device_drops: DeviceDrops::new(device).into(),
+            memories: Memories::of(device),
         };
         let mut tunnel = Self {
             settings: settings.clone(),
@@ -118,6 +122,7 @@ impl Tunnel {
             shared: shared.into(),
         };
         tunnel.update(settings)?;
+        tunnel.forget_all_but(peers);
         Ok(tunnel)
     }
 
@@ -171,6 +176,11 @@ impl Tunnel {
         *self.shared.table.write() = Table::new(new).into();
         self.settings = new.clone();
         Ok(())
+    }
+
+    /// Forgets the TCP connections of the peers that have gone. Call it once they have.
+    pub fn forget_all_but(&self, peers: &[PeerSettings]) {
+        self.shared.memories.keep_only(peers);
     }
 
     /// Whether every worker goes by the last update. Each takes it up at its next periodic work.

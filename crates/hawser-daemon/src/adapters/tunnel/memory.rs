@@ -1,0 +1,74 @@
+//! The TCP connections that may carry data to a crane, in a file in memory, for the next process.
+//!
+//! Only what is in the file is allowed, so a file that is lost or cut short costs connections and nothing else. It is
+//! removed at a change of control, and no boot leaves one.
+
+use std::collections::HashSet;
+use std::fs;
+use std::io::{self, Seek, SeekFrom, Write};
+use std::os::unix::fs::MetadataExt;
+
+use hawser::config::PeerSettings;
+use hawser_io::{boot_files, boot_id, open_boot_file, remove_boot_file};
+use hawser_proto::ConnectionConfig;
+
+/// The files of one device.
+#[derive(Clone)]
+pub(super) struct Memories {
+    /// There is none if boots cannot be told apart.
+    prefix: Option<String>,
+}
+
+/// The file of one peer. It is opened only while it is used, since a centre has thousands.
+#[derive(Default)]
+pub(super) struct Memory {
+    name: Option<String>,
+    /// How many it holds.
+    pub lines: usize,
+}
+
+impl Memories {
+    pub fn of(device: &str) -> Self {
+        let network = fs::metadata("/proc/thread-self/ns/net").map_or(0, |it| it.ino());
+        let hash = |boot| blake3::hash(format!("{boot} {network} {device}").as_bytes()).to_hex();
+        Self { prefix: boot_id().map(|boot| format!("hawser-tcp-{}-", &hash(boot)[..16])) }
+    }
+
+    pub fn of_peer(&self, ConnectionConfig { id, role, .. }: &ConnectionConfig) -> Memory {
+        Memory { name: self.prefix.as_ref().map(|it| format!("{it}{role:?}-{}", id.0)), lines: 0 }
+    }
+
+    /// Removes the files of all other peers, which would miss the changes of control from now on.
+    pub fn keep_only(&self, peers: &[PeerSettings]) {
+        let Some(prefix) = &self.prefix else { return };
+        let kept: HashSet<_> = peers.iter().flat_map(|it| self.of_peer(&it.config).name).collect();
+        let others = boot_files().filter(|it| it.starts_with(prefix) && !kept.contains(it));
+        others.for_each(|name| remove_boot_file(&name));
+    }
+}
+
+impl Memory {
+    /// Its whole lines.
+    pub fn read(&mut self) -> String {
+        let read = |name: &String| open_boot_file(name, false).and_then(io::read_to_string).ok();
+        let mut text = self.name.as_ref().and_then(read).unwrap_or_default();
+        text.truncate(text.rfind('\n').map_or(0, |at| at + 1));
+        self.lines = text.lines().count();
+        text
+    }
+
+    pub fn append(&mut self, lines: impl IntoIterator<Item = String>) {
+        let Some(name) = &self.name else { return };
+        let text = String::from_iter(lines.into_iter().inspect(|_| self.lines += 1));
+        let append = |mut file: fs::File| {
+            file.seek(SeekFrom::End(0))?;
+            file.write_all(text.as_bytes())
+        };
+        open_boot_file(name, true).and_then(append).ok();
+    }
+
+    pub fn clear(&mut self) {
+        self.name.iter().for_each(|name| remove_boot_file(name));
+        self.lines = 0;
+    }
+}
