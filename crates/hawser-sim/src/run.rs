@@ -8,8 +8,8 @@
 use std::fmt;
 use std::time::Duration;
 
+use nix::time::{ClockId, clock_gettime};
 use rayon::prelude::*;
-use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 
 use crate::priority::harm_by_others;
@@ -82,7 +82,7 @@ fn play(scenario: &Scenario) -> Played {
 }
 
 fn thread_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+    clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).map(Duration::from).unwrap_or_default()
 }
 
 impl fmt::Display for Outcome {

@@ -183,6 +183,12 @@ struct Options {
     // host. See journal/runs/bars-of-0.2.md.
     #[arg(long)]
     veth: bool,
+    /// Leave out the proxy of the shared near hops, and add their delay to the far hops
+    // On, the proxies take about a third less processor time, so more cranes fit. It is off by default,
+    // because the relays then stand beside the centre, and the trunks have no rate and no counters. Turn
+    // it on to find how many cranes a machine carries. See journal/decisions/cheaper-lab.md.
+    #[arg(long, conflicts_with = "veth")]
+    no_trunk_proxy: bool,
     /// Give each endpoint a monotonic clock of its own, in a time namespace
     // On, a run shows any code that compares the clocks of two hosts. It has no gain to measure. It
     // is off by default, because it needs Linux 6.2, and root or user namespaces. Turn it on after
@@ -269,7 +275,9 @@ impl Options {
         let settings = Settings { program, pps_per_thread, own_clocks, veth, bundle_bytes };
 
         let bar = ProgressBar::new(scenario.traffic_end().div_ceil(SECOND));
-        let plan = Plan { scenario, centres, cells, group_size, centre_restart, handover };
+        let plan =
+            Plan { centres, cells, group_size, centre_restart, handover, ..Plan::new(scenario) };
+        let plan = if self.no_trunk_proxy { plan.without_trunk_proxy()? } else { plan };
         let record = lab::play(&plan, placement, &settings, &mut |_: Progress| bar.inc(1));
         bar.finish_and_clear();
         record

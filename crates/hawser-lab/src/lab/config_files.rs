@@ -15,7 +15,7 @@ use hawser_daemon::log::Line;
 use hawser_proto::{PoolSecret, PrivateKey, Recode, Redundancy, Route, SendConfig, TokenClaims};
 
 use super::plan::Plan;
-use super::proxy::Proxy;
+use super::proxy::Way;
 use hawser_sim::scenario::{Direction, End, StreamRef};
 use hawser_sim::transport::{self, role};
 
@@ -39,8 +39,8 @@ pub struct Site<'a> {
     pub end: End,
     /// The address that it sends from.
     pub home: Ipv4Addr,
-    /// The proxy that emulates its hops.
-    pub proxy: &'a Proxy,
+    /// Where it reaches the relays.
+    pub way: Way<'a>,
     /// Its index among the processes behind that proxy.
     pub process: usize,
     /// Its generation.
@@ -137,14 +137,14 @@ impl ConfigWriter<'_> {
     }
 
     fn path(&self, main: usize, path: usize, site: Site<'_>) -> PathEntry {
-        let Site { end, home, proxy, process, .. } = site;
+        let Site { end, home, way, process, .. } = site;
         // The route is set below, in the file's own form.
         let told = transport::path_config(&self.0.scenario, main, path, end, Route::Listen);
         let (connection, rate) = (self.0.connection_id(main), told.rate);
         let claims = TokenClaims::new(connection, role(end), rate, u32::MAX.into());
         let relays = self.0.pool(main, path).map(|relay| RelayEntry {
             name: Some(format!("relay-{relay}")),
-            address: proxy.address(process, main, path, relay).to_string(),
+            address: way.address(process, main, path, relay).to_string(),
         });
         PathEntry {
             mtu: Some(told.mtu),

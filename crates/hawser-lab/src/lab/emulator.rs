@@ -20,7 +20,7 @@ pub use super::config_files::UserStream;
 use super::config_files::{ConfigWriter, Site};
 use super::layout::Layout;
 use super::plan::Plan;
-use super::proxy::{Proxy, ProxyCommand, ProxyStats};
+use super::proxy::{Proxy, ProxyCommand, ProxyStats, Way};
 use super::services::{self, Service};
 use super::usage::Job;
 use crate::process::{Process, log_lines};
@@ -127,7 +127,8 @@ fn prepare(
     let (mut services, mut proxies) = (services::relays(plan, layout, settings)?, Vec::new());
     for end in End::BOTH {
         let (hop, proxy) = (Hop::beside(end), services::hop_proxy(plan, layout, settings, end)?);
-        let site = Site { end, home: layout.home, proxy: &proxy, process: 0, generation: 0 };
+        let site =
+            Site { end, home: layout.home, way: Way::Through(&proxy), process: 0, generation: 0 };
         let config = ConfigWriter(plan).emulator_endpoint(site, user_streams)?;
         proxies.push(proxy);
         if let Some(directory) = files {

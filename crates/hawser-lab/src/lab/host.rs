@@ -21,7 +21,7 @@ use super::console::{self, Console};
 use super::crane::{self, Crane, ProgressCounters};
 use super::layout::Layout;
 use super::plan::Plan;
-use super::proxy::{Proxy, ProxyCommand};
+use super::proxy::{Proxy, ProxyCommand, Way};
 use super::record::{Record, StreamRecord};
 use super::run_state::{self, RunState};
 use super::services::{self, MOST_CONNECTING, Service};
@@ -195,9 +195,12 @@ impl<'a> Host<'a> {
             if layout.streams(end).is_empty() {
                 continue;
             }
-            let proxy = services::hop_proxy(plan, layout, settings, end)?;
-            services.extend(services::endpoints(plan, layout, settings, end, &proxy, cranes)?);
-            proxies.push(proxy);
+            let is_bare = plan.has_bare_trunks && end == End::Sender;
+            let proxy =
+                (!is_bare).then(|| services::hop_proxy(plan, layout, settings, end)).transpose()?;
+            let way = proxy.as_ref().map_or(Way::Direct(&layout.pools), Way::Through);
+            services.extend(services::endpoints(plan, layout, settings, end, way, cranes)?);
+            proxies.extend(proxy);
         }
         Ok(Processes { services, proxies, timer: Poller::new()? })
     }

@@ -48,6 +48,10 @@ impl Layout {
     /// The layout of the host at `placement`, or of the whole plan if that is `None`.
     pub fn new(plan: &Plan, placement: Option<&Placement>, settings: &Settings) -> Result<Self> {
         ensure!(!settings.veth || placement.is_none(), "--veth is for a lab on one machine");
+        ensure!(
+            !plan.has_bare_trunks || placement.is_none(),
+            "--no-trunk-proxy is for a lab on one machine"
+        );
         // A remote checker works out the sends from the scenario, which cannot say how they adapted.
         ensure!(
             !plan.scenario.adapts() || placement.is_none(),

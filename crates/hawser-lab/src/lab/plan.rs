@@ -7,7 +7,9 @@ use hawser_daemon::adapters::udp::frame;
 use hawser_proto::{ConnectionId, Group};
 use serde::{Deserialize, Serialize};
 
-use hawser_sim::scenario::{Action, Change, End, Hop, Incident, Overrides, Process, Scenario};
+use hawser_sim::scenario::{
+    Action, Change, End, Fault, Hop, HopKeys, Incident, Overrides, Process, Scenario,
+};
 use hawser_sim::time::{self, Nanos};
 
 /// The most relays in a pool, and the most mappings of a hop.
@@ -34,6 +36,8 @@ pub struct Plan {
     /// So many consecutive streams are in one group, and so choose their threads and relays
     /// together. By default the scenario decides.
     pub group_size: Option<u32>,
+    /// The centre reaches the relays with no proxy. See [`without_trunk_proxy`](Self::without_trunk_proxy).
+    pub has_bare_trunks: bool,
     /// A fault that a scenario cannot express, since it knows nothing of centres.
     pub centre_restart: Option<CentreRestart>,
     /// Another such.
@@ -110,9 +114,45 @@ impl Plan {
             centres: 1,
             cells: 1,
             group_size: None,
+            has_bare_trunks: false,
             centre_restart: None,
             handover: None,
         }
+    }
+
+    /// Moves each near hop's delay to the far hop, so that only that one needs a proxy. The ends see the same paths, but
+    /// the relays stand beside the centre.
+    pub fn without_trunk_proxy(mut self) -> Result<Self> {
+        for (index, path) in self.scenario.paths.iter().enumerate() {
+            let HopKeys { delay_ms, back_delay_ms, rate_mbit, .. } = path.near;
+            let shared = Some(true);
+            let plain =
+                HopKeys { delay_ms, back_delay_ms, rate_mbit, shared, ..HopKeys::default() };
+            ensure!(
+                path.near == plain
+                    && path.radio.as_ref().is_none_or(|radio| radio.hop == Hop::Far)
+                    && self.scenario.hop_faults(index, Hop::Near).next().is_none(),
+                "the near hop of {} needs its proxy: it must be `shared`, and have only a delay, a rate and no fault",
+                path.name
+            );
+        }
+        for path in &mut self.scenario.paths {
+            let (near, far) = (path.near, &mut path.far);
+            let back = |keys: &HopKeys| keys.back_delay_ms.or(keys.delay_ms).unwrap_or(0.0);
+            let changes_delay = |fault: &Fault| {
+                matches!(&fault.action, Action::Degrade { path: name, set, .. }
+                    if *name == path.name && set.delay_ms.or(set.back_delay_ms).is_some())
+            };
+            ensure!(
+                !self.scenario.faults.iter().any(changes_delay),
+                "a fault changes the delay of {}, so its near hop needs its proxy",
+                path.name
+            );
+            far.back_delay_ms = Some(back(far) + back(&near));
+            far.delay_ms = far.delay_ms.zip(near.delay_ms).map(|(far, near)| far + near);
+            (path.near.delay_ms, path.near.back_delay_ms) = (Some(0.0), None);
+        }
+        Ok(Self { has_bare_trunks: true, ..self })
     }
 
     /// Checks that real processes can play it.

@@ -14,7 +14,7 @@ use super::crane::Crane;
 use super::layout::Layout;
 use super::namespaces;
 use super::plan::Plan;
-use super::proxy::{Hops, Proxy, Setup, Task};
+use super::proxy::{Hops, Proxy, Setup, Task, Way};
 use super::usage::Job;
 use crate::process::Process;
 use hawser_sim::scenario::{self, Change, End, Hop, Incident, StreamRef};
@@ -132,13 +132,13 @@ pub fn hop_proxy(plan: &Plan, layout: &Layout, settings: &Settings, end: End) ->
     layout.namespaces.as_ref().map_or_else(start, |namespaces| namespaces.inside(hop, start))
 }
 
-/// Prepares the endpoints that hold this end of the streams of `layout`, behind `proxy`.
+/// Prepares the endpoints that hold this end of the streams of `layout`.
 pub fn endpoints(
     plan: &Plan,
     layout: &Layout,
     settings: &Settings,
     end: End,
-    proxy: &Proxy,
+    way: Way<'_>,
     cranes: &mut BTreeMap<StreamRef, Crane<'_, '_>>,
 ) -> Result<Vec<Service>> {
     let mut services = Vec::new();
@@ -163,7 +163,7 @@ pub fn endpoints(
             None => settings.threads(&plan.scenario, plan.work(&streams)),
         };
         let generation = is_successor.into();
-        let site = Site { end, home: layout.home, proxy, process: index, generation };
+        let site = Site { end, home: layout.home, way, process: index, generation };
         let config = ConfigWriter(plan).endpoint(site, &gateways, threads)?;
         let (job, name) = match end {
             End::Sender => (Job::Sender, format!("the sender of stream {}", streams[0])),

@@ -155,7 +155,7 @@ impl Scenario {
     }
 
     /// The faults that act on one hop, and fire.
-    pub(crate) fn hop_faults(&self, path: usize, hop: Hop) -> impl Iterator<Item = &Fault> {
+    pub fn hop_faults(&self, path: usize, hop: Hop) -> impl Iterator<Item = &Fault> {
         let name = self.paths[path].name.as_str();
         self.faults.iter().filter(move |fault| {
             let Fault { action, at_s, .. } = fault;

@@ -121,16 +121,32 @@ impl Proxy {
         Ok(Self { process, answers, aliases: setup.aliases, places: places.into_iter().collect() })
     }
 
-    /// Where `stream`, in that one of [`Hops::processes`], reaches one relay through this proxy.
-    pub fn address(&self, process: usize, stream: usize, path: usize, relay: usize) -> SocketAddr {
-        let (port, hop) = self.places[&User { process, stream, path }];
-        (self.aliases.address(router::alias(hop, relay as u16)), port).into()
-    }
-
     /// Stops it.
     pub fn finish(&mut self) -> Result<ProxyStats> {
         self.process.tell(&ProxyCommand::Finish)?;
         json_lines::read(&mut self.answers).context("the proxy did not report")
+    }
+}
+
+/// How an end reaches the relays.
+#[derive(Clone, Copy)]
+pub enum Way<'a> {
+    /// A proxy emulates its hops.
+    Through(&'a Proxy),
+    /// It sends to these addresses, by path.
+    Direct(&'a [Vec<SocketAddr>]),
+}
+
+impl Way<'_> {
+    /// Where `stream`, in that one of [`Hops::processes`], reaches one relay.
+    pub fn address(self, process: usize, stream: usize, path: usize, relay: usize) -> SocketAddr {
+        match self {
+            Self::Direct(pools) => pools[path][relay],
+            Self::Through(proxy) => {
+                let (port, hop) = proxy.places[&User { process, stream, path }];
+                (proxy.aliases.address(router::alias(hop, relay as u16)), port).into()
+            }
+        }
     }
 }
 

@@ -1,0 +1,26 @@
+# A cheaper lab
+
+**The problem.** The lab's proxies and load took 18.5 µs for each message, beside the transport's 32. With a transport twice as fast, they would be over half of a machine.
+
+Measured at e7393711 with 64 cranes of `250-cranes-trunked` for 4 s, on ten cores of a busy machine, by turns.
+
+| µs for each message | proxies | sender | relays | receiver |
+| --- | --- | --- | --- | --- |
+| a proxy on each hop | 13.7; 13.7 | 11.5; 11.6 | 9.1; 9.0 | 12.1; 12.0 |
+| `--no-trunk-proxy` | 8.5; 8.5 | 10.8; 10.7 | 8.3; 8.3 | 11.5; 10.9 |
+
+The proxies gain 38%. But the transport also looks 7% cheaper, so the option is off, and is not for processor times. One of its six runs missed 3.9%, and the others nothing. That run was not traced.
+
+It adds the trunk's delay to the radio's hop. So it moves an edge relay to the centre, and `250-cranes-edge` must not be played with it.
+It refuses a trunk that has loss, jitter or a fault. The trunk's rate is dropped, and `sender_ratio` and `relay_load` are zero, since only the proxy counted them.
+
+## Counts
+
+Times on a shared machine move by a fifth. `scripts/count-costs` counts instead, with a preloaded library, `perf` and callgrind.
+
+| for each message, with UDP gateways | runs sent | system calls | KB moved | clock readings | instructions of logic |
+| --- | --- | --- | --- | --- | --- |
+| e7393711 | 1.00 | 1.22 | 27.6 | 30 | 34,500 |
+| the bar, with rings | 0.65 | 0.25 | 12 | 4 | 12,000 |
+
+The instructions are the simulator's, with one crane, and leave out ciphers, field kernels and copies. The runtime and the gateways are not among them.
