@@ -14,6 +14,20 @@ The proxies gain 38%. But the transport also looks 7% cheaper, so the option is 
 It adds the trunk's delay to the radio's hop. So it moves an edge relay to the centre, and `250-cranes-edge` must not be played with it.
 It refuses a trunk that has loss, jitter or a fault. The trunk's rate is dropped, and `sender_ratio` and `relay_load` are zero, since only the proxy counted them.
 
+## No proxies
+
+With `--no-proxies`, each socket for trunks gives what it reads to the link model, and takes back what is due. `hawser-io` has only the hook, and the model is not in the packaged program.
+Both hops are played, so the relays stay where they are. One run each, as above but with the fibre cut after 2 s:
+
+| | transport, µs | proxies, µs | missed | median delay | wire ratio |
+| --- | --- | --- | --- | --- | --- |
+| proxies | 30.7 | 12.6 | 0.023% | 28.4 ms | 3.14 |
+| `--no-proxies` | 37.1 | | 0.025% | 28.6 ms | 3.14 |
+| both options | 38.5 | | 0.012% | 28.3 ms | 3.28 |
+
+**A wrong guess:** the review expected the links to cost 1 µs. They cost about 6: each of five datagrams is copied twice, and a socket is read once for its link and again when the datagram is due.
+Both options together gain nothing, so they exclude each other.
+
 ## Counts
 
 Times on a shared machine move by a fifth. `scripts/count-costs` counts instead, with a preloaded library, `perf` and callgrind.

@@ -1,6 +1,7 @@
 //! A child process of the lab: starting, restarting, signalling and measuring it.
 
 use std::env;
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::process::CommandExt;
@@ -45,14 +46,14 @@ impl Process {
     pub fn service(
         program: &Path,
         name: String,
-        service: &str,
+        service: &[&OsStr],
         config: &str,
         clock_ahead_s: Option<u64>,
     ) -> Result<Self> {
         let mut file = File::from(memfd_create("config", MFdFlags::MFD_CLOEXEC)?);
         file.write_all(config.as_bytes())?;
         let mut command = guarded(program, clock_ahead_s);
-        command.args([service, "/dev/stdin"]).stdin(file);
+        command.args(service).arg("/dev/stdin").stdin(file);
         // Such a file has no directory beside it, and one that is inherited would be shared with other labs.
         // With that ending, it is made only if there is something to save.
         let state = env::temp_dir().join(format!("hawser-lab-{:016x}.state", fastrand::u64(..)));

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use std::{env, fs};
 
 use anyhow::{Context, ensure};
-use hawser_daemon::outln;
+use hawser_daemon::{commands, outln};
 use hawser_lab::lab::{
     self, BareLoad, CentreRestart, Cluster, Handover, Placement, Plan, Progress, Record, Resize,
     Settings, Summary,
@@ -56,6 +56,12 @@ enum Part {
     },
     #[command(hide = true)]
     Proxy,
+    #[command(hide = true)]
+    Inside {
+        folder: PathBuf,
+        #[command(subcommand)]
+        service: commands::Command,
+    },
     #[command(hide = true)]
     Guard {
         #[arg(long)]
@@ -189,6 +195,12 @@ struct Options {
     // it on to find how many cranes a machine carries. See journal/decisions/cheaper-lab.md.
     #[arg(long, conflicts_with = "veth")]
     no_trunk_proxy: bool,
+    /// Leave out all proxies: each process plays the links of the datagrams that it reads
+    // On, the links take about half of the proxies' time. It is off by default, because that time then counts
+    // as the transport's, and a killed process takes its links with it. Turn it on to find how many cranes
+    // a machine carries. See journal/decisions/cheaper-lab.md.
+    #[arg(long, conflicts_with_all = ["veth", "own_clocks", "no_trunk_proxy"])]
+    no_proxies: bool,
     /// Give each endpoint a monotonic clock of its own, in a time namespace
     // On, a run shows any code that compares the clocks of two hosts. It has no gain to measure. It
     // is off by default, because it needs Linux 6.2, and root or user namespaces. Turn it on after
@@ -218,6 +230,10 @@ pub fn run(Args { part, scenario, options, page }: Args) -> anyhow::Result<ExitC
         Some(Part::Host(host)) => host.run()?,
         Some(Part::Bare(bare)) => return bare.run(),
         Some(Part::Proxy) => lab::serve_proxy()?,
+        Some(Part::Inside { folder, service }) => {
+            lab::play_links_inside(folder, matches!(service, commands::Command::Relay(_)))?;
+            return service.run(&clap::Command::new("hawser"));
+        }
         Some(Part::Guard { parent, clock_ahead_s, arguments }) => {
             match lab::exec_guarded(parent, clock_ahead_s, &arguments)? {}
         }
@@ -272,7 +288,14 @@ impl Options {
         let handover = self.hand_over.zip(self.hand_over_at);
         let handover = handover.map(|(cranes, at_s)| Handover { cranes, at_s });
         let (program, bundle_bytes) = (env::current_exe()?, bundle_bytes.map(usize::from));
-        let settings = Settings { program, pps_per_thread, own_clocks, veth, bundle_bytes };
+        let settings = Settings {
+            program,
+            pps_per_thread,
+            own_clocks,
+            veth,
+            links_inside: self.no_proxies,
+            bundle_bytes,
+        };
 
         let bar = ProgressBar::new(scenario.traffic_end().div_ceil(SECOND));
         let plan =

@@ -137,7 +137,8 @@ fn prepare(
         }
         let job = Job::beside(hop);
         let name = format!("the {hop} endpoint");
-        let process = Process::service(&settings.program, name, "endpoint", &config, None)?;
+        let process =
+            Process::service(&settings.program, name, &["endpoint".as_ref()], &config, None)?;
         let targets = vec![scenario::Process::End { stream: 0, end }];
         services.push(Service { process, job, targets, starts_later: false });
     }

@@ -31,7 +31,7 @@ use super::{Progress, Settings};
 use crate::process::Reading;
 use crate::process::log_lines;
 use hawser_sim::checker::Checker;
-use hawser_sim::scenario::{DRIVER_TIMEOUT, End, Incident, Process, StreamRef};
+use hawser_sim::scenario::{DRIVER_TIMEOUT, End, Hop, Incident, Process, StreamRef};
 use hawser_sim::time::{MILLI, Nanos, SECOND};
 
 /// Interval between checks that the processes are alive.
@@ -174,6 +174,9 @@ impl<'a> Host<'a> {
         for proxy in &mut processes.proxies {
             record.proxy_stats.merge(&proxy.finish()?);
         }
+        if let Some(folder) = &layout.inside {
+            record.proxy_stats.wire = folder.wire()?;
+        }
         drop((processes, stop_guard));
         record.proxy_stats.drops += run_state::join(listeners)?.iter().sum::<u64>();
         record.proxy_stats.drops += layout.namespaces.as_ref().map_or(0, |it| it.drops());
@@ -195,10 +198,12 @@ impl<'a> Host<'a> {
             if layout.streams(end).is_empty() {
                 continue;
             }
-            let is_bare = plan.has_bare_trunks && end == End::Sender;
+            let is_bare = settings.links_inside || (plan.has_bare_trunks && end == End::Sender);
             let proxy =
                 (!is_bare).then(|| services::hop_proxy(plan, layout, settings, end)).transpose()?;
-            let way = proxy.as_ref().map_or(Way::Direct(&layout.pools), Way::Through);
+            let way = proxy
+                .as_ref()
+                .map_or(Way::Direct(&plan.scenario, layout, Hop::beside(end)), Way::Through);
             services.extend(services::endpoints(plan, layout, settings, end, way, cranes)?);
             proxies.extend(proxy);
         }
@@ -258,6 +263,7 @@ impl<'a> Host<'a> {
             }
         };
         self.run_state.origin.get_or_init(|| origin);
+        self.layout.inside.iter().try_for_each(|folder| folder.start(origin))?;
         for proxy in &mut processes.proxies {
             proxy.process.tell(&ProxyCommand::Start(origin))?;
         }

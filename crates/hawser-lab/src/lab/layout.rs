@@ -10,8 +10,10 @@ use anyhow::{Context, Result, ensure};
 use super::Settings;
 use super::cluster::placement::{Placement, Role};
 use super::cluster::tunnel::Tunnels;
+use super::inside::Folder;
 use super::namespaces::{self, Namespaces};
 use super::plan::Plan;
+use super::sockets::anywhere;
 use hawser_sim::scenario::{End, StreamRef};
 
 /// The ports that the lab assigns, because a restarted process must get the same port again. Some
@@ -27,6 +29,8 @@ pub struct Layout {
     pub home: Ipv4Addr,
     /// The proxies' namespaces, if they are not on loopback.
     pub namespaces: Option<Namespaces>,
+    /// The processes' folder, if they play the links.
+    pub inside: Option<Folder>,
     /// The main streams whose ends are here, by `End`. Each has a connection of its own.
     streams: [Vec<usize>; 2],
     /// The streams that are sent from here, with the address where each takes its application's
@@ -49,8 +53,8 @@ impl Layout {
     pub fn new(plan: &Plan, placement: Option<&Placement>, settings: &Settings) -> Result<Self> {
         ensure!(!settings.veth || placement.is_none(), "--veth is for a lab on one machine");
         ensure!(
-            !plan.has_bare_trunks || placement.is_none(),
-            "--no-trunk-proxy is for a lab on one machine"
+            !(plan.has_bare_trunks || settings.links_inside) || placement.is_none(),
+            "only a lab on one machine can leave out proxies"
         );
         // A remote checker works out the sends from the scenario, which cannot say how they adapted.
         ensure!(
@@ -58,6 +62,7 @@ impl Layout {
             "`adapts` is for a lab on one machine"
         );
         let namespaces = settings.veth.then(|| Namespaces::enter(&plan.scenario)).transpose()?;
+        let inside = settings.links_inside.then(|| Folder::new(plan)).transpose()?;
         let home = match namespaces {
             Some(_) => namespaces::HOME,
             None => Ipv4Addr::new(127, fastrand::u8(1..64), fastrand::u8(..), fastrand::u8(1..255)),
@@ -71,7 +76,12 @@ impl Layout {
             None => Vec::from_iter(0..everything),
             Some(placement) => placement.share(plan, role),
         };
-        let relay = |index: usize| Ok((all_relays[index].0, all_relays[index].1, take()?));
+        // With no proxy, each crane calls a relay at an address of its own, so that cranes share no trunk.
+        let mut listen = || match inside {
+            Some(_) => Ok(UdpSocket::bind(anywhere(0))?.local_addr()?),
+            None => take(),
+        };
+        let relay = |index: usize| Ok((all_relays[index].0, all_relays[index].1, listen()?));
         let relays = share(Role::Relay, all_relays.len()).into_iter().map(relay);
         let relays: Vec<_> = relays.collect::<Result<_>>()?;
         let addresses = match placement {
@@ -101,7 +111,18 @@ impl Layout {
         let far_threads = Settings::lab_threads(plan.work(&streams[1]), true);
         let counts = [near_threads, relays.len(), far_threads];
         let tunnels = placement.map(|it| own_tunnels(it, counts, settings)).transpose()?;
-        Ok(Self { home, namespaces, streams, sources, successors, sinks, relays, pools, tunnels })
+        Ok(Self {
+            home,
+            namespaces,
+            inside,
+            streams,
+            sources,
+            successors,
+            sinks,
+            relays,
+            pools,
+            tunnels,
+        })
     }
 
     /// The main streams that have this end here.

@@ -18,6 +18,7 @@ mod crane;
 pub mod demo;
 pub mod emulator;
 mod host;
+mod inside;
 mod layout;
 mod namespaces;
 mod parent_guard;
@@ -40,6 +41,7 @@ use std::thread;
 pub use self::cluster::bare::{BareLoad, BareReport, Bundles, measure as measure_network};
 pub use self::cluster::placement::{Cluster, Host, Placement, Role};
 pub use self::host::play;
+pub use self::inside::play_links_inside;
 pub use self::parent_guard::exec_guarded;
 pub use self::plan::{CentreRestart, Handover, Plan, Resize};
 pub use self::proxy::serve as serve_proxy;
@@ -61,6 +63,8 @@ pub struct Settings {
     pub own_clocks: bool,
     /// The transport reaches the proxies over veth pairs that cut every GSO run in software.
     pub veth: bool,
+    /// There are no proxies, and each process plays the links of what it reads.
+    pub links_inside: bool,
     /// The size of a full bundle between machines. If `None`, it is what the route's MTU allows.
     pub bundle_bytes: Option<usize>,
 }
@@ -77,7 +81,14 @@ impl Settings {
 
     /// The defaults, for this `hawser` program.
     pub fn new(program: PathBuf) -> Self {
-        Self { program, pps_per_thread: None, own_clocks: false, veth: false, bundle_bytes: None }
+        Self {
+            program,
+            pps_per_thread: None,
+            own_clocks: false,
+            veth: false,
+            links_inside: false,
+            bundle_bytes: None,
+        }
     }
 
     /// The threads for an endpoint that carries `pps` messages a second.

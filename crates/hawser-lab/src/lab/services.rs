@@ -1,6 +1,7 @@
 //! The endpoint, relay and proxy processes that one host runs, and the faults injected into them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
 use std::io::BufReader;
 use std::process::ChildStdout;
 
@@ -11,6 +12,7 @@ use super::Settings;
 use super::cluster::placement::Role;
 use super::config_files::{ConfigWriter, Site};
 use super::crane::Crane;
+use super::inside::Folder;
 use super::layout::Layout;
 use super::namespaces;
 use super::plan::Plan;
@@ -85,11 +87,19 @@ pub fn relays(plan: &Plan, layout: &Layout, settings: &Settings) -> Result<Vec<S
         let threads = settings.threads(&plan.scenario, all / pool.relays as f64 / 2.0);
         let config = ConfigWriter(plan).relay(path, listen, threads)?;
         let name = format!("relay {relay} of {}", pool.name);
-        let process = Process::service(&settings.program, name, "relay", &config, None)?;
+        let process =
+            Process::service(&settings.program, name, &command(layout, "relay"), &config, None)?;
         let targets = vec![scenario::Process::Relay { path, relay }];
         Ok(Service { process, job: Job::Relay, targets, starts_later: false })
     });
     relays.collect()
+}
+
+/// The arguments that run `service`, before its file.
+fn command<'a>(layout: &'a Layout, service: &'a str) -> Vec<&'a OsStr> {
+    let inside =
+        |folder: &'a Folder| ["lab".as_ref(), "inside".as_ref(), folder.path().as_os_str()];
+    layout.inside.iter().flat_map(inside).chain([service.as_ref()]).collect()
 }
 
 fn work_of_all(plan: &Plan) -> f64 {
@@ -169,8 +179,13 @@ pub fn endpoints(
             End::Sender => (Job::Sender, format!("the sender of stream {}", streams[0])),
             End::Receiver => (Job::Receiver, format!("the receiver of stream {}", streams[0])),
         };
-        let process =
-            Process::service(&settings.program, name, "endpoint", &config, clock_ahead_s)?;
+        let process = Process::service(
+            &settings.program,
+            name,
+            &command(layout, "endpoint"),
+            &config,
+            clock_ahead_s,
+        )?;
         let targets =
             streams.iter().map(|&stream| scenario::Process::End { stream, end }).collect();
         services.push(Service { process, job, targets, starts_later: is_successor });

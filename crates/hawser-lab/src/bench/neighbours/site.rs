@@ -127,7 +127,8 @@ pub(super) fn start_endpoint(
 }
 
 fn start(program: &Path, service: &str, file: &str) -> Result<Process> {
-    let mut process = Process::service(program, format!("the {service}"), service, file, None)?;
+    let mut process =
+        Process::service(program, format!("the {service}"), &[service.as_ref()], file, None)?;
     process.discard_stderr();
     let mut log = process.start()?;
     thread::spawn(move || io::copy(&mut log, &mut io::sink()));

@@ -97,7 +97,8 @@ fn prepare_relay(
     file.threads = options.threads;
     file.max_connections = NonZeroUsize::new(options.streams);
     file.recode = options.recode_all.then_some(RecodeEntry::All(options.window()));
-    let mut relay = Process::service(program, "the relay".into(), "relay", &to_toml(&file)?, None)?;
+    let mut relay =
+        Process::service(program, "the relay".into(), &["relay".as_ref()], &to_toml(&file)?, None)?;
     if options.recode_all {
         // It would warn that this is only for sizing a relay.
         relay.discard_stderr();

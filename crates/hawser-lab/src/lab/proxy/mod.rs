@@ -28,6 +28,8 @@ use self::router::{MOST_HOPS, Router};
 use self::stats::Meter;
 pub use self::stats::ProxyStats;
 use super::cluster::tunnel::Tunnels;
+use super::layout::Layout;
+use super::namespaces;
 use super::run_state::{self, RunState};
 use crate::json_lines;
 use crate::process::Process;
@@ -133,15 +135,23 @@ impl Proxy {
 pub enum Way<'a> {
     /// A proxy emulates its hops.
     Through(&'a Proxy),
-    /// It sends to these addresses, by path.
-    Direct(&'a [Vec<SocketAddr>]),
+    /// It sends straight to the relays of this layout. Those that listen on all addresses are called at an alias, which
+    /// is each stream's own unless this hop is shared.
+    Direct(&'a Scenario, &'a Layout, Hop),
 }
 
 impl Way<'_> {
     /// Where `stream`, in that one of [`Hops::processes`], reaches one relay.
     pub fn address(self, process: usize, stream: usize, path: usize, relay: usize) -> SocketAddr {
         match self {
-            Self::Direct(pools) => pools[path][relay],
+            Self::Direct(scenario, layout, hop) => {
+                let mut address = layout.pools[path][relay];
+                if address.ip().is_unspecified() {
+                    let own = if scenario.paths[path].is_shared(hop) { 0 } else { stream as u32 };
+                    address.set_ip(namespaces::aliases(layout.home, hop).address(1 + own).into());
+                }
+                address
+            }
             Self::Through(proxy) => {
                 let (port, hop) = proxy.places[&User { process, stream, path }];
                 (proxy.aliases.address(router::alias(hop, relay as u16)), port).into()
