@@ -172,10 +172,13 @@ fn the_responders_frames() {
     let frames = [
         StreamFrame::Accept { number: STREAM, deadline: ms(50) },
         StreamFrame::Refuse { number: StreamNumber(259), is_too_short: false },
-        StreamFrame::Stop { number: StreamNumber(1), tally: Tally { next: Seq(70), lost: 2 } },
+        StreamFrame::Stop {
+            number: StreamNumber(1),
+            tally: Tally { next: Seq(70), lost: 2, held: 0 },
+        },
         StreamFrame::Tally {
             number: STREAM,
-            tally: Tally { next: Seq(3), lost: 1 },
+            tally: Tally { next: Seq(3), lost: 1, held: 1 },
             arrived: [0, 5].into_iter().collect(),
         },
     ];

@@ -1,5 +1,6 @@
 //! What became of a receive stream's messages at its gateway: the counts, the lines and the frames that say so.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Range;
 
@@ -7,7 +8,9 @@ use hawser::now;
 use hawser::runtime::backlog::{Backlog, Record, StreamEvent, only};
 use hawser::stats::Failures;
 use hawser_io::IcmpError;
-use hawser_proto::{Correction, Deliveries, Epoch, Seq, Time, TimeDelta};
+use hawser_proto::{
+    ConnectionEvent, Correction, Deliveries, Epoch, Seq, Time, TimeDelta, Undelivered,
+};
 
 use super::late_events;
 use super::udp::frame::{Body, Frame};
@@ -30,6 +33,9 @@ pub(super) struct Ledger {
     pub log: StreamLog,
     pub failures: Failures,
     deliveries: Deliveries,
+    /// This epoch's messages that wait for the way to their host, and how many have not left in time.
+    held: BTreeSet<Seq>,
+    missed: u64,
     /// If the application reads frames: its address, and the stream's id there.
     pub framing: Option<(SocketAddr, u32)>,
     /// The events whose frames must be sent before the next message.
@@ -45,24 +51,54 @@ pub(super) struct Ledger {
 impl Ledger {
     pub fn new(log: StreamLog, framing: Option<(SocketAddr, u32)>) -> Self {
         let (failures, deliveries, frames, unlogged, tried_at, announced) = Default::default();
-        Self { log, failures, deliveries, framing, frames, unlogged, tried_at, announced }
+        let (held, missed) = Default::default();
+        Self {
+            log,
+            failures,
+            deliveries,
+            held,
+            missed,
+            framing,
+            frames,
+            unlogged,
+            tried_at,
+            announced,
+        }
     }
 
     pub fn epoch(&self) -> Epoch {
         self.log.epoch()
     }
 
+    /// What the sender must not count as received.
+    pub fn undelivered(&self) -> Undelivered {
+        Undelivered {
+            epoch: self.epoch(),
+            held_from: self.held.first().copied(),
+            lost: self.missed,
+        }
+    }
+
     pub fn report(&mut self, event: StreamEvent) {
         self.log_losses();
+        if let StreamEvent::Connection(ConnectionEvent::NewEpoch(_)) = event {
+            (self.held, self.missed) = Default::default();
+        }
         let record = self.log.write(event);
         if self.framing.is_some() {
             self.frames.push(record);
         }
     }
 
+    /// The message waits, here or in the kernel, until it is handed over, given up or lost.
+    pub fn hold(&mut self, seq: Seq) {
+        self.held.insert(seq);
+    }
+
     /// The message has left for the application, at `by` or before.
     pub fn hand_over(&mut self, Message { seq, valid_until }: Message, by: Time) {
         self.tried_at.get_or_insert(by);
+        self.held.remove(&seq);
         if by > valid_until {
             self.name_late(seq);
         } else {
@@ -70,7 +106,18 @@ impl Ledger {
         }
     }
 
-    pub fn name_late(&mut self, seq: Seq) {
+    /// The kernel has the message, and it is not known to have left in time.
+    pub fn give_up(&mut self, seq: Seq) {
+        self.miss(seq);
+        self.name_late(seq);
+    }
+
+    fn miss(&mut self, seq: Seq) {
+        self.held.remove(&seq);
+        self.missed += 1;
+    }
+
+    fn name_late(&mut self, seq: Seq) {
         self.failures.late += 1;
         self.report(StreamEvent::Late(only(seq)));
     }
@@ -84,6 +131,7 @@ impl Ledger {
     /// The message was never given to the kernel, or the kernel refused it.
     pub fn lose(&mut self, seq: Seq) {
         self.failures.lost += 1;
+        self.miss(seq);
         self.add_unlogged(seq);
         if self.framing.is_some() {
             self.frames.push(self.loss_of(seq));
@@ -93,7 +141,10 @@ impl Ledger {
     /// The kernel has dropped a message that it was holding. All frames have waited behind that, so its own goes
     /// first. If it has been named as late meanwhile, it is still only one miss.
     pub fn lose_held(&mut self, seq: Seq, is_named: bool) {
-        self.failures.lost += u64::from(!is_named);
+        if !is_named {
+            self.failures.lost += 1;
+            self.miss(seq);
+        }
         self.add_unlogged(seq);
         if self.framing.is_some() {
             self.put_frame_first(self.loss_of(seq));
@@ -103,6 +154,7 @@ impl Ledger {
     /// Nothing on this host listened for the message. It gets no frame, since nobody would read it.
     pub fn lose_unheard(&mut self, seq: Seq) {
         self.failures.unreachable += 1;
+        self.miss(seq);
         (self.failures.icmp_error, self.tried_at) = (Some(IcmpError::PortClosed), None);
         self.add_unlogged(seq);
     }
@@ -149,7 +201,7 @@ impl Ledger {
         }
     }
 
-    fn loss_of(&self, seq: Seq) -> Record {
+    pub fn loss_of(&self, seq: Seq) -> Record {
         Record { at: now(), epoch: self.epoch(), event: StreamEvent::lost(only(seq)) }
     }
 
@@ -197,6 +249,21 @@ mod tests {
             ledger.maintain();
             assert_eq!(ledger.failures.icmp_error, expected);
         }
+    }
+
+    #[test]
+    fn the_sender_hears_of_what_is_held_and_of_each_miss_once() {
+        let mut ledger = Ledger::for_test();
+        (3..8).for_each(|seq| ledger.hold(Seq(seq)));
+        ledger.give_up(Seq(3));
+        ledger.lose_held(Seq(3), true);
+        ledger.hand_over(Message { seq: Seq(4), valid_until: now() + ALARM_LASTS }, now());
+        ledger.lose(Seq(6));
+        ledger.lose_unheard(Seq(8));
+        let expected = Undelivered { epoch: Epoch(0), held_from: Some(Seq(5)), lost: 3 };
+        assert_eq!(ledger.undelivered(), expected);
+        ledger.report(StreamEvent::Connection(ConnectionEvent::NewEpoch(Epoch(9))));
+        assert_eq!(ledger.undelivered(), Undelivered::none(Epoch(9)));
     }
 
     #[test]

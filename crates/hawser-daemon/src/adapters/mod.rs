@@ -1,6 +1,7 @@
 //! Adapters: the ways in which an application that does not link Hawser reaches its streams.
 
 mod echoes;
+mod fate;
 mod intake;
 pub(crate) mod kept;
 mod ledger;

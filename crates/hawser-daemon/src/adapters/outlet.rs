@@ -20,6 +20,7 @@ use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 
 use super::echoes::GroupPort;
+use super::fate::{Fate, Inquiry, Receipt};
 use super::ledger::{Ledger, Message};
 use super::source_for;
 
@@ -41,6 +42,7 @@ pub(super) struct Outlet {
     group_port: Option<GroupPort>,
     /// The number that the next send's receipt will have.
     next_receipt: u32,
+    fragments: Fragments,
     /// The hosts for which the kernel holds a datagram. Their ports are zero.
     lanes: FxHashMap<SocketAddr, Lane>,
 }
@@ -55,14 +57,23 @@ enum Way {
     Hosts,
 }
 
+/// What is known about receipts for datagrams that may be fragmented.
+#[derive(Clone, Copy, PartialEq)]
+enum Fragments {
+    Unknown,
+    /// A datagram of this length for this host has had one.
+    Receipted(SocketAddr, usize),
+    /// The last one vanished at once, with no receipt and no error. So it is on some routes for all that leave.
+    Unreceipted,
+}
+
 /// A datagram that has no receipt yet, and all that waits behind it.
 struct Lane {
     cargo: Cargo,
     receipt: u32,
-    state: Held,
-    /// The socket's count of drops at the send. A buffer that drops datagrams may drop the receipt too.
-    drops: u32,
-    forget_at: Time,
+    inquiry: Inquiry,
+    /// What its fate shows about the route, if that stays unknown.
+    if_unknown: Option<Fragments>,
     has_many_fragments: bool,
     /// Nothing may follow before this time.
     clear_at: Time,
@@ -70,23 +81,14 @@ struct Lane {
     bytes: usize,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Held {
-    /// It cannot leave this host without a receipt.
-    Surely,
-    Perhaps,
-    /// The same as `Surely`, and the kernel has said that it has asked for the host in vain.
-    InVain,
-    NoLonger,
-}
-
 #[derive(Clone)]
 enum Cargo {
     Message(Message),
     /// A message that has been named as late, and may yet be dropped.
     Late(Seq),
+    /// What is to be sent first if the kernel drops the datagram.
     Frame(Record),
-    /// A message of an epoch that has ended.
+    /// A message of which there is no more to say.
     Past,
 }
 
@@ -114,7 +116,13 @@ impl Outlet {
             socket.restart_receipts()?;
             Way::Hosts
         };
-        Ok(Self { way, group_port: None, next_receipt: 0, lanes: FxHashMap::default() })
+        Ok(Self {
+            way,
+            group_port: None,
+            next_receipt: 0,
+            fragments: Fragments::Unknown,
+            lanes: FxHashMap::default(),
+        })
     }
 
     /// Whether it sends to a multicast or broadcast address.
@@ -124,7 +132,7 @@ impl Outlet {
 
     /// Whether messages wait although the kernel has let go of the one before them.
     pub fn has_cleared(&self) -> bool {
-        self.lanes.values().any(|lane| lane.state == Held::NoLonger)
+        self.lanes.values().any(|lane| lane.inquiry.has_left())
     }
 
     /// Sends messages that are all for one address, or keeps them until the way there is clear.
@@ -183,35 +191,31 @@ impl Outlet {
         if self.lanes.is_empty() {
             return;
         }
-        // In this order, since a datagram gets its receipt before it leaves the socket's buffer.
-        let buffers = socket.buffers();
+        let (began, buffers) = (now(), socket.buffers());
         self.take_notices(socket, ledger);
-        let now = now();
-        for lane in self.lanes.values_mut() {
-            if lane.state != Held::NoLonger && (buffers.is_crowded || buffers.drops != lane.drops) {
-                lane.state = Held::Perhaps;
-            }
-            if lane.state == Held::NoLonger && std::mem::take(&mut lane.has_many_fragments) {
+        let (now, mut fates) = (now(), Vec::new());
+        for (&host, lane) in &mut self.lanes {
+            if lane.inquiry.has_left() && std::mem::take(&mut lane.has_many_fragments) {
                 lane.clear_at = now + FRAGMENTS_LEAVE_WITHIN;
                 if let Cargo::Message(it) = std::mem::replace(&mut lane.cargo, Cargo::Past) {
                     ledger.hand_over(it, now);
                 }
             }
+            let fate = lane.inquiry.decide(began, buffers).filter(|_| now >= lane.clear_at);
+            fates.extend(fate.map(|fate| (host, fate)));
         }
-        let is_over = |it: &Lane| {
-            now >= it.clear_at
-                && (it.state == Held::NoLonger || !buffers.has_unsent || now > it.forget_at)
-        };
-        for (_, mut lane) in Vec::from_iter(self.lanes.extract_if(|_, it| is_over(it))) {
-            let is_dropped =
-                lane.state == Held::InVain || (lane.state == Held::Surely && !buffers.has_unsent);
-            match lane.cargo.clone() {
-                Cargo::Message(it) if lane.state == Held::NoLonger => ledger.hand_over(it, now),
-                Cargo::Message(it) if is_dropped => ledger.lose_held(it.seq, false),
-                Cargo::Message(it) => ledger.name_late(it.seq),
-                Cargo::Late(seq) if is_dropped => ledger.lose_held(seq, true),
-                Cargo::Frame(record) if is_dropped => ledger.put_frame_first(record),
-                Cargo::Late(_) | Cargo::Frame(_) | Cargo::Past => {}
+        for (decided, fate) in fates {
+            let mut lane = self.lanes.remove(&decided).expect("only this ends a lane");
+            match (lane.cargo.clone(), fate) {
+                (Cargo::Message(it), Fate::Left) => ledger.hand_over(it, now),
+                (Cargo::Message(it), Fate::Dropped) => ledger.lose_held(it.seq, false),
+                (Cargo::Message(it), Fate::Unknown) => ledger.give_up(it.seq),
+                (Cargo::Late(seq), Fate::Dropped) => ledger.lose_held(seq, true),
+                (Cargo::Frame(record), Fate::Dropped) => ledger.put_frame_first(record),
+                (Cargo::Late(_) | Cargo::Frame(_) | Cargo::Past, _) => {}
+            }
+            if let (Fate::Unknown, Some(fragments)) = (fate, lane.if_unknown) {
+                self.fragments = fragments;
             }
             // Each send takes time, so the clock is read for each.
             while let Some(Waiting::Message { message, to, from, bytes }) = lane.pop_valid(ledger) {
@@ -226,11 +230,8 @@ impl Outlet {
             }
         }
         for lane in self.lanes.values_mut() {
-            if let Cargo::Message(Message { seq, valid_until }) = lane.cargo
-                && now > valid_until
-            {
-                ledger.name_late(seq);
-                lane.cargo = Cargo::Late(seq);
+            if matches!(lane.cargo, Cargo::Message(it) if now > it.valid_until) {
+                lane.name_late(ledger);
             }
             lane.lose_while(ledger, |message, _| has_run_out(message));
         }
@@ -241,10 +242,11 @@ impl Outlet {
     pub fn end_epoch(&mut self, socket: &Socket, ledger: &mut Ledger) {
         self.maintain(socket, ledger);
         for lane in self.lanes.values_mut() {
-            match std::mem::replace(&mut lane.cargo, Cargo::Past) {
-                Cargo::Message(message) => ledger.name_late(message.seq),
-                frame @ Cargo::Frame(_) => lane.cargo = frame,
-                Cargo::Late(_) | Cargo::Past => {}
+            lane.name_late(ledger);
+            if let Cargo::Late(seq) = lane.cargo {
+                // The frames of the end wait behind it, so its number can still get one.
+                let loss = ledger.framing.map(|_| ledger.loss_of(seq));
+                lane.cargo = loss.map_or(Cargo::Past, Cargo::Frame);
             }
             lane.lose_while(ledger, |_, _| true);
         }
@@ -290,32 +292,12 @@ impl Outlet {
             }
         }
         let now = now();
-        if needs_receipt
-            && !is_unheard
-            && let buffers = socket.buffers()
-            && buffers.has_unsent
-        {
-            let is_sure = !buffers.is_crowded && first.bytes.len() <= NEVER_FRAGMENTED;
-            let state = if is_sure { Held::Surely } else { Held::Perhaps };
-            let forget_at = match cargo {
-                Cargo::Message(message) => message.valid_until.max(now + KERNEL_GIVES_UP),
-                _ => now + KERNEL_GIVES_UP,
-            };
-            let (drops, waiting) = (buffers.drops, VecDeque::new());
-            let (has_many_fragments, clear_at) = (first.bytes.len() > MANY_FRAGMENTS, now);
-            let lane = Lane {
-                cargo,
-                receipt,
-                state,
-                drops,
-                forget_at,
-                has_many_fragments,
-                clear_at,
-                waiting,
-                bytes: 0,
-            };
-            self.lanes.insert(host(first.to), lane);
+        if needs_receipt && !is_unheard && self.inquire(socket, (cargo, first), receipt, ledger) {
             return Ok(count);
+        }
+        if self.way == Way::Hosts && !needs_receipt && self.receipt_for(first) == Receipt::Doubtful
+        {
+            self.fragments = Fragments::Receipted(host(first.to), first.bytes.len());
         }
         for (cargo, _) in run.take(count) {
             match cargo {
@@ -325,6 +307,48 @@ impl Outlet {
             }
         }
         Ok(count)
+    }
+
+    fn receipt_for(&self, Outgoing { to, bytes, .. }: Outgoing<'_>) -> Receipt {
+        match self.fragments {
+            _ if bytes.len() <= NEVER_FRAGMENTED => Receipt::Certain,
+            Fragments::Receipted(it, len) if it == host(to) && bytes.len() <= len => Receipt::Usual,
+            _ => Receipt::Doubtful,
+        }
+    }
+
+    /// Opens a lane for a datagram that has just been sent, and has no receipt. Returns false if none is to be expected.
+    fn inquire(
+        &mut self,
+        socket: &Socket,
+        (cargo, datagram): (Cargo, Outgoing<'_>),
+        receipt: u32,
+        ledger: &mut Ledger,
+    ) -> bool {
+        let (now, buffers, expected) = (now(), socket.buffers(), self.receipt_for(datagram));
+        let if_unknown = match expected {
+            Receipt::Certain => None,
+            _ if buffers.has_unsent => Some(Fragments::Unknown),
+            _ if self.fragments == Fragments::Unreceipted => return false,
+            _ => Some(Fragments::Unreceipted),
+        };
+        let mut give_up_at = now + KERNEL_GIVES_UP;
+        if let Cargo::Message(message) = cargo {
+            give_up_at = give_up_at.max(message.valid_until);
+            ledger.hold(message.seq);
+        }
+        let lane = Lane {
+            cargo,
+            receipt,
+            inquiry: Inquiry::new(expected, buffers, now, give_up_at),
+            if_unknown,
+            has_many_fragments: datagram.bytes.len() > MANY_FRAGMENTS,
+            clear_at: now,
+            waiting: VecDeque::new(),
+            bytes: 0,
+        };
+        self.lanes.insert(host(datagram.to), lane);
+        true
     }
 
     /// A send also fails because of an error about an earlier one, because the route has no GSO, or because the
@@ -368,19 +392,18 @@ impl Outlet {
     fn handle_notice(&mut self, notice: Notice, ledger: &mut Ledger) {
         match notice {
             Notice::Receipt(number) => {
-                let is_its = |it: &&mut Lane| it.receipt == number && it.state != Held::NoLonger;
+                let is_its = |it: &&mut Lane| it.receipt == number && !it.inquiry.has_left();
                 // After a restart of the numbers, several can have the same.
                 match &mut Vec::from_iter(self.lanes.values_mut().filter(is_its))[..] {
-                    [lane] => lane.state = Held::NoLonger,
-                    several => several.iter_mut().for_each(|lane| lane.state = Held::Perhaps),
+                    [lane] => lane.inquiry.tell(Fate::Left),
+                    several => several.iter_mut().for_each(|lane| lane.inquiry.doubt()),
                 }
             }
             Notice::Error(error, to) => {
                 if let Some(lane) = self.lanes.get_mut(&host(to))
                     && error == IcmpError::HostUnreachable
-                    && lane.state != Held::NoLonger
                 {
-                    lane.state = Held::InVain;
+                    lane.inquiry.tell(Fate::Dropped);
                 }
                 ledger.note_error(error);
             }
@@ -389,8 +412,16 @@ impl Outlet {
 }
 
 impl Lane {
+    fn name_late(&mut self, ledger: &mut Ledger) {
+        if let Cargo::Message(Message { seq, .. }) = self.cargo {
+            ledger.give_up(seq);
+            self.cargo = Cargo::Late(seq);
+        }
+    }
+
     fn push(&mut self, message: Message, datagram: Outgoing<'_>, ledger: &mut Ledger) {
         let Outgoing { to, from, bytes, .. } = datagram;
+        ledger.hold(message.seq);
         self.bytes += size_of::<Waiting>() + bytes.len();
         self.waiting.push_back(Waiting::Message { message, to, from, bytes: bytes.into() });
         self.lose_while(ledger, |_, bytes| bytes > MOST_WAITING);

@@ -117,7 +117,8 @@ impl HostilePeer {
             let mut frames = Vec::new();
             for &number in &self.opens {
                 let counts = rises.iter().map(|rise| (2, rise.wrapping_mul(step)));
-                let tally = [number, progress.wrapping_mul(step), lost].map(|it| (VARINT, it));
+                let tally = [number, progress.wrapping_mul(step), lost, lost % 3];
+                let tally = tally.map(|it| (VARINT, it));
                 let tally = Vec::from_iter(tally.into_iter().chain(counts));
                 frames.extend(forge::frame(&mut Tape(&[]), frame::TALLY, &tally));
                 if is_paused {

@@ -141,21 +141,30 @@ pub enum StreamFrame {
     Invite { name: NameHash, deadline: TimeDelta, shortest: TimeDelta },
 }
 
-/// Every message before `next` has been delivered or reported as lost, and `lost` of them were lost.
+/// The receiver waits for no message before `next`. All but the last `held` of them have left for the application, or
+/// have been reported as lost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
     pub next: Seq,
+    /// It includes every loss among the [confirmed](Self::confirmed) messages, and perhaps some later ones.
     pub lost: u64,
+    pub held: u64,
 }
 
 impl Tally {
+    /// The first message that a crash of the receiver could still take.
+    pub fn confirmed(&self) -> Seq {
+        Seq(self.next.0.saturating_sub(self.held))
+    }
+
     fn write(&self, out: &mut Vec<u8>) {
         write_varint(self.next.0, out);
         write_varint(self.lost, out);
+        write_varint(self.held, out);
     }
 
     fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
-        Ok(Self { next: Seq(reader.varint()?), lost: reader.varint()? })
+        Ok(Self { next: Seq(reader.varint()?), lost: reader.varint()?, held: reader.varint()? })
     }
 }
 

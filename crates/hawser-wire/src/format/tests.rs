@@ -79,12 +79,15 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
         },
         StreamFrame::Tally {
             number,
-            tally: super::control::Tally { next: Seq(70_000), lost: 64 },
+            tally: super::control::Tally { next: Seq(70_000), lost: 64, held: 3 },
             arrived: [7, 0, 65_535].into_iter().collect(),
         },
         StreamFrame::Accept { number, deadline: TICK },
         StreamFrame::Refuse { number, is_too_short: true },
-        StreamFrame::Stop { number, tally: super::control::Tally { next: Seq(70_001), lost: 65 } },
+        StreamFrame::Stop {
+            number,
+            tally: super::control::Tally { next: Seq(70_001), lost: 65, held: 0 },
+        },
         StreamFrame::Mark {
             number,
             mark: mark(0),
@@ -160,7 +163,7 @@ fn control_frames_that_are_cut_short_are_malformed_except_between_two_frames() {
 fn an_unknown_frame_and_the_unknown_end_of_a_frame_are_skipped() {
     let bytes = [
         frame(99, &[STOP, 1, 4]),
-        frame(STOP, &[5, 0, 0, 0xff]),
+        frame(STOP, &[5, 0, 0, 0, 0xff]),
         frame(255, &[]),
         frame(STOP, &[6]),
     ];

@@ -37,6 +37,8 @@ pub(super) struct Stream {
     pub clock: ClockSettings,
     pub opened: Time,
     pub uptime: Cell<UptimeMeter>,
+    /// What its adapter has not handed over may have changed, since the connection was last told.
+    pub is_unsettled: Cell<bool>,
     pub closing: Option<CloseGuard>,
     /// Its last counters, once the protocol may have forgotten it.
     pub last: Option<ProtocolStats>,
@@ -50,6 +52,16 @@ impl Stream {
         empty_at: Option<Time>,
     ) -> SendStream<'a> {
         SendStream { key: self.key, empty_at, inbox, sink: Sink { connection, id: self.id } }
+    }
+
+    /// Tells the connection what the adapter has not handed over. Call it after each round of polling.
+    pub fn settle(&self, connection: &mut Connection, adapters: &Adapters) {
+        if self.is_unsettled.take()
+            && let Some(undelivered) = adapters.all[self.adapter].undelivered(self.key)
+        {
+            self.is_unsettled.set(undelivered.held_from.is_some());
+            connection.set_undelivered(undelivered);
+        }
     }
 
     pub fn remove(&self, adapters: &mut Adapters) {
@@ -114,6 +126,7 @@ impl<'a> Dispatcher<'a> {
         }
         self.adapters.all[stream.adapter].handle_event(stream.key, event);
         self.unflushed = Some(stream.adapter);
+        stream.is_unsettled.set(true);
     }
 
     fn flush(&mut self) {

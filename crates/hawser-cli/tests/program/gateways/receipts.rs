@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hawser_daemon::adapters::udp::frame::{Body, Frame};
 use hawser_daemon::log::Event;
-use hawser_testkit::{TIMEOUT, eventually, known_bug};
+use hawser_testkit::{TIMEOUT, eventually};
 use parking_lot::Mutex;
 use rustix::process::Signal;
 
@@ -175,9 +175,61 @@ fn a_message_that_waits_in_a_gateway_which_is_killed_is_not_confirmed() {
     ends.console.stop(Signal::TERM);
     assert_eq!(ends.late_and_lost(), [const { BTreeSet::new() }; 2]);
     let end = ends.console.wait_for(|it| matches!(it, Event::EpochEnded { .. }));
-    known_bug("H22", "are confirmed", || {
-        assert!(matches!(end, Event::EpochEnded { confirmed: 0, .. }), "some are confirmed");
-    });
+    assert!(matches!(end, Event::EpochEnded { confirmed: 0, .. }), "some are confirmed");
+}
+
+#[test]
+fn messages_that_have_waited_are_confirmed_once_they_have_left_or_are_lost() {
+    let Some(()) = network() else { return };
+    run(PATIENT);
+    for comes_back in [false, true] {
+        let (plc, mut ends) = (Plc::new(), Ends::towards(ONE_WAY, "10.9.0.2:7301", "2s"));
+        (0..5).for_each(|number| ends.send(number, 8));
+        wait_until_the_kernel_asks();
+        sleep(Duration::from_millis(300));
+        if comes_back {
+            switch_plc_on();
+            eventually("the last arrives", || plc.numbers().contains(&4));
+        }
+        ends.console.stop(Signal::TERM);
+        let end = ends.console.wait_for(|it| matches!(it, Event::EpochEnded { .. }));
+        assert!(matches!(end, Event::EpochEnded { confirmed: 5, .. }), "{end:?}");
+    }
+}
+
+/// With no questions allowed, the kernel drops a datagram within its send, and says nothing.
+#[test]
+fn a_datagram_that_is_dropped_straight_after_its_send_has_the_frame_of_a_loss() {
+    let Some(()) = network() else { return };
+    switch_plc_on();
+    let (plc, ends) = (Plc::new(), Ends::towards(FRAMED, "10.9.0.2:7301", "30s"));
+    ends.send(0, 8);
+    eventually("the first has come", || plc.framed() == [0]);
+    run("ip ntable change name arp_cache dev near mcast_probes 0; ip neighbour flush dev near");
+    ends.send(1, 8);
+    eventually("it is lost", || ends.late_and_lost() == [0..0, 1..2].map(BTreeSet::from_iter));
+    run(PATIENT);
+    ends.send(2, 8);
+    eventually("each number has its frame", || plc.framed() == [0, 1, 2]);
+}
+
+/// The kernel drops what waits for a neighbour if the interface changes, and sends no error.
+#[test]
+fn a_fragmented_message_that_is_dropped_in_silence_has_the_frame_of_a_loss() {
+    let Some(()) = network() else { return };
+    run(PATIENT);
+    switch_plc_on();
+    let (plc, ends) = (Plc::new(), Ends::towards(FRAMED, "[fd09::2]:7301", "1s"));
+    ends.send(0, 8);
+    eventually("the way is clear", || plc.framed() == [0]);
+    ends.send(1, 4_000);
+    eventually("a long one has come", || plc.framed() == [0, 1]);
+    run("ip -n plc address flush dev far scope global && ip neighbour flush dev near");
+    ends.send(2, 4_000);
+    eventually("it is late", || ends.late_and_lost()[0].contains(&2));
+    run("ip link set near address 02:00:00:00:00:09");
+    switch_plc_on();
+    eventually("each number has its frame", || plc.framed() == [0, 1, 2]);
 }
 
 /// The kernel drops a frame in the first outage, and a message in the second.

@@ -15,7 +15,7 @@ use hawser::runtime::{Adapter, SendStream, StreamKey, Watcher};
 use hawser::stats::Failures;
 use hawser::{Direction, Error};
 use hawser_io::Poller;
-use hawser_proto::{Event, Time, TimeDelta};
+use hawser_proto::{Event, Time, TimeDelta, Undelivered};
 use rustc_hash::FxHashMap;
 
 use self::egress::{Deliveries, Egress};
@@ -162,6 +162,10 @@ impl Adapter for UdpAdapter {
         if let Some(egress) = self.unflushed.take().and_then(|key| self.receivers.get_mut(&key)) {
             egress.flush(&mut self.batch);
         }
+    }
+
+    fn undelivered(&self, key: StreamKey) -> Option<Undelivered> {
+        self.receivers.get(&key).map(Egress::undelivered)
     }
 
     fn maintain(&mut self, waiting: &mut Vec<StreamKey>) {

@@ -1,13 +1,42 @@
-//! When a receiver tells the sender how far it has got.
+//! What a receiver tells the sender of how far it has got, and when.
 
+use hawser_wire::format::control::Tally;
 use hawser_wire::{Seq, Time, TimeDelta};
 
 use super::marks::REPORT_LOSS_WITHIN;
+use crate::{Epoch, Undelivered};
 
 /// The usual time between two tallies of a stream.
 const INTERVAL: TimeDelta = TimeDelta::from_millis(250);
 /// A message is missing after this long. A mark on the quickest path is less far ahead of the slowest.
 const MISSING_AFTER: TimeDelta = TimeDelta::from_millis(40);
+
+/// What has been lost of one epoch's messages, and what the driver still holds.
+#[derive(Clone, Copy)]
+pub struct Account {
+    /// The losses that the protocol has reported to the driver.
+    pub lost: u64,
+    undelivered: Undelivered,
+}
+
+impl Account {
+    pub fn new(epoch: Epoch) -> Self {
+        Self { lost: 0, undelivered: Undelivered::none(epoch) }
+    }
+
+    /// It is ignored if it is about another epoch.
+    pub fn set_undelivered(&mut self, undelivered: Undelivered) {
+        if undelivered.epoch == self.undelivered.epoch {
+            self.undelivered = undelivered;
+        }
+    }
+
+    /// The driver has had every number before `next`.
+    pub fn tally(&self, next: Seq) -> Tally {
+        let held = self.undelivered.held_from.map_or(0, |from| next.0.saturating_sub(from.0));
+        Tally { next, lost: self.lost + self.undelivered.lost, held }
+    }
+}
 
 #[derive(Default)]
 pub struct TallyTimer {

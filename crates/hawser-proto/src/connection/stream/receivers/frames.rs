@@ -7,12 +7,13 @@ use hawser_wire::format::packet::StreamNumber;
 use hawser_wire::{MAX_STREAMS, TICK, Time};
 
 use super::{Receiver, Receivers};
-use crate::ConnectionEvent;
 use crate::connection::path::Path;
 use crate::connection::session::Session;
 use crate::connection::stream::recv::RecvStream;
+use crate::connection::stream::tally::Account;
 use crate::event_queue::EventQueue;
 use crate::protection::StreamParameters;
+use crate::{ConnectionEvent, Undelivered};
 
 /// A Refuse, a Stop or a Tally is sent until this many ticks have passed. If all of them are lost, the peer's
 /// next frame causes another.
@@ -43,7 +44,7 @@ impl Receivers {
                 }
                 let (next, deadline) = (stream.next(), stream.parameters.deadline);
                 if !idle && receiver.tally_timer.is_due(now, next, mark.seq, deadline) {
-                    let tally = Tally { next, lost: receiver.lost };
+                    let tally = receiver.account.tally(next);
                     self.answer(StreamFrame::Tally { number, tally, arrived: Default::default() });
                 }
             }
@@ -119,7 +120,8 @@ impl Receivers {
         self.used_numbers.record(number.0);
         let receiver = &mut self.receivers[index];
         (receiver.stream, receiver.confirmed) = (Some(Box::new(stream)), false);
-        (receiver.lost, receiver.paced, receiver.reopen_at) = (0, 0, now + TICK);
+        (receiver.account, receiver.paced) = (Account::new(epoch), 0);
+        receiver.reopen_at = now + TICK;
         events.push(receiver.stats.stream, ConnectionEvent::NewEpoch(epoch));
     }
 
@@ -149,8 +151,8 @@ impl Receivers {
                 receiver.stats.stream,
                 ConnectionEvent::EpochEnded { epoch, next, confirmed: next, clean },
             );
-            let tally = Tally { next, lost: receiver.lost + lost };
-            self.ended.push_front((number, tally));
+            receiver.account.lost += lost;
+            self.ended.push_front((number, next, receiver.account));
             self.ended.truncate(MAX_STREAMS);
             // An idle sender's next mark may be seconds away, and a closing one does not wait for long.
             if clean || receiver.closing.is_some() {
@@ -161,12 +163,24 @@ impl Receivers {
 
     /// Gives the last tally of an epoch. It comes with a Stop once the last deliveries have been checked.
     fn answer_for_ended(&mut self, number: StreamNumber) {
-        let ended = self.ended.iter().find(|(ended, _)| *ended == number);
-        let tally = ended.map_or(Tally::default(), |&(_, tally)| tally);
+        let tally = self.last_tally(number).unwrap_or_default();
         self.answer(match self.is_checking(number) {
             true => StreamFrame::Tally { number, tally, arrived: Default::default() },
             false => StreamFrame::Stop { number, tally },
         });
+    }
+
+    fn last_tally(&self, number: StreamNumber) -> Option<Tally> {
+        let (_, next, account) = self.ended.iter().find(|(ended, ..)| *ended == number)?;
+        Some(account.tally(*next))
+    }
+
+    /// See [`Connection::set_undelivered`](crate::Connection::set_undelivered). The driver hears of an epoch's last
+    /// messages together with its end, so that may have ended.
+    pub fn set_undelivered(&mut self, undelivered: Undelivered) {
+        let live = self.receivers.iter_mut().map(|receiver| &mut receiver.account);
+        let accounts = live.chain(self.ended.iter_mut().map(|(.., account)| account));
+        accounts.for_each(|account| account.set_undelivered(undelivered));
     }
 
     fn answer(&mut self, frame: StreamFrame) {
@@ -186,6 +200,11 @@ impl Receivers {
         frames.extend(closing.filter_map(|it| Some(StreamFrame::Close { number: it.number()? })));
         frames.extend(self.answers.iter().map(|(frame, _)| {
             let mut frame = frame.clone();
+            if let StreamFrame::Tally { number, tally, .. } | StreamFrame::Stop { number, tally } =
+                &mut frame
+            {
+                *tally = self.last_tally(*number).unwrap_or(*tally);
+            }
             // These must be as new as the report beside them.
             if let StreamFrame::Tally { number, arrived, .. } = &mut frame
                 && self.receivers.len() > 1

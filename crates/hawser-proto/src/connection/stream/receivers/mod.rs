@@ -5,7 +5,7 @@ mod frames;
 
 use std::collections::VecDeque;
 
-use hawser_wire::format::control::{NameHash, StreamFrame, Tally};
+use hawser_wire::format::control::{NameHash, StreamFrame};
 use hawser_wire::format::packet::StreamNumber;
 use hawser_wire::replay::ReplayWindow;
 use hawser_wire::{GUARD, MAX_STREAMS, Priority, Seq, StreamId, Time, TimeDelta};
@@ -15,13 +15,13 @@ use super::pace::Pace;
 use super::reassembler::Step;
 use super::recv::RecvStream;
 use super::set::StreamSet;
-use super::tally::TallyTimer;
+use super::tally::{Account, TallyTimer};
 use crate::connection::MessageCounts;
 use crate::connection::budgets::{Budgets, Depth};
 use crate::connection::session::Session;
 use crate::event_queue::EventQueue;
 use crate::{
-    Alarm, ConnectionEvent, Correction, Delivery, Event, RecvConfig, RecvStats, StreamError,
+    Alarm, ConnectionEvent, Correction, Delivery, Epoch, Event, RecvConfig, RecvStats, StreamError,
 };
 
 /// A stream whose messages arrive with less time left than this cannot wait for a longer turn of its thread.
@@ -43,8 +43,8 @@ pub struct Receivers {
     used_numbers: ReplayWindow,
     /// Refuse, Stop and Tally frames, each with the ticks that it has left.
     answers: Vec<(StreamFrame, u8)>,
-    /// The last tallies of this session's latest epochs that have ended, for their Stop frames.
-    ended: VecDeque<(StreamNumber, Tally)>,
+    /// This session's latest epochs that have ended, each with its next number, for their Stop frames.
+    ended: VecDeque<(StreamNumber, Seq, Account)>,
     /// Equations that the decoders of ended epochs dropped, to bound their work.
     dropped_rows: u64,
     /// This end has paused the fast streams of this priority and below.
@@ -67,8 +67,8 @@ struct Receiver {
     /// What the sender said of this epoch.
     priority: Priority,
     depth: Depth,
-    /// The messages lost in this epoch, and when to tell the sender again.
-    lost: u64,
+    /// What became of this epoch's messages, and when to tell the sender again.
+    account: Account,
     tally_timer: TallyTimer,
     /// A mark has come in this epoch, so the peer has the Accept.
     confirmed: bool,
@@ -133,7 +133,7 @@ impl Receivers {
             stream: None,
             priority: Priority::default(),
             depth: Depth::default(),
-            lost: 0,
+            account: Account::new(Epoch(0)),
             tally_timer: TallyTimer::default(),
             confirmed: false,
             is_invited: false,
@@ -373,16 +373,8 @@ impl Receivers {
             self.remove_closed();
             return None;
         }
-        let Receiver {
-            stream,
-            stats,
-            lost: lost_in_epoch,
-            pace,
-            is_tight,
-            closing,
-            delivered_at,
-            ..
-        } = &mut self.receivers[index];
+        let Receiver { stream, stats, account, pace, is_tight, closing, delivered_at, .. } =
+            &mut self.receivers[index];
         let stream = stream.as_mut()?;
         stats.given_up = stats.given_up.saturating_add(stream.take_given_up());
         let may_deliver = closing.is_none_or(|it| it.may_deliver(now, stream.parameters.deadline));
@@ -405,7 +397,7 @@ impl Receivers {
                 if pace.is_paused() {
                     stats.paused += lost.end.0 - lost.start.0;
                 }
-                *lost_in_epoch += lost.end.0 - lost.start.0;
+                account.lost += lost.end.0 - lost.start.0;
                 Some((stats.stream, Event::Lost(lost)))
             }
             Step::Finish | Step::Continue | Step::Wait => None,

@@ -64,6 +64,8 @@ struct Sender {
     paused_until: Option<Time>,
     /// Either end had paused it when its last message came.
     was_paused: bool,
+    /// The part of its count of losses that is of this epoch.
+    lost_in_epoch: u64,
     stats: SendStats,
 }
 
@@ -115,6 +117,7 @@ impl Senders {
             pace: Pace::default(),
             paused_until: None,
             was_paused: false,
+            lost_in_epoch: 0,
             stats,
         };
         self.senders.insert(index, sender);
@@ -532,16 +535,19 @@ impl Sender {
         events.push(self.stats.stream, ConnectionEvent::NewEpoch(parameters.epoch));
         let stream =
             SendStream::new(now, parameters, &self.config, session.paths.len(), entropy.u64());
-        self.state = State::Open(Box::new(stream));
+        (self.state, self.lost_in_epoch) = (State::Open(Box::new(stream)), 0);
         (self.stats.refused, self.stats.deadline_too_short) = (false, false);
     }
 
     fn handle_tally(&mut self, now: Time, tally: Tally) {
         let Some(stream) = self.stream_mut() else { return };
-        let before = stream.tally();
+        let before = stream.tally().confirmed();
         stream.handle_tally(now, tally);
-        let confirmed = stream.tally().next.0 - before.next.0;
-        let lost = stream.tally().lost.saturating_sub(before.lost).min(confirmed);
+        let tally = stream.tally();
+        let confirmed = tally.confirmed().0 - before.0;
+        // A loss may be ahead of its number's confirmation.
+        let lost = tally.lost.saturating_sub(self.lost_in_epoch).min(confirmed);
+        self.lost_in_epoch += lost;
         self.stats.received += confirmed - lost;
         self.stats.lost += lost;
     }
@@ -552,7 +558,7 @@ impl Sender {
         (self.stats.refused, self.stats.deadline_too_short) = (false, false);
         if let State::Open(stream) = std::mem::replace(&mut self.state, State::Waiting) {
             let (epoch, next) = (stream.parameters.epoch, stream.next_seq());
-            let confirmed = stream.tally().next;
+            let confirmed = stream.tally().confirmed();
             self.stats.unconfirmed += next.0 - confirmed.0;
             events.push(
                 self.stats.stream,
