@@ -38,6 +38,35 @@ another console has taken and released the crane. The key is off by default: it 
 It was a wrong guess that a file with no controller is enough there: 0.2.0 took the crane for a new one, and gave it to the first console. So the file also has a *reserved* term, in the words of that version.
 If a crane with no list is released, downgraded, taken and upgraded again, it is released once more, since 0.2.0 does not write the second file.
 
+## A take holds in one state
+
+A take held if it had the crane's present term, and a console asked again with each new term for as long as the crane named the same controller. So control could go from A to B and back, and B's take acted again ([H24](../bugs/fixed/H24-unconfirmed-take-acts-twice.md)).
+
+| a take is bound to | fails by |
+| --- | --- |
+| the controller that it knew of | A, B, A |
+| the term | a boot, after which a term can come twice. That needed a second rule, by which a Response named whom it would displace |
+| the first state that it hears of | a standby's knowledge is up to 250 ms old, so a take would fail whenever the controller had just resumed |
+| **the challenge in whose state it accepts an offer** | nothing, in 17 million states with three commands and five Initiations |
+
+The challenge already named a state: it is random, and new at each start and each change. Now a Busy has it too, for 8 bytes, and the crane grants a take only with the present one. That replaces the rule of terms, the exception for a
+crane that waits, and the second rule above. Until a console accepts an offer its take cannot have acted, so it may follow the crane. From then on it asks in no other state, and nor do the retries of the same command.
+The price is that a take fails if the crane restarts within that one round trip.
+
+## Runs that share no directory
+
+A service and a run by hand of the same file have different places in memory and on the disk, and often different users ([H21](../bugs/fixed/H21-service-misses-a-trial-by-hand.md)).
+
+| option | why not |
+| --- | --- |
+| a run by hand refuses to start beside the package's files | it knows nothing of other units, nor of a service that starts for the first time after the trial |
+| each reads the other's disk | a listed crane confirms before its disk has the line, and the service's user cannot write beside the file |
+| a mark that only says that another has run | every plain responder would need a take after a trial |
+| **one more copy of the disk's line in `/dev/shm`, for all users** | chosen |
+
+It is written before any console hears of a change. It is read as a disk, so it can only forbid, and it has a MAC, so another user can only remove it. A start also reads `NAME.state`, for a release by hand before a boot.
+A wrong guess: a later term was not enough to void a grant. A release of a crane that waits keeps the term, so a stop in the grant's own term voids it too.
+
 ## What was measured
 
 On real processes, on a busy machine, over one path of 8 ms.

@@ -35,7 +35,7 @@ Each has a test that failed first.
 8. A gateway at `[ff15::1%3]` carried another interface's datagrams.
 9. One second of outage showed as 100% missed at a standby.
 
-[H20](../bugs/fixed/H20-restarts-forget-a-write-without-control.md) has since been fixed. So have [H22](../bugs/fixed/H22-confirmed-before-the-gateway.md) and [H23](../bugs/fixed/H23-number-with-no-frame.md). [H21](../bugs/open/H21-service-misses-a-trial-by-hand.md) is open.
+[H20](../bugs/fixed/H20-restarts-forget-a-write-without-control.md) has since been fixed. So have [H22](../bugs/fixed/H22-confirmed-before-the-gateway.md) and [H23](../bugs/fixed/H23-number-with-no-frame.md). [H21](../bugs/fixed/H21-service-misses-a-trial-by-hand.md) has been mended since.
 
 ## The tests that had changed
 

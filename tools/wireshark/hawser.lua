@@ -15,7 +15,8 @@ local KINDS = {
 }
 local ROLES = { [0] = "initiator", "responder" }
 -- What a Wait has after `controller`. A Noise message is longer.
-local WAIT_REST = 9
+local CHALLENGE = 8
+local WAIT_REST = 1 + CHALLENGE
 local VERSION, GROUP_SIZE, RECODING_REQUEST, CONTROLLER, URGENT_STREAMS, CHANGES, CONTROL_PROOF = 4, 32, 1, 2, 3, 4, 5
 
 local HEADER, PACKET_NUMBER, RECORD_HEAD, TAG, MAC = 5, 3, 4, 8, 16
@@ -357,8 +358,8 @@ local BODIES = {
             r:fields("wait_reason", "challenge", "mac")
             return "wait"
         end
-        local busy = r:left() == MAC
-        if not busy then r:field("noise", r:left() - MAC) end
+        local busy = r:left() == CHALLENGE + MAC
+        if busy then r:field("challenge") else r:field("noise", r:left() - MAC) end
         r:field("mac")
         return busy and "busy" or nil
     end,

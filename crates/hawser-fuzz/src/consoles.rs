@@ -14,7 +14,7 @@ const CONSOLES: usize = 3;
 const CRANE: usize = CONSOLES;
 
 /// Whatever the relays drop, replay, alter or give to another end, and whoever restarts, promise 7 holds. The
-/// crane saves its state, so it also changes hands only by a command that has not failed, or by a takeover.
+/// crane saves its state, so it also changes hands only once by each command that has not failed, or by a takeover.
 pub fn consoles(input: &[u8]) {
     let tape = &mut Tape(input);
     let mut world = World::new(tape);
@@ -54,8 +54,6 @@ struct World {
 struct End {
     end: TestEnd,
     sends: StreamId,
-    /// Its command to take has no outcome yet.
-    is_taking: bool,
 }
 
 impl World {
@@ -108,9 +106,7 @@ impl World {
             0..4 => self.wait(tape.pause()),
             4 | 5 => (0..tape.below(32)).for_each(|_| self.wait(TimeDelta::from_millis(20))),
             6 | 7 => {
-                let has_begun = self.ends[console].end.take(now).is_ok();
-                self.may_get[console] |= has_begun;
-                self.ends[console].is_taking |= has_begun;
+                self.may_get[console] |= self.ends[console].end.take(now).is_ok();
             }
             8 => _ = self.ends[console].end.release(now),
             9..12 => self.cut[console] = [tape.flag(), tape.flag()],
@@ -131,10 +127,6 @@ impl World {
                 saved.filter(|_| !boots),
             ));
             self.is_untaken |= boots;
-            // A boot may undo a take before it is confirmed, and the console then goes on asking.
-            for (may_get, end) in self.may_get.iter_mut().zip(&self.ends) {
-                *may_get |= boots && end.is_taking;
-            }
         }
         self.ends[index] = new;
         self.open = if index == CRANE { 0 } else { self.open };
@@ -208,12 +200,11 @@ impl World {
     }
 
     fn check(&mut self, index: usize) {
-        let (End { end, is_taking, .. }, is_crane) = (&mut self.ends[index], index == CRANE);
+        let (End { end, .. }, is_crane) = (&mut self.ends[index], index == CRANE);
         while end.poll_control_record(self.now).is_some() {
             end.note_control_record_saved();
         }
         if let Some(outcome) = end.poll_outcome() {
-            *is_taking = false;
             self.may_get[index] &= outcome.is_ok();
         }
         while let Some((_, event)) = end.poll_event(self.now) {
@@ -261,6 +252,6 @@ impl End {
         let (priority, redundancy, delivery) = Default::default();
         end.add_receiver(now, RecvConfig { name: receives, deadline, delivery }).unwrap();
         let sends = end.add_sender(now, SendConfig { name: sends, deadline, priority, redundancy });
-        Self { end, sends: sends.unwrap(), is_taking: false }
+        Self { end, sends: sends.unwrap() }
     }
 }

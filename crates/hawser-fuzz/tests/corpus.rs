@@ -29,9 +29,3 @@ macro_rules! corpora {
 }
 
 corpora!(config, consoles, decoder, liar, parsers, peer, relay);
-
-#[test]
-fn a_take_that_is_not_confirmed_acts_only_once() {
-    let input = BASE64.decode(include_str!("../../../fuzz/open/consoles.txt").trim()).unwrap();
-    hawser_testkit::known_bug("H24", "has got control", || hawser_fuzz::consoles(&input));
-}

@@ -1,9 +1,11 @@
 //! Small files in memory, which outlast a process but not a boot.
 
 use std::fs::{self, File};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::PathBuf;
 use std::{env, io};
+
+const SHARED: &str = "/dev/shm";
 
 /// The kernel's random name for this boot. `None` if `/proc` does not show it.
 pub fn boot_id() -> Option<u128> {
@@ -23,7 +25,25 @@ pub fn open_boot_file(name: &str, create: bool) -> io::Result<File> {
     if is_own { Ok(file) } else { Err(io::ErrorKind::PermissionDenied.into()) }
 }
 
-/// Removes that file, if there is one.
+/// Opens the file of this name in `/dev/shm` that all users share, so nothing in it can be trusted.
+/// With `write` it makes the file if need be, and without it only reads.
+pub fn open_host_file(name: &str, write: bool) -> io::Result<File> {
+    let (mut options, path) = (File::options(), PathBuf::from(SHARED).join(name));
+    options.read(true).write(write).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK);
+    // The kernel refuses `O_CREAT` for another user's file there.
+    let file = match options.open(&path) {
+        Err(error) if write && error.kind() == io::ErrorKind::NotFound => {
+            let file = options.create_new(true).open(path)?;
+            file.set_permissions(fs::Permissions::from_mode(0o666))?;
+            file
+        }
+        opened => opened?,
+    };
+    let is_plain = file.metadata().is_ok_and(|it| it.is_file() && it.nlink() == 1);
+    if is_plain { Ok(file) } else { Err(io::ErrorKind::PermissionDenied.into()) }
+}
+
+/// Removes this user's file, if there is one.
 pub fn remove_boot_file(name: &str) {
     fs::remove_file(path(name)).ok();
 }
@@ -41,7 +61,7 @@ fn path(name: &str) -> PathBuf {
 
 fn directory() -> PathBuf {
     let given = env::var_os("RUNTIME_DIRECTORY").and_then(|it| env::split_paths(&it).next());
-    given.filter(|it| it.is_absolute()).unwrap_or("/dev/shm".into())
+    given.filter(|it| it.is_absolute()).unwrap_or(SHARED.into())
 }
 
 fn user() -> u32 {

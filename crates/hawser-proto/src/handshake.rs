@@ -138,9 +138,9 @@ impl Pair {
         &self,
         config: &ConnectionConfig,
         initiation: &Initiation<'_>,
-        control: ControlState,
+        state: (ControlState, SessionId),
     ) -> Vec<u8> {
-        let mut busy = Response::head_bytes(initiation.id, config.generation, control);
+        let mut busy = Response::busy_bytes(initiation.id, config.generation, state);
         busy.extend(self.secret.mac(RESPONSE_LABEL, &[&busy]));
         busy
     }

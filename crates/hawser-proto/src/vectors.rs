@@ -50,7 +50,10 @@ fn a_session() {
     let initiation = pair.verify(&initiation).unwrap();
     assert_eq!(initiation.request, request);
     let released = ControlState { term: Term(6), controller: None };
-    assert_eq!(pair.busy(&responder, &initiation, released), vector("busy"));
+    assert_eq!(
+        pair.busy(&responder, &initiation, (released, hawser_wire::format::packet::SessionId(9))),
+        vector("busy")
+    );
     let wait = handshake::Wait::ForTake(hawser_wire::format::packet::SessionId(7));
     assert_eq!(pair.wait(&responder, &initiation, wait), vector("wait"));
     assert_eq!(initiator.verify(&own, &vector("wait")).unwrap().wait, Some(wait));

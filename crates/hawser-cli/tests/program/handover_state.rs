@@ -8,7 +8,7 @@ use hawser::{Endpoint, Event as Told, PrivateKey, StreamBuilder};
 use hawser_daemon::diagnosis::Fault;
 use hawser_daemon::log::Event;
 use hawser_daemon::monitor::Target;
-use hawser_testkit::{TIMEOUT, eventually, known_bug};
+use hawser_testkit::{TIMEOUT, eventually};
 use rustix::process::Signal;
 
 use crate::fixture::{Fixture, Program, Service};
@@ -142,17 +142,55 @@ fn a_copy_that_has_missed_a_take_on_its_own_host_grants_nothing() {
 #[test]
 fn a_service_does_not_undo_a_release_that_a_trial_by_hand_has_confirmed() {
     let Some(()) = in_own_network() else { return };
-    let (fixture, [crane, north, south]) = start_guides(&["state_directory", "takeover_after"]);
-    drop((crane, south));
-    let own = ["RUNTIME_DIRECTORY", "STATE_DIRECTORY"].map(|it| (it, fixture.path("")));
-    let trial = Service::start(fixture.command("endpoint crane.toml").envs(own));
-    expect_named(&north, None);
-    ["take", "release"].into_iter().for_each(|verb| _ = fixture.run(&command(verb, &north)));
-    drop((trial, north));
-    let [crane, _north] =
-        ["crane", "north"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
-    let controller = next_named(&crane);
-    known_bug("H21", "is undone", || assert_eq!(controller, None, "the release is undone"));
+    for takes in [true, false] {
+        let (fixture, [crane, north, south]) = start_guides(&["state_directory", "takeover_after"]);
+        drop((crane, south));
+        let own = ["RUNTIME_DIRECTORY", "STATE_DIRECTORY"].map(|it| (it, fixture.path("")));
+        let trial = Service::start(fixture.command("endpoint crane.toml").envs(own));
+        expect_named(&north, None);
+        if takes {
+            ["take", "release"]
+                .into_iter()
+                .for_each(|verb| _ = fixture.run(&command(verb, &north)));
+        } else {
+            // The release of a crane that waits stops it in the same term.
+            fixture.refuses(&command("release", &north), &["not in control"]);
+            wait_until_saved(&fixture, "controller-17", "released");
+        }
+        drop((trial, north));
+        let [crane, _north] =
+            ["crane", "north"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
+        assert_eq!(next_named(&crane), None, "the release is undone");
+    }
+}
+
+/// In the same boot the trace has the release, and after a boot the directory beside the file.
+#[test]
+fn a_release_of_a_crane_with_no_list_holds_for_each_run_of_its_file_until_a_take() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = guides_files();
+    fixture.write("crane.toml", &with_only_north(&fixture));
+    let start = |home: Option<&str>| {
+        let own = home.map(|it| ("STATE_DIRECTORY", fixture.path(it)));
+        let crane = Service::start(fixture.command("endpoint crane.toml").envs(own));
+        (crane, fixture.start("endpoint north.toml"))
+    };
+    for (released_in, boots, next) in
+        [(None, true, Some("service")), (Some("service"), false, None)]
+    {
+        let (crane, north) = start(released_in);
+        ["take", "release"].into_iter().for_each(|verb| _ = fixture.run(&command(verb, &north)));
+        drop((crane, north));
+        if boots {
+            fixture.boot();
+        }
+        let (crane, north) = start(next);
+        expect_named(&north, None);
+        fixture.run(&command("take", &north));
+        drop((crane, north));
+        let (_crane, north) = start(next);
+        assert_eq!(next_named(&north).as_deref(), Some("north"));
+    }
 }
 
 #[test]
@@ -231,6 +269,7 @@ fn a_lower_generation_does_not_get_a_crane_that_restarts_with_or_without_a_list(
         if !is_listed {
             drop(crane);
             fs::remove_dir_all(fixture.path("crane.state")).unwrap();
+            fixture.boot();
             fixture.write("crane.toml", &with_only_north(&fixture));
             crane = fixture.start("endpoint crane.toml");
         }

@@ -2,6 +2,7 @@
 
 use hawser_wire::Console;
 use hawser_wire::format::handshake::{ControlState, Intent, Request, Term};
+use hawser_wire::format::packet::SessionId;
 
 use super::HandoverError;
 use crate::Handover;
@@ -14,6 +15,12 @@ pub struct Candidate {
     usual: Request,
     /// The controller that the crane last named, once it has answered.
     known: Option<Option<Console>>,
+    /// The name of the state that the crane was last in, or 0. A take holds only in that state.
+    challenge: SessionId,
+    is_challenged: bool,
+    /// The state in which the last take has accepted an offer, unless it has succeeded. It may have acted there, so it asks
+    /// in no other.
+    bound_to: Option<SessionId>,
     command: Option<Command>,
     /// It has released control, but the crane still names it and has lost the session that could carry the
     /// Release frame.
@@ -46,6 +53,9 @@ impl Candidate {
             own,
             usual: Request { intent, term: Term::default() },
             known: None,
+            challenge: SessionId(0),
+            is_challenged: false,
+            bound_to: None,
             command: None,
             needs_session: false,
             crane_waits: false,
@@ -69,7 +79,7 @@ impl Candidate {
     /// The fields of its next Initiation. When they change, it needs a new ephemeral key.
     pub fn request(&self) -> Request {
         match self.command {
-            // A request to resume could displace another console after a restart. This one holds only in its term.
+            // A request to resume could displace another console after a restart. This one holds only in its state.
             _ if self.needs_session && self.has_released() => {
                 Request { intent: Intent::Take, ..self.usual }
             }
@@ -95,10 +105,30 @@ impl Candidate {
         self.usual.intent == Intent::Watch && self.is_taking()
     }
 
-    /// Whether its Initiation may repeat the crane's challenge. A *watch* that does is a release, and a take that has
-    /// stopped asking is none.
-    pub fn answers_challenges(&self) -> bool {
-        self.request().intent != Intent::Watch || self.has_released()
+    /// The challenge that its Initiation repeats, if it needs one. Each change of that costs a new Initiation. A *watch* that
+    /// has one is a release, and a take that has stopped asking is none.
+    pub fn challenge(&self) -> Option<SessionId> {
+        let is_wanted = match self.request().intent {
+            Intent::Take => true,
+            Intent::Watch => self.is_challenged && self.has_released(),
+            _ => self.is_challenged,
+        };
+        Some(self.challenge).filter(|it| is_wanted && it.0 != 0)
+    }
+
+    /// Whether the crane's last reply was a Wait with a challenge.
+    pub fn is_challenged(&self) -> bool {
+        self.is_challenged
+    }
+
+    /// Whether the last take may have acted, although it has not succeeded.
+    pub fn is_bound(&self) -> bool {
+        self.bound_to.is_some()
+    }
+
+    /// Whether the crane has left the state that the last take is bound to.
+    fn has_moved_on(&self) -> bool {
+        self.bound_to.is_some_and(|it| it != self.challenge)
     }
 
     pub fn is_taking(&self) -> bool {
@@ -114,8 +144,14 @@ impl Candidate {
         self.command.is_none() && self.known.is_some_and(|known| known != Some(self.own))
     }
 
-    pub fn take(&mut self) -> Outcome {
-        self.start(Command::Take { from: self.known, is_asking: true })
+    /// If it `is_retry`, it is the same command as the last take, and the two act once at most.
+    pub fn take(&mut self, is_retry: bool) -> Outcome {
+        if is_retry && self.has_moved_on() {
+            return Err(HandoverError::Overtaken);
+        }
+        self.start(Command::Take { from: self.known, is_asking: true })?;
+        self.bound_to.take_if(|_| !is_retry);
+        Ok(())
     }
 
     pub fn release(&mut self) -> Outcome {
@@ -143,28 +179,23 @@ impl Candidate {
         self.command.take().map(|_| Err(error))
     }
 
-    /// The Busy that a Response stands for, if it would displace a controller that this console does not know of.
-    /// The terms cannot show that, since a crane that has booted may use one twice.
-    pub fn refusal_in(
-        &self,
-        ControlState { controller, .. }: ControlState,
-    ) -> Option<ControlState> {
-        let known = match self.command {
-            Some(Command::Take { from, .. }) => from,
-            _ => self.known,
-        };
-        (controller != Some(self.own) && known != Some(controller))
-            .then_some(ControlState { term: self.usual.term, controller })
+    /// Takes in a Response, whose session it is about to confirm.
+    pub fn handle_offer(&mut self) {
+        self.is_challenged = false;
+        if self.is_taking() {
+            self.bound_to = Some(self.challenge);
+        }
     }
 
     /// Takes in a Busy. One that names this console is about another of its processes, and changes no wish.
     pub fn handle_busy(
         &mut self,
         ControlState { term, controller }: ControlState,
+        challenge: SessionId,
     ) -> Option<Outcome> {
         // Only a take ends that wait. So if nobody is in control now, another console has taken and released it.
         let has_waited = std::mem::take(&mut self.crane_waits);
-        self.known = Some(controller);
+        (self.known, self.challenge, self.is_challenged) = (Some(controller), challenge, false);
         self.needs_session = controller == Some(self.own) && self.has_released();
         if self.needs_session {
             self.usual.term = term;
@@ -173,15 +204,20 @@ impl Candidate {
             }
         }
         if controller == Some(self.own) {
+            // In this state a take displaces nobody.
+            self.bound_to = self.bound_to.and(Some(challenge));
             return None;
         }
         let stays_released = self.usual.intent == Intent::Watch && controller.is_none();
         let intent = if stays_released { Intent::Watch } else { Intent::StandBy };
+        let (has_moved_on, is_new_term) = (self.has_moved_on(), term != self.usual.term);
         self.usual = Request { intent, term };
         let outcome = match self.command.as_mut()? {
             Command::AwaitDisk => Err(HandoverError::NoAnswer),
             Command::Release { had_control: true } => Ok(()),
             Command::Release { had_control: false } => Err(HandoverError::NotInControl),
+            Command::Take { .. } if has_moved_on && is_new_term => Err(HandoverError::Overtaken),
+            Command::Take { .. } if has_moved_on => Err(HandoverError::NoAnswer),
             Command::Take { from, .. } => {
                 let is_known = *from.get_or_insert(controller) == controller;
                 if controller.map_or(!has_waited, |_| is_known) {
@@ -195,17 +231,20 @@ impl Candidate {
     }
 
     /// Takes in a Wait from a crane that waits for a take. The term stays, since it may be news to another host.
-    pub fn handle_waiting(&mut self) -> Option<Outcome> {
+    pub fn handle_waiting(&mut self, challenge: SessionId) -> Option<Outcome> {
         self.crane_waits = false;
-        let outcome = self.handle_busy(ControlState { term: self.usual.term, controller: None });
-        self.crane_waits = true;
+        let outcome =
+            self.handle_busy(ControlState { term: self.usual.term, controller: None }, challenge);
+        (self.crane_waits, self.is_challenged) = (true, true);
         outcome
     }
 
     /// Takes in a Wait that only brings a challenge.
-    pub fn handle_challenge(&mut self) {
+    pub fn handle_challenge(&mut self, challenge: SessionId) -> Option<Outcome> {
         // A take with the challenge may get a waiting crane, so it must not be sent only to carry a Release frame.
-        self.needs_session = false;
+        (self.needs_session, self.challenge, self.is_challenged) = (false, challenge, true);
+        let is_over = self.is_taking() && self.has_moved_on();
+        self.command.take_if(|_| is_over).map(|_| Err(HandoverError::NoAnswer))
     }
 
     /// Takes in the crane's first control packet of a session. A Response alone is only an offer.
@@ -220,7 +259,9 @@ impl Candidate {
 
     /// Takes in a control packet that has no Unsaved frame.
     pub fn handle_saved(&mut self) -> Option<Outcome> {
-        self.command.take_if(|it| *it == Command::AwaitDisk).map(|_| Ok(()))
+        self.command.take_if(|it| *it == Command::AwaitDisk)?;
+        self.bound_to = None;
+        Some(Ok(()))
     }
 
     /// Takes in a Term frame.

@@ -9,6 +9,7 @@
 //! | [`Breach::EpochTwice`] | a session, and so the epochs that are derived from it, starts at most once |
 //! | [`Breach::FalseControl`] | a console is told that it has control only in a session that the crane has started |
 //! | [`Breach::FailedTake`] | a take that was reported as failed never takes effect afterwards |
+//! | [`Breach::TakeTwice`] | a command changes the controller at most once, with all its retries |
 //! | [`Breach::WrongVictim`] | a command displaces only the controller that its console knew of |
 //! | [`Breach::NeedlessTakeover`] | a standby displaces only a controller that is silent, and never follows a release |
 //! | [`Breach::TakenBack`] | a console resumes only if the last change was its own take or takeover, and no boot has followed |
@@ -23,6 +24,7 @@ use std::collections::BTreeSet;
 
 use hawser_wire::Console;
 use hawser_wire::format::handshake::{ControlState, Intent, Request, Term};
+use hawser_wire::format::packet::SessionId;
 use stateright::{Model, Property};
 
 use super::candidate::Outcome;
@@ -59,9 +61,12 @@ struct Handover {
     /// At the last restart but one, and at the last.
     disks: [Disk; 2],
     take_waiting: bool,
+    /// It starts once all have heard that the first console has the crane, which leaves more Initiations for the rest.
+    starts_known: bool,
     /// The crane's wall clock after a restart, if it does not go on. It may be the very second of an earlier term.
     wrong_clock: Option<Term>,
-    bug: Option<Bug>,
+    /// With the breach that it must lead to, among any others.
+    bug: Option<(Bug, Breach)>,
 }
 
 /// Mistakes that the checker must find.
@@ -76,6 +81,8 @@ enum Bug {
     FirstStartNeedsNoTake,
     DiskDoesNotForbid,
     TermsAreUnique,
+    TakeIsNotBound,
+    RetryIsNewCommand,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -83,6 +90,7 @@ enum Breach {
     EpochTwice,
     FalseControl,
     FailedTake,
+    TakeTwice,
     WrongVictim,
     NeedlessTakeover,
     TakenBack,
@@ -105,6 +113,8 @@ struct Initiation {
     current: Option<Keys>,
     /// It has the crane's present challenge.
     is_fresh: bool,
+    /// For the checks: the number of its command.
+    command: u8,
     /// For the checks: what its console knew, and whether its command has been reported as failed.
     knew: Option<Console>,
     has_failed: bool,
@@ -114,7 +124,7 @@ struct Initiation {
 enum Message {
     Initiation(Initiation),
     Response { keys: Keys, control: ControlState },
-    Busy { id: u8, control: ControlState },
+    Busy { id: u8, control: ControlState, challenge: u8 },
     ToCrane { keys: Keys, release: bool },
     ToConsole { keys: Keys, term: Term },
 }
@@ -144,6 +154,8 @@ struct Process {
     is_confirmed: bool,
     /// For the checks: the controller that it knows of.
     knew: Option<Console>,
+    /// For the checks: the number of its last take, unless that has succeeded.
+    command: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -153,11 +165,16 @@ struct State {
     network: BTreeSet<Message>,
     left: Budget,
     seed: u8,
+    challenge: u8,
+    /// Some reply has had that challenge.
+    is_challenge_told: bool,
     clock: Term,
     /// What a disk that will be old holds.
     backup: Option<ControlRecord>,
     /// For the checks: the sessions that have started.
     started: BTreeSet<Keys>,
+    /// For the checks: the commands that have changed the controller, as one bit for each.
+    acted: u8,
     truth: Truth,
     breach: Option<Breach>,
 }
@@ -168,6 +185,8 @@ enum Action {
     /// A new Initiation, and the arrival of its first copy.
     Ask(Console),
     Take(Console),
+    /// The take that has failed, once more.
+    Retry(Console),
     Release(Console),
     StopAsking(Console),
     GiveUp(Console),
@@ -184,8 +203,8 @@ impl Process {
             console,
             crate::Handover { standby, take_waiting, takeover_after: None },
         );
-        let (attempt, session, is_confirmed, knew) = Default::default();
-        Self { candidate, attempt, session, is_confirmed, knew }
+        let (attempt, session, is_confirmed, knew, command) = Default::default();
+        Self { candidate, attempt, session, is_confirmed, knew, command }
     }
 }
 
@@ -208,8 +227,13 @@ impl State {
         self.breach = self.breach.or((!holds).then_some(breach));
     }
 
-    fn grounds(&self, clock: Term) -> Grounds {
-        Grounds { clock, controller_is_silent: self.crane.controller_is_silent }
+    fn grounds(&self, clock: Term, is_fresh: bool) -> Grounds {
+        Grounds { clock, controller_is_silent: self.crane.controller_is_silent, is_fresh }
+    }
+
+    fn tell_challenge(&mut self) -> SessionId {
+        self.is_challenge_told = true;
+        SessionId(self.challenge.into())
     }
 
     /// A seed that has made no keys is as good as a new one, which keeps the number of states down.
@@ -222,7 +246,9 @@ impl State {
         self.seed += u8::from(sessions.chain(messages).any(|keys| keys.seed == self.seed));
     }
 
+    /// One that nobody was told is as good as a new one.
     fn new_challenge(&mut self) {
+        self.challenge += u8::from(std::mem::take(&mut self.is_challenge_told));
         for old in Vec::from_iter(self.initiations()) {
             self.network.remove(&Message::Initiation(old));
             self.network.insert(Message::Initiation(Initiation { is_fresh: false, ..old }));
@@ -232,9 +258,13 @@ impl State {
     /// As `InitiatorState::update` does.
     fn update(&mut self, console: Console, change: impl FnOnce(&mut Candidate) -> Option<Outcome>) {
         let process = self.console(console);
-        let (before, was_taking) = (process.candidate.request(), process.candidate.is_taking());
+        let wish = |it: &Candidate| (it.request(), it.challenge());
+        let (before, was_taking) = (wish(&process.candidate), process.candidate.is_taking());
         let outcome = change(&mut process.candidate);
-        process.attempt.take_if(|_| process.candidate.request() != before);
+        process.attempt.take_if(|_| wish(&process.candidate) != before);
+        if outcome == Some(Ok(())) {
+            process.command = 0;
+        }
         if was_taking && matches!(outcome, Some(Err(_))) {
             let is_own_take =
                 |it: &Initiation| it.console == console && it.request.intent == Intent::Take;
@@ -269,7 +299,9 @@ impl State {
             may_start(id)
                 || consoles.iter().any(|it| it.session.is_some_and(|keys| keys.initiation == id))
         };
-        let matters = |it: Initiation| it.is_fresh || is_in_use(it.id);
+        // A replay matters only if it can be news. An offer that it brings can be confirmed by nobody.
+        let is_news = |it: Initiation| it.is_fresh && crane.arbiter.is_news(it.request);
+        let matters = |it: Initiation| is_news(it) || is_in_use(it.id);
         network.retain(|message| !matches!(*message, Message::Initiation(it) if !matters(it)));
         started.retain(|&keys| can_open(keys) || is_held(keys));
         crane.offers.retain(|(keys, _)| may_start(keys.initiation));
@@ -278,7 +310,7 @@ impl State {
 
 impl Handover {
     fn has(&self, bug: Bug) -> bool {
-        self.bug == Some(bug)
+        self.bug.is_some_and(|it| it.0 == bug)
     }
 
     fn answer(&self, state: &mut State, initiation: Initiation) {
@@ -296,32 +328,35 @@ impl Handover {
         if state.crane.offers.iter().any(|&(keys, _)| Some(keys) == current) {
             return;
         }
-        if let Some(term) = state.crane.arbiter.judge(console, request, state.grounds(state.clock))
-        {
+        let has_term = self.has(Bug::TermsAreUnique) && request.term == before.control().term;
+        let grounds = state.grounds(state.clock, is_fresh || has_term);
+        if let Some(term) = state.crane.arbiter.judge(console, request, grounds) {
             let keys = Keys { initiation: id, seed: state.seed };
             state.crane.offers.insert((keys, term));
-            let displaces = request.intent == Intent::Take && !self.has(Bug::TermsAreUnique);
-            let displaced = state.crane.arbiter.control().controller.filter(|_| displaces);
-            let control = ControlState { term, controller: displaced.or(Some(console)) };
+            let control = ControlState { term, controller: Some(console) };
             state.network.insert(Message::Response { keys, control });
             return;
         }
         if !state.crane.arbiter.is_waiting() {
-            state.network.insert(Message::Busy { id, control: state.crane.arbiter.control() });
+            let (control, challenge) =
+                (state.crane.arbiter.control(), state.tell_challenge().0 as u8);
+            state.network.insert(Message::Busy { id, control, challenge });
         }
     }
 
     fn confirm(&self, state: &mut State, keys: Keys) -> Option<()> {
         let &(_, offered) = state.crane.offers.iter().find(|(it, _)| *it == keys)?;
-        let Initiation { console, request, knew, has_failed, .. } =
+        let Initiation { console, request, knew, has_failed, command, .. } =
             state.initiation(keys.initiation);
-        let judged = state.crane.arbiter.judge(console, request, state.grounds(offered));
+        let judged = state.crane.arbiter.judge(console, request, state.grounds(offered, true));
         let term = if self.has(Bug::NoCheckAtConfirmation) { offered } else { judged? };
         let Truth { rightful, is_released } = state.truth;
         match request.intent {
             _ if rightful == Some(console) => {}
             Intent::Take => {
                 state.check(!has_failed, Breach::FailedTake);
+                state.check(state.acted >> command & 1 == 0, Breach::TakeTwice);
+                state.acted |= 1 << command;
                 state.check(rightful.is_none() || rightful == knew, Breach::WrongVictim);
             }
             Intent::TakeWaiting => {
@@ -358,7 +393,7 @@ impl Handover {
             Disk::Old => (state.backup, None),
             Disk::Empty => (None, None),
         };
-        let record = match self.bug {
+        let record = match self.bug.map(|it| it.0) {
             Some(Bug::CopyIsIgnored) => ControlRecord::recover(true, saved, None),
             Some(Bug::DiskDoesNotForbid) => ControlRecord::recover(true, None, copy),
             Some(Bug::DiskGrants) => saved.unwrap_or_default(),
@@ -400,9 +435,8 @@ impl Handover {
             Message::Response { keys, control } => {
                 let console = state.initiation(keys.initiation).console;
                 let process = state.console(console);
-                if let Some(control) = process.candidate.refusal_in(control) {
-                    process.attempt = None;
-                    return self.deliver(state, Message::Busy { id: keys.initiation, control });
+                if !self.has(Bug::TakeIsNotBound) {
+                    process.candidate.handle_offer();
                 }
                 (process.attempt, process.session, process.is_confirmed) =
                     (None, Some(keys), false);
@@ -412,7 +446,7 @@ impl Handover {
                     self.deliver(state, Message::ToConsole { keys, term: control.term });
                 }
             }
-            Message::Busy { id, control } => {
+            Message::Busy { id, control, challenge } => {
                 let console = state.initiation(id).console;
                 let process = state.console(console);
                 if process.session.take().is_some() {
@@ -421,7 +455,7 @@ impl Handover {
                 if control.controller != Some(console) {
                     process.knew = control.controller;
                 }
-                state.update(console, |it| it.handle_busy(control));
+                state.update(console, |it| it.handle_busy(control, SessionId(challenge.into())));
             }
             Message::ToConsole { keys, term } => {
                 let console = state.initiation(keys.initiation).console;
@@ -459,6 +493,9 @@ impl Model for Handover {
             network: BTreeSet::new(),
             left: self.budget,
             seed: 0,
+            challenge: 1,
+            is_challenge_told: false,
+            acted: 0,
             clock: Term(100),
             backup: None,
             started: BTreeSet::new(),
@@ -469,7 +506,13 @@ impl Model for Handover {
         taken.crane.arbiter.accept(Console::FIRST, Term(1));
         taken.truth.rightful = Some(Console::FIRST);
         self.back_up(&mut taken);
-        vec![new, taken]
+        let mut known = taken.clone();
+        let (control, challenge) = (known.crane.arbiter.control(), known.tell_challenge());
+        for process in &mut known.consoles[1..] {
+            process.candidate.handle_busy(control, challenge);
+            process.knew = control.controller;
+        }
+        if self.starts_known { vec![known] } else { vec![new, taken] }
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -477,7 +520,7 @@ impl Model for Handover {
         actions.extend(state.network.iter().copied().map(Deliver));
         for console in (0..self.consoles).filter_map(Console::new) {
             actions.extend(
-                [Ask, Take, Release, StopAsking, GiveUp, RestartConsole]
+                [Ask, Take, Retry, Release, StopAsking, GiveUp, RestartConsole]
                     .map(|action| action(console)),
             );
         }
@@ -493,31 +536,46 @@ impl Model for Handover {
                 let id = state.left.initiations;
                 // The console has first had a Wait, with the challenge.
                 let arbiter = state.crane.arbiter;
-                let is_fresh = arbiter.is_waiting()
+                let is_challenged = arbiter.is_waiting()
                     || arbiter.is_news(state.console(console).candidate.request());
-                if arbiter.is_waiting() {
-                    state.update(console, Candidate::handle_waiting);
-                }
-                let process = state.console(console);
-                if is_fresh {
+                if is_challenged {
+                    let challenge = state.tell_challenge();
+                    state.update(console, |it| match arbiter.is_waiting() {
+                        true => it.handle_waiting(challenge),
+                        false => it.handle_challenge(challenge),
+                    });
+                    let process = state.console(console);
                     (process.attempt, process.session) = (None, None);
-                    process.candidate.handle_challenge();
                 }
+                let present = Some(SessionId(state.challenge.into()));
+                let process = state.console(console);
                 process.attempt.replace(id).is_none().then_some(())?;
-                let Process { candidate, session: current, knew, .. } = *process;
+                let Process { candidate, session: current, knew, command, .. } = *process;
                 let (request, has_failed) = (candidate.request(), false);
-                let initiation =
-                    Initiation { id, console, request, current, is_fresh, knew, has_failed };
+                let is_fresh = current.is_none() && candidate.challenge() == present;
+                let initiation = Initiation {
+                    id,
+                    console,
+                    request,
+                    current,
+                    is_fresh,
+                    command,
+                    knew,
+                    has_failed,
+                };
                 state.network.insert(Message::Initiation(initiation));
                 self.answer(&mut state, initiation);
             }
-            Action::Take(console) => {
+            Action::Take(console) | Action::Retry(console) => {
+                let (is_retry, number) = (action == Action::Retry(console), state.left.commands);
                 spend(&mut state.left.commands)?;
                 let process = state.console(console);
+                (!is_retry || process.command > 0).then_some(())?;
+                process.command = if is_retry { process.command } else { number };
                 process
                     .session
                     .take_if(|_| process.candidate.has_released() || !process.is_confirmed);
-                process.candidate.take().ok()?;
+                process.candidate.take(is_retry && !self.has(Bug::RetryIsNewCommand)).ok()?;
                 process.attempt = None;
             }
             Action::Release(console) => {
@@ -566,6 +624,8 @@ impl Model for Handover {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![Property::always("no breach", |_, state: &State| state.breach.is_none())]
+        vec![Property::always("no breach", |model: &Self, state: &State| {
+            state.breach.is_none_or(|breach| model.bug.is_some_and(|it| it.1 != breach))
+        })]
     }
 }

@@ -8,9 +8,12 @@ use super::{Arbiter, ControlRecord, Grounds, Standing};
 const TODAY: Term = Term(1_800_000_000);
 
 fn ask(arbiter: &mut Arbiter, number: u8, (intent, term): (Intent, Term), clock: Term) -> bool {
+    // Here the term stands for the challenge, so that a term which does not rise shows.
+    let is_fresh = arbiter.is_waiting() || term == arbiter.control().term;
     let (console, request) = (Console::new(number).unwrap(), Request { intent, term });
     arbiter.hear(request, clock);
-    let granted = arbiter.judge(console, request, Grounds { clock, controller_is_silent: false });
+    let granted =
+        arbiter.judge(console, request, Grounds { clock, controller_is_silent: false, is_fresh });
     granted.map(|term| arbiter.accept(console, term)).is_some()
 }
 

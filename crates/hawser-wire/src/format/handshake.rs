@@ -3,7 +3,7 @@
 //! ```text
 //! Initiation  generation:4  current session:8  intent:1  term:4    noise( e, es, ss, Offer )  mac:16
 //! Response    initiation id:8  generation:4  term:4  controller:1  noise( e, ee, se, Offer )  mac:16
-//! Busy        initiation id:8  generation:4  term:4  controller:1                             mac:16
+//! Busy        initiation id:8  generation:4  term:4  controller:1  challenge:8                mac:16
 //! Wait        initiation id:8  generation:4  0:4     254:1         reason:1  challenge:8      mac:16
 //! ```
 
@@ -81,8 +81,7 @@ pub struct ControlState {
     pub controller: Option<Console>,
 }
 
-/// Why a crane names no controller. An Initiation that has the challenge as its `current` is no replay from
-/// before the crane's start, or from before its last change of control.
+/// Why a crane names no controller. For the challenge, see [`Response::challenge`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {
     /// It obeys nobody until a take that has this challenge.
@@ -97,7 +96,7 @@ pub enum Wait {
 #[derive(Clone, Copy)]
 pub struct Initiation<'a> {
     pub generation: u32,
-    /// The initiator's session, or else the challenge of a [`Wait`], or zero.
+    /// The initiator's session, or else the [challenge](Response::challenge), or zero.
     pub current: SessionId,
     pub request: Request,
     /// The first bytes of the ephemeral key, which are the same in every retransmission.
@@ -149,6 +148,9 @@ pub struct Response<'a> {
     pub generation: u32,
     pub control: ControlState,
     pub wait: Option<Wait>,
+    /// In a Busy, the name of the crane's present state, which no other state has had. An Initiation that has it as
+    /// its `current` was made for that state.
+    pub challenge: Option<SessionId>,
     /// The Noise message. Only a response has one.
     pub message: &'a [u8],
 }
@@ -158,6 +160,15 @@ impl<'a> Response<'a> {
     pub fn head_bytes(id: [u8; 8], generation: u32, control: ControlState) -> Vec<u8> {
         let controller = control.controller.map_or(u8::MAX, Console::number);
         [&id[..], &generation.to_be_bytes(), &control.term.0.to_be_bytes(), &[controller]].concat()
+    }
+
+    /// A whole Busy.
+    pub fn busy_bytes(
+        id: [u8; 8],
+        generation: u32,
+        (control, challenge): (ControlState, SessionId),
+    ) -> Vec<u8> {
+        [&Self::head_bytes(id, generation, control)[..], &challenge.0.to_be_bytes()].concat()
     }
 
     /// A whole Wait.
@@ -177,14 +188,17 @@ impl<'a> Response<'a> {
         let (term, controller) = (Term(reader.u32()?), reader.u8()?);
         let control = ControlState { term, controller: Console::new(controller) };
         if controller != WAIT {
-            return Ok(Self { id, generation, control, wait: None, message: reader.rest() });
+            let rest = reader.rest();
+            let challenge = rest.try_into().ok().map(|it| SessionId(u64::from_be_bytes(it)));
+            let message = if challenge.is_some() { &[] } else { rest };
+            return Ok(Self { id, generation, control, wait: None, challenge, message });
         }
         let wait = match (reader.u8()?, SessionId(reader.u64()?)) {
             (0, _) => Wait::NotSaved,
             (1, challenge) => Wait::ForTake(challenge),
             (_, challenge) => Wait::Challenge(challenge),
         };
-        Ok(Self { id, generation, control, wait: Some(wait), message: &[] })
+        Ok(Self { id, generation, control, wait: Some(wait), challenge: None, message: &[] })
     }
 }
 

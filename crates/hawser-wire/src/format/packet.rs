@@ -19,7 +19,7 @@ use crate::crypto::SHORT_TAG_LEN;
 pub const DATA_OVERHEAD: usize = 5 + SHORT_TAG_LEN;
 
 /// Identifies one session of a connection. Both ends derive it from the handshake.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct SessionId(pub u64);
 
 /// The low two bytes of a [`SessionId`]. A relay uses it to keep sessions apart, and an end to

@@ -22,6 +22,12 @@ pub struct Fixture {
     runtime: TempDir,
 }
 
+impl Drop for Fixture {
+    fn drop(&mut self) {
+        self.remove_traces();
+    }
+}
+
 impl Fixture {
     /// It moves the test to a network of its own, so make it before any socket.
     pub fn new() -> Self {
@@ -42,6 +48,19 @@ impl Fixture {
     pub fn boot(&self) {
         fs::remove_dir_all(&self.runtime).unwrap();
         fs::create_dir(&self.runtime).unwrap();
+        self.remove_traces();
+    }
+
+    /// Its cranes leave them in `/dev/shm`, whatever their `RuntimeDirectory`.
+    fn remove_traces(&self) {
+        let own = format!("{}/", self.files.path().display());
+        for entry in fs::read_dir("/dev/shm").into_iter().flatten().flatten() {
+            if entry.file_name().to_string_lossy().starts_with("hawser-trace-")
+                && fs::read_to_string(entry.path()).is_ok_and(|it| it.contains(&own))
+            {
+                fs::remove_file(entry.path()).ok();
+            }
+        }
     }
 
     /// Where its services keep what lasts until a boot.

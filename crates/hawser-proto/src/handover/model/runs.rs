@@ -37,6 +37,17 @@ fn with_a_term_twice() -> Handover {
     Handover { wrong_clock: Some(Term(100)), ..model(Empty, [3, 1, 0, 0, 3]) }
 }
 
+fn known(disk: Disk, counts: [u8; 5]) -> Handover {
+    Handover { starts_known: true, ..model(disk, counts) }
+}
+
+/// It takes five Initiations for control to go from one console to the other and back, and for the first take to act again.
+#[test]
+fn a_take_acts_once_at_most() {
+    assert_eq!(check(known(SameBoot, [2, 0, 0, 0, 5])), None);
+    assert_eq!(check(known(Empty, [2, 1, 0, 0, 4])), None);
+}
+
 #[test]
 fn no_order_of_events_breaks_a_property() {
     for (consoles, counts) in [(2, [1, 1, 0, 1, 4]), (2, [2, 0, 1, 0, 4]), (3, [2, 0, 0, 0, 4])] {
@@ -72,6 +83,7 @@ fn a_term_that_is_used_twice_breaks_no_property() {
 #[test]
 #[ignore = "it takes minutes"]
 fn no_order_of_more_events_breaks_a_property() {
+    assert_eq!(check(known(SameBoot, [3, 0, 0, 0, 5])), None);
     for counts in [[2, 1, 0, 0, 5], [2, 1, 1, 1, 4], [1, 2, 0, 1, 5]] {
         assert_eq!(check(model(NewBoot, counts)), None);
     }
@@ -93,9 +105,12 @@ fn each_planted_bug_is_found() {
         (Bug::FirstStartNeedsNoTake, model(Empty, [0, 0, 0, 0, 1]), Breach::TakenBack),
         (Bug::DiskDoesNotForbid, taking_waiting(NewBoot, [1, 1, 1, 0, 2]), Breach::UndoneRelease),
         (Bug::TermsAreUnique, with_a_term_twice(), Breach::WrongVictim),
+        (Bug::TakeIsNotBound, known(SameBoot, [2, 0, 0, 0, 5]), Breach::TakeTwice),
+        (Bug::TakeIsNotBound, known(Empty, [1, 1, 0, 0, 2]), Breach::TakeTwice),
+        (Bug::RetryIsNewCommand, known(Empty, [2, 1, 0, 0, 2]), Breach::TakeTwice),
     ];
     for (bug, model, breach) in bugs {
-        let found = check(Handover { bug: Some(bug), ..model });
+        let found = check(Handover { bug: Some((bug, breach)), ..model });
         assert_eq!(found.as_ref().map(|found| found.0), Some(breach), "{bug:?}: {found:?}");
     }
 }

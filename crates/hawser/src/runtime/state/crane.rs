@@ -1,7 +1,7 @@
 //! A responder's memory of who is in control.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use hawser_proto::{Connection, ControlRecord, Standing, Term};
@@ -11,6 +11,7 @@ use super::copy::{BootCopy, InUse};
 use super::error;
 use super::file::{self, StateFile};
 use super::line::{Line, List, hash};
+use super::trace::Trace;
 use crate::config::{ConfigError, PeerSettings};
 use crate::runtime::clock::now;
 
@@ -25,8 +26,9 @@ pub struct Store {
 pub struct CraneState {
     list: List,
     store: Store,
+    trace: Option<Trace>,
     /// What the store had when it was opened.
-    on_disk: Option<ControlRecord>,
+    on_disk: ControlRecord,
     in_copy: Option<Line>,
     /// The connection waits to hear that its last record is saved.
     is_saving: bool,
@@ -46,13 +48,17 @@ impl Store {
     }
 }
 
+fn file_of_id(peer: &PeerSettings) -> String {
+    format!("controller-{}", peer.config.id)
+}
+
 fn open_files(
     peer: &PeerSettings,
     directory: &Path,
 ) -> Result<([Arc<StateFile>; 2], Option<Claim>), String> {
     let shown = directory.display();
     let directory = std::path::absolute(directory).unwrap_or(directory.into());
-    let of_id = directory.join(format!("controller-{}", peer.config.id));
+    let of_id = directory.join(file_of_id(peer));
     let of_id = match peer.config.handover {
         None => StateFile::open(of_id),
         Some(_) => StateFile::open_exclusive(of_id).ok_or_else(|| {
@@ -98,19 +104,40 @@ impl CraneState {
                 .map(|it| list.record(&it.unwrap_or_else(|_| Line::stopped())))
                 .unwrap_or_default()
         };
+        let on_disk = store
+            .files
+            .as_ref()
+            .map(|[of_id, of_name]| read(of_id).joined_with(read(of_name)))
+            .unwrap_or_default();
+        // Another run of the same file may have had other directories. A release there holds until a later take.
+        let trace = Trace::open(peer);
+        let traced = trace.as_ref().and_then(Trace::read);
+        let beside = |it: &PathBuf| it.with_extension("state").join(file_of_id(peer));
+        let by_hand = peer.file.as_ref().and_then(|it| file::read(&beside(it))?.ok());
+        let others = [by_hand, traced.clone()].into_iter().flatten();
         let on_disk =
-            store.files.as_ref().map(|[of_id, of_name]| read(of_id).joined_with(read(of_name)));
-        let in_copy = store.copy.as_ref().and_then(|it| it.read());
+            others.map(|it| list.record(&it)).fold(on_disk, ControlRecord::caught_up_with);
+        // A release of a crane that waits does not raise the term.
+        let is_void = |copy: &Line| {
+            traced.as_ref().is_some_and(|it| {
+                it.forbids() && !copy.forbids() && list.record(it).term == list.record(copy).term
+            })
+        };
+        let in_copy = store.copy.as_ref().and_then(|it| it.read()).filter(|it| !is_void(it));
         // A crane with no list keeps no copy, so one from when it had a list would get out of date.
         store.copy.take_if(|_| peer.config.handover.is_none()).inspect(|it| it.remove());
-        Ok(Self { list, store, on_disk, in_copy, is_saving: false })
+        Ok(Self { list, store, trace, on_disk, in_copy, is_saving: false })
     }
 
     /// Call it before the connection's first turn.
     pub fn restore(&self, connection: &mut Connection, remembered: Option<Line>) {
         let memory = remembered.as_ref().or(self.in_copy.as_ref()).map(|it| self.list.record(it));
         let is_listed = connection.config().handover.is_some();
-        connection.restore_control_record(ControlRecord::recover(is_listed, self.on_disk, memory));
+        connection.restore_control_record(ControlRecord::recover(
+            is_listed,
+            Some(self.on_disk),
+            memory,
+        ));
     }
 
     pub fn remember(&self, connection: &Connection) -> Option<Line> {
@@ -134,7 +161,9 @@ impl CraneState {
                 || record.standing != Standing::Untaken
                 || record.generations.iter().any(|&it| it > 0);
             if matters || files().any(|it| it.line().is_some()) {
-                files().for_each(|file| file.save(self.list.line(record)));
+                let line = self.list.line(record);
+                self.trace.iter().for_each(|trace| trace.write(&line));
+                files().for_each(|file| file.save(line.clone()));
             }
             self.is_saving = true;
         }

@@ -4,6 +4,7 @@
 //! | --- | --- | --- |
 //! | a [`Line`] in the process | a reload | the worker, when the connection is removed |
 //! | [`copy`], if the crane lists its consoles | the process | the worker, before any console hears of a change |
+//! | [`trace`], with no controller in it | the process, for any run of its file | the worker, like the copy |
 //! | [`file`], with no controller in it | a boot | a thread of its own |
 //!
 //! `journal/decisions/only-a-take-gives-control.md` has the reasons.
@@ -14,6 +15,7 @@ mod copy;
 mod crane;
 mod file;
 mod line;
+mod trace;
 
 pub(super) use self::console::ConsoleState;
 pub(super) use self::copy::{Sweep, follow_new_keys, sweep};
