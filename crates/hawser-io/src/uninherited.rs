@@ -14,10 +14,12 @@ static MARKED: [AtomicU64; (1 << 20) / 64] = [const { AtomicU64::new(0) }; _];
 
 /// In the child of a `fork`, its descriptor stays open but is no longer the socket.
 #[derive(Debug)]
-pub(crate) struct Uninherited(socket2::Socket);
+pub struct Uninherited(socket2::Socket);
 
 impl Uninherited {
-    pub fn new(socket: socket2::Socket) -> Self {
+    /// Marks `socket`, until it is dropped.
+    pub fn new(socket: impl Into<socket2::Socket>) -> Self {
+        let socket = socket.into();
         static HANDLER: Once = Once::new();
         // SAFETY: the handler makes only system calls. If this fails, a child keeps the sockets.
         HANDLER.call_once(|| _ = unsafe { libc::pthread_atfork(None, None, Some(let_go)) });

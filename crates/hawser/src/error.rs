@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use crate::config::{ConfigError, Direction};
 
@@ -93,6 +94,23 @@ pub enum Error {
     #[error("`{0}` cannot change while the service runs; put it back, or restart the service")]
     #[doc(hidden)]
     NeedsRestart(&'static str),
+    /// The service at this socket cannot be reached, or has refused a request.
+    #[error("cannot attach to {}: {cause}{}", socket.display(), attach_remedy(cause))]
+    #[non_exhaustive]
+    Attach {
+        /// Where it was looked for.
+        socket: PathBuf,
+        /// What the system or the service said.
+        cause: io::Error,
+    },
+    /// Another program is attached to this stream.
+    #[error("another program is attached to {0}; stop that one first")]
+    InUse(String),
+    /// The endpoint is [attached](crate::Endpoint::attach), and only the service can do this.
+    #[error(
+        "this endpoint is attached to a service; use that service's file, `hawser take` or `hawser status`"
+    )]
+    Attached,
     /// The endpoint has been shut down.
     #[error("the service has stopped")]
     Stopped,
@@ -113,6 +131,17 @@ fn remedy(cause: &io::Error) -> &'static str {
         (ErrorKind::PermissionDenied, _) => "; use a port above 1023, or grant the privilege",
         (_, Some(ENODEV)) => "; use one of this host's interfaces, from `ip link`",
         (_, Some(EMFILE)) => "; raise the limit on open files",
+        _ => "",
+    }
+}
+
+fn attach_remedy(cause: &io::Error) -> &'static str {
+    match cause.kind() {
+        ErrorKind::NotFound | ErrorKind::ConnectionRefused => {
+            "; start `hawser endpoint`, with `ring = true` on a stream. Its log names the socket"
+        }
+        ErrorKind::PermissionDenied => "; let this user enter the socket's directory",
+        ErrorKind::WouldBlock => "; the service does not answer",
         _ => "",
     }
 }

@@ -6,7 +6,8 @@
 //! An [`Endpoint`] runs the protocol on sockets and threads of its own. It has one connection to each
 //! [`Peer`], which carries [`Stream`]s in both directions. A [`Sender`] takes a stream's messages. A
 //! [`Receiver`] yields the [`Event`]s of one stream, and [`Events`] those of many. The settings come
-//! from a [file](Endpoint::open), or from a [`PeerBuilder`].
+//! from a [file](Endpoint::open), or from a [`PeerBuilder`]. Or it [attaches](Endpoint::attach) to a running
+//! `hawser endpoint`, and has the same handles for the streams of that.
 //!
 //! Each call that waits also has a form for async runtimes. With the feature `tokio`, those take part in
 //! tokio's cooperative scheduling, so that a busy stream cannot starve other tasks.
@@ -25,6 +26,9 @@
 pub mod config;
 #[cfg(feature = "internals")]
 #[doc(hidden)]
+pub mod ring;
+#[cfg(feature = "internals")]
+#[doc(hidden)]
 pub mod runtime;
 #[cfg(feature = "internals")]
 #[doc(hidden)]
@@ -32,6 +36,8 @@ pub mod stats;
 
 #[cfg(not(feature = "internals"))]
 mod config;
+#[cfg(not(feature = "internals"))]
+mod ring;
 #[cfg(not(feature = "internals"))]
 mod runtime;
 #[cfg(not(feature = "internals"))]

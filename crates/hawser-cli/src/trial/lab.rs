@@ -183,6 +183,9 @@ struct Options {
     /// When to hand them over
     #[arg(long, value_name = "SECONDS", requires = "hand_over")]
     hand_over_at: Option<f64>,
+    /// How the applications reach their endpoints
+    #[arg(long, value_enum, default_value_t)]
+    interface: Interface,
     /// Cut every GSO run in software, on veth pairs in place of loopback; needs root and ethtool
     // On, the costs are nearer to those of a network card with no offload. The journal has no
     // figure for the difference. It is off by default, because it needs root. Turn it on to size a
@@ -249,6 +252,15 @@ fn conclude(records: &[Record], json: bool, page: &page::Args) -> anyhow::Result
     Ok(code)
 }
 
+#[derive(Clone, Copy, Default, clap::ValueEnum)]
+enum Interface {
+    /// UDP gateways, with frames
+    #[default]
+    Udp,
+    /// Rings in shared memory
+    Ring,
+}
+
 impl Host {
     fn run(self) -> anyhow::Result<()> {
         let Self { host, start, out, bundle_bytes, .. } = self;
@@ -293,6 +305,7 @@ impl Options {
             pps_per_thread,
             own_clocks,
             veth,
+            rings: matches!(self.interface, Interface::Ring),
             links_inside: self.no_proxies,
             bundle_bytes,
         };

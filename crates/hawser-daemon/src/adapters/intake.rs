@@ -143,7 +143,7 @@ impl Intake {
         }
     }
 
-    fn note_shed(&mut self, now: Time, first: Seq, count: u64) {
+    pub fn note_shed(&mut self, now: Time, first: Seq, count: u64) {
         match &mut self.unlogged_shed {
             Some((_, run)) if run.end == first => run.end.0 += count,
             _ => {
@@ -159,7 +159,7 @@ impl Intake {
         }
     }
 
-    fn refuse(&mut self, count: u64, why: SendError) {
+    pub fn refuse(&mut self, count: u64, why: SendError) {
         self.failures.refused += count;
         // No UDP datagram is too long for a message, so the reason does not vary.
         self.unlogged.get_or_insert((0, why)).0 += count;

@@ -35,7 +35,7 @@ faults! {
     Unmatched = "unmatched",
     /// There is no epoch, or no path delivers anything from the other end.
     Down = "down",
-    /// Nothing listens at a receiver's gateway.
+    /// Nothing listens at a receiver's gateway, or is attached to its ring.
     NoListener = "no_listener",
     /// ICMP errors say that a receiver's messages do not get as far as its gateway's port.
     GatewayUnreachable = "gateway_unreachable",
@@ -112,6 +112,8 @@ faults! {
     // Single events, which are logged when they happen.
     /// The ports of two-way clients cannot be saved, or what was saved is damaged.
     PortsNotSaved = "ports_not_saved",
+    /// An application has written rubbish into its ring.
+    RingCorrupt = "ring_corrupt",
     /// A two-way entry turns new clients away.
     TooManyClients = "too_many_clients",
     /// See [`Alarm::MinDelayContradicted`].

@@ -26,7 +26,29 @@ pub fn host_warnings(settings: &EndpointSettings) -> Vec<ConfigError> {
         })
     });
     let metrics = settings.metrics.map(|address| ("metrics".to_owned(), address));
-    [path_warnings(&settings.peers), missing_addresses(gateways.chain(metrics))].concat()
+    [
+        path_warnings(&settings.peers),
+        missing_addresses(gateways.chain(metrics)),
+        missing_users(settings),
+    ]
+    .concat()
+}
+
+/// A warning for each `user` of a ring that could not attach, at the first stream that names it.
+fn missing_users(settings: &EndpointSettings) -> Vec<ConfigError> {
+    let (mut seen, mut warnings) = (std::collections::HashSet::new(), Vec::new());
+    for (peer, stream) in
+        settings.peers.iter().flat_map(|peer| peer.streams.iter().map(move |it| (peer, it)))
+    {
+        if let Some(user) =
+            stream.ring.as_ref().map(|it| it.user.as_deref()).filter(|it| seen.insert(*it))
+            && let Err(problem) = crate::adapters::ring::user_id(user)
+        {
+            let key = format!("peer[{}].{}[{}].user", peer.name, stream.direction, stream.name);
+            warnings.push(ConfigError::new(key, problem));
+        }
+    }
+    warnings
 }
 
 /// Warnings about the addresses at which a relay listens.

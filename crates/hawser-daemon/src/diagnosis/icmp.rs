@@ -9,7 +9,7 @@ pub(crate) fn icmp_cause(error: IcmpError) -> Cause {
         if error == IcmpError::PortClosed { Fault::NoListener } else { Fault::GatewayUnreachable };
     let message = match error {
         IcmpError::PortClosed => {
-            "nothing listens at its `gateway` or `forward_to`, or a two-way client has gone, so messages \
+            "nothing listens at its `gateway` or `forward_to`, no program is attached to its ring, or a two-way client has gone, so messages \
              are discarded. Start the application, or correct the address"
         }
         IcmpError::Prohibited => {

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::num::NonZeroUsize;
+use std::path::Path;
 
 use anyhow::Result;
 use hawser::config::{
@@ -27,6 +28,11 @@ const METRICS: Option<SocketAddr> = Some(SocketAddr::V4(SocketAddrV4::new(Ipv4Ad
 pub fn stream_of(line: &Line) -> Option<StreamRef> {
     let (main, also) = (line.peer.as_ref()?.parse().ok()?, line.stream.as_ref()?.parse().ok());
     Some(StreamRef { main, also })
+}
+
+/// What its endpoints call a stream.
+pub fn stream_name(stream: StreamRef) -> String {
+    stream.also.map_or("main".into(), |also| also.to_string())
 }
 
 /// Writes the files for a plan.
@@ -59,26 +65,34 @@ impl ConfigWriter<'_> {
     }
 
     /// The file of an endpoint that holds this end of some connections. `gateways` has the address
-    /// for each of their streams.
+    /// for each of their streams. With a `socket`, they have rings in place of those.
     pub fn endpoint(
         &self,
         site: Site<'_>,
         gateways: &BTreeMap<StreamRef, SocketAddr>,
+        socket: Option<&Path>,
         threads: NonZeroUsize,
     ) -> Result<String> {
         let mut peers = BTreeMap::new();
         for (&stream, &gateway) in gateways {
             let peer = peers.entry(stream.main).or_insert_with(|| self.peer(stream.main, site));
-            let name = stream.also.map_or("main".into(), |also| also.to_string());
+            let (name, ring) = (stream_name(stream), socket.is_some());
             if self.0.scenario.stream(stream).source() == site.end {
-                peer.send.push(self.sender(stream, &name, gateway));
+                let entry = self.sender(stream, &name, gateway);
+                peer.send.push(SendEntry {
+                    ring,
+                    gateway: entry.gateway.filter(|_| !ring),
+                    ..entry
+                });
             } else {
                 let entry = self.receiver(stream, &name, gateway);
-                peer.receive.push(ReceiveEntry { framed: true, ..entry });
+                let gateway = entry.gateway.filter(|_| !ring);
+                peer.receive.push(ReceiveEntry { ring, gateway, framed: !ring, ..entry });
             }
         }
         let (threads, peers) = (Some(threads), peers.into_values().collect());
-        Ok(EndpointFile { threads, metrics: METRICS, peers, ..EndpointFile::default() }
+        let socket = socket.map(Path::to_owned);
+        Ok(EndpointFile { threads, metrics: METRICS, socket, peers, ..EndpointFile::default() }
             .to_toml()?)
     }
 

@@ -1,11 +1,13 @@
-//! The sending applications: each plays its stream's traffic into a sender's gateway.
+//! The sending applications: each plays its stream's traffic into a sender's gateway or ring.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use anyhow::Result;
+use hawser::Sender;
 use hawser_daemon::adapters::udp::frame::{Body, Frame};
 use hawser_io::{Inbox, Options, Poller, Socket, now};
 use serde::{Deserialize, Serialize};
@@ -26,15 +28,25 @@ const LONGEST_SLEEP: Nanos = 100 * MILLI;
 
 /// One stream's sending application.
 pub struct Console<'a, 'peers> {
-    gateway: SocketAddr,
-    /// The time of a hand-over, and the gateway from then on.
-    successor: Option<(Nanos, SocketAddr)>,
+    entry: Entry<'a>,
+    /// The time of a hand-over, and the entry from then on.
+    successor: Option<(Nanos, Entry<'a>)>,
     traffic: Traffic,
+    /// The last target rate that a ring has given.
+    target: u64,
     payloads: Payloads,
     sent: u64,
     /// The stream's checker, if it is on this host. If not, each message carries `stamp`.
     checker: Option<&'a SharedChecker<'peers>>,
     stamp: Stamp,
+}
+
+/// Where a stream takes its messages in.
+#[derive(Clone, Copy)]
+pub enum Entry<'a> {
+    Gateway(SocketAddr),
+    /// It is set once the endpoint has started.
+    Ring(&'a OnceLock<Sender>),
 }
 
 /// How closely the consoles kept to the planned traffic.
@@ -102,7 +114,9 @@ pub fn play(
 fn follow_targets(consoles: &mut [Console<'_, '_>], inbox: &Inbox, origin: Nanos) {
     for datagram in inbox.iter() {
         if let Ok(Frame { body: Body::TargetRate(target), .. }) = Frame::parse(datagram.bytes)
-            && let Some(console) = consoles.iter_mut().find(|it| it.gateway == datagram.from)
+            && let Some(console) = consoles
+                .iter_mut()
+                .find(|it| matches!(it.entry, Entry::Gateway(at) if at == datagram.from))
         {
             console.traffic.set_target(datagram.arrived.saturating_sub(origin), target.rate.0);
         }
@@ -114,17 +128,33 @@ impl<'a, 'peers> Console<'a, 'peers> {
     pub fn new(
         scenario: &Scenario,
         stream: StreamRef,
-        gateway: SocketAddr,
-        successor: Option<(Nanos, SocketAddr)>,
+        entry: Entry<'a>,
+        successor: Option<(Nanos, Entry<'a>)>,
         checker: Option<&'a SharedChecker<'peers>>,
     ) -> Self {
         let traffic = Traffic::new(scenario, stream);
         let payloads = Payloads::new(scenario, stream);
-        Self { gateway, successor, traffic, payloads, sent: 0, checker, stamp: Stamp::default() }
+        Self {
+            entry,
+            successor,
+            traffic,
+            target: 0,
+            payloads,
+            sent: 0,
+            checker,
+            stamp: Stamp::default(),
+        }
     }
 
     /// Writes the messages that are planned for this time.
     fn prepare(&mut self, planned: Nanos, burst: &mut Burst) {
+        if let Entry::Ring(sender) = self.entry
+            && let Some(target) =
+                sender.get().filter(|_| self.traffic.adapts()).and_then(Sender::target_rate)
+            && std::mem::replace(&mut self.target, target.bits_per_second) != self.target
+        {
+            self.traffic.set_target(planned, self.target);
+        }
         burst.positions.clear();
         while let Some(message) = self.traffic.next_by(planned) {
             let start = burst.positions.last().map_or(0, |position| position.end);
@@ -144,19 +174,28 @@ impl<'a, 'peers> Console<'a, 'peers> {
         let locked = self.checker.map(SharedChecker::lock);
         let at = now();
         self.stamp.at = at - origin;
-        if let Some((_, gateway)) = self.successor.take_if(|&mut (from, _)| at - origin >= from) {
-            self.gateway = gateway;
+        if let Some((_, entry)) = self.successor.take_if(|&mut (from, _)| at - origin >= from) {
+            self.entry = entry;
         }
         if locked.is_none() {
             for (index, position) in (self.sent..).zip(&*positions) {
                 self.stamp.apply(index, &mut bytes[position.clone()]);
             }
         }
-        let dropped =
-            socket.send(positions.iter().map(|position| (self.gateway, &bytes[position.clone()])));
+        let messages = positions.iter().map(|position| &bytes[position.clone()]);
+        let (dropped, refused) = match self.entry {
+            Entry::Gateway(gateway) => (socket.send(messages.map(|it| (gateway, it))), 0),
+            Entry::Ring(sender) => (
+                0,
+                messages.filter(|it| sender.get().is_none_or(|to| to.send(it).is_err())).count(),
+            ),
+        };
         let by = now();
         if let Some(mut locked) = locked {
             locked.sent(at..by, positions.iter().map(Range::len));
+            if refused > 0 {
+                locked.refused(by, refused as u64);
+            }
         }
         self.stamp.returned(by - origin);
         self.sent += positions.len() as u64;

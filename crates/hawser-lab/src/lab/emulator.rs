@@ -140,7 +140,7 @@ fn prepare(
         let process =
             Process::service(&settings.program, name, &["endpoint".as_ref()], &config, None)?;
         let targets = vec![scenario::Process::End { stream: 0, end }];
-        services.push(Service { process, job, targets, starts_later: false });
+        services.push(Service { process, job, targets, starts_later: false, socket: None });
     }
     Ok((services, proxies))
 }

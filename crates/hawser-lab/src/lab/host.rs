@@ -5,7 +5,7 @@ use std::io::BufReader;
 use std::process::ChildStdout;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard};
-use std::thread::{self, Scope};
+use std::thread::{self, Scope, ScopedJoinHandle};
 
 use anyhow::{Result, ensure};
 use hawser_daemon::log::{Event, Line};
@@ -17,12 +17,13 @@ use super::cluster::inferred_sends::InferredSendLog;
 use super::cluster::placement::Placement;
 use super::cluster::watchdog;
 use super::config_files::stream_of;
-use super::console::{self, Console};
+use super::console::{self, Console, Entry};
 use super::crane::{self, Crane, ProgressCounters};
 use super::layout::Layout;
 use super::plan::Plan;
 use super::proxy::{Proxy, ProxyCommand, Way};
 use super::record::{Record, StreamRecord};
+use super::rings::{self, Senders};
 use super::run_state::{self, RunState};
 use super::services::{self, MOST_CONNECTING, Service};
 use super::shared_checker::SharedChecker;
@@ -55,6 +56,8 @@ struct Host<'a> {
     checkers: BTreeMap<StreamRef, SharedChecker<'a>>,
     run_state: &'a RunState,
     counters: ProgressCounters,
+    /// It is empty unless the applications use rings.
+    senders: Senders,
     log: Mutex<EndpointLog>,
 }
 
@@ -89,7 +92,12 @@ pub fn play(
     let run_state = &RunState::default();
     let checkers = checkers(plan, layout, run_state, clocks);
     let (counters, log) = Default::default();
-    let host = Host { plan, layout, settings, clocks, checkers, run_state, counters, log };
+    let sent = [(&layout.sources, false), (&layout.successors, true)]
+        .into_iter()
+        .filter(|_| settings.rings);
+    let senders =
+        Senders::new(sent.flat_map(|(streams, later)| streams.keys().map(move |&it| (it, later))));
+    let host = Host { plan, layout, settings, clocks, checkers, run_state, counters, senders, log };
 
     let mut record = Record::new(plan.clone(), placement.cloned());
     thread::scope(|scope| host.run(scope, &mut record, progress))?;
@@ -150,13 +158,28 @@ impl<'a> Host<'a> {
         let threads = Settings::lab_threads(near.max(far) / 2.0, false);
         let listen = |cranes| scope.spawn(|| crane::listen(cranes, run_state, counters));
         let listeners = run_state::round_robin(cranes.into_values().collect(), threads);
-        let listeners = Vec::from_iter(listeners.into_iter().map(listen));
+        let listeners = match self.settings.rings {
+            true => {
+                processes.services.iter().flat_map(|it| self.attach(scope, it, threads)).collect()
+            }
+            false => Vec::from_iter(listeners.into_iter().map(listen)),
+        };
         self.start_services(scope, &mut processes)?;
 
         let origin = self.await_start(&mut processes)?;
         let consoles = layout.sources.iter().map(|(&stream, &gateway)| {
-            let successor = layout.successors.get(&stream).map(|&new| (plan.handover_time(), new));
-            Console::new(&plan.scenario, stream, gateway, successor, self.first_hand(stream))
+            let entry = |gateway, later| {
+                self.senders.of(stream, later).map_or(Entry::Gateway(gateway), Entry::Ring)
+            };
+            let successor =
+                layout.successors.get(&stream).map(|&new| (plan.handover_time(), entry(new, true)));
+            Console::new(
+                &plan.scenario,
+                stream,
+                entry(gateway, false),
+                successor,
+                self.first_hand(stream),
+            )
         });
         let play =
             |consoles| scope.spawn(move || console::play(consoles, layout.home, origin, run_state));
@@ -187,6 +210,37 @@ impl<'a> Host<'a> {
             record.probes = clocks.label(probes);
         }
         Ok(())
+    }
+
+    /// Starts the threads that attach to an endpoint's rings. It has its share of the host's `threads` for reading.
+    fn attach<'scope>(
+        &'scope self,
+        scope: &'scope Scope<'scope, '_>,
+        service: &Service,
+        threads: usize,
+    ) -> Vec<ScopedJoinHandle<'scope, Result<u64>>> {
+        let Some(socket) = &service.socket else { return Vec::new() };
+        let Self { plan: Plan { scenario, .. }, run_state, counters, .. } = self;
+        let end = if service.job == Job::Sender { End::Sender } else { End::Receiver };
+        let (mains, later) = (Vec::from_iter(service.streams()), service.starts_later);
+        let streams = |mains: &[usize], are_sent: bool| {
+            let all = mains.iter().flat_map(|&main| scenario.streams_of(main));
+            Vec::from_iter(all.filter(|&it| (scenario.stream(it).source() == end) == are_sent))
+        };
+        let (path, sent) = (socket.path().to_owned(), streams(&mains, true));
+        let sending =
+            scope.spawn(move || self.senders.attach(&path, &sent, later, run_state).map(|()| 0));
+        // Neighbours share a thread of the endpoint, so they are read together too.
+        let groups = mains
+            .chunks(self.layout.streams(end).len().div_ceil(threads))
+            .map(|it| streams(it, false));
+        let listening = groups.filter(|it| !it.is_empty()).map(|group| {
+            let (path, checkers) =
+                (socket.path().to_owned(), group.into_iter().map(|it| (it, &self.checkers[&it])));
+            scope
+                .spawn(move || rings::listen(&path, checkers.collect(), later, run_state, counters))
+        });
+        listening.chain([sending]).collect()
     }
 
     /// Starts the proxies, and prepares the endpoints and relays.
@@ -392,7 +446,7 @@ impl<'a> Host<'a> {
 
     /// How many of the ends here have yet to have an epoch.
     fn ends_down(&self) -> usize {
-        let ends = self.layout.sources.len() + self.checkers.len();
+        let ends = self.layout.sources.len() + self.checkers.len() + self.senders.missing();
         ends - self.log().senders_up.len() - self.counters.up.load(Relaxed) as usize
     }
 

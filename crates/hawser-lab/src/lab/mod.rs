@@ -25,6 +25,7 @@ mod parent_guard;
 mod plan;
 mod proxy;
 mod record;
+mod rings;
 mod run_state;
 mod services;
 mod shared_checker;
@@ -65,6 +66,8 @@ pub struct Settings {
     pub veth: bool,
     /// There are no proxies, and each process plays the links of what it reads.
     pub links_inside: bool,
+    /// The applications attach to rings in shared memory, and not to UDP gateways.
+    pub rings: bool,
     /// The size of a full bundle between machines. If `None`, it is what the route's MTU allows.
     pub bundle_bytes: Option<usize>,
 }
@@ -87,6 +90,7 @@ impl Settings {
             own_clocks: false,
             veth: false,
             links_inside: false,
+            rings: false,
             bundle_bytes: None,
         }
     }

@@ -17,6 +17,7 @@ use super::layout::Layout;
 use super::namespaces;
 use super::plan::Plan;
 use super::proxy::{Hops, Proxy, Setup, Task, Way};
+use super::rings::SocketFile;
 use super::usage::Job;
 use crate::process::Process;
 use hawser_sim::scenario::{self, Change, End, Hop, Incident, StreamRef};
@@ -39,6 +40,8 @@ pub struct Service {
     pub targets: Vec<scenario::Process>,
     /// It waits for an incident to start it.
     pub starts_later: bool,
+    /// Where an endpoint's applications attach, if they use rings.
+    pub socket: Option<SocketFile>,
 }
 
 /// One endpoint's share of the streams.
@@ -90,7 +93,7 @@ pub fn relays(plan: &Plan, layout: &Layout, settings: &Settings) -> Result<Vec<S
         let process =
             Process::service(&settings.program, name, &command(layout, "relay"), &config, None)?;
         let targets = vec![scenario::Process::Relay { path, relay }];
-        Ok(Service { process, job: Job::Relay, targets, starts_later: false })
+        Ok(Service { process, job: Job::Relay, targets, starts_later: false, socket: None })
     });
     relays.collect()
 }
@@ -174,7 +177,13 @@ pub fn endpoints(
         };
         let generation = is_successor.into();
         let site = Site { end, home: layout.home, way, process: index, generation };
-        let config = ConfigWriter(plan).endpoint(site, &gateways, threads)?;
+        let socket = settings.rings.then(SocketFile::new);
+        let config = ConfigWriter(plan).endpoint(
+            site,
+            &gateways,
+            socket.as_ref().map(SocketFile::path),
+            threads,
+        )?;
         let (job, name) = match end {
             End::Sender => (Job::Sender, format!("the sender of stream {}", streams[0])),
             End::Receiver => (Job::Receiver, format!("the receiver of stream {}", streams[0])),
@@ -188,7 +197,7 @@ pub fn endpoints(
         )?;
         let targets =
             streams.iter().map(|&stream| scenario::Process::End { stream, end }).collect();
-        services.push(Service { process, job, targets, starts_later: is_successor });
+        services.push(Service { process, job, targets, starts_later: is_successor, socket });
     }
     Ok(services)
 }

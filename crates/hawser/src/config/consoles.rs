@@ -12,7 +12,7 @@ const SHORTEST_TAKEOVER: TimeDelta = TimeDelta::from_millis(500);
 
 /// The names of a connection's consoles. It is empty if the connection lists none.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct ConsoleNames(Vec<(Console, String)>);
+pub struct ConsoleNames(pub Vec<(Console, String)>);
 
 impl ConsoleNames {
     /// The listed name, or else one that is made from the number.

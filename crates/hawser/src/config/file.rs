@@ -40,6 +40,9 @@ pub struct EndpointFile {
     /// on loopback.
     #[serde(default, with = "text::optional")]
     pub metrics: Option<SocketAddr>,
+    /// Where applications attach to the streams that have a `ring`. By default `NAME.sock`, for the file `NAME.toml`:
+    /// in systemd's `RuntimeDirectory`, or else beside the file.
+    pub socket: Option<PathBuf>,
     /// The default of [`PathEntry::shared_interface`].
     // Off by default, for the reason given there. Turn it on at a centre whose paths all leave
     // through one switch. See journal/decisions/modems.md.
@@ -189,6 +192,15 @@ pub struct SendEntry {
     /// Where the gateway takes the application's datagrams in.
     #[serde(default, with = "text::optional")]
     pub gateway: Option<SocketAddr>,
+    /// The application attaches to rings in shared memory, in place of a gateway.
+    // On, a message costs this end and its application less, and the application gets the library's
+    // events. It is off by default, because the application must then link the library, on this host.
+    // Turn it on wherever it can. See journal/decisions/rings.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ring: bool,
+    /// The name or the id of the user who may attach; by default the service's own.
+    #[serde(default, deserialize_with = "text::name_or_number")]
+    pub user: Option<String>,
     /// From send to delivery; by default [`DEFAULT_DEADLINE`].
     #[serde(default, with = "text::optional")]
     pub deadline: Option<TimeDelta>,
@@ -236,6 +248,13 @@ pub struct ReceiveEntry {
     /// Where the gateway sends the messages.
     #[serde(default, with = "text::optional")]
     pub gateway: Option<SocketAddr>,
+    /// The application attaches to rings in shared memory, in place of a gateway.
+    // Off by default: `SendEntry::ring` says why, and when to turn it on. See journal/decisions/rings.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ring: bool,
+    /// The name or the id of the user who may attach; by default the service's own.
+    #[serde(default, deserialize_with = "text::name_or_number")]
+    pub user: Option<String>,
     /// From send to delivery; by default [`DEFAULT_DEADLINE`].
     #[serde(default, with = "text::optional")]
     pub deadline: Option<TimeDelta>,

@@ -59,7 +59,7 @@ pub use host::{Host, Isolated, System};
 pub use prefix::{Prefix, PrefixMap};
 pub use settings::{
     Direction, EndpointSettings, GatewaySettings, PathSocket, PeerSettings, RelaySettings,
-    StreamSettings, TwoWayEnd,
+    RingSettings, StreamSettings, TwoWayEnd,
 };
 pub use source::EndpointSource;
 pub use tunnel::{Allowed, ClassEntry, TunnelEntry, TunnelPeer, TunnelSettings};

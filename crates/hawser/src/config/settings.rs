@@ -21,6 +21,8 @@ pub struct EndpointSettings {
     pub threads: Option<NonZeroUsize>,
     /// Where metrics are served, if the operator says.
     pub metrics: Option<SocketAddr>,
+    /// Where applications attach to rings, if a stream has one.
+    pub socket: Option<PathBuf>,
     /// The IP or Ethernet tunnel, if it has one.
     pub tunnel: Option<TunnelSettings>,
     /// Where it keeps what must outlast a boot, unless a peer names another place: systemd's
@@ -86,6 +88,8 @@ pub struct StreamSettings {
     pub delivery: Delivery,
     /// Where the application is. A program that links the library needs none.
     pub gateway: Option<GatewaySettings>,
+    /// In place of that, who may attach to its rings.
+    pub ring: Option<RingSettings>,
     /// If it carries packets of the tunnel, the name of their class.
     pub tunnel_class: Option<String>,
 }
@@ -101,6 +105,7 @@ impl StreamSettings {
             redundancy: Redundancy::default(),
             delivery: Delivery::default(),
             gateway: None,
+            ring: None,
             tunnel_class: None,
         }
     }
@@ -165,6 +170,13 @@ pub struct GatewaySettings {
     pub two_way: Option<TwoWayEnd>,
     /// The most clients that such a pair may have at once, if it has a limit of its own.
     pub max_clients: Option<std::num::NonZeroU16>,
+}
+
+/// Who may attach to a stream's rings.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RingSettings {
+    /// A user's name or id; by default the service's own.
+    pub user: Option<String>,
 }
 
 /// An IPv4 address that is written as an IPv6 one, in its plain form. A socket names a sender so, and hears an IPv4

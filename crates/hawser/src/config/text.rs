@@ -207,6 +207,14 @@ impl<'de> Deserialize<'de> for Dscp {
     }
 }
 
+/// Reads a user, who may be given by number.
+pub fn name_or_number<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<String>, D::Error> {
+    let name = |text: &str| Some(text.trim().to_owned()).filter(|it| !it.is_empty());
+    text_or(deserializer, "a user's name or id", name, |id: u32| id.to_string()).map(Some)
+}
+
 /// Reads a value that is either text, or a number or a table that gives an `Other`.
 pub(super) fn text_or<'de, D: Deserializer<'de>, T, Other: Deserialize<'de>>(
     deserializer: D,

@@ -13,8 +13,10 @@ use event_listener::{Listener, listener};
 use hawser_io::Waker;
 use parking_lot::Mutex;
 
+use super::attached::Service;
 use super::{Event, Peer, Registry, Stream};
 use crate::Error;
+use crate::ring::Sleeper;
 use crate::runtime::process::Process;
 
 /// Yields the events of many streams, each with its stream. The events of one stream keep their order.
@@ -76,8 +78,13 @@ impl Events {
     }
 
     /// Makes this the queue of one more peer, as if it had come from that peer's
-    /// [`events`](Peer::events). A program can so share its peers among a few threads.
+    /// [`events`](Peer::events). A program can so share its peers among a few threads. The peers of an
+    /// [attached](crate::Endpoint::attach) endpoint share a queue with no others.
     pub fn add_peer(&mut self, peer: &Peer) -> Result<(), Error> {
+        if peer.service().map(Arc::as_ptr) != self.queue.service.as_ref().map(Arc::as_ptr) {
+            return Err(Error::NoPeer(peer.name().into()));
+        }
+        peer.claim_receive_streams()?;
         peer.take_queue(&self.queue)?;
         if self.peers.len() == self.peers.capacity() {
             self.peers.retain(|peer| !peer.is_closed());
@@ -87,12 +94,14 @@ impl Events {
     }
 
     pub(super) fn of_peer(peer: &Peer) -> Result<Self, Error> {
-        let mut events = Self { queue: Arc::default(), peers: Vec::new(), endpoint: None };
+        let mut events =
+            Self { queue: Queue::new(peer.service()), peers: Vec::new(), endpoint: None };
         events.add_peer(peer).map(|()| events)
     }
 
     pub(super) fn of_endpoint(registry: &Arc<Registry>) -> Result<Self, Error> {
-        let queue = Arc::new(Queue::default());
+        registry.peers().iter().try_for_each(Peer::claim_receive_streams)?;
+        let queue = Queue::new(registry.service.as_ref());
         queue.add_source();
         match &mut *registry.queue.lock() {
             Some(_) => return Err(Error::Taken("the endpoint".into())),
@@ -178,12 +187,13 @@ impl fmt::Debug for Receiver {
 }
 
 /// The streams that have events for one reader. Each is listed at most once.
-#[derive(Default)]
 pub(super) struct Queue {
     state: Mutex<State>,
     changed: event_listener::Event,
     descriptor: OnceLock<Waker>,
     process: Process,
+    /// If its endpoint is attached, its reader is who finds out which streams have events.
+    service: Option<Arc<Service>>,
 }
 
 #[derive(Default)]
@@ -195,9 +205,18 @@ struct State {
     is_woken: bool,
     /// The reader has gone.
     is_abandoned: bool,
+    /// The reader sleeps on the service's bell.
+    is_leading: bool,
+    /// It waits in another way, so the watcher must listen to that bell for it.
+    is_dependant: bool,
 }
 
 impl Queue {
+    pub fn new(service: Option<&Arc<Service>>) -> Arc<Self> {
+        let (state, changed, descriptor, process) = Default::default();
+        Arc::new(Self { state, changed, descriptor, process, service: service.cloned() })
+    }
+
     pub fn list(&self, stream: Stream) {
         let mut state = self.state.lock();
         if !state.is_abandoned {
@@ -242,7 +261,52 @@ impl Queue {
         if !std::mem::replace(&mut state.is_woken, true) {
             self.descriptor.get().into_iter().for_each(Waker::wake);
             self.changed.notify(usize::MAX);
+            self.set_dependant(state, false);
+            if let Some(service) = self.service.as_ref().filter(|_| state.is_leading) {
+                service.bell.wake(Sleeper::Reader);
+            }
         }
+    }
+
+    fn set_dependant(&self, state: &mut State, is_dependant: bool) {
+        if let Some(service) = &self.service
+            && std::mem::replace(&mut state.is_dependant, is_dependant) != is_dependant
+        {
+            service.bell.add_dependants(if is_dependant { 1 } else { -1 });
+        }
+    }
+
+    /// Call it before the reader waits for `changed` or for the descriptor. Returns whether it may.
+    fn prepare_to_wait(&self) -> bool {
+        if let Some(service) = &self.service {
+            let mut state = self.state.lock();
+            let is_waiting = !state.is_woken;
+            self.set_dependant(&mut state, is_waiting);
+            drop(state);
+            service.poll();
+        }
+        !self.state.lock().is_woken
+    }
+
+    /// Sleeps on the service's bell, which saves waking the watcher first. Returns false if another reader does.
+    fn lead(&self, until: Option<Instant>) -> bool {
+        let Some((service, _leading)) = self.service.as_ref().and_then(|it| Some((it, it.lead()?)))
+        else {
+            return false;
+        };
+        let mut state = self.state.lock();
+        if !state.is_woken {
+            self.set_dependant(&mut state, false);
+            state.is_leading = true;
+            service.bell.arm(Sleeper::Reader);
+            drop(state);
+            if !service.bell.is_marked() {
+                service.bell.sleep(Sleeper::Reader, until.map(|it| it - Instant::now()));
+            }
+            service.bell.disarm(Sleeper::Reader);
+            self.state.lock().is_leading = false;
+        }
+        true
     }
 
     fn descriptor(&self) -> io::Result<BorrowedFd<'_>> {
@@ -254,12 +318,24 @@ impl Queue {
         if state.is_woken {
             waker.wake();
         }
-        Ok(self.descriptor.get_or_init(|| waker).as_fd())
+        let waker = self.descriptor.get_or_init(|| waker);
+        drop(state);
+        self.prepare_to_wait();
+        Ok(waker.as_fd())
     }
 
     fn pop(self: &Arc<Self>) -> Result<(Stream, Event), RecvError> {
         loop {
-            let stream = self.next_stream()?;
+            // Each time, or a stream that always has something would hide the others.
+            self.service.iter().for_each(|service| service.poll());
+            let stream = match self.next_stream() {
+                Err(RecvError::Empty)
+                    if self.descriptor.get().is_some() && !self.prepare_to_wait() =>
+                {
+                    continue;
+                }
+                stream => stream?,
+            };
             if let Some(event) = stream.pop(self) {
                 return Ok((stream, event));
             }
@@ -280,19 +356,18 @@ impl Queue {
         }
     }
 
-    fn is_woken(&self) -> bool {
-        self.state.lock().is_woken
-    }
-
     fn wait(self: &Arc<Self>, until: Option<Instant>) -> Result<(Stream, Event), RecvError> {
         loop {
             match self.pop() {
                 Err(RecvError::Empty) if until.is_none_or(|until| Instant::now() < until) => {}
                 outcome => return outcome,
             }
+            if self.lead(until) {
+                continue;
+            }
             listener!(self.changed => change);
             match until {
-                _ if self.is_woken() => {}
+                _ if !self.prepare_to_wait() => {}
                 Some(until) => _ = change.wait_deadline(until),
                 None => change.wait(),
             }
@@ -309,9 +384,17 @@ impl Queue {
                 outcome => return outcome.ok(),
             }
             let change = self.changed.listen();
-            if !self.is_woken() {
+            if self.prepare_to_wait() {
                 change.await;
             }
+        }
+    }
+}
+
+impl Drop for Queue {
+    fn drop(&mut self) {
+        if self.service.is_some() && !self.process.is_inherited() {
+            self.set_dependant(&mut self.state.lock(), false);
         }
     }
 }

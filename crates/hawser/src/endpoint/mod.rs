@@ -7,10 +7,12 @@
 //! | [`events`] | the queues through which it takes them |
 //! | [`changing`] | the order of changes that several threads make |
 //! | [`adapter`] | a worker's side of all this |
+//! | [`attached`] | what takes the worker's place if that is in a service |
 //!
 //! Locks are taken in this order: a peer, one of its streams, a queue.
 
 mod adapter;
+mod attached;
 mod changing;
 mod event;
 mod events;
@@ -33,6 +35,7 @@ use hawser_proto::PrivateKey;
 use parking_lot::Mutex;
 
 use self::adapter::LibraryAdapter;
+use self::attached::{Service, Threads};
 use self::changing::Changing;
 pub use self::event::{Alarm, Event, Expiry, Message, TargetRate};
 use self::events::Queue;
@@ -53,7 +56,9 @@ use crate::runtime::{Adapter, Changes, EndpointControl, Engine};
 /// Threads may share it. Dropping it is the same as [`shutdown`](Self::shutdown), so keep it for as
 /// long as its handles are used. The child of a `fork` may drop it and its handles, but not use them.
 pub struct Endpoint {
-    engine: Engine,
+    /// It has one of these: its own workers, or the threads that keep it attached.
+    _engine: Option<Engine>,
+    attachment: Option<Threads>,
     registry: Arc<Registry>,
     /// It is locked before a change of all peers begins, and never during any other.
     origin: Mutex<Origin>,
@@ -72,8 +77,9 @@ struct Registry {
     peers: Mutex<BTreeMap<String, Peer>>,
     /// The endpoint's own queue of events, while the application holds it.
     queue: Mutex<Option<Arc<Queue>>>,
-    /// It is set before any handle is given out.
+    /// It is set before any handle is given out, unless there is a service.
     control: OnceLock<EndpointControl>,
+    service: Option<Arc<Service>>,
     changing: Changing,
     process: Process,
 }
@@ -91,13 +97,26 @@ impl Endpoint {
         Self::with_settings(EndpointSettings { threads, ..EndpointSettings::default() })
     }
 
-    /// Starts the peers of a file, as `hawser endpoint` does. The file's `gateway` and `metrics` keys
+    /// Starts the peers of a file, as `hawser endpoint` does. The file's `gateway`, `ring` and `metrics` keys
     /// are ignored. It blocks while DNS names are looked up, but does not wait for the peers.
     pub fn open(file: impl AsRef<Path>) -> Result<Self, Error> {
         let mut source = EndpointSource::read(file)?;
         let endpoint = Self::with_settings(source.resolve()?)?;
         endpoint.origin.lock().file = Some(source);
         Ok(endpoint)
+    }
+
+    /// Attaches to the `hawser endpoint` that listens at `socket`. Its peers and streams are those of the service that
+    /// have `ring = true` for this user, and their messages pass through shared memory.
+    ///
+    /// One program has a stream at a time: from its first [`Sender`], [`Receiver`] or [`Events`] until it closes the
+    /// stream or ends. The handles outlast the service's restarts and reloads, each of which may end an epoch.
+    /// Changes of peers, hand-overs and counters are the service's business, and give [`Error::Attached`].
+    pub fn attach(socket: impl AsRef<Path>) -> Result<Self, Error> {
+        let service = Service::new(socket.as_ref())?;
+        let registry = Arc::new(Registry { service: Some(service.clone()), ..Registry::default() });
+        let attachment = Some(service.start(&registry)?);
+        Ok(Self { _engine: None, attachment, registry, origin: Mutex::default() })
     }
 
     #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
@@ -111,7 +130,8 @@ impl Endpoint {
         let adapters = || Ok(vec![Box::new(LibraryAdapter::new(&registry)?) as Box<dyn Adapter>]);
         let engine = Engine::start(threads, peers, OnPanic::Unwind, adapters)?;
         registry.control.get_or_init(|| engine.control.clone());
-        Ok(Self { engine, registry, origin: Mutex::new(Origin { file: None, warnings }) })
+        let origin = Mutex::new(Origin { file: None, warnings });
+        Ok(Self { _engine: Some(engine), attachment: None, registry, origin })
     }
 
     /// Starts a connection to one more peer, without disturbing the others. It blocks while DNS names
@@ -120,7 +140,7 @@ impl Endpoint {
         let (peer, warnings) = peer.build_with_warnings()?;
         let name = peer.name.clone();
         let change = self.registry.changing.begin(&[&name]);
-        self.engine.control.add_peer(peer)?;
+        self.registry.control()?.add_peer(peer)?;
         let added = self.peer(&name);
         drop(change);
         self.origin.lock().warnings = warnings;
@@ -139,12 +159,12 @@ impl Endpoint {
 
     /// [Takes](Peer::take) many peers at once, by their names. It returns each one's outcome, in the same order.
     pub fn take(&self, peers: &[&str]) -> Vec<Result<(), Error>> {
-        self.engine.control.take(peers, None)
+        self.registry.for_each_of(peers, |control| control.take(peers, None))
     }
 
     /// [Releases](Peer::release) many peers at once, in the same way.
     pub fn release(&self, peers: &[&str]) -> Vec<Result<(), Error>> {
-        self.engine.control.release(peers)
+        self.registry.for_each_of(peers, |control| control.release(peers))
     }
 
     /// One queue for the events of all streams, present and future. It leaves out the streams that
@@ -173,18 +193,19 @@ impl Endpoint {
         let mut origin = self.origin.lock();
         origin.warnings = warnings;
         let _change = self.registry.changing.begin(&[]);
-        self.engine.control.reload(&wanted)
+        self.registry.control()?.reload(&wanted)
     }
 
     /// Reads the file of [`open`](Self::open) again, looks up its DNS names again, and applies it as
     /// [`set_peers`](Self::set_peers) does. The number of threads does not change.
     pub fn reload(&self) -> Result<Changes, Error> {
+        self.registry.control()?;
         let mut origin = self.origin.lock();
         let mut source = origin.file.as_ref().ok_or(Error::NoFile)?.read_again()?;
         let EndpointSettings { peers, warnings, .. } = source.resolve()?;
         *origin = Origin { file: Some(source), warnings };
         let _change = self.registry.changing.begin(&[]);
-        self.engine.control.reload(&peers)
+        self.registry.control()?.reload(&peers)
     }
 
     /// What the last `open`, `add_peer`, `set_peers` or `reload` accepted, but an operator should look
@@ -195,7 +216,12 @@ impl Endpoint {
 
     #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
     pub(crate) fn control(&self) -> EndpointControl {
-        self.engine.control.clone()
+        self.try_control().expect("the endpoint is not attached")
+    }
+
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn try_control(&self) -> Result<EndpointControl, Error> {
+        self.registry.control().cloned()
     }
 
     /// Sends what has been taken, ends each sender's epoch with its last number, and stops. This
@@ -206,9 +232,13 @@ impl Endpoint {
 impl Drop for Endpoint {
     fn drop(&mut self) {
         if self.registry.process.is_inherited() {
-            return;
+            return std::mem::forget(self.attachment.take());
         }
-        self.engine.control.drain();
+        self.registry.control.get().into_iter().for_each(EndpointControl::drain);
+        if let Some((service, threads)) = self.registry.service.as_ref().zip(self.attachment.take())
+        {
+            service.stop(&self.registry, threads);
+        }
         self.registry.queue.lock().iter().for_each(|queue| queue.remove_source());
     }
 }
@@ -220,6 +250,18 @@ impl fmt::Debug for Endpoint {
 }
 
 impl Registry {
+    fn control(&self) -> Result<&EndpointControl, Error> {
+        self.control.get().ok_or(Error::Attached)
+    }
+
+    fn for_each_of(
+        &self,
+        peers: &[&str],
+        act: impl FnOnce(&EndpointControl) -> Vec<Result<(), Error>>,
+    ) -> Vec<Result<(), Error>> {
+        self.control().map_or_else(|_| peers.iter().map(|_| Err(Error::Attached)).collect(), act)
+    }
+
     fn peers(&self) -> Vec<Peer> {
         self.peers.lock().values().cloned().collect()
     }

@@ -3,14 +3,16 @@
 use std::fmt;
 use std::sync::Arc;
 
-use hawser_proto::{Console, Role};
+use hawser_proto::Console;
 use parking_lot::Mutex;
 
+use super::attached::Service;
 use super::changing::Change;
 use super::events::Queue;
 use super::{Event, Events, PeerStats, Receiver, Registry, Sender, Stream};
 use crate::Error;
 use crate::config::{ConsoleNames, Direction, PeerSettings, StreamBuilder, StreamSettings};
+use crate::ring::socket::ListedPeer;
 use crate::runtime::EndpointControl;
 
 /// The connection to one peer, and its streams.
@@ -20,12 +22,8 @@ use crate::runtime::EndpointControl;
 pub struct Peer(Arc<Shared>);
 
 struct Shared {
-    name: String,
-    id: u32,
-    paths: Vec<String>,
-    consoles: ConsoleNames,
-    /// This end's number, if it is a console.
-    console: Option<Console>,
+    /// With no streams.
+    listed: ListedPeer,
     registry: Arc<Registry>,
     state: Mutex<State>,
 }
@@ -42,12 +40,12 @@ struct State {
 impl Peer {
     /// What this endpoint calls the peer.
     pub fn name(&self) -> &str {
-        &self.0.name
+        &self.0.listed.name
     }
 
     /// The connection id, which is the same at both ends.
     pub fn id(&self) -> u32 {
-        self.0.id
+        self.0.listed.id
     }
 
     /// A handle that sends on the stream of this name. Any number may be taken.
@@ -117,6 +115,9 @@ impl Peer {
     /// Closes each stream as [`Stream::close`] does, and then the connection. It does nothing if the
     /// peer is closed already.
     pub fn close(&self) {
+        if self.service().is_some() {
+            return self.streams().iter().for_each(Stream::close);
+        }
         let _change = self.0.registry.changing.begin(&[self.name()]);
         // The only errors say that it has gone.
         self.control().and_then(|control| control.remove_peer(self.name())).ok();
@@ -124,9 +125,30 @@ impl Peer {
 
     /// The control knows a peer by its name, which a new peer may have taken since this one closed.
     pub(super) fn control(&self) -> Result<&EndpointControl, Error> {
-        let Registry { peers, control, .. } = &*self.0.registry;
-        let control = control.get().filter(|_| peers.lock().get(self.name()) == Some(self));
-        control.ok_or_else(|| Error::NoPeer(self.name().into()))
+        let control = self.0.registry.control()?;
+        let is_current = self.0.registry.peers.lock().get(self.name()) == Some(self);
+        is_current.then_some(control).ok_or_else(|| Error::NoPeer(self.name().into()))
+    }
+
+    /// The service, if its endpoint is attached to one.
+    pub(super) fn service(&self) -> Option<&Arc<Service>> {
+        self.0.registry.service.as_ref()
+    }
+
+    pub(super) fn claim_receive_streams(&self) -> Result<(), Error> {
+        self.streams()
+            .iter()
+            .filter(|it| it.direction() == Direction::Receive)
+            .try_for_each(Stream::claim)
+    }
+
+    /// Whether this end is a responder.
+    pub(super) fn is_a_console(&self) -> bool {
+        self.0.listed.console.is_none()
+    }
+
+    pub(super) fn is_listed_as(&self, listed: &ListedPeer) -> bool {
+        self.0.listed == ListedPeer { streams: Vec::new(), ..listed.clone() }
     }
 
     pub(super) fn begin_change(&self, stream: &str) -> Change<'_> {
@@ -134,14 +156,17 @@ impl Peer {
     }
 
     pub(super) fn path_name(&self, index: usize) -> &str {
-        &self.0.paths[index]
+        self.0.listed.paths.get(index).map_or("", String::as_str)
     }
 
     pub(super) fn controller_event(&self, controller: Option<Console>) -> Event {
-        let Shared { consoles, console: own, .. } = &*self.0;
+        let ListedPeer { consoles, console: own, .. } = &self.0.listed;
+        let named = consoles
+            .iter()
+            .filter_map(|(number, name)| Some((Console::new(*number)?, name.clone())));
         Event::Controller {
-            console: controller.map(|it| consoles.of(it)),
-            is_this_end: own.is_some() && controller == *own,
+            console: controller.map(|it| ConsoleNames(named.collect()).of(it)),
+            is_this_end: own.is_some() && controller.map(Console::number) == *own,
         }
     }
 
@@ -184,17 +209,14 @@ impl Peer {
 /// What the peer's worker calls.
 impl Peer {
     pub(super) fn register(registry: &Arc<Registry>, settings: &PeerSettings) -> Self {
-        let peer = Self(Arc::new(Shared {
-            name: settings.name.clone(),
-            id: settings.config.id.0,
-            paths: settings.sockets.iter().map(|path| path.name.clone()).collect(),
-            consoles: settings.consoles.clone(),
-            console: (settings.config.role == Role::Initiator)
-                .then(|| settings.config.peers[0].console),
-            registry: registry.clone(),
-            state: Mutex::default(),
-        }));
-        registry.peers.lock().insert(settings.name.clone(), peer.clone());
+        Self::register_listed(registry, &ListedPeer::new(settings))
+    }
+
+    pub(super) fn register_listed(registry: &Arc<Registry>, listed: &ListedPeer) -> Self {
+        let listed = ListedPeer { streams: Vec::new(), ..listed.clone() };
+        let peer =
+            Self(Arc::new(Shared { listed, registry: registry.clone(), state: Mutex::default() }));
+        registry.peers.lock().insert(peer.name().into(), peer.clone());
         peer
     }
 

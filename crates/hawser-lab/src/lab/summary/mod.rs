@@ -46,6 +46,8 @@ pub struct Summary {
     pub handover_ms: Option<f64>,
     /// User and system time for each message sent.
     pub cpu_us_per_packet: BTreeMap<Job, f64>,
+    /// The same for the lab's own jobs: the proxies, and the load, which is the applications and the checker.
+    pub lab_us_per_packet: BTreeMap<Job, f64>,
     /// The transport's sends to the network (GSO runs) for each message. Only loopback shows them.
     pub sends_per_packet: BTreeMap<Job, f64>,
     /// The datagrams in those sends.
@@ -151,6 +153,9 @@ impl Summary {
             cores_per_crane: under_test.clone().map(|(_, used)| used.cores).sum::<f64>()
                 / scenario.stream_count() as f64,
             cpu_us_per_packet: under_test
+                .map(|(&job, used)| (job, per_packet(used.cores * scenario.seconds * 1e6)))
+                .collect(),
+            lab_us_per_packet: (usage.iter().filter(|(job, _)| !job.is_under_test()))
                 .map(|(&job, used)| (job, per_packet(used.cores * scenario.seconds * 1e6)))
                 .collect(),
             sends_per_packet: sent()

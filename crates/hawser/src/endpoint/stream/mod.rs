@@ -1,12 +1,18 @@
 //! The handle of one stream, and the way of its events from the worker to a queue.
 
+mod rings;
+
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hawser_proto::{ConnectionEvent, Epoch, Seq};
+use hawser_proto::{ConnectionEvent, Epoch, Seq, TimeDelta};
 use parking_lot::{Mutex, MutexGuard};
 
+use super::attached::Feed;
 use super::events::Queue;
 use super::sender::Outgoing;
 use super::unread::Unread;
@@ -26,6 +32,8 @@ pub struct Stream(Arc<Shared>);
 
 struct Shared {
     settings: StreamSettings,
+    /// In nanoseconds. A service can change it without closing the handle.
+    deadline: AtomicU64,
     peer: Peer,
     /// Only a send stream has this.
     outgoing: Option<Outgoing>,
@@ -44,6 +52,9 @@ struct State {
     is_listed: bool,
     /// It has begun to close, so another stream may have its name.
     is_closing: bool,
+    /// At an attached endpoint: its slot in the bell once the application wants it, and what the service writes.
+    slot: Option<u32>,
+    feed: Option<Feed>,
 }
 
 impl Stream {
@@ -64,18 +75,20 @@ impl Stream {
 
     /// This end's deadline for it. If the other end's is shorter, that one holds.
     pub fn deadline(&self) -> Duration {
-        self.0.settings.deadline.into()
+        Duration::from_nanos(self.0.deadline.load(Relaxed))
     }
 
     /// A handle that sends on it, if it is a send stream. Any number may be taken.
     pub fn sender(&self) -> Result<Sender, Error> {
-        self.require(Direction::Send).map(|()| Sender(self.clone()))
+        self.require(Direction::Send)?;
+        self.claim().map(|()| Sender(self.clone()))
     }
 
     /// A handle that gets this stream's events and no others, in either direction. There is one at a
     /// time. While it exists, no other queue gets them.
     pub fn events(&self) -> Result<Receiver, Error> {
-        let (mut state, queue) = (self.lock(), Arc::new(Queue::default()));
+        self.claim()?;
+        let (mut state, queue) = (self.lock(), Queue::new(self.peer().service()));
         if std::mem::replace(&mut state.has_receiver, true) {
             return Err(Error::Taken(self.to_string()));
         }
@@ -99,7 +112,13 @@ impl Stream {
     /// ends its epoch with its last number, which takes at most its deadline and half a second. A receive
     /// stream asks its sender for that number, and reports what it cannot deliver as lost. That takes no
     /// longer, unless two round trips do. It does nothing if the stream is closed already.
+    ///
+    /// At an [attached](crate::Endpoint::attach) endpoint it only gives the stream back to the service, and the epoch
+    /// goes on.
     pub fn close(&self) {
+        if let Some(service) = self.peer().service() {
+            return service.release(self);
+        }
         let _change = self.peer().begin_change(self.name());
         if let Some(control) = self.peer().control().ok().filter(|_| self.is_open()) {
             // The only errors say that it has gone.
@@ -116,7 +135,10 @@ impl Stream {
             return Err(Error::NoStream { peer, stream });
         }
         self.close();
-        self.peer().start_stream(self.0.settings.clone())
+        match self.peer().service() {
+            Some(_) => self.peer().stream(self.name()),
+            None => self.peer().start_stream(self.settings()),
+        }
     }
 
     pub(super) fn require(&self, direction: Direction) -> Result<(), Error> {
@@ -124,6 +146,10 @@ impl Stream {
         let wrong =
             || Error::WrongDirection { peer: peer.into(), stream: stream.into(), direction };
         (self.direction() == direction).then_some(()).ok_or_else(wrong)
+    }
+
+    pub(super) fn settings(&self) -> StreamSettings {
+        StreamSettings { deadline: TimeDelta::from(self.deadline()), ..self.0.settings.clone() }
     }
 
     pub(super) fn is_open(&self) -> bool {
@@ -156,7 +182,16 @@ impl Stream {
         if !is_same(&state.queue, queue) {
             return None;
         }
-        let item = state.unread.pop(now());
+        let (now, State { unread, feed, .. }) = (now(), &mut *state);
+        if feed
+            .as_mut()
+            .is_some_and(|it| self.outgoing().is_none() && it.fill(unread, now, false).is_err())
+        {
+            self.end_feed(&mut state);
+            self.peer().service().into_iter().for_each(|it| it.wake_keeper());
+        }
+        let item = state.unread.pop(now);
+        self.confirm(&mut state);
         // A closed stream gives all that it has left before its successor gives anything.
         state.is_listed = state.unread.is_closed() && !state.unread.is_empty();
         match state.is_listed {
@@ -169,7 +204,9 @@ impl Stream {
 
     /// Takes note of a message that the last check before the return found too old.
     pub(super) fn note_expired(&self) {
-        self.lock().unread.failures.lost += 1;
+        let mut state = self.lock();
+        state.unread.failures.lost += 1;
+        self.confirm(&mut state);
     }
 
     pub(super) fn note_late(&self, epoch: Epoch, seq: Seq) {
@@ -178,6 +215,7 @@ impl Stream {
         }
         let mut state = self.lock();
         state.unread.push_late(now(), epoch, seq);
+        self.confirm(&mut state);
         self.list(&mut state);
     }
 
@@ -195,7 +233,7 @@ impl Stream {
     /// Puts it on its queue's list, if it has events and is not there yet.
     fn list(&self, state: &mut State) {
         if let Some(queue) = state.queue.as_ref().filter(|_| !state.is_listed)
-            && !state.unread.is_empty()
+            && (!state.unread.is_empty() || state.feed.as_ref().is_some_and(Feed::has_news))
         {
             queue.list(self.clone());
             state.is_listed = true;
@@ -215,8 +253,15 @@ impl Stream {
         outgoing: Option<Outgoing>,
     ) -> Self {
         let (settings, state, process) = (settings.clone(), Mutex::default(), Process::default());
-        let stream =
-            Self(Arc::new(Shared { settings, peer: peer.clone(), outgoing, state, process }));
+        let deadline = settings.deadline.as_nanos().into();
+        let stream = Self(Arc::new(Shared {
+            settings,
+            deadline,
+            peer: peer.clone(),
+            outgoing,
+            state,
+            process,
+        }));
         peer.note_stream_added(stream.clone());
         stream
     }
@@ -225,29 +270,33 @@ impl Stream {
     /// [`announce`](Self::announce).
     pub(super) fn push(&self, event: hawser_proto::Event<'_>) {
         match event {
-            hawser_proto::Event::Connection(event) => self.push_change(event),
+            hawser_proto::Event::Connection(event) => {
+                let mut state = self.lock();
+                self.push_change(&mut state, event, Seq(0));
+                self.list(&mut state);
+            }
             event => self.lock().unread.push(now(), event),
         }
     }
 
-    fn push_change(&self, mut event: ConnectionEvent) {
-        // Under one lock, so that whoever sees the event or its effect on a send sees the other too.
-        let mut state = self.lock();
-        // If the receiver ended the epoch, `send` may have given out numbers beyond its last.
-        if let ConnectionEvent::EpochEnded { clean, .. } = &mut event {
-            *clean &= state.is_closing || self.outgoing().is_none();
+    /// It is under the stream's lock, so that whoever sees the event or its effect on a send sees the other too.
+    fn push_change(&self, state: &mut State, mut event: ConnectionEvent, first: Seq) {
+        let numbered = self.outgoing().map(|outgoing| outgoing.handle_event(event, first));
+        // If it is not this handle that ended the epoch, `send` may have given out numbers beyond its last.
+        if let (ConnectionEvent::EpochEnded { clean, next, .. }, Some(numbered)) =
+            (&mut event, numbered)
+        {
+            *clean &= state.is_closing || (state.slot.is_some() && numbered == Some(*next));
         }
         state.unread.push_event(now(), StreamEvent::Connection(event));
-        self.list(&mut state);
-        self.outgoing().into_iter().for_each(|outgoing| outgoing.handle_event(event));
     }
 
     pub(super) fn give_up_messages(&self) {
-        self.lock().unread.give_up_messages(now());
+        self.lock().unread.give_up_messages(now(), u64::MAX);
     }
 
-    pub(super) fn push_shed(&self, seq: Seq) {
-        self.lock().unread.push_event(now(), StreamEvent::shed(seq, 1));
+    pub(super) fn push_shed(&self, first: Seq, count: u64) {
+        self.lock().unread.push_event(now(), StreamEvent::shed(first, count));
     }
 
     pub(super) fn announce(&self) {
@@ -288,6 +337,12 @@ impl PartialEq for Stream {
 }
 
 impl Eq for Stream {}
+
+impl Hash for Stream {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        Arc::as_ptr(&self.0).hash(state);
+    }
+}
 
 impl fmt::Display for Stream {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

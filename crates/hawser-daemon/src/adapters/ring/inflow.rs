@@ -1,0 +1,132 @@
+//! A send stream's messages, from whichever application has it. The numbers go on from one to the next.
+
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::mpsc::SyncSender;
+
+use hawser::ring::{Inlet, Intook, StreamMemory, Word};
+use hawser::runtime::Sink;
+use hawser::runtime::backlog::StreamEvent;
+use hawser::stats::Failures;
+use hawser_proto::{ConnectionEvent, Epoch, SendError, Seq, Time};
+
+use super::Answer;
+use super::outflow::Outflow;
+use crate::adapters::intake::Intake;
+use crate::diagnosis::Fault;
+use crate::log::StreamLog;
+
+const CORRUPT: (Fault, &str) = (
+    Fault::RingCorrupt,
+    "the application has written something into its ring that is no message, and has been detached. \
+     Look in it for a stray write to memory",
+);
+/// An application's count of its failed sends is believed up to this, so that no sum can overflow.
+const MOST_REFUSED: u64 = 1 << 32;
+
+pub(super) struct Inflow {
+    pub intake: Intake,
+    /// The epoch and its next number, while there is one.
+    next: Option<(Epoch, Seq)>,
+    source: Option<Source>,
+    is_closed: bool,
+}
+
+struct Source {
+    inlet: Inlet,
+    memory: StreamMemory,
+    /// In the worker's bell.
+    slot: u32,
+    /// A time at which none of the messages was waiting yet, if any are.
+    empty_at: Option<Time>,
+    /// The session that waits for its end.
+    leaving: Option<SyncSender<Answer>>,
+}
+
+impl Inflow {
+    pub fn new(log: StreamLog) -> Self {
+        Self { intake: Intake::new(log), next: None, source: None, is_closed: false }
+    }
+
+    /// Returns the number that the application must go on from.
+    pub fn attach(&mut self, memory: &StreamMemory, slot: u32) -> Option<Seq> {
+        let inlet = Inlet::new(memory.inbound().expect("it is a send stream"));
+        self.source =
+            Some(Source { inlet, memory: memory.clone(), slot, empty_at: None, leaving: None });
+        if self.is_closed {
+            self.close();
+        }
+        self.next.map(|it| it.1)
+    }
+
+    /// Returns the slot that is now free.
+    pub fn detach(&mut self) -> Option<u32> {
+        self.intake.failures = self.failures();
+        self.source.take().map(|it| it.slot)
+    }
+
+    /// Takes only the messages that are waiting now, and then lets the application go.
+    pub fn leave(&mut self, session: SyncSender<Answer>) {
+        if let Some(source) = &mut self.source {
+            source.inlet.seal();
+            source.leaving = Some(session);
+        }
+    }
+
+    /// Takes only the messages that are waiting now, and makes further sends fail.
+    pub fn close(&mut self) {
+        self.is_closed = true;
+        if let Some(source) = &mut self.source {
+            source.memory.word(Word::Closing).store(1, SeqCst);
+            source.inlet.seal();
+        }
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.source.as_ref().is_some_and(|it| it.leaving.is_some())
+    }
+
+    pub fn has_more(&self) -> bool {
+        self.source.as_ref().is_some_and(|it| it.inlet.has_more())
+    }
+
+    /// The bell has rung for messages that were not waiting at `empty_at`.
+    pub fn note_messages(&mut self, empty_at: Time) {
+        self.source.iter_mut().for_each(|it| _ = it.empty_at.get_or_insert(empty_at));
+    }
+
+    /// Returns false if the ring is corrupt.
+    pub fn feed(
+        &mut self,
+        sink: &mut Sink<'_>,
+        scratch: Option<&mut Vec<u8>>,
+        outflow: &mut Outflow,
+    ) -> bool {
+        let Self { intake, next, source: Some(source), .. } = self else { return true };
+        let empty_at = source.empty_at.unwrap_or_else(hawser::now);
+        let outcome = source.inlet.feed(sink, next, empty_at, scratch, |it| match it {
+            Intook::Shed(first, count) => {
+                intake.note_shed(empty_at, first, count);
+                outflow.tell(StreamEvent::shed(first, count));
+            }
+            Intook::Stale => intake.refuse(1, SendError::NoEpoch),
+        });
+        source.empty_at.take_if(|_| !source.inlet.has_more());
+        outcome.inspect_err(|_| intake.log.write_alarm(CORRUPT)).is_ok()
+    }
+
+    pub fn notify(&mut self, event: ConnectionEvent) {
+        match event {
+            ConnectionEvent::NewEpoch(epoch) => self.next = Some((epoch, Seq(0))),
+            ConnectionEvent::EpochEnded { .. } => self.next = None,
+            _ => {}
+        }
+        self.intake.notify(event);
+    }
+
+    pub fn failures(&self) -> Failures {
+        let refused =
+            self.source.as_ref().map_or(0, |it| it.memory.word(Word::Refused).load(Relaxed));
+        let own = self.intake.failures;
+        Failures { refused: own.refused + refused.min(MOST_REFUSED), ..own }
+    }
+}

@@ -1,0 +1,254 @@
+//! A stream's events on their way to whichever application has it.
+//!
+//! A message goes straight into the ring, or is a numbered loss: nothing waits here. Other events wait in a backlog
+//! while the ring is full, or while no application is attached. What an application leaves unread goes back into that
+//! backlog, its messages as losses.
+
+use std::sync::Arc;
+
+use hawser::config::StreamSettings;
+use hawser::ring::Label;
+use hawser::runtime::backlog::{Backlog, Record, StreamEvent, only};
+use hawser::stats::Failures;
+use hawser_proto::{
+    ConnectionEvent, Correction, Delivery, Epoch, Event, Seq, Time, TimeDelta, Undelivered,
+};
+
+use super::Attachment;
+use super::client::{Client, Listed};
+use super::session::Session;
+use crate::adapters::ledger::Ledger;
+
+pub(super) struct Outflow {
+    client: Option<Client>,
+    /// The stream's latest epoch.
+    epoch: Epoch,
+    backlog: Backlog,
+    /// For a receive stream, the state after all that applications have read. For a send stream, the present one.
+    context: Context,
+    receiving: Option<Receiving>,
+}
+
+/// What only a receive stream has.
+struct Receiving {
+    ledger: Ledger,
+    deadline: TimeDelta,
+    is_ordered: bool,
+    /// The losses of this epoch that only the application has the numbers of.
+    unnumbered: u64,
+}
+
+/// What an application that attaches is told first.
+#[derive(Default)]
+struct Context {
+    controller: Option<ConnectionEvent>,
+    /// The epoch, and the number after the highest that is accounted for.
+    epoch: Option<(Epoch, Seq)>,
+    /// The target rate, or that the stream is refused.
+    sending: Option<ConnectionEvent>,
+    is_link_down: bool,
+}
+
+impl Outflow {
+    pub fn of_send_stream() -> Self {
+        let (client, backlog, context, receiving) = Default::default();
+        Self { client, epoch: Epoch(0), backlog, context, receiving }
+    }
+
+    pub fn of_receive_stream(ledger: Ledger, stream: &StreamSettings) -> Self {
+        let (deadline, is_ordered) = (stream.deadline, stream.delivery != Delivery::Unordered);
+        Self {
+            receiving: Some(Receiving { ledger, deadline, is_ordered, unnumbered: 0 }),
+            ..Self::of_send_stream()
+        }
+    }
+
+    pub fn holder(&self) -> Option<&Arc<Session>> {
+        self.client.as_ref().map(|it| &it.attachment.session)
+    }
+
+    /// `next` is a send stream's next number.
+    pub fn attach(&mut self, attachment: Attachment, next: Option<Seq>) {
+        let Context { controller, epoch, sending, is_link_down } = self.context;
+        let of_event = |it| Label::Event(Epoch(0), StreamEvent::Connection(it));
+        let epoch = epoch.map(|(epoch, first)| Label::NewEpoch(epoch, next.unwrap_or(first)));
+        let link = is_link_down.then_some(ConnectionEvent::LinkDown);
+        let greeting = [controller.map(of_event), epoch, sending.map(of_event), link.map(of_event)];
+        self.client = Some(Client::new(attachment, greeting.into_iter().flatten()));
+        self.flush();
+    }
+
+    /// The stream has ended. Its application may still read what is in the ring.
+    pub fn close(&mut self) {
+        self.flush();
+        self.client.iter_mut().for_each(|it| while it.pop_before(u64::MAX).is_some() {});
+    }
+
+    /// Ends the ring. Returns the session that had the stream.
+    pub fn detach(&mut self) -> Option<Arc<Session>> {
+        self.flush();
+        self.take_counts();
+        let mut client = self.client.take()?;
+        client.close();
+        let mut later = std::mem::take(&mut self.backlog);
+        if let Some(receiving) = &mut self.receiving {
+            let mut epoch = self.context.epoch.map_or(self.epoch, |it| it.0);
+            while let Some(listed) = client.pop_before(u64::MAX) {
+                let record = match listed {
+                    Listed::Message { seq, has_expired, is_of_latest_epoch } => {
+                        if !has_expired {
+                            receiving.lose(seq, is_of_latest_epoch);
+                        }
+                        Record { at: Time::default(), epoch, event: StreamEvent::lost(only(seq)) }
+                    }
+                    Listed::Record(record) => record,
+                };
+                epoch = record.epoch;
+                self.backlog.push(record);
+            }
+            std::iter::from_fn(|| later.pop()).for_each(|it| self.backlog.push(it));
+        }
+        Some(client.attachment.session)
+    }
+
+    /// Takes an event of a receive stream. The application sees it after the next [`flush`](Self::flush).
+    pub fn put(&mut self, event: Event<'_>) {
+        let Receiving { ledger, deadline, .. } =
+            self.receiving.as_mut().expect("it is a receive stream");
+        let event = match event {
+            Event::Delivered { seq, payload, sent_at, valid_until } => {
+                match &mut self.client {
+                    Some(client) => {
+                        if client.catch_up(&mut self.backlog, true)
+                            && client.push_message(
+                                (self.epoch, seq),
+                                [sent_at, valid_until],
+                                payload,
+                            )
+                        {
+                            return;
+                        }
+                        ledger.lose(seq);
+                    }
+                    None => ledger.lose_unheard(seq),
+                }
+                return self.tell(StreamEvent::lost(only(seq)));
+            }
+            // A message can wait in the ring until its deadline, so the correction reaches that much further.
+            Event::Corrected(correction) => {
+                let correction = Correction { until: correction.until + *deadline, ..correction };
+                return self.client.iter_mut().for_each(|it| it.correct(correction));
+            }
+            Event::Lost(numbers) => StreamEvent::lost(numbers),
+            Event::Connection(event) => StreamEvent::Connection(event),
+        };
+        ledger.report(event.clone());
+        self.tell(event);
+    }
+
+    /// Takes any event but a message, of a stream in either direction.
+    pub fn tell(&mut self, event: StreamEvent) {
+        if let StreamEvent::Connection(ConnectionEvent::NewEpoch(epoch)) = event {
+            self.take_counts();
+            self.epoch = epoch;
+            self.client.iter_mut().for_each(Client::note_new_epoch);
+            self.receiving.iter_mut().for_each(|it| it.unnumbered = 0);
+        }
+        if self.receiving.is_none() {
+            self.context.apply(&event);
+        }
+        if self.receiving.is_some() || self.client.is_some() {
+            self.backlog.push(Record { at: Time::default(), epoch: self.epoch, event });
+        }
+    }
+
+    /// Makes every message in the ring a loss, unless the application has taken it already.
+    pub fn void_messages(&mut self) {
+        self.client.iter_mut().for_each(Client::void_messages);
+    }
+
+    pub fn flush(&mut self) {
+        let Some(client) = &mut self.client else { return };
+        client.catch_up(&mut self.backlog, self.receiving.is_some());
+        client.publish(self.receiving.is_none());
+        client.take_released(|listed| match listed {
+            Listed::Message { seq, .. } => self.context.account_for(only(seq).end),
+            Listed::Record(record) => self.context.apply(&record.event),
+        });
+    }
+
+    /// Call it often, with a time that has passed.
+    pub fn maintain(&mut self, now: Time) {
+        self.flush();
+        self.take_counts();
+        let Some(receiving) = &mut self.receiving else { return };
+        if let Some(client) = &mut self.client {
+            while let Some((seq, is_of_latest_epoch)) = client.next_expired(now) {
+                receiving.lose(seq, is_of_latest_epoch);
+            }
+            if receiving.ledger.failures.icmp_error.is_some() {
+                receiving.ledger.let_alarm_run_out();
+            }
+        }
+        receiving.ledger.maintain();
+    }
+
+    /// A message in the ring is held until the application takes it, or until it has run out.
+    pub fn undelivered(&self) -> Option<Undelivered> {
+        let Receiving { ledger, is_ordered, unnumbered, .. } = self.receiving.as_ref()?;
+        let mut held = self.client.iter().flat_map(Client::held);
+        let Undelivered { epoch, lost, .. } = ledger.undelivered();
+        let held_from = if *is_ordered { held.next() } else { held.min() };
+        Some(Undelivered { epoch, held_from, lost: lost + unnumbered })
+    }
+
+    /// Those of a receive stream.
+    pub fn failures(&self) -> Failures {
+        self.receiving.as_ref().map(|it| it.ledger.failures).unwrap_or_default()
+    }
+
+    fn take_counts(&mut self) {
+        if let Some((client, receiving)) = self.client.as_mut().zip(self.receiving.as_mut()) {
+            let [lost, late] = client.take_counts();
+            receiving.ledger.failures.lost += lost;
+            receiving.ledger.failures.late += late;
+            receiving.unnumbered += lost;
+        }
+    }
+}
+
+impl Receiving {
+    /// No line of an earlier epoch may follow the start of a new one.
+    fn lose(&mut self, seq: Seq, is_of_latest_epoch: bool) {
+        match is_of_latest_epoch {
+            true => self.ledger.lose(seq),
+            false => self.ledger.failures.lost += 1,
+        }
+    }
+}
+
+impl Context {
+    fn account_for(&mut self, end: Seq) {
+        self.epoch.iter_mut().for_each(|(_, next)| *next = end.max(*next));
+    }
+
+    fn apply(&mut self, event: &StreamEvent) {
+        match *event {
+            StreamEvent::Lost { ref among, .. } => self.account_for(among.end),
+            StreamEvent::Connection(event) => match event {
+                ConnectionEvent::NewEpoch(epoch) => {
+                    (self.epoch, self.sending) = (Some((epoch, Seq(0))), None)
+                }
+                ConnectionEvent::EpochEnded { .. } => (self.epoch, self.sending) = (None, None),
+                ConnectionEvent::TargetRate(_) | ConnectionEvent::Refused => {
+                    self.sending = Some(event)
+                }
+                ConnectionEvent::LinkDown => self.is_link_down = true,
+                ConnectionEvent::LinkUp => self.is_link_down = false,
+                ConnectionEvent::Controller(_) => self.controller = Some(event),
+                ConnectionEvent::Alarm(_) => {}
+            },
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! The application's ends of one stream's rings.
+//!
+//! A message stays in the ring until the application asks for it, and is then copied once. Its room is released just
+//! before it is returned. That tells the service that it has been handed over. The clock is read after that, so a message
+//! that the service finds unreleased at its deadline is surely a loss.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
+
+use hawser_proto::{ConnectionEvent, Correction, Epoch, Event, Seq, Time};
+
+use crate::endpoint::unread::{Header, Unread, is_too_late};
+use crate::ring::{Bell, Corrupt, Label, Reader, Ring, Sleeper, StreamMemory, Word, Writer};
+use crate::runtime::backlog::{StreamEvent, only};
+
+/// Reads what the service writes.
+pub(in crate::endpoint) struct Feed {
+    memory: StreamMemory,
+    reader: Reader,
+    /// By how many nanoseconds the service's clock is ahead.
+    ahead: i64,
+    /// The last [`Word::VoidBefore`] that it has acted on.
+    voided: u64,
+    released: u64,
+    /// The messages of the present epoch that it has read of.
+    tally: Option<Tally>,
+    /// The stream's expired and late messages, as far as the service has been told of them.
+    told: Option<[u64; 2]>,
+}
+
+/// Writes a send stream's messages.
+pub(in crate::endpoint) struct Outlet {
+    memory: StreamMemory,
+    events: Ring,
+    writer: Writer,
+    worker: Arc<WorkerBell>,
+    slot: u32,
+    ahead: i64,
+}
+
+/// What wakes one of the service's workers.
+pub(super) struct WorkerBell {
+    pub bell: Bell,
+    pub waker: OwnedFd,
+}
+
+/// If the service dies, this says how its epoch has ended.
+struct Tally {
+    epoch: Epoch,
+    /// Every number before this is accounted for, and so are these ranges of an unordered stream.
+    next: Seq,
+    beyond: BTreeMap<Seq, Seq>,
+}
+
+impl Feed {
+    pub(super) fn new(memory: StreamMemory, ahead: i64) -> Self {
+        Self {
+            reader: Reader::new(memory.outbound()),
+            memory,
+            ahead,
+            voided: 0,
+            released: 0,
+            tally: None,
+            told: None,
+        }
+    }
+
+    pub fn has_news(&self) -> bool {
+        self.reader.has_news()
+    }
+
+    /// Whether the service has written its last record.
+    pub fn is_closed(&self) -> bool {
+        self.memory.word(Word::Closed).load(Acquire) != 0
+    }
+
+    /// Reads a receive stream's records into `unread`: up to the first message that is still in time, or `all`.
+    pub fn fill(&mut self, unread: &mut Unread, now: Time, all: bool) -> Result<(), Corrupt> {
+        let [void, ahead] =
+            [Word::VoidBefore, Word::ReadAheadTo].map(|it| self.memory.word(it).load(Acquire));
+        if std::mem::replace(&mut self.voided, void) != void {
+            unread.give_up_messages(now, void);
+        }
+        self.reader.look()?;
+        self.told.get_or_insert([unread.failures.lost, unread.failures.late]);
+        while all || !unread.has_message() || self.reader.position() < ahead {
+            let position = self.reader.position();
+            match self.next()? {
+                None => break,
+                Some(Label::Message { epoch, seq, sent_at, then }) => {
+                    let [sent_at, valid_until] =
+                        [sent_at, then].map(|it| it.minus_nanos(self.ahead));
+                    let valid_until = if position < void { Time::default() } else { valid_until };
+                    let mut bytes = Vec::new();
+                    if !is_too_late(now, valid_until) {
+                        self.reader.read_payload(&mut bytes);
+                    }
+                    unread.push_message(
+                        now,
+                        Header { epoch, seq, sent_at, valid_until },
+                        bytes,
+                        position,
+                    );
+                }
+                Some(Label::NewEpoch(epoch, _)) => {
+                    unread
+                        .push_event(now, StreamEvent::Connection(ConnectionEvent::NewEpoch(epoch)));
+                }
+                Some(Label::Event(_, event)) => unread.push_event(now, event),
+                Some(Label::Correction(Correction { since, until, by })) => {
+                    let [since, until] = [since, until].map(|it| it.minus_nanos(self.ahead));
+                    unread.push(now, Event::Corrected(Correction { since, until, by }));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells the service what the application has been given, and what has failed.
+    pub fn confirm(&mut self, unread: &Unread) {
+        // A message from an earlier ring has no position in this one.
+        let position = unread.handed_over_to(self.reader.position()).min(self.reader.position());
+        if position > self.released {
+            self.released = position;
+            self.reader.release(position);
+        }
+        let counts = [unread.failures.lost, unread.failures.late];
+        let told = self.told.replace(counts).unwrap_or(counts);
+        for ((word, count), told) in [Word::Expired, Word::Late].into_iter().zip(counts).zip(told) {
+            if count > told {
+                self.memory.word(word).fetch_add(count - told, Relaxed);
+            }
+        }
+    }
+
+    /// Gives `take` each of a send stream's events, and for a new epoch its first number.
+    pub fn drain(&mut self, mut take: impl FnMut(StreamEvent, Seq)) -> Result<(), Corrupt> {
+        self.reader.look()?;
+        while let Some(label) = self.next()? {
+            match label {
+                Label::NewEpoch(epoch, next) => {
+                    take(StreamEvent::Connection(ConnectionEvent::NewEpoch(epoch)), next)
+                }
+                Label::Event(_, event) => take(event, Seq(0)),
+                Label::Message { .. } | Label::Correction(_) => return Err(Corrupt),
+            }
+        }
+        self.reader.release(self.reader.position());
+        Ok(())
+    }
+
+    /// The events that end the epoch, if the service has not. `sent` is a send stream's next number.
+    pub fn last_events(self, sent: Option<Seq>) -> Vec<StreamEvent> {
+        let Some(Tally { epoch, mut next, beyond }) = self.tally else { return Vec::new() };
+        let gap = |(start, end)| StreamEvent::lost(std::mem::replace(&mut next, end)..start);
+        let mut events = Vec::from_iter(beyond.into_iter().map(gap));
+        let (next, confirmed) = sent.map_or((next, next), |sent| (sent, Seq(0)));
+        events.push(StreamEvent::Connection(ConnectionEvent::EpochEnded {
+            epoch,
+            next,
+            confirmed,
+            clean: false,
+        }));
+        events
+    }
+
+    fn next(&mut self) -> Result<Option<Label>, Corrupt> {
+        let label = self.reader.pop()?;
+        match (&label, &mut self.tally) {
+            (&Some(Label::Message { seq, .. }), Some(tally)) => tally.add(only(seq)),
+            (Some(Label::Event(_, StreamEvent::Lost { among, .. })), Some(tally)) => {
+                tally.add(among.clone())
+            }
+            (&Some(Label::NewEpoch(epoch, next)), tally) => {
+                *tally = Some(Tally { epoch, next, beyond: BTreeMap::new() })
+            }
+            (
+                Some(Label::Event(_, StreamEvent::Connection(ConnectionEvent::EpochEnded { .. }))),
+                tally,
+            ) => *tally = None,
+            _ => {}
+        }
+        Ok(label)
+    }
+}
+
+impl Tally {
+    fn add(&mut self, Range { start, mut end }: Range<Seq>) {
+        while let Some((&first, &last)) = self.beyond.range(start..=end).next() {
+            self.beyond.remove(&first);
+            end = end.max(last);
+        }
+        match self.beyond.range_mut(..start).next_back() {
+            _ if start <= self.next => self.next = self.next.max(end),
+            Some((_, before)) if *before >= start => *before = end.max(*before),
+            _ => _ = self.beyond.insert(start, end),
+        }
+    }
+}
+
+impl Outlet {
+    pub(super) fn new(
+        memory: StreamMemory,
+        worker: Arc<WorkerBell>,
+        slot: u32,
+        ahead: i64,
+    ) -> Self {
+        let writer = Writer::new(memory.inbound().expect("it is a send stream"));
+        Self { events: memory.outbound(), memory, writer, worker, slot, ahead }
+    }
+
+    /// Whether there are events that may have changed the epoch.
+    pub fn has_news(&self) -> bool {
+        !self.events.is_empty()
+    }
+
+    /// Whether the service takes no more, although the epoch has not ended yet.
+    pub fn is_closing(&self) -> bool {
+        self.memory.word(Word::Closing).load(Acquire) != 0
+    }
+
+    /// Returns false if the ring is full.
+    pub fn push(&mut self, (epoch, seq): (Epoch, Seq), times: [Time; 2], message: &[u8]) -> bool {
+        let [sent_at, then] = times.map(|it| it.minus_nanos(-self.ahead));
+        let is_taken = self.writer.push(&Label::Message { epoch, seq, sent_at, then }, message);
+        let WorkerBell { bell, waker } = &*self.worker;
+        if self.writer.publish() && bell.mark(self.slot) && bell.disarm(Sleeper::Reader) {
+            rustix::io::write(waker, &1u64.to_ne_bytes()).ok();
+        }
+        is_taken
+    }
+
+    pub fn note_refused(&self) {
+        self.memory.word(Word::Refused).fetch_add(1, Relaxed);
+    }
+}

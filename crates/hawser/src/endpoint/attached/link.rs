@@ -1,0 +1,162 @@
+//! One connection to the service's socket, and the requests on it.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::io::{self, ErrorKind};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hawser_io::Uninherited;
+use hawser_proto::{Time, TimeDelta};
+use rustix::net::SocketAddrUnix;
+
+use super::feed::{Feed, Outlet, WorkerBell};
+use crate::config::{Direction, StreamSettings};
+use crate::endpoint::Stream;
+use crate::now;
+use crate::ring::socket::{self, ListedPeer, ListedStream, Reply, Request, VERSION};
+use crate::ring::{Bell, StreamMemory};
+
+/// The longest wait for the service's welcome. Later answers are waited for as long as it lives.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// Two processes estimate the host's time asleep separately, and agree far better than this.
+const CLOCKS_AGREE_WITHIN: TimeDelta = TimeDelta::from_micros(10);
+
+pub(super) struct Link {
+    socket: Arc<Uninherited>,
+    /// By how many nanoseconds the service's clock is ahead.
+    ahead: i64,
+    /// By the number of their worker.
+    bells: HashMap<usize, Arc<WorkerBell>>,
+    /// A request has failed in a way that leaves the next answer unknown.
+    is_broken: bool,
+}
+
+impl Link {
+    pub fn open(socket: Arc<Uninherited>, path: &Path, bell: &OwnedFd) -> io::Result<Self> {
+        let set_patience = |it| socket.set_read_timeout(it).and(socket.set_write_timeout(it));
+        set_patience(Some(PATIENCE))?;
+        rustix::net::connect(&**socket, &SocketAddrUnix::new(path)?)?;
+        let before = now();
+        // A service that refuses this user says why and hangs up at once, so this may fail.
+        socket::send(&**socket, &Request::Hello { version: VERSION }, &[bell.as_fd()]).ok();
+        let mut link =
+            Self { socket: socket.clone(), ahead: 0, bells: HashMap::new(), is_broken: false };
+        // If it has left the request unread, the kernel tells of that first.
+        let reply = match link.answer() {
+            Err(error) if error.kind() == ErrorKind::ConnectionReset => {
+                socket::recv(&**socket).map_err(|_| error)
+            }
+            reply => reply,
+        };
+        let (theirs, boot_offset) = match reply?.0 {
+            Reply::Welcome { now, boot_offset } => (Time::from_nanos(now), boot_offset),
+            other => return Err(unexpected(other)),
+        };
+        link.ahead = hawser_io::boot_offset()
+            .zip(boot_offset)
+            .map_or(0, |(own, theirs)| own.wrapping_sub(theirs));
+        if !(before - CLOCKS_AGREE_WITHIN..=now() + CLOCKS_AGREE_WITHIN)
+            .contains(&theirs.minus_nanos(link.ahead))
+        {
+            return Err(io::Error::other(
+                "its clock is not this program's; mount /proc, or share its time namespace",
+            ));
+        }
+        set_patience(None).map(|()| link)
+    }
+
+    pub fn is_broken(&self) -> bool {
+        self.is_broken
+    }
+
+    pub fn list(&mut self) -> io::Result<Vec<ListedPeer>> {
+        let (mut peers, mut reply) = (Vec::new(), self.ask(&Request::List)?.0);
+        while let Reply::Peer(peer) = reply {
+            peers.push(peer);
+            reply = self.answer()?.0;
+        }
+        if let Reply::Done = reply { Ok(peers) } else { Err(unexpected(reply)) }
+    }
+
+    /// The rings of `stream`, or none if another application has them.
+    pub fn attach(
+        &mut self,
+        slot: u32,
+        stream: &Stream,
+    ) -> io::Result<Option<(Feed, Option<Outlet>)>> {
+        let request = Request::Attach {
+            peer: stream.peer().name().into(),
+            stream: ListedStream::new(&stream.settings()),
+            slot,
+        };
+        match self.ask(&request)? {
+            (Reply::Attached { worker, slot: theirs }, files) => self
+                .map(stream, (worker, theirs), files)
+                .map(Some)
+                .inspect_err(|_| _ = self.detach(slot)),
+            (Reply::Taken, _) => Ok(None),
+            (other, _) => Err(unexpected(other)),
+        }
+    }
+
+    pub fn detach(&mut self, slot: u32) -> io::Result<()> {
+        self.ask(&Request::Detach { slot }).map(drop)
+    }
+
+    fn map(
+        &mut self,
+        stream: &Stream,
+        (worker, slot): (usize, u32),
+        mut files: Vec<OwnedFd>,
+    ) -> io::Result<(Feed, Option<Outlet>)> {
+        fn file(files: &[OwnedFd], index: usize) -> io::Result<BorrowedFd<'_>> {
+            files.get(index).map(AsFd::as_fd).ok_or(ErrorKind::InvalidData.into())
+        }
+        let memory =
+            StreamMemory::open(file(&files, 0)?, stream.direction(), stream.deadline().into())?;
+        let feed = Feed::new(memory.clone(), self.ahead);
+        if stream.direction() == Direction::Receive {
+            return Ok((feed, None));
+        }
+        if let Entry::Vacant(place) = self.bells.entry(worker) {
+            let bell = file(&files, 2).and_then(|_| Bell::open(files[1].as_fd()))?;
+            place.insert(WorkerBell { bell, waker: files.remove(2) }.into());
+        }
+        Ok((feed, Some(Outlet::new(memory, self.bells[&worker].clone(), slot, self.ahead))))
+    }
+
+    fn ask(&mut self, request: &Request) -> io::Result<(Reply, Vec<OwnedFd>)> {
+        if self.is_broken {
+            return Err(ErrorKind::BrokenPipe.into());
+        }
+        socket::send(&**self.socket, request, &[]).inspect_err(|_| self.is_broken = true)?;
+        self.answer()
+    }
+
+    fn answer(&mut self) -> io::Result<(Reply, Vec<OwnedFd>)> {
+        socket::recv(&**self.socket).inspect_err(|_| self.is_broken = true)
+    }
+}
+
+pub(super) fn is_hang_up(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        ErrorKind::UnexpectedEof | ErrorKind::BrokenPipe | ErrorKind::ConnectionReset
+    )
+}
+
+pub(super) fn settings_of(entry: &ListedStream) -> StreamSettings {
+    let direction = if entry.sends { Direction::Send } else { Direction::Receive };
+    let deadline = TimeDelta::from_nanos(entry.deadline_ns);
+    StreamSettings { deadline, ..StreamSettings::new(&entry.name, direction) }
+}
+
+fn unexpected(reply: Reply) -> io::Error {
+    match reply {
+        Reply::Refused(reason) => io::Error::other(reason),
+        other => io::Error::new(ErrorKind::InvalidData, format!("it has answered {other:?}")),
+    }
+}

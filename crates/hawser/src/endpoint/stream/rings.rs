@@ -1,0 +1,129 @@
+//! A stream of an attached endpoint, whose events come through a ring.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+use hawser_proto::Seq;
+
+use super::{State, Stream};
+use crate::config::{Direction, StreamSettings};
+use crate::endpoint::Peer;
+use crate::endpoint::attached::{Feed, Outlet};
+use crate::endpoint::sender::Outgoing;
+use crate::ring::Corrupt;
+use crate::runtime::backlog::StreamEvent;
+use crate::{Error, now};
+
+impl Stream {
+    pub(in crate::endpoint) fn register_attached(peer: &Peer, settings: StreamSettings) -> Self {
+        Self::register(
+            peer,
+            &settings,
+            (settings.direction == Direction::Send).then(Outgoing::to_service),
+        )
+    }
+
+    /// Gets its rings, if its endpoint is attached.
+    pub(in crate::endpoint) fn claim(&self) -> Result<(), Error> {
+        self.peer().service().map_or(Ok(()), |service| service.claim(self))
+    }
+
+    pub(in crate::endpoint) fn slot(&self) -> Option<u32> {
+        self.lock().slot
+    }
+
+    pub(in crate::endpoint) fn set_slot(&self, slot: Option<u32>) {
+        self.lock().slot = slot;
+    }
+
+    pub(in crate::endpoint) fn set_deadline(&self, nanos: u64) {
+        self.0.deadline.store(nanos, Relaxed);
+    }
+
+    pub(in crate::endpoint) fn has_queue(&self) -> bool {
+        self.lock().queue.is_some()
+    }
+
+    pub(in crate::endpoint) fn has_rings(&self) -> bool {
+        self.lock().feed.is_some()
+    }
+
+    pub(in crate::endpoint) fn set_rings(
+        &self,
+        feed: Feed,
+        outlet: Option<Outlet>,
+        is_stopping: &AtomicBool,
+    ) {
+        let mut state = self.lock();
+        if !is_stopping.load(SeqCst) {
+            state.feed = Some(feed);
+            self.outgoing().map(|outgoing| outgoing.set_outlet(outlet));
+        }
+        drop(state);
+        if !self.hear() {
+            self.peer().service().into_iter().for_each(|it| it.wake_keeper());
+        }
+    }
+
+    /// Takes note of what the service has written. Returns false if the rings have just ended.
+    pub(in crate::endpoint) fn hear(&self) -> bool {
+        let mut state = self.lock();
+        let has_ended = state.feed.as_ref().is_some_and(Feed::is_closed)
+            || self.read_changes(&mut state).is_err();
+        if has_ended {
+            self.end_feed(&mut state);
+        }
+        self.list(&mut state);
+        !has_ended
+    }
+
+    /// The service has gone. What it has written still counts, and then the epoch ends.
+    pub(in crate::endpoint) fn end_rings(&self) {
+        let mut state = self.lock();
+        self.end_feed(&mut state);
+        self.list(&mut state);
+    }
+
+    /// The application gives the stream up. The service tells the next one of what has not been handed over.
+    pub(in crate::endpoint) fn drop_rings(&self) {
+        let mut state = self.lock();
+        self.outgoing().into_iter().for_each(Outgoing::close);
+        self.outgoing().map(|outgoing| outgoing.set_outlet(None));
+        if state.feed.take().is_some() {
+            state.unread.give_up_messages(now(), u64::MAX);
+        }
+    }
+
+    /// Tells the service what a receive stream has handed over.
+    pub(super) fn confirm(&self, state: &mut State) {
+        if let Some(feed) = state.feed.as_mut().filter(|_| self.outgoing().is_none()) {
+            feed.confirm(&state.unread);
+        }
+    }
+
+    pub(super) fn end_feed(&self, state: &mut State) {
+        match &mut state.feed {
+            Some(feed) if self.outgoing().is_none() => {
+                _ = feed.fill(&mut state.unread, now(), true)
+            }
+            _ => _ = self.read_changes(state),
+        }
+        let Some(feed) = state.feed.take() else { return };
+        let sent = self.outgoing().map(|outgoing| outgoing.set_outlet(None).unwrap_or(Seq(0)));
+        feed.last_events(sent).into_iter().for_each(|event| state.unread.push_event(now(), event));
+        state.unread.forget_positions();
+    }
+
+    /// A send stream's events decide what a send does, so they do not wait for a reader.
+    fn read_changes(&self, state: &mut State) -> Result<(), Corrupt> {
+        let Some(mut feed) = state.feed.take_if(|_| self.outgoing().is_some()) else {
+            return Ok(());
+        };
+        let outcome = feed.drain(|event, first| match event {
+            StreamEvent::Connection(event) => self.push_change(state, event, first),
+            event => state.unread.push_event(now(), event),
+        });
+        state.feed = Some(feed);
+        outcome
+    }
+}

@@ -1,0 +1,130 @@
+//! Rings in shared memory, between an application and the worker that carries its stream. `docs/rings.md` has the
+//! layout.
+//!
+//! | file | holds |
+//! | --- | --- |
+//! | `queue` | one ring of records, with one writer and one reader |
+//! | `label` | what a record says |
+//! | `bell` | which streams have new records, and who must be woken |
+//! | `inlet` | from a ring of messages to a send stream |
+//! | [`socket`] | how an application asks `hawser endpoint` for a stream |
+//!
+//! Either side may find anything in the memory. Each word is read once, and is checked before it is used.
+
+mod bell;
+mod inlet;
+mod label;
+mod queue;
+pub mod socket;
+
+use std::io;
+use std::os::fd::{BorrowedFd, OwnedFd};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use hawser_io::SharedMemory;
+use hawser_proto::TimeDelta;
+
+pub use self::bell::{Bell, MOST_SLOTS, Sleeper};
+pub use self::inlet::{Inlet, Intook};
+pub use self::label::Label;
+use self::queue::OVERHANG;
+pub use self::queue::{Corrupt, Reader, Ring, Writer};
+use crate::config::{DEFAULT_DEADLINE, Direction};
+
+/// A send stream's ring of messages is full with so many bytes: over 150 ms at 50 Mbit/s.
+pub const SEND_RING: usize = 1 << 20;
+/// The same for its ring of events.
+const EVENT_RING: usize = 1 << 16;
+/// The page at the start, with the positions and the [`Word`]s.
+const HEADER: usize = 4096;
+
+/// The memory of one stream, for as long as one application has it.
+#[derive(Clone, Debug)]
+pub struct StreamMemory {
+    memory: Arc<SharedMemory>,
+    direction: Direction,
+    /// The capacity of the ring that leads to the application.
+    outbound: usize,
+}
+
+/// A word of the header, by its offset. Each is in the cache line of a position that the same side writes.
+#[derive(Clone, Copy)]
+pub enum Word {
+    /// From the service: no message before this position may be handed over any more.
+    VoidBefore = 16,
+    /// From the service: the records before this position must all be read before any more is handed over.
+    ReadAheadTo = 24,
+    /// From the service: not zero once it has written its last record.
+    Closed = 32,
+    /// From the service: not zero once it takes no more messages.
+    Closing = 40,
+    /// From the application: the messages that ran out before it read them.
+    Expired = 136,
+    /// From the application: those that it has named as late.
+    Late = 144,
+    /// From the application: its sends that have failed.
+    Refused = 152,
+}
+
+impl StreamMemory {
+    /// New memory, and its descriptor for the application.
+    pub fn create(direction: Direction, deadline: TimeDelta) -> io::Result<(Self, OwnedFd)> {
+        let (outbound, len) = sizes(direction, deadline);
+        let (memory, file) = SharedMemory::create(len)?;
+        Ok((Self { memory: memory.into(), direction, outbound }, file))
+    }
+
+    /// Maps what the service has created with the same arguments.
+    pub fn open(
+        file: BorrowedFd<'_>,
+        direction: Direction,
+        deadline: TimeDelta,
+    ) -> io::Result<Self> {
+        let (outbound, len) = sizes(direction, deadline);
+        Ok(Self { memory: SharedMemory::open(file, len)?.into(), direction, outbound })
+    }
+
+    /// The ring from the service to the application.
+    pub fn outbound(&self) -> Ring {
+        Ring::new(self.memory.clone(), 0, HEADER, self.outbound)
+    }
+
+    /// The ring from the application to the service. Only a send stream has one.
+    pub fn inbound(&self) -> Option<Ring> {
+        let ring =
+            || Ring::new(self.memory.clone(), 256, HEADER + self.outbound + OVERHANG, SEND_RING);
+        (self.direction == Direction::Send).then(ring)
+    }
+
+    /// One word of the header.
+    pub fn word(&self, word: Word) -> &AtomicU64 {
+        self.memory.word(word as usize)
+    }
+
+    /// Frees the pages, although the application may still have them mapped.
+    pub fn discard(&self) {
+        self.memory.discard();
+    }
+}
+
+/// The ring of a send stream whose worker is in this process.
+pub(crate) fn private_ring() -> io::Result<Ring> {
+    Ok(Ring::new(
+        SharedMemory::private(HEADER + SEND_RING + OVERHANG)?.into(),
+        0,
+        HEADER,
+        SEND_RING,
+    ))
+}
+
+/// The outbound ring's capacity, and the size of the whole. All that has waited behind a loss comes at once, so a receive
+/// stream's ring grows with its deadline.
+fn sizes(direction: Direction, deadline: TimeDelta) -> (usize, usize) {
+    let deadlines = (deadline.as_nanos() / DEFAULT_DEADLINE.as_nanos()).clamp(1, 16);
+    let messages = (deadlines as usize) << 20;
+    match direction {
+        Direction::Send => (EVENT_RING, HEADER + EVENT_RING + SEND_RING + 2 * OVERHANG),
+        Direction::Receive => (messages, HEADER + messages + OVERHANG),
+    }
+}

@@ -1,0 +1,193 @@
+//! How an application asks `hawser endpoint` for its streams: one JSON value in each packet of a Unix socket, some
+//! with descriptors. The service speaks only to answer. No message of a stream goes this way.
+
+use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+
+use hawser_proto::Role;
+use rustix::io::retry_on_intr;
+use rustix::net::{
+    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags,
+    SendAncillaryBuffer, SendAncillaryMessage, SendFlags, SocketFlags, SocketType,
+};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::config::{Direction, PeerSettings, StreamSettings};
+
+/// It changes with the layout of the memory too.
+pub const VERSION: u32 = 1;
+/// The slot of an application's bell that says that the list of streams may have changed.
+pub const CHANGES_SLOT: u32 = 0;
+
+/// A peer with all its streams takes far less.
+const LONGEST_PACKET: usize = 32 << 10;
+const MOST_DESCRIPTORS: usize = 3;
+
+/// From the application.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    /// The first, with the descriptor of its bell. The answer is [`Reply::Welcome`].
+    Hello {
+        /// Its [`VERSION`].
+        version: u32,
+    },
+    /// The answer is a [`Reply::Peer`] for each peer, and then [`Reply::Done`].
+    List,
+    /// The answer is [`Reply::Attached`].
+    Attach {
+        /// The peer's name.
+        peer: String,
+        /// The stream, as it was listed.
+        stream: ListedStream,
+        /// Its slot in the application's bell.
+        slot: u32,
+    },
+    /// Gives up the stream that has this slot. The answer is [`Reply::Done`].
+    Detach {
+        /// As in the request to attach.
+        slot: u32,
+    },
+}
+
+/// From the service.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reply {
+    /// Its clock, since the application may be in another time namespace.
+    Welcome {
+        /// What it reads now.
+        now: u64,
+        /// See [`hawser_io::boot_offset`].
+        boot_offset: Option<i64>,
+    },
+    /// A peer that has rings for this user.
+    Peer(ListedPeer),
+    /// It comes with the stream's memory. For a send stream, a worker's bell and that bell's eventfd follow.
+    Attached {
+        /// The number of that worker. Each has one bell for each application.
+        worker: usize,
+        /// The stream's slot in that bell.
+        slot: u32,
+    },
+    /// Nothing more is to be said.
+    Done,
+    /// Another application has the stream.
+    Taken,
+    /// The request has failed, for this reason.
+    Refused(String),
+}
+
+/// What an application's events need to know of a peer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedPeer {
+    /// What the service calls it.
+    pub name: String,
+    /// The connection id.
+    pub id: u32,
+    /// The names of its paths.
+    pub paths: Vec<String>,
+    /// The number and the name of each console.
+    pub consoles: Vec<(u8, String)>,
+    /// This end's number, if it is a console.
+    pub console: Option<u8>,
+    /// Those of its streams that this user may attach to.
+    pub streams: Vec<ListedStream>,
+}
+
+/// The same of a stream.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedStream {
+    /// What both ends call it.
+    pub name: String,
+    /// Whether this end sends it.
+    pub sends: bool,
+    /// Its deadline.
+    pub deadline_ns: u64,
+}
+
+impl ListedPeer {
+    /// The entry of `peer`, with no streams yet.
+    pub fn new(peer: &PeerSettings) -> Self {
+        Self {
+            name: peer.name.clone(),
+            id: peer.config.id.0,
+            paths: peer.sockets.iter().map(|path| path.name.clone()).collect(),
+            consoles: peer
+                .consoles
+                .0
+                .iter()
+                .map(|(console, name)| (console.number(), name.clone()))
+                .collect(),
+            console: (peer.config.role == Role::Initiator)
+                .then(|| peer.config.peers[0].console.number()),
+            streams: Vec::new(),
+        }
+    }
+}
+
+impl ListedStream {
+    /// The entry of `stream`.
+    pub fn new(stream: &StreamSettings) -> Self {
+        let sends = stream.direction == Direction::Send;
+        Self { name: stream.name.clone(), sends, deadline_ns: stream.deadline.as_nanos() }
+    }
+}
+
+/// A socket of the kind that both sides use.
+pub fn open() -> io::Result<OwnedFd> {
+    Ok(rustix::net::socket_with(
+        AddressFamily::UNIX,
+        SocketType::SEQPACKET,
+        SocketFlags::CLOEXEC,
+        None,
+    )?)
+}
+
+/// Sends one packet. It waits for room.
+pub fn send(
+    socket: impl AsFd,
+    packet: &impl Serialize,
+    descriptors: &[BorrowedFd<'_>],
+) -> io::Result<()> {
+    let text = serde_json::to_vec(packet)?;
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MOST_DESCRIPTORS))];
+    let mut control = SendAncillaryBuffer::new(&mut space);
+    if !descriptors.is_empty() {
+        assert!(control.push(SendAncillaryMessage::ScmRights(descriptors)));
+    }
+    retry_on_intr(|| {
+        rustix::net::sendmsg(&socket, &[IoSlice::new(&text)], &mut control, SendFlags::NOSIGNAL)
+    })?;
+    Ok(())
+}
+
+/// Waits for one packet.
+pub fn recv<T: DeserializeOwned>(socket: impl AsFd) -> io::Result<(T, Vec<OwnedFd>)> {
+    let mut text = vec![0; LONGEST_PACKET];
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MOST_DESCRIPTORS))];
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let packet = retry_on_intr(|| {
+        rustix::net::recvmsg(
+            &socket,
+            &mut [IoSliceMut::new(&mut text)],
+            &mut control,
+            RecvFlags::CMSG_CLOEXEC,
+        )
+    })?;
+    let mut descriptors = Vec::new();
+    for message in control.drain() {
+        if let RecvAncillaryMessage::ScmRights(these) = message {
+            descriptors.extend(these);
+        }
+    }
+    match packet.bytes {
+        0 => Err(io::Error::new(ErrorKind::UnexpectedEof, "the other side has gone")),
+        _ if packet.flags.contains(ReturnFlags::CTRUNC) => {
+            Err(io::Error::other("a descriptor was dropped; raise the limit on open files"))
+        }
+        len => Ok((serde_json::from_slice(&text[..len])?, descriptors)),
+    }
+}
