@@ -167,12 +167,12 @@ impl LoadGenerator {
         }
         let (arrival, content) =
             self.trunks.open(now, client.trunk, Received::new(client.address, now, datagram))?;
-        let (Via::Client { opening, .. }, false) = (arrival.via, arrival.is_duplicate) else {
+        let (Via::Client { trunk, opening }, false) = (arrival.via, arrival.is_duplicate) else {
             return Err(DropReason::Replayed);
         };
         content.records().try_for_each(|record| {
             let id = header.connection.group().connection(record.head.member);
-            end_of(&mut self.ends, id)?.client.handle_record(now, opening, record)
+            end_of(&mut self.ends, id)?.client.handle_record(now, (trunk, opening), record)
         })
     }
 

@@ -15,6 +15,6 @@ pub mod testing;
 mod tests;
 mod turn;
 
-pub use endpoint::{ConnectionHandle, Driver, Endpoint, Portion};
+pub use endpoint::{ConnectionHandle, Driver, Endpoint, Moving, Portion};
 pub use relay::RelayNode;
 pub use turn::{Batch, Io, Next, Node, Turn};

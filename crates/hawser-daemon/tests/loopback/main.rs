@@ -3,6 +3,7 @@
 
 mod gateway;
 mod library;
+mod moving;
 mod relay;
 mod tasks;
 mod test_network;

@@ -28,6 +28,10 @@ const REFUSAL_OVERDUE_TICKS: u8 = 3;
 const STATUS_INTERVAL: TimeDelta = TimeDelta::from_millis(1);
 const STATUS_BURST: u64 = 64;
 
+/// After a change of socket, the former trunk is kept for at most the first time, and for the second once the server
+/// has answered in the new one. What it sent before may still be on its way.
+const KEEP_FORMER: [TimeDelta; 2] = [TimeDelta::from_secs(1), TimeDelta::from_millis(100)];
+
 /// State that is shared by all the [`HopClient`]s of one path.
 pub struct ClientContext {
     pub id: ConnectionId,
@@ -49,6 +53,8 @@ pub struct ClientContext {
 pub struct HopClient {
     pub address: SocketAddr,
     pub trunk: TrunkIndex,
+    /// Its trunk on the socket that it had before, and until when it keeps that.
+    former: Option<(TrunkIndex, Time)>,
     /// The last opening of the trunk in which the server has sent it a record, and the last in which it has
     /// sent an Attach. Zero stands for none.
     attached_in: u64,
@@ -91,6 +97,7 @@ impl HopClient {
         Self {
             address,
             trunk,
+            former: None,
             attached_in: 0,
             asked_in: 0,
             renew_asked_in: None,
@@ -110,8 +117,46 @@ impl HopClient {
         }
     }
 
-    pub fn leave(self, context: &ClientContext, trunks: &mut Trunks) {
+    pub fn leave(mut self, context: &ClientContext, trunks: &mut Trunks) {
+        self.leave_former(None, context, trunks);
         trunks.leave(context, self.trunk);
+    }
+
+    /// Joins a trunk on the context's new socket, and sends in the old one until the server has answered there.
+    pub fn change_socket(&mut self, now: Time, context: &ClientContext, trunks: &mut Trunks) {
+        self.leave_former(None, context, trunks);
+        let former = std::mem::replace(&mut self.trunk, trunks.join(context, self.address));
+        // A server moves no attachment to a trunk that is older than its present one.
+        trunks.get_mut(self.trunk).renew();
+        let keep = KEEP_FORMER[usize::from(!self.heard_within(now, ABANDON_AFTER))];
+        self.former = Some((former, now + keep));
+        (self.attached_in, self.asked_in, self.renew_asked_in) = (0, 0, None);
+    }
+
+    /// Leaves the former trunk if its time is over by `now`, or in any case.
+    pub fn leave_former(
+        &mut self,
+        now: Option<Time>,
+        context: &ClientContext,
+        trunks: &mut Trunks,
+    ) {
+        if let Some((former, _)) = self.former.take_if(|it| now.is_none_or(|now| now >= it.1)) {
+            trunks.leave(context, former);
+        }
+    }
+
+    pub fn has_settled(&self) -> bool {
+        self.former.is_none()
+    }
+
+    /// Whether records for it may come in this trunk.
+    pub fn uses(&self, trunk: TrunkIndex) -> bool {
+        self.trunk == trunk || self.former.is_some_and(|it| it.0 == trunk)
+    }
+
+    /// The trunk for its connection's packets.
+    pub fn sending_trunk(&self) -> TrunkIndex {
+        self.former.filter(|_| self.attached_in == 0).map_or(self.trunk, |it| it.0)
     }
 
     pub fn heard_within(&self, now: Time, duration: TimeDelta) -> bool {
@@ -161,13 +206,14 @@ impl HopClient {
         }
     }
 
-    /// Takes note of a new record from this `opening` of the trunk, and handles it if it is a Status.
+    /// Takes note of a new record from this `opening` of a trunk that it uses, and handles it if it is a Status.
     pub fn handle_record(
         &mut self,
         now: Time,
-        opening: u64,
+        (trunk, opening): (TrunkIndex, u64),
         record: Record<'_>,
     ) -> Result<(), DropReason> {
+        let opening = if trunk == self.trunk { opening } else { 0 };
         if record.head.kind == Kind::Status {
             if self.statuses_until - now > STATUS_INTERVAL * STATUS_BURST {
                 return Err(DropReason::OverRate);
@@ -183,6 +229,9 @@ impl HopClient {
         }
         (self.heard, self.taken) = (Some(now), false);
         self.attached_in = self.attached_in.max(opening);
+        if let Some((_, until)) = self.former.as_mut().filter(|_| opening > 0) {
+            *until = (now + KEEP_FORMER[1]).min(*until);
+        }
         Ok(())
     }
 
@@ -306,7 +355,7 @@ impl HopClient {
         if self.taken || is_refused {
             0
         } else {
-            trunks.send(self.trunk, head, context.limits, write)
+            trunks.send(self.sending_trunk(), head, context.limits, write)
         }
     }
 }

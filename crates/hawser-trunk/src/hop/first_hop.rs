@@ -123,6 +123,31 @@ impl FirstHop {
         }
     }
 
+    /// A new trunk would lose packets until it had found a reduced MTU again.
+    pub fn can_change_socket(&self) -> bool {
+        matches!(self.side, Side::Client(_)) && self.reduced_mtu().is_none()
+    }
+
+    /// Takes another socket, and uses the old one until it [has settled](Self::has_settled).
+    pub fn change_socket(&mut self, now: Time, socket: usize, trunks: &mut Trunks) {
+        self.socket = socket;
+        if let Side::Client(pool) = &mut self.side {
+            pool.change_socket(now, socket, trunks);
+        }
+    }
+
+    pub fn has_settled(&self) -> bool {
+        !matches!(&self.side, Side::Client(pool) if !pool.has_settled())
+    }
+
+    /// Takes its trunks from the first set to the second, in which its socket has this number.
+    pub fn move_trunks(&mut self, sets: [&mut Trunks; 2], socket: usize) {
+        self.socket = socket;
+        if let Side::Client(pool) = &mut self.side {
+            pool.move_trunks(sets, socket);
+        }
+    }
+
     pub fn set_wall_offset(&mut self, offset: WallOffset) {
         self.wall = Some(offset);
         if let Side::Client(pool) = &mut self.side {

@@ -173,6 +173,23 @@ impl Pool {
         }
     }
 
+    /// Takes another socket. See [`HopClient::change_socket`].
+    pub fn change_socket(&mut self, now: Time, socket: usize, trunks: &mut Trunks) {
+        if std::mem::replace(&mut self.context.socket, socket) != socket {
+            clients(&mut self.members).for_each(|it| it.change_socket(now, &self.context, trunks));
+        }
+    }
+
+    pub fn has_settled(&self) -> bool {
+        self.members.iter().filter_map(|it| it.client.as_deref()).all(HopClient::has_settled)
+    }
+
+    /// Takes its trunks from the first set to the second, in which its socket has this number.
+    pub fn move_trunks(&mut self, [from, to]: [&mut Trunks; 2], socket: usize) {
+        self.context.socket = socket;
+        clients(&mut self.members).for_each(|it| it.trunk = from.move_to(it.trunk, to, socket));
+    }
+
     /// Leaves all its trunks.
     pub fn close(&mut self, trunks: &mut Trunks) {
         let clients = self.members.iter_mut().filter_map(|member| member.client.take());
@@ -254,19 +271,20 @@ impl Pool {
         is_duplicate: bool,
         record: Record<'_>,
     ) -> Result<(), DropReason> {
-        let uses_trunk =
-            |member: &Member| member.client.as_ref().is_some_and(|it| it.trunk == trunk);
+        let uses_trunk = |member: &Member| member.client.as_ref().is_some_and(|it| it.uses(trunk));
         if !self.members.get(self.last).is_some_and(uses_trunk) {
             self.last =
                 self.members.iter().position(uses_trunk).ok_or(DropReason::UnknownConnection)?;
         }
         let client = self.members[self.last].client.as_mut().filter(|_| !is_duplicate);
-        client.map_or(Ok(()), |client| client.handle_record(now, opening, record))
+        client.map_or(Ok(()), |client| client.handle_record(now, (trunk, opening), record))
     }
 
     pub fn poll(&mut self, now: Time, tick: bool, report: HopReport, trunks: &mut Trunks) -> usize {
         let mut bytes = 0;
         if tick {
+            clients(&mut self.members)
+                .for_each(|it| it.leave_former(Some(now), &self.context, trunks));
             if self.context.role == Role::Initiator {
                 self.choose(now, report.hears_peer);
             }

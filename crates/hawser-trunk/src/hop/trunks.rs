@@ -56,21 +56,38 @@ impl Trunks {
 
     /// Takes a connection out of a trunk, and drops the trunk if no other uses it.
     pub fn leave(&mut self, context: &ClientContext, index: TrunkIndex) {
-        let (trunk, key) = &mut self.trunks[index.0];
+        let trunk = self.get_mut(index);
         trunk.members &= !(1 << context.id.member());
         // The server keeps only the newest trunks of each opener.
         if trunk.has_opener(context.id) {
             trunk.renew();
         }
         if trunk.members == 0 {
-            let list = self.by_key.get_mut(key).expect("each trunk is listed");
-            list.retain(|&other| other != index);
-            if list.is_empty() {
-                self.by_key.remove(key);
-            }
-            self.unsealed.retain(|&other| other != index);
-            self.trunks.remove(index.0);
+            self.remove(index);
         }
+    }
+
+    /// Moves a trunk that has one member to another thread's set, in which its socket has this number.
+    pub fn move_to(&mut self, index: TrunkIndex, other: &mut Self, socket: usize) -> TrunkIndex {
+        let (mut trunk, key) = self.remove(index);
+        assert!(trunk.members.is_power_of_two(), "a shared trunk cannot move");
+        trunk.socket = socket;
+        *other
+            .by_key
+            .entry(key)
+            .or_default()
+            .push_mut(TrunkIndex(other.trunks.insert((trunk, key))))
+    }
+
+    fn remove(&mut self, index: TrunkIndex) -> (Trunk, Key) {
+        let (trunk, key) = self.trunks.remove(index.0);
+        let list = self.by_key.get_mut(&key).expect("each trunk is listed");
+        list.retain(|&other| other != index);
+        if list.is_empty() {
+            self.by_key.remove(&key);
+        }
+        self.unsealed.retain(|&other| other != index);
+        (trunk, key)
     }
 
     pub fn get(&self, index: TrunkIndex) -> &Trunk {

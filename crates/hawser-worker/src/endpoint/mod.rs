@@ -8,6 +8,7 @@
 
 mod feed;
 mod load;
+mod moving;
 mod overload;
 mod read;
 mod recovery;
@@ -31,6 +32,7 @@ use slab::Slab;
 use self::feed::Feeds;
 pub use self::feed::Portion;
 use self::load::{ConnectionLoad, Load, Meter};
+pub use self::moving::Moving;
 use self::overload::{Overload, PauseTimes};
 use self::read::Reads;
 use self::shed::Absence;
@@ -129,12 +131,15 @@ impl Endpoint {
         sockets: &[usize],
         entropy: impl Into<hawser_proto::Entropy>,
     ) -> ConnectionHandle {
-        let handle = ConnectionHandle(self.slots.vacant_key());
+        let connection = Connection::new(now, config, sockets, entropy.into(), &mut self.trunks);
+        self.insert(connection.into())
+    }
+
+    fn insert(&mut self, connection: Box<Connection>) -> ConnectionHandle {
+        let (handle, config) = (ConnectionHandle(self.slots.vacant_key()), connection.config());
         let earlier = self.handles.insert((config.id, config.role), handle);
         assert!(earlier.is_none(), "an end of a connection is added only once");
         let (load, pause_times) = Default::default();
-        let connection =
-            Box::new(Connection::new(now, config, sockets, entropy.into(), &mut self.trunks));
         self.slots.insert(Slot {
             connection,
             is_listed: false,
@@ -148,8 +153,13 @@ impl Endpoint {
 
     /// Drops a connection at once, with no word to its peer. Returns its sockets.
     pub fn remove(&mut self, handle: ConnectionHandle) -> Vec<usize> {
-        let Slot { mut connection, .. } = self.slots.remove(handle.0);
+        let mut connection = self.unlist(handle);
         connection.leave_trunks(&mut self.trunks);
+        connection.sockets().collect()
+    }
+
+    fn unlist(&mut self, handle: ConnectionHandle) -> Box<Connection> {
+        let Slot { connection, .. } = self.slots.remove(handle.0);
         self.handles.remove(&(connection.config().id, connection.config().role));
         self.listed.retain(|&listed| listed != handle);
         self.feeds.remove(handle);
@@ -157,7 +167,7 @@ impl Endpoint {
         self.searches.set(handle.0, None);
         self.fair_queue.remove(handle);
         self.overload.remove(handle);
-        connection.sockets().collect()
+        connection
     }
 
     /// The handle of one end of a connection.

@@ -1,4 +1,5 @@
 //! Tests of whole ends.
 
 mod ends;
+mod moving;
 mod vectors;

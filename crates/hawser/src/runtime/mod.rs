@@ -15,10 +15,12 @@ pub mod pool;
 pub(crate) mod process;
 
 mod adapter;
+mod balance;
 mod control;
 mod engine;
 mod outputs;
 mod peer;
+mod placement;
 mod poll_key;
 mod removal;
 mod reroute;
@@ -29,7 +31,7 @@ mod uplinks;
 mod uptime;
 mod worker;
 
-pub use adapter::{Adapter, PeerKey, SendStream, Sink, StreamKey, Watcher};
+pub use adapter::{Adapter, Luggage, PeerKey, SendStream, Sink, StreamKey, Watcher};
 pub use control::EndpointControl;
 pub use engine::{Changes, Engine};
 pub use handover::RUSH_FROM;

@@ -45,7 +45,7 @@ impl EndpointControl {
         for (index, (socket, path)) in new.sockets.iter().zip(&new.config.paths).enumerate() {
             if (socket, path) != (&running.sockets[index], &running.config.paths[index]) {
                 let copy = new.clone();
-                self.worker(key(new)).call(move |worker| worker.reroute(&copy, index))??;
+                self.call(key(new), move |worker| worker.reroute(&copy, index))??;
                 running.sockets[index] = socket.clone();
                 running.config.paths[index] = path.clone();
                 running.config.keep_alive = new.config.keep_alive;

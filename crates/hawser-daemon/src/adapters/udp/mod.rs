@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::io;
 
 use hawser::config::{PeerSettings, StreamSettings};
-use hawser::runtime::{Adapter, SendStream, StreamKey, Watcher};
+use hawser::runtime::{Adapter, Luggage, PeerKey, SendStream, StreamKey, Watcher};
 use hawser::stats::Failures;
 use hawser::{Direction, Error};
 use hawser_io::Poller;
@@ -44,6 +44,9 @@ pub(crate) struct UdpAdapter {
     /// The receiver that has had events since its last flush. What is in the batch is its own.
     unflushed: Option<StreamKey>,
 }
+
+/// A peer's streams on their way to another worker.
+type Packing = (Vec<(StreamKey, Ingress)>, Vec<(StreamKey, Egress)>);
 
 impl UdpAdapter {
     pub fn new(logger: Logger, kept: KeptSockets) -> io::Result<Self> {
@@ -106,6 +109,35 @@ impl Adapter for UdpAdapter {
         };
         log_ready(&self.logger, peer, stream, address);
         Ok(())
+    }
+
+    fn can_move(&self, _: bool) -> bool {
+        true
+    }
+
+    fn pack(&mut self, _: PeerKey, streams: &[StreamKey], watcher: Watcher<'_>) -> Luggage {
+        let senders = Vec::from_iter(streams.iter().filter_map(|it| self.senders.remove_entry(it)));
+        let receivers =
+            Vec::from_iter(streams.iter().filter_map(|it| self.receivers.remove_entry(it)));
+        senders.iter().for_each(|(_, ingress)| ingress.unwatch(watcher));
+        receivers.iter().for_each(|(_, egress)| egress.unwatch(&self.notices));
+        streams.iter().for_each(|&key| self.remove_stream(key, watcher));
+        Box::<Packing>::new((senders, receivers))
+    }
+
+    fn unpack(&mut self, peer: PeerKey, luggage: Luggage, watcher: Watcher<'_>) {
+        const ROOM: &str = "the kernel has room to watch it, since another worker has just stopped";
+        let (senders, receivers) = *luggage.downcast::<Packing>().expect("it is this adapter's");
+        for (old, ingress) in senders {
+            ingress.watch(old.with_peer(peer), watcher).expect(ROOM);
+            self.senders.insert(old.with_peer(peer), ingress);
+        }
+        for (old, mut egress) in receivers {
+            self.last_token += 1;
+            egress.watch(&self.notices, self.last_token).expect(ROOM);
+            self.tokens.insert(self.last_token, old.with_peer(peer));
+            self.receivers.insert(old.with_peer(peer), egress);
+        }
     }
 
     fn close_stream(&mut self, stream: &mut SendStream<'_>, watcher: Watcher<'_>) {

@@ -3,6 +3,7 @@
 //! The protocol knows a relay or a peer by the first address of its name. This puts another in its place on the wire.
 //! To the other side that is only a client at a new address.
 
+use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
 
 use hawser_io::Inbox;
@@ -14,13 +15,14 @@ const FIRST_PATIENCE: TimeDelta = TimeDelta::from_millis(250);
 /// An address that has answered gets this much. It is under the time after which a flow moves to another port.
 const MOST_PATIENCE: TimeDelta = TimeDelta::from_millis(1_500);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Names {
     by_first: FxHashMap<SocketAddr, Name>,
     /// For each other address that is in use, the first of its name.
     firsts: FxHashMap<SocketAddr, SocketAddr>,
 }
 
+#[derive(Clone)]
 struct Name {
     addresses: Vec<SocketAddr>,
     in_use: SocketAddr,
@@ -39,6 +41,16 @@ impl Names {
             self.by_first
                 .insert(first, Name { addresses, in_use, since, patience: FIRST_PATIENCE });
             self.firsts.retain(|&other, &mut of| of != first || other == in_use);
+        }
+    }
+
+    /// Adds the names that it does not know, each with the address that is in use there.
+    pub fn adopt(&mut self, other: &Self) {
+        for (&first, name) in &other.by_first {
+            if let Entry::Vacant(entry) = self.by_first.entry(first) {
+                entry.insert(name.clone());
+                self.firsts.extend((name.in_use != first).then_some((name.in_use, first)));
+            }
         }
     }
 

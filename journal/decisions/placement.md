@@ -1,0 +1,44 @@
+# Placing connections on threads by their load
+
+**The problem (Z2).** A group of 32 ids was tied to one thread, whatever it carried. Ten neighbouring cranes at 100 Mbit/s filled one thread of four, and the only remedy was to renumber them.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| Stripe the ids over the threads | Not built. It follows no load, and with eight threads a trunk has 4 members in place of 32. We estimated 8% more time for every port, also an even one. |
+| Many small workers, which the kernel or a pool schedules | Not built. It needs no protocol at all, but each worker has its own sockets, so system calls grow fourfold with workers of 8. |
+| Move the connection, and open new trunks afterwards | Tried in the test, by sending in the new trunk at once. A trunk takes two round trips to open. On one path of 25 ms, 171 of 2,004 messages were lost. |
+| Let the old thread pass datagrams on while the new trunk opens | Not built. It needs a stub on the old thread, and an opening that does not attach. |
+| **Own sockets first, then move them too** | Chosen. That test loses nothing. |
+
+A move has three steps. The connection opens trunks on sockets of its own, and sends in the old trunks until the relay has answered. It then goes to the other thread with those sockets, in which
+datagrams wait meanwhile, so nobody else notices. Last, it joins that thread's shared sockets in the same way as in the first step. The wire format is unchanged.
+
+A relay moves no attachment to a trunk that is older than its present one. So the trunk that is joined is renewed first, which costs its members a key exchange.
+
+## When
+
+Every 400 ms, one thread asks each worker for its processor time and its connections' counts. A connection's part of the time is taken to be its part of the records, so the workers measure nothing new.
+A thread over half of a core gives away the connection that best halves its gap to the idlest, while that leaves the new thread 0.15 below what the old one was. So nothing comes back.
+An even port, or one with a reserve, never moves, and keeps its trunks of 32.
+
+The default number of threads was at most the number of groups, which left nowhere to move to. It is now at most the number of peers.
+
+## Results
+
+Ten cranes of 100 Mbit/s and eight light ones, all in one group, on four threads. One run each, on ten cores of a busy machine.
+
+| | the centre's threads, cores | its `overloaded` alarms | heavy video missed |
+| --- | --- | --- | --- |
+| 944c5091 | 0.99, 0.04, 0.04, 0.04 | 3 | 0.33% |
+| with moves | 0.52, 0.39, 0.38, 0.36 | 0 | 0.57% |
+
+The misses did not fall. The rig plays five heavy cranes in one process with `threads = 1`, and that one raised `overloaded` in the second run.
+Four threads take half as much time again as one full one, since their batches are smaller.
+
+## Not done
+
+- Relays, and their threads, still follow the group.
+- A connection stays if it listens, or has a tunnel or a two-way stream. The kernel steers the first two by the group.
+- One with a reduced MTU stays, since its new trunk would have to find that again.
