@@ -7,7 +7,8 @@
 //!
 //! Most echoes are short by jitter or a queue, so an interval waits for better ones than its first. A pause of the
 //! *sender* would make those look better than they are. It would raise the upper bounds as much, so any rise of
-//! these is taken off.
+//! these is taken off. A second pause of this end would take that rise back, so an echo counts only while the
+//! offset seems to stay: it falls with the later echoes, and one that is above the bound itself ends the wait.
 
 use std::collections::VecDeque;
 
@@ -23,7 +24,7 @@ pub const PATIENCE: TimeDelta = TimeDelta::from_millis(800);
 /// The reports of one tick end only one interval.
 const SHORTEST_INTERVAL: TimeDelta = TimeDelta::from_millis(15);
 /// A sample that is better by less than this is not worth another round trip.
-const NOISE: Offset = TOLERANCE / 16;
+pub const NOISE: Offset = TOLERANCE / 16;
 /// While so many wait, the newest goes on growing, and its bound loosens by drift.
 const MAX_INTERVALS: usize = 64;
 /// Fewer echoes than this may all be short by jitter alone, so they do not lower the bound.
@@ -61,6 +62,8 @@ struct Interval {
     /// When an echo first came that was clearly above the proven bound. The sender may have paused just before.
     rose_at: Option<Time>,
     echoes: u32,
+    /// An echo was better than any drained queue explains. Nothing later can show how much of that was a pause.
+    is_closed: bool,
     /// Each path's least upper bound since its start.
     least_upper: [Offset; MAX_PATHS],
 }
@@ -78,6 +81,7 @@ impl Interval {
             candidate: None,
             rose_at: None,
             echoes: 0,
+            is_closed: false,
             least_upper,
         }
     }
@@ -133,12 +137,14 @@ impl Recheck {
         }
     }
 
-    /// An echo confirms the bound up to `lower`, for the intervals that ended before its report left.
-    pub fn handle_echo(&mut self, now: Time, echo: Echo, lower: Offset) {
+    /// An echo confirms the bound up to `lower`, for the intervals that ended before its report left. It `is_record`
+    /// if its path has had none as high.
+    pub fn handle_echo(&mut self, now: Time, echo: Echo, lower: Offset, is_record: bool) {
         let is_before = |it: &&mut Interval| it.end.is_some_and(|end| end <= echo.left);
         for interval in self.intervals.iter_mut().take_while(is_before) {
             // After a long time with no echo, drift explains that much.
             let offset = lower + drift(now - interval.end.unwrap_or(now) - PATIENCE);
+            interval.is_closed |= is_record && lower > interval.used + TOLERANCE;
             if interval.best.is_none() {
                 let first = interval.proven.get_or_insert(Bound { offset, at: now });
                 first.offset = first.offset.min(offset);
@@ -151,6 +157,7 @@ impl Recheck {
             }
             if let (Some(proven), Some((best, rise))) = (&mut interval.proven, interval.candidate)
                 && echo.left >= best.at
+                && !interval.is_closed
             {
                 proven.offset = proven.offset.max(offset.min(best.offset) - rise);
             }
@@ -176,15 +183,19 @@ impl Recheck {
         });
     }
 
-    /// The offset may just have fallen by `step`, to `lower`. That counts as a first echo for the intervals without one.
-    pub fn suspect_step(&mut self, step: Offset, lower: Bound) {
+    /// Both bounds of a path have fallen by this much. So may the offset, and the earlier echoes with it.
+    pub fn lower_echoes(&mut self, by: Offset) {
         for interval in &mut self.intervals {
-            if let Some((best, _)) = &mut interval.best {
-                (*best, interval.candidate) = (*best - step, None);
-            } else {
-                let proven = interval.proven.get_or_insert(lower);
-                proven.offset = proven.offset.min(lower.offset);
-            }
+            interval.best.iter_mut().for_each(|(best, _)| *best -= by);
+            interval.candidate.iter_mut().for_each(|(best, _)| best.offset -= by);
+        }
+    }
+
+    /// The offset may just have fallen to `lower`. That counts as a first echo for the intervals without one.
+    pub fn suspect_step(&mut self, lower: Bound) {
+        for interval in self.intervals.iter_mut().filter(|it| it.best.is_none()) {
+            let proven = interval.proven.get_or_insert(lower);
+            proven.offset = proven.offset.min(lower.offset);
         }
     }
 

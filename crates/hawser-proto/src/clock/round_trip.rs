@@ -10,7 +10,8 @@ use super::recheck::PATIENCE;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct MinRtt {
     least: Option<Offset>,
-    previous: Offset,
+    /// The last heartbeat's upper bound.
+    previous: Option<Offset>,
     /// The heartbeat that last showed a step, and its round trip.
     suspect: Option<(Bound, Offset)>,
 }
@@ -18,20 +19,27 @@ pub struct MinRtt {
 impl MinRtt {
     /// Returns by how much the offset may have stepped down. A pause shows on every path, so only
     /// the path that brings the sender's `newest` heartbeat reports it.
-    pub fn sample(&mut self, upper: Bound, lower: Offset, is_newest: bool) -> Option<Offset> {
+    pub fn sample(
+        &mut self,
+        upper: Bound,
+        lower: Offset,
+        jitter: Offset,
+        is_newest: bool,
+    ) -> Option<Offset> {
         let rtt = upper.offset - lower;
-        let previous = std::mem::replace(&mut self.previous, rtt);
+        let lasting = self.previous.replace(upper.offset).map_or(rtt, |it| rtt.max(it - lower));
         let least = self.least.get_or_insert(rtt);
         if let Some((suspect, seen)) = self.suspect.filter(|it| upper.at - it.0.at <= PATIENCE) {
-            // As far as echoes have restored the lower bound since, the round trip was really that short.
-            *least = (*least).min(seen.max(suspect.offset - lower));
+            // As far as echoes have restored the lower bound since, the round trip was really that short. A pause
+            // of the sender restores it too, but then the heartbeats do not stay as quick.
+            *least = (*least).min(seen.max(suspect.offset - lower).max(lasting - jitter));
         }
         if is_newest && *least - rtt > TOLERANCE {
             self.suspect = Some((upper, rtt));
             return Some(*least - rtt);
         }
         // One short sample of a slower path may be from a pause that the quickest has yet to show.
-        *least = (*least).min(if is_newest { rtt } else { rtt.max(previous) });
+        *least = (*least).min(if is_newest { rtt } else { lasting });
         None
     }
 }

@@ -73,6 +73,29 @@ impl Day {
         Self { seed, paths, jitter, claims_forward: rng.bool(), changes, pauses }
     }
 
+    /// The same day, but with up to seven hidden pauses in quick succession, mostly of each end in turn.
+    fn with_pauses_in_turn(mut self) -> Self {
+        let rng = &mut Rng::with_seed(self.seed ^ 77);
+        let mut at = DAY.start + rng.u64(..3 * SECOND);
+        self.pauses.clear();
+        for turn in 0..rng.usize(3..8) {
+            let end = if rng.u8(..5) > 0 { [CRANE, CONSOLE][turn % 2] } else { rng.usize(..2) };
+            let longest = if end == CRANE { 15 * MS } else { 120 * MS };
+            let during = at..at + any_length(rng, MS..longest);
+            at = during.end + any_length(rng, 40 * MS..400 * MS);
+            self.pauses.push(Pause { end, during, is_hidden: true });
+        }
+        self
+    }
+
+    fn expect_every_silence_excused(&self) {
+        for message in late(&self.play()).filter(|it| !it.is_named_late) {
+            let at = message.delivered_at.unwrap();
+            let (sent, by) = (message.at, at - message.at - 60 * MS);
+            assert!(by <= self.excuse(at), "sent at {sent}, late by {by}: {self:?}");
+        }
+    }
+
     fn fibre_delay(&self) -> Nanos {
         [8 * MS, 20 * MS][self.seed as usize % 2]
     }
@@ -162,18 +185,27 @@ fn length(span: &Range<Nanos>) -> Nanos {
 fn a_message_is_silently_late_only_by_a_pause_that_no_sample_could_show() {
     // The later seeds each once showed a fault.
     for seed in (0..40).chain([88, 108, 227, 317, 424, 521, 552, 685, 965, 967, 1_465, 2_747]) {
-        let day = Day::draw(seed);
-        let rig = day.play();
-        for message in late(&rig).filter(|it| !it.is_named_late) {
-            let at = message.delivered_at.unwrap();
-            let (sent, by) = (message.at, at - message.at - 60 * MS);
-            assert!(by <= day.excuse(at), "sent at {sent}, late by {by}: {day:?}");
-        }
+        Day::draw(seed).expect_every_silence_excused();
+    }
+}
+
+#[test]
+fn pauses_in_turn_do_not_cover_each_other() {
+    // Each once showed a fault.
+    for seed in [5_040, 5_081, 5_086, 5_170, 5_242, 5_322, 5_378, 5_581, 5_619, 5_648, 6_170] {
+        Day::draw(seed).with_pauses_in_turn().expect_every_silence_excused();
     }
 }
 
 #[test]
 fn four_hidden_pauses_in_turn_make_nothing_silently_late() {
     let silent = late(&Day::draw(6_229).play()).filter(|it| !it.is_named_late).count();
+    assert_eq!(silent, 0);
+}
+
+#[test]
+fn a_pause_among_four_others_while_a_path_is_cut_makes_nothing_silently_late() {
+    let rig = Day::draw(20_129).with_pauses_in_turn().play();
+    let silent = late(&rig).filter(|it| !it.is_named_late).count();
     hawser_testkit::known_bug("N18", "silently late", || assert_eq!(silent, 0, "silently late"));
 }
