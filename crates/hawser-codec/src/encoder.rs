@@ -3,57 +3,91 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use crate::buffer::{Buffer, BufferPool};
+use crate::buffer::{Buffer, LINE};
 use crate::{MAX_NAMED, MAX_SPAN, coefficient, field, symbol_set};
 
 /// Numbers source symbols, keeps them until they are retired, and combines them into repairs.
 ///
-/// Memory grows with what the window holds, and is then reused.
+/// The symbols lie in order in one ring of bytes, so a frame is one piece of memory. The ring grows with what the
+/// window holds, and is then reused.
 pub struct Encoder {
     first: u64,
     max_len: usize,
-    symbols: VecDeque<Buffer>,
-    spares: BufferPool,
+    /// Where each symbol is in the ring. Each starts on a cache line, and none wraps around.
+    places: VecDeque<Range<u32>>,
+    ring: Buffer,
 }
 
 impl Encoder {
     /// An empty window for symbols of up to `max_len` bytes, to be numbered from `first`.
     pub fn new(first: u64, max_len: usize) -> Self {
-        Self { first, max_len, symbols: VecDeque::new(), spares: BufferPool::default() }
+        Self { first, max_len, places: VecDeque::new(), ring: Buffer::default() }
     }
 
     /// The numbers of the symbols held. Its end is the number of the next one.
+    #[inline]
     pub fn window(&self) -> Range<u64> {
-        self.first..self.first + self.symbols.len() as u64
+        self.first..self.first + self.places.len() as u64
     }
 
-    /// Adds a symbol of `len` bytes, which `fill` writes in place over zeros, and numbers it.
+    /// Adds a symbol of `len` bytes, which `fill` writes in place over what an older one has left, and numbers it.
     ///
     /// # Panics
     /// If `len` is zero or above the maximum, or the window already holds [`MAX_SPAN`] symbols.
     pub fn push(&mut self, len: usize, fill: impl FnOnce(&mut [u8])) -> u64 {
         assert!((1..=self.max_len).contains(&len), "a symbol of {len} bytes");
-        assert!((self.symbols.len() as u64) < MAX_SPAN, "the window is full");
-        let mut symbol = self.spares.zeros(len);
-        fill(&mut symbol);
-        self.symbols.push_back(symbol);
+        assert!((self.places.len() as u64) < MAX_SPAN, "the window is full");
+        let start = self.room_for(len).unwrap_or_else(|| self.grow(len));
+        fill(&mut self.ring[start..start + len]);
+        self.places.push_back(start as u32..(start + len) as u32);
         self.window().end - 1
+    }
+
+    #[inline]
+    fn room_for(&self, len: usize) -> Option<usize> {
+        let Some((oldest, newest)) = self.places.front().zip(self.places.back()) else {
+            return (len <= self.ring.len()).then_some(0);
+        };
+        let (next, used_from) =
+            ((newest.end as usize).next_multiple_of(LINE), oldest.start as usize);
+        let has_wrapped = newest.start < oldest.start;
+        if next + len <= if has_wrapped { used_from } else { self.ring.len() } {
+            return Some(next);
+        }
+        (!has_wrapped && len <= used_from).then_some(0)
+    }
+
+    /// Moves the symbols to the start of a ring with a quarter more room than they and `len` more bytes need. Returns
+    /// where they end.
+    #[cold]
+    fn grow(&mut self, len: usize) -> usize {
+        let used: usize = self.places.iter().map(|it| it.len().next_multiple_of(LINE)).sum();
+        let (needed, mut ring, mut end) = (self.ring.len().max(used + len), Buffer::default(), 0);
+        ring.pad_to(needed + needed / 4);
+        for place in &mut self.places {
+            let symbol = &self.ring[place.start as usize..place.end as usize];
+            ring[end..][..symbol.len()].copy_from_slice(symbol);
+            *place = end as u32..(end + symbol.len()) as u32;
+            end += symbol.len().next_multiple_of(LINE);
+        }
+        self.ring = ring;
+        end
     }
 
     /// The symbol with this number.
     ///
     /// # Panics
     /// If it is outside the window.
+    #[inline]
     pub fn symbol(&self, number: u64) -> &[u8] {
-        &self.symbols[(number - self.first) as usize]
+        let place = &self.places[(number - self.first) as usize];
+        &self.ring[place.start as usize..place.end as usize]
     }
 
     /// Drops the symbols older than `number`. The numbering continues without a gap.
+    #[inline]
     pub fn retire_before(&mut self, number: u64) {
-        while self.first < number
-            && let Some(symbol) = self.symbols.pop_front()
-        {
-            self.spares.give(symbol);
+        while self.first < number && self.places.pop_front().is_some() {
             self.first += 1;
         }
     }
@@ -68,12 +102,9 @@ impl Encoder {
         out.extend(seed.to_be_bytes());
         symbol_set::write_runs(runs[0].start, runs.iter().cloned(), false, out);
 
-        let index = |number| (number - self.first) as usize;
-        let symbols = |run: &Range<u64>| self.symbols.range(index(run.start)..index(run.end));
-        let longest = runs.iter().flat_map(symbols).map(|symbol| symbol.len()).max();
-        let terms = runs.iter().flat_map(|run| {
-            symbols(run).zip(run.clone()).map(|(symbol, n)| (coefficient(seed, n), &symbol[..]))
-        });
+        let numbers = runs.iter().cloned().flatten();
+        let longest = numbers.clone().map(|it| self.places[(it - self.first) as usize].len()).max();
+        let terms = numbers.map(|number| (coefficient(seed, number), self.symbol(number)));
         field::add_terms(symbol_set::append_zeros(out, longest.unwrap_or(0)), terms);
     }
 
@@ -84,5 +115,27 @@ impl Encoder {
         });
         ascending.is_some_and(|end| end <= window.end)
             && (1..=MAX_NAMED as u64).contains(&runs.iter().map(|run| run.end - run.start).sum())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_symbol_keeps_its_bytes_while_the_ring_wraps_and_grows() {
+        let (mut encoder, mut rng) = (Encoder::new(7, 1_500), fastrand::Rng::with_seed(1));
+        let mut held = VecDeque::new();
+        for step in 0..20_000 {
+            let symbol = vec![step as u8; [rng.usize(1..=1_500), 64, 1_280][rng.usize(..3)]];
+            encoder.push(symbol.len(), |room| room.copy_from_slice(&symbol));
+            held.push_back(symbol);
+            if rng.usize(..=step / 1_000) == 0 {
+                let count = rng.usize(..=held.len());
+                held.drain(..count);
+                encoder.retire_before(encoder.window().start + count as u64);
+            }
+            assert!(encoder.window().map(|number| encoder.symbol(number)).eq(&held));
+        }
     }
 }

@@ -6,8 +6,9 @@
 //! | [`congestion`] | How fast may it send? |
 //! | [`allocate`] | How many sources, copies and repairs of a stream does it carry? |
 //! | [`interleaving`] | Which symbols go into each repair, and when? |
+//! | [`lane`] | What is a stream's next packet on a path? |
 //!
-//! `Path` and `PathQueue` in `hawser-proto` join these parts.
+//! `Path` and `SendStream` in `hawser-proto` join these parts.
 
 #![forbid(unsafe_code)]
 
@@ -22,6 +23,8 @@ pub mod congestion;
 pub mod estimate;
 #[allow(missing_docs)]
 pub mod interleaving;
+#[allow(missing_docs)]
+pub mod lane;
 
 pub use estimate::PathState;
 pub use policy::*;

@@ -37,6 +37,12 @@ impl Pacer {
         self.empty_at - backlog
     }
 
+    /// The fewest bytes after which the backlog is over `limit`.
+    pub fn room(&self, now: Time, limit: TimeDelta) -> usize {
+        let bytes = ((limit - self.backlog(now)).as_nanos() as f64 / self.nanos_per_byte) as usize;
+        bytes.saturating_add(usize::from(self.backlog(now) <= limit))
+    }
+
     pub fn spend(&mut self, now: Time, bytes: usize) {
         self.empty_at = self.empty_at.max(now) + self.time_for(bytes);
     }

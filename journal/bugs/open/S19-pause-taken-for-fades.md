@@ -12,7 +12,7 @@ Bursts of 5 ms seemed to last 15 ms, so the path got no dense repairs. 99ec7fc5 
 **The test.** `found/S19-*` failed before, and is the first case. The run now misses 6 messages, where it missed 33.
 
 **What is left.** The file still fails with 2 of 30 other seeds, by 31 misses against 8 in the one that was read. There the radio is congested when the pause begins, and `bursts_overflow` stays set for it afterwards.
-That gives the other path only dense repairs. The lead is `schedule/overflow.rs`, which remembers 4,000 symbols; no fix was tried. Expected to fail: `open/S19-*`.
+That gives the other path only dense repairs. The lead is `hawser-schedule/src/lane/overflow.rs`, which remembers 4,000 symbols; no fix was tried. Expected to fail: `open/S19-*`.
 
 **The cost.** Losses during such a silence, and for 100 ms after it, are not counted.
 

@@ -379,10 +379,20 @@ impl Share {
         self.to - self.from
     }
 
+    /// The [points](Self::point_of) of its symbols.
+    pub fn points(self) -> std::ops::Range<u32> {
+        let point = |share: f64| (share * f64::from(1 << 24)).ceil() as u32;
+        point(self.from)..point(self.to)
+    }
+
+    /// Multiples of the golden ratio fill an interval more evenly than those of any other number.
+    #[inline]
+    pub fn point_of(number: u64) -> u32 {
+        (number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as u32
+    }
+
     pub fn contains(self, number: u64) -> bool {
-        // Multiples of the golden ratio fill an interval more evenly than those of any other number.
-        let point = (number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as f64 / f64::from(1 << 24);
-        (self.from..self.to).contains(&point)
+        self.points().contains(&Self::point_of(number))
     }
 
     /// The share of this `size` that follows this one, as far as there are symbols left.

@@ -13,5 +13,4 @@ pub use allocation::{Allocation, LONG_WINDOW, Share, allocate};
 pub use budget::{Budget, FULL_EFFICIENCY};
 pub use estimate::{CLEAN_LOSS, LOSSY, PathEstimate, is_overfull};
 pub(crate) use estimate::{COVER_FAILURE, SPARE_CAPACITY, Standing};
-pub use profile::{EXTRA_REPEAT_LAGS, STAGGERED_LAGS};
 pub use ratios::{Goal, MAX_RATIO};

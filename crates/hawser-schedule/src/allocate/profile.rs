@@ -5,7 +5,6 @@
 //! of very different ages. It repairs one symbol at once, so it suits long fades.
 
 use super::estimate::PathEstimate;
-use crate::interleaving::Lags;
 
 /// How a path spends the ratio that is left after its copy of the stream.
 #[derive(Clone, Copy, Debug)]
@@ -37,10 +36,3 @@ impl RepairProfile {
         row.unwrap_or(PROFILES[PROFILES.len() - 1])
     }
 }
-
-// The lags are from the search in `journal/decisions/repair-shape.md`.
-
-/// A staggered copy: the new symbol, coded with one older symbol that is near its deadline.
-pub const STAGGERED_LAGS: &[Lags] = &[Lags::AT_ONCE, Lags::optional_from(0.72)];
-/// An urgent symbol's extra repeat. It is the last, and uses some of the margin after the last chance.
-pub const EXTRA_REPEAT_LAGS: &[Lags] = &[Lags::between(1.04, 1.04)];

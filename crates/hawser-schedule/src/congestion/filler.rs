@@ -52,9 +52,9 @@ impl Filler {
         self.share = (self.share + change).clamp(0.0, 1.0 - self.withheld);
     }
 
-    /// Call it for each packet of any kind.
-    pub fn handle_sent(&mut self) {
-        self.uncounted += 1;
+    /// Counts packets of any kind.
+    pub fn handle_sent(&mut self, packets: u64) {
+        self.uncounted += packets;
     }
 
     /// Whether filler must leave now, for the path to send a packet in each `gap`. Call it when nothing else is due.
@@ -85,9 +85,9 @@ mod tests {
         filler.enough_until = Time::default();
         for millis in 0..1_000 {
             let now = Time::default() + TimeDelta::from_millis(1 + millis);
-            (0..others * u64::from(millis % 4 == 0)).for_each(|_| filler.handle_sent());
+            filler.handle_sent(others * u64::from(millis % 4 == 0));
             while filler.is_due(now, gap) {
-                filler.handle_sent();
+                filler.handle_sent(1);
                 count += 1;
             }
         }

@@ -15,5 +15,5 @@ pub(crate) use controller::{DELAY_NOISE, LONG_FILTER, MIN_QUEUE};
 pub use filler::Filler;
 pub use lower_effort::LowerEffort;
 pub(crate) use pacing::BURST;
-pub use pacing::{MAX_SLACK, Pacing, RESUME_AT, Restraint};
+pub use pacing::{Headroom, MAX_SLACK, Pacing, RESUME_AT, Restraint};
 pub use trains::Trains;

@@ -50,6 +50,13 @@ impl Restraint {
     }
 }
 
+/// A packet may leave while a run has fewer bytes than this.
+pub struct Headroom {
+    pub data: usize,
+    /// The allocation keeps to the repair limit on average. This also keeps repairs out of a burst.
+    pub repairs: usize,
+}
+
 #[derive(Debug)]
 pub struct Pacing {
     /// See [`SHORT_QUEUE_AFTER`].
@@ -110,9 +117,17 @@ impl Pacing {
         self.lower_effort_limit
     }
 
-    /// Whether a stream must wait, although the path may have room for more urgent ones.
-    pub fn restrains(&self, now: Time, priority: Priority) -> bool {
-        self.restraints[priority as usize].is_some_and(|it| self.drained_to(it.burst, it) > now)
+    /// A stream of some `priority` may have to wait, although the path has room for more urgent ones.
+    pub fn headroom(&self, now: Time, priority: Option<Priority>) -> Headroom {
+        let restraint = priority.and_then(|it| self.restraints[it as usize]);
+        let burst = restraint.map_or(self.burst(), |it| it.burst.min(self.burst()));
+        let lower_effort = restraint.filter(|it| it.is_lower_effort);
+        let lower_effort =
+            lower_effort.map_or(usize::MAX, |it| self.lower_effort.room(now, it.burst));
+        Headroom {
+            data: self.controlled.room(now, burst).min(lower_effort),
+            repairs: self.repair_backlog.map_or(usize::MAX, |most| self.repairs.room(now, most)),
+        }
     }
 
     fn drained_to(&self, backlog: TimeDelta, restraint: Restraint) -> Time {
@@ -122,11 +137,6 @@ impl Pacing {
         } else {
             drained
         }
-    }
-
-    /// The allocation keeps to the repair limit on average. This also keeps repairs out of a burst.
-    pub fn has_room_for_repairs(&self, now: Time) -> bool {
-        self.repair_backlog.is_none_or(|most| self.repairs.backlog(now) <= most)
     }
 
     /// How long `bytes` of data take to send.
@@ -183,10 +193,16 @@ impl Pacing {
         self.control_at - self.link.time_for(bytes)
     }
 
-    /// Counts a source or a repair, and returns its departure time. A short control packet would catch
+    /// When a run that begins now, and has not been counted yet, has left the first hop's queue up to so many `bytes`.
+    #[inline]
+    pub fn departure(&self, now: Time, bytes: usize) -> Time {
+        self.link.drained_to(TimeDelta::ZERO).max(now) + self.link.time_for(bytes)
+    }
+
+    /// Counts a run of sources and repairs, whose `last` had that size. A short control packet would catch
     /// up with it in a low-bandwidth second hop's queue and be dropped, so the next control packet leaves a gap.
-    pub fn sent_data(&mut self, now: Time, bytes: usize) -> Time {
-        self.sent(now, bytes, bytes)
+    pub fn sent_data(&mut self, now: Time, bytes: usize, last: usize) {
+        self.sent(now, bytes, last);
     }
 
     /// Counts a control packet, and returns its departure time.

@@ -174,6 +174,12 @@ impl Bottleneck {
         self.empty_at - (most - self.time_for(self.data_size))
     }
 
+    /// The same in bytes: a run may go on while it has fewer, counting its next packet. The first needs only one.
+    pub fn room(&self, now: Time, most: TimeDelta) -> usize {
+        let bytes = ((most - (self.empty_at - now)).as_secs_f64() * self.rate / 8.0) as usize;
+        if now < self.data_at(most) { 0 } else { bytes + 1 }
+    }
+
     /// The earliest time for the next control packet.
     pub fn control_at(&self) -> Time {
         let gap = self.time_for(self.control_size).scaled(CONTROL_SPACING).min(MAX_CONTROL_GAP);

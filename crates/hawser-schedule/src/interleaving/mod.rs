@@ -4,15 +4,31 @@
 //! symbols are far apart in time, and each is far from its own source. This is a convolutional
 //! interleaver: each *branch* delays its symbols by a different *lag*, and a repair takes one symbol
 //! from each branch. The number of branches is the repair's *degree*.
+//!
+//! A branch is no queue. Each symbol has one bit for each branch that it waits in, and each branch has a cursor at
+//! its oldest symbol. So a frame touches a few neighbouring cache lines, however many branches there are.
 
+mod labels;
+mod shapes;
 mod sparse;
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
+use arrayvec::ArrayVec;
 use hawser_wire::{Time, TimeDelta};
 
+use self::labels::Ring;
+pub use self::labels::{Label, Labels};
+use self::shapes::{BRANCHES, DELAYED, LAGS, each};
+pub(crate) use self::shapes::{Branches, REPEATS, SOURCES, Shape};
+pub(crate) use self::sparse::{ONE, SparseCredit, fixed};
 pub use self::sparse::{SparseRepairs, UsualLength};
+
+/// Later than every other time.
+pub const NEVER: Time = Time::from_nanos(u64::MAX);
+
+/// The symbols of one packet, as ascending runs. A packet of one symbol is a source.
+pub type Symbols = ArrayVec<Range<u64>, 3>;
 
 /// A symbol's number, and when the application sent its first message.
 #[derive(Clone, Copy, Debug)]
@@ -63,133 +79,203 @@ impl EncodingWindow {
     pub fn punctual(self) -> Self {
         Self { batching: self.batching / 4, ..self }
     }
+}
 
-    fn age_at(self, lag: f32) -> TimeDelta {
-        self.last_chance.scaled(lag.into())
+/// Which symbols of one window wait for which packets on one path.
+#[derive(Default)]
+pub(crate) struct Interleaver {
+    marks: Ring<Mark>,
+    /// One past the newest symbol that has a mark, and the first that [`Self::space_out`] has not seen.
+    end: u64,
+    spaced_until: u64,
+    /// The branches that have a symbol, and for each of those the lowest bits of its oldest one's number.
+    waiting: Branches,
+    cursors: [u16; BRANCHES],
+    /// The branches that have got a symbol since `spaced_until`.
+    unspaced: Branches,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Mark {
+    waits_in: Branches,
+    /// Its lags count from this long before it was sent, because the rest of its frame has to leave after it.
+    lead: u16,
+}
+
+/// A lead is in units of 16 µs, and so at most a second.
+const LEAD_BITS: u32 = 14;
+/// A symbol makes way for at most so many later ones, which bounds the work.
+const MAX_BROUGHT_FORWARD: u64 = 64;
+
+impl Mark {
+    #[inline]
+    fn lead(self) -> TimeDelta {
+        TimeDelta::from_nanos(u64::from(self.lead) << LEAD_BITS)
     }
-}
-
-/// When one branch gives up a symbol, as shares of [`EncodingWindow::last_chance`].
-#[derive(Clone, Copy)]
-pub struct Lags {
-    /// From this age on, if the other branches have a symbol ready too.
-    ready: f32,
-    /// At this age, whatever the other branches have.
-    forced: Option<f32>,
-}
-
-impl Lags {
-    pub const AT_ONCE: Self = Self::between(0.0, 0.0);
-
-    pub const fn between(ready: f32, forced: f32) -> Self {
-        Self { ready, forced: Some(forced) }
-    }
-
-    /// The symbol is only added to another branch's, and never costs a packet of its own.
-    pub const fn optional_from(ready: f32) -> Self {
-        Self { ready, forced: None }
-    }
-}
-
-pub struct Interleaver {
-    branches: Vec<Branch>,
-    /// The branch that got the last symbol from [`Self::push_to_next`].
-    last_branch: usize,
-    /// The symbols in all the branches. Most interleavers have none, and are asked for each packet.
-    queued: usize,
-}
-
-struct Branch {
-    lags: Lags,
-    /// Each symbol with the time that its lags count from. That is when it was sent, or earlier if
-    /// the rest of its frame has to leave after it.
-    queue: VecDeque<(Symbol, Time)>,
 }
 
 impl Interleaver {
-    pub fn new(lags: &[Lags]) -> Self {
-        let branches = lags.iter().map(|&lags| Branch { lags, queue: VecDeque::new() }).collect();
-        Self { branches, last_branch: 0, queued: 0 }
+    /// Adds the next symbol of `labels`, which waits in these `branches`.
+    #[inline]
+    pub fn push(&mut self, labels: &Labels, number: u64, branches: Branches) {
+        self.marks.push(labels.numbers().start..number, Mark { waits_in: branches, lead: 0 });
+        each(branches & !self.waiting).for_each(|branch| self.cursors[branch] = number as u16);
+        self.waiting |= branches;
+        self.unspaced |= branches;
+        self.end = number + 1;
     }
 
-    /// Adds the symbol to every branch, so it will be in that many repairs.
-    pub fn push_to_all(&mut self, symbol: Symbol, window: EncodingWindow) {
-        self.branches.iter_mut().for_each(|branch| branch.push(symbol, window));
-        self.queued += self.branches.len();
-    }
-
-    /// The same, but it waits for packets that leave anyway, for at most [`EncodingWindow::batching`].
-    pub fn push_to_next_send(&mut self, symbol: Symbol, window: EncodingWindow) {
-        let from = symbol.sent_at + window.batching;
-        self.branches.iter_mut().for_each(|branch| branch.queue.push_back((symbol, from)));
-        self.queued += self.branches.len();
-    }
-
-    /// Adds the symbol to the next branch in turn, so it will be in one repair.
-    pub fn push_to_next(&mut self, symbol: Symbol, window: EncodingWindow) {
-        self.last_branch = (self.last_branch + 1) % self.branches.len();
-        self.branches[self.last_branch].push(symbol, window);
-        self.queued += 1;
-    }
-
-    /// When the next repair is due: once every branch has a symbol ready, or one cannot wait.
-    pub fn due(&self, window: EncodingWindow) -> Option<Time> {
-        if self.queued == 0 {
-            return None;
-        }
-        let (mut all_ready, mut forced) = (Some(Time::default()), None::<Time>);
-        for Branch { lags, queue } in &self.branches {
-            let time_of = |lag| queue.front().map(|&(_, from)| from + window.age_at(lag));
-            all_ready = all_ready.zip(time_of(lags.ready)).map(|(others, own)| others.max(own));
-            forced = forced.into_iter().chain(lags.forced.and_then(time_of)).min();
-        }
-        all_ready.into_iter().chain(forced).min()
-    }
-
-    /// Drops the symbols that were sent before `since`, or are numbered below `first`.
-    pub fn expire(&mut self, since: Time, first: u64) {
-        if self.queued == 0 {
-            return;
-        }
-        for Branch { queue, .. } in &mut self.branches {
-            while queue.pop_front_if(|(it, _)| it.sent_at < since || it.number < first).is_some() {
-                self.queued -= 1;
-            }
-        }
-    }
-
-    /// Moves the symbols of a repair into `runs`, ascending, if one is due. Returns whether one was.
-    pub fn pop(&mut self, now: Time, window: EncodingWindow, runs: &mut Vec<Range<u64>>) -> bool {
-        if self.due(window).is_none_or(|due| due > now) {
+    /// Lets a symbol that it has had wait in one more branch. Returns false if it does so already, or is too new.
+    pub fn insert(&mut self, branch: usize, number: u64) -> bool {
+        if number >= self.end || self.waits_in(branch, number) {
             return false;
         }
-        for Branch { lags, queue } in &mut self.branches {
-            let ready = queue.pop_front_if(|(_, from)| *from + window.age_at(lags.ready) <= now);
-            self.queued -= usize::from(ready.is_some());
-            runs.extend(ready.map(|(symbol, _)| symbol.number..symbol.number + 1));
-        }
-        runs.sort_unstable_by_key(|run| run.start);
-        runs.dedup();
+        self.marks[number].waits_in |= 1 << branch;
+        self.cursors[branch] = self.oldest(branch).map_or(number, |it| it.min(number)) as u16;
+        self.waiting |= 1 << branch;
         true
     }
-}
 
-impl Branch {
-    /// The most symbols that one push brings forward, which bounds its work.
-    const MAX_BROUGHT_FORWARD: usize = 64;
-
-    fn push(&mut self, symbol: Symbol, window: EncodingWindow) {
-        if self.lags.ready > 0.0 && self.lags.forced.is_some() {
-            let mut latest = symbol.sent_at;
-            for (_, from) in self.queue.iter_mut().rev().take(Self::MAX_BROUGHT_FORWARD) {
-                latest = latest - window.spacing;
-                if *from <= latest {
-                    break;
-                }
-                *from = latest;
+    /// Takes a symbol out of a branch that has it.
+    #[inline]
+    pub fn remove(&mut self, branch: usize, number: u64) {
+        self.marks[number].waits_in &= !(1 << branch);
+        if number as u16 == self.cursors[branch] {
+            match (number + 1..self.end).find(|&it| self.waits_in(branch, it)) {
+                Some(next) => self.cursors[branch] = next as u16,
+                None => self.waiting &= !(1 << branch),
             }
         }
-        self.queue.push_back((symbol, symbol.sent_at));
+    }
+
+    #[inline]
+    pub fn has_any(&self, branches: Branches) -> bool {
+        self.waiting & branches != 0
+    }
+
+    #[inline]
+    pub fn has_any_before(&self, number: u64) -> bool {
+        each(self.waiting).any(|branch| self.cursor(branch) < number)
+    }
+
+    #[inline]
+    fn waits_in(&self, branch: usize, number: u64) -> bool {
+        self.marks[number].waits_in & 1 << branch != 0
+    }
+
+    #[inline]
+    fn cursor(&self, branch: usize) -> u64 {
+        self.end - u64::from((self.end as u16).wrapping_sub(self.cursors[branch]))
+    }
+
+    #[inline]
+    pub fn oldest(&self, branch: usize) -> Option<u64> {
+        self.has_any(1 << branch).then(|| self.cursor(branch))
+    }
+
+    /// The symbols of a branch that are numbered below `end`, oldest first.
+    pub fn before(&self, branch: usize, end: u64) -> impl DoubleEndedIterator<Item = u64> {
+        let numbers = self.oldest(branch).unwrap_or(self.end)..end.min(self.end);
+        numbers.filter(move |&number| self.waits_in(branch, number))
+    }
+
+    /// Drops the oldest symbols of these `branches`, for as long as they `have_expired`.
+    #[inline]
+    pub fn expire(&mut self, branches: Branches, has_expired: impl Fn(u64) -> bool) {
+        for branch in each(self.waiting & branches) {
+            while let Some(number) = self.oldest(branch).filter(|&it| has_expired(it)) {
+                self.remove(branch, number);
+            }
+        }
+    }
+
+    /// Call it after a frame. It brings earlier symbols forward, so that each of the frame's can leave in time.
+    #[inline]
+    pub fn space_out(&mut self, labels: &Labels, window: &EncodingWindow) {
+        let first_new = std::mem::replace(&mut self.spaced_until, self.end);
+        for branch in each(std::mem::take(&mut self.unspaced) & self.waiting & DELAYED) {
+            let most = window.spacing * MAX_BROUGHT_FORWARD;
+            let (mut latest, mut older) = (NEVER, 0);
+            for number in (self.cursor(branch)..self.end).rev() {
+                let mark = &mut self.marks[number];
+                if mark.waits_in & 1 << branch == 0 {
+                    continue;
+                }
+                let sent_at = labels[number].sent_at;
+                let lead = (sent_at - latest).min(most);
+                let units = (lead.as_nanos() >> LEAD_BITS).try_into().unwrap_or(u16::MAX);
+                older += u64::from(number < first_new);
+                if older > 0 && (units <= mark.lead || older > MAX_BROUGHT_FORWARD) {
+                    break;
+                }
+                mark.lead = mark.lead.max(units);
+                latest = sent_at - lead - window.spacing;
+            }
+        }
+    }
+
+    /// From when the oldest symbol of a branch is ready, to when it cannot wait.
+    #[inline]
+    fn times(&self, branch: usize, labels: &Labels, window: &EncodingWindow) -> Range<Time> {
+        let (number, ages) = (self.cursor(branch), LAGS[branch].ages(window));
+        let is_delayed = DELAYED & 1 << branch != 0;
+        let lead = if is_delayed { self.marks[number].lead() } else { TimeDelta::ZERO };
+        let from = labels[number].sent_at - lead;
+        from + ages.start..from + ages.end
+    }
+
+    /// When the next packet of this shape is due: once every branch has a symbol ready, or one cannot wait.
+    #[inline]
+    fn due_of(&self, Shape(branches): Shape, labels: &Labels, window: &EncodingWindow) -> Time {
+        let mut all_ready =
+            if self.waiting & branches == branches { Time::default() } else { NEVER };
+        let mut forced = NEVER;
+        for branch in each(self.waiting & branches) {
+            let times = self.times(branch, labels, window);
+            (all_ready, forced) = (all_ready.max(times.start), forced.min(times.end));
+        }
+        all_ready.min(forced)
+    }
+
+    /// The same for any shape, or [`NEVER`].
+    #[inline]
+    pub fn due(&self, labels: &Labels, window: &EncodingWindow) -> Time {
+        let shapes = Shape::ALL.into_iter().filter(|shape| self.has_any(shape.0));
+        shapes.fold(NEVER, |due, shape| due.min(self.due_of(shape, labels, window)))
+    }
+
+    /// Moves the symbols of a packet of this shape into `symbols`, if one is due by the end of `times`. None was sent
+    /// before its start. Returns whether one was due.
+    #[inline]
+    pub fn pop(
+        &mut self,
+        shape: Shape,
+        times: Range<Time>,
+        (labels, window): (&Labels, &EncodingWindow),
+        symbols: &mut Symbols,
+    ) -> bool {
+        if !self.has_any(shape.0) {
+            return false;
+        }
+        self.expire(shape.0, |number| labels[number].sent_at < times.start);
+        let (mut ready, mut is_forced) = (0, false);
+        for branch in each(self.waiting & shape.0) {
+            let own = self.times(branch, labels, window);
+            ready |= Branches::from(own.start <= times.end) << branch;
+            is_forced |= own.end <= times.end;
+        }
+        if !is_forced && ready != shape.0 {
+            return false;
+        }
+        for branch in each(ready) {
+            let number = self.cursor(branch);
+            self.remove(branch, number);
+            let place = symbols.iter().take_while(|run| run.start < number).count();
+            if symbols.get(place).is_none_or(|run| run.start != number) {
+                symbols.insert(place, number..number + 1);
+            }
+        }
+        true
     }
 }
 
@@ -209,39 +295,47 @@ mod tests {
         Time::default() + TimeDelta::from_millis(1_000 + millis)
     }
 
-    /// A symbol that is numbered by the millisecond in which it was sent.
-    fn sent(millis: u64) -> Symbol {
-        Symbol { number: millis, sent_at: at(millis) }
-    }
-
-    /// Every repair: the millisecond in which it is due, and its symbols.
-    fn repairs(interleaver: &mut Interleaver) -> Vec<(u64, Vec<u64>)> {
+    /// Every packet of a shape: the millisecond in which it is due, and its symbols. Each symbol is given by when it is
+    /// sent, and by its branches.
+    fn packets(shape: Shape, sent: &[(u64, Branches)]) -> Vec<(u64, Vec<u64>)> {
+        // The cursors wrap within the test.
+        const FIRST: u64 = (1 << 16) - 2;
+        let (mut interleaver, mut labels) = (Interleaver::default(), Labels::new(FIRST));
+        for (number, &(millis, branches)) in (FIRST..).zip(sent) {
+            labels.push(at(millis), 1_000);
+            interleaver.push(&labels, number, branches);
+        }
+        interleaver.space_out(&labels, &WINDOW);
         let next = || {
-            let (due, mut runs) = (interleaver.due(WINDOW)?, Vec::new());
-            interleaver.pop(due, WINDOW, &mut runs);
-            Some(((due - at(0)).as_micros() / 1_000, runs.into_iter().flatten().collect()))
+            let due = Some(interleaver.due(&labels, &WINDOW)).filter(|&due| due != NEVER)?;
+            let mut symbols = Symbols::new();
+            assert!(interleaver.pop(shape, at(0)..due, (&labels, &WINDOW), &mut symbols));
+            let numbers = symbols.into_iter().flatten().map(|number| number - FIRST);
+            Some((((due - at(0)).as_micros() + 500) / 1_000, numbers.collect()))
         };
         std::iter::from_fn(next).collect()
     }
 
     #[test]
     fn two_branches_share_a_repair_and_a_symbol_with_no_partner_goes_alone() {
-        let mut it = Interleaver::new(&[Lags::between(0.25, 0.5), Lags::between(0.75, 1.0)]);
-        [0, 40, 60].into_iter().for_each(|millis| it.push_to_next(sent(millis), WINDOW));
-        assert_eq!(repairs(&mut it), [(75, vec![0, 40]), (160, vec![60])]);
+        let (early, late) = (1 << 6, 1 << 7);
+        let repairs = packets(Shape::SPARSE[1], &[(0, late), (40, early), (60, late)]);
+        assert_eq!(repairs, [(98, vec![0, 1]), (160, vec![2])]);
     }
 
     #[test]
     fn an_optional_symbol_goes_with_a_new_one_and_never_alone() {
-        let mut it = Interleaver::new(&[Lags::AT_ONCE, Lags::optional_from(0.5)]);
-        [0, 30, 60].into_iter().for_each(|millis| it.push_to_all(sent(millis), WINDOW));
-        assert_eq!(repairs(&mut it), [(0, vec![0]), (30, vec![30]), (60, vec![0, 60])]);
+        let shape = Shape::STAGGERED_COPY;
+        let copies = packets(shape, &[0, 30, 80].map(|millis| (millis, shape.0)));
+        assert_eq!(copies, [(0, vec![0]), (30, vec![1]), (80, vec![0, 2])]);
     }
 
     #[test]
     fn a_frame_starts_early_enough_for_its_last_symbol_to_leave_in_time() {
-        let mut it = Interleaver::new(&[Lags::between(1.0, 1.0)]);
-        (0..3).for_each(|number| it.push_to_all(Symbol { number, sent_at: at(0) }, WINDOW));
-        assert_eq!(repairs(&mut it), [(98, vec![0]), (99, vec![1]), (100, vec![2])]);
+        let shape = Shape::SPARSE[0];
+        assert_eq!(
+            packets(shape, &[(0, shape.0); 3]),
+            [(93, vec![0]), (94, vec![1]), (95, vec![2])]
+        );
     }
 }

@@ -4,80 +4,119 @@ use std::ops::Range;
 
 use hawser_wire::Time;
 
-use super::{EncodingWindow, Interleaver, Lags, Symbol};
+use super::labels::Ring;
+use super::{Branches, EncodingWindow, Interleaver, Labels, NEVER, Shape, Symbol, Symbols};
 
-/// The lags for the degrees one, two and three. They are from the search in `journal/decisions/repair-shape.md`.
-const LAGS: [&[Lags]; MAX_DEGREE] = [
-    &[Lags::between(0.95, 0.97)],
-    // If the early branch could wait much longer, its symbols would be neighbours of the late
-    // branch's, and one fade would take both.
-    &[Lags::between(0.29, 0.7), LAST_CHANCE],
-    &[Lags::between(0.13, 0.55), Lags::between(0.45, 0.86), LAST_CHANCE],
-];
-/// A second whole repeat goes halfway, so that one fade seldom takes both.
-const SECOND_REPEAT_LAGS: &[Lags] = &[Lags::between(0.45, 0.5)];
-const LAST_CHANCE: Lags = Lags::between(0.98, 1.0);
-const MAX_DEGREE: usize = 3;
+/// A ratio of one packet for each symbol, as an integer. Each degree divides it.
+pub(crate) const ONE: i32 = 6 << 16;
 
 /// A symbol is small if it is at most this share of the usual length.
 const SMALL_SHARE: f64 = 0.25;
 /// The usual length is the longest recent one. It shrinks by this factor with each symbol.
 const USUAL_LEN_DECAY: f64 = 0.99;
 
+/// A ratio in parts of [`ONE`]. Only zero becomes zero.
+pub(crate) fn fixed(ratio: f64) -> i32 {
+    (ratio * f64::from(ONE)).ceil() as i32
+}
+
+/// Chooses the branches for each symbol.
+#[derive(Default)]
+pub(crate) struct SparseCredit {
+    /// Repairs that the ratio allows and that no symbol has taken yet.
+    credit: i32,
+    /// For each degree, which of its branches got the last symbol.
+    turns: [u8; 3],
+}
+
+impl SparseCredit {
+    /// The next symbol's branches, for `ratio` repairs for each symbol.
+    #[inline]
+    pub fn branches(&mut self, ratio: i32) -> Branches {
+        // A repair of degree d costs each of its symbols 1/d. Each symbol gets the lowest degree
+        // that the credit allows, so a ratio between two degrees gives some symbols each.
+        self.credit = (self.credit + ratio).min((ratio + 2 * ONE - 1) / ONE * ONE);
+        let (mut left, mut branches) = (ratio, 0);
+        while left > 0 {
+            let degree = match (left, self.credit) {
+                (left, credit) if left * 2 > ONE && credit >= ONE => 1,
+                (left, credit) if left * 3 > ONE && credit * 2 >= ONE => 2,
+                (_, credit) if credit * 3 >= ONE => 3,
+                _ => break,
+            };
+            let Shape(shape) =
+                Shape::SPARSE[if degree == 1 && left < ratio { 3 } else { degree - 1 }];
+            let turn = &mut self.turns[degree - 1];
+            *turn = if usize::from(*turn) + 1 == degree { 0 } else { *turn + 1 };
+            branches |= 1 << (shape.trailing_zeros() + u32::from(*turn));
+            self.credit -= [ONE, ONE / 2, ONE / 3][degree - 1];
+            left -= ONE;
+        }
+        branches
+    }
+}
+
+/// The sparse repairs of symbols that come in any order, and with gaps, as at a relay.
 pub struct SparseRepairs {
-    /// One for each degree, and then the second repeats. They are served in this order.
-    interleavers: [Interleaver; MAX_DEGREE + 1],
-    /// Repairs that the ratio allows and that have not been queued yet.
-    credit: f64,
+    /// These three number the symbols in the order in which they came.
+    interleaver: Interleaver,
+    labels: Labels,
+    numbers: Ring<u64>,
+    credit: SparseCredit,
 }
 
 impl Default for SparseRepairs {
     fn default() -> Self {
-        let [one, two, three] = LAGS;
-        let interleavers = [one, two, three, SECOND_REPEAT_LAGS].map(Interleaver::new);
-        Self { interleavers, credit: 0.0 }
+        let (interleaver, numbers, credit) = Default::default();
+        Self { interleaver, labels: Labels::new(0), numbers, credit }
     }
 }
 
 impl SparseRepairs {
     /// Queues a symbol, for `ratio` repairs for each symbol.
     pub fn push(&mut self, symbol: Symbol, ratio: f64, window: EncodingWindow) {
-        // A repair of degree d costs each of its symbols 1/d. Each symbol gets the lowest degree
-        // that the credit allows, so a ratio between two degrees gives some symbols each.
-        self.credit = (self.credit + ratio).min(ratio.ceil() + 1.0);
-        let mut left = ratio;
-        while left > 0.0 {
-            let lowest = ((1.0 / left) as usize).clamp(1, MAX_DEGREE);
-            let affordable = |&degree: &usize| self.credit * degree as f64 >= 1.0;
-            let Some(degree) = (lowest..=MAX_DEGREE).find(affordable) else { break };
-            let kind = if degree == 1 && left < ratio { MAX_DEGREE } else { degree - 1 };
-            self.interleavers[kind].push_to_next(symbol, window);
-            self.credit -= 1.0 / degree as f64;
-            left -= 1.0;
-        }
-    }
-
-    /// Queues a symbol to be repeated by itself: once, or twice if `ratio` is two or more.
-    pub fn repeat(&mut self, symbol: Symbol, ratio: f64, window: EncodingWindow) {
-        self.interleavers[0].push_to_all(symbol, window);
-        if ratio >= 2.0 {
-            self.interleavers[MAX_DEGREE].push_to_all(symbol, window);
-        }
+        self.retire_before((self.labels.numbers().end + 1).saturating_sub(Labels::CAPACITY));
+        let places = self.labels.numbers();
+        self.numbers.push(places.clone(), symbol.number);
+        self.labels.push(symbol.sent_at, 0);
+        self.interleaver.push(&self.labels, places.end, self.credit.branches(fixed(ratio)));
+        self.interleaver.space_out(&self.labels, &window);
     }
 
     /// When the next repair is due.
     pub fn due(&self, window: EncodingWindow) -> Option<Time> {
-        self.interleavers.iter().filter_map(|it| it.due(window)).min()
+        Some(self.interleaver.due(&self.labels, &window)).filter(|&due| due != NEVER)
     }
 
-    /// See [`Interleaver::expire`].
-    pub fn expire(&mut self, since: Time, first: u64) {
-        self.interleavers.iter_mut().for_each(|interleaver| interleaver.expire(since, first));
+    /// Drops the oldest symbols, as far as they were sent before `since`.
+    pub fn expire(&mut self, since: Time) {
+        self.retire_before(self.labels.first_live(since));
     }
 
-    /// Moves the symbols of a repair into `runs`, if one is due by `now`. Returns whether one was.
-    pub fn pop(&mut self, now: Time, window: EncodingWindow, runs: &mut Vec<Range<u64>>) -> bool {
-        self.interleavers.iter_mut().any(|interleaver| interleaver.pop(now, window, runs))
+    fn retire_before(&mut self, first: u64) {
+        if first > self.labels.numbers().start {
+            self.interleaver.expire(Branches::MAX, |place| place < first);
+            self.labels.retire_before(first);
+        }
+    }
+
+    /// Moves the symbols of a repair into `runs`, ascending, if one is due by the end of `times`. None was sent before
+    /// its start. Returns whether one was due.
+    pub fn pop(
+        &mut self,
+        times: Range<Time>,
+        window: EncodingWindow,
+        runs: &mut Vec<Range<u64>>,
+    ) -> bool {
+        let (mut places, context) = (Symbols::new(), (&self.labels, &window));
+        let mut pop = |shape| self.interleaver.pop(shape, times.clone(), context, &mut places);
+        let is_due = Shape::SPARSE.into_iter().any(&mut pop);
+        runs.extend(
+            places.iter().map(|it| self.numbers[it.start]).map(|number| number..number + 1),
+        );
+        runs.sort_unstable_by_key(|run| run.start);
+        runs.dedup();
+        is_due
     }
 }
 
@@ -88,6 +127,7 @@ pub struct UsualLength(f64);
 
 impl UsualLength {
     /// Takes in the length of the next symbol, and returns whether that is small.
+    #[inline]
     pub fn is_small(&mut self, len: usize) -> bool {
         self.0 = (self.0 * USUAL_LEN_DECAY).max(len as f64);
         len as f64 <= self.0 * SMALL_SHARE

@@ -30,7 +30,7 @@ impl SparseSchedule {
     ) {
         self.window = window;
         let sent_at = arrived - self.wait(arrived, stamp);
-        self.repairs.expire(arrived - window.duration, 0);
+        self.repairs.expire(arrived - window.duration);
         if !self.usual_len.is_small(len) {
             self.repairs.push(Symbol { number, sent_at }, ratio, window);
         }
@@ -65,8 +65,9 @@ impl SparseSchedule {
     /// Moves the symbols of a repair that is nearly due into `runs`. Returns whether there was one. It would
     /// wait for `backlog` on the next hop.
     pub fn pop(&mut self, now: Time, backlog: TimeDelta, runs: &mut Vec<Range<u64>>) -> bool {
-        self.repairs.expire(now + backlog - self.window.duration, 0);
-        self.repairs.pop(now + self.window.batching, self.window, runs)
+        let since = now + backlog - self.window.duration;
+        self.repairs.expire(since);
+        self.repairs.pop(since..now + self.window.batching, self.window, runs)
     }
 }
 

@@ -69,15 +69,21 @@ pub fn assign_trust(paths: &mut [Path], order: &[usize]) {
 }
 
 impl Path {
-    /// The earliest time for the next source, repair or MTU probe of the highest priority.
-    pub fn data_at(&self, now: Time) -> Time {
-        self.data_at_for(now, self.top_priority)
+    /// The earliest time for the next source or repair of this priority.
+    pub fn data_at_for(&self, now: Time, priority: Priority) -> Time {
+        let most = self.longest_wait_for(now, priority);
+        most.map_or(Time::default(), |most| self.estimator.bottleneck.data_at(most))
     }
 
-    pub fn data_at_for(&self, now: Time, priority: Priority) -> Time {
+    /// The bytes at which a run of this priority must end.
+    pub(super) fn queue_room(&self, now: Time, priority: Priority) -> usize {
+        let most = self.longest_wait_for(now, priority);
+        most.map_or(usize::MAX, |most| self.estimator.bottleneck.room(now, most))
+    }
+
+    fn longest_wait_for(&self, now: Time, priority: Priority) -> Option<TimeDelta> {
         let kept = if priority > self.top_priority { URGENT_ROOM } else { TimeDelta::ZERO };
-        let bottleneck = &self.estimator.bottleneck;
-        self.longest_wait(now).map_or(Time::default(), |most| bottleneck.data_at(most - kept))
+        self.longest_wait(now).map(|most| most - kept)
     }
 
     /// How long data may wait in the queue, unless the path is trusted.
@@ -99,9 +105,9 @@ impl Path {
         }
     }
 
-    /// Call it after each source and repair.
+    /// Call it after each run.
     pub(super) fn note_queue_limit(&mut self, now: Time) {
-        if self.data_at(now) > now {
+        if self.data_at_for(now, self.top_priority) > now {
             self.queue_limit.reached_at = Some(now);
         }
     }

@@ -1,4 +1,4 @@
-//! Whose packet is next on one path.
+//! Whose run is next on one path.
 
 use hawser_wire::{Priority, Time, TimeDelta};
 
@@ -17,8 +17,8 @@ pub struct FairQueue {
     virtual_time: [[u64; TIERS]; Priority::ALL.len()],
     /// The light streams have used their part of the path until this time.
     light_until: Time,
-    /// For each priority, the shortest deadline of the sources that wait.
-    shortest: [Option<TimeDelta>; Priority::ALL.len()],
+    /// For each priority, the shortest and the longest deadline of the sources that wait.
+    deadlines: [Option<(TimeDelta, TimeDelta)>; Priority::ALL.len()],
 }
 
 /// A stream's place in the queue. The lowest goes first.
@@ -32,26 +32,33 @@ pub struct Rank {
     served: u64,
 }
 
+impl Rank {
+    pub fn overtakes(self) -> bool {
+        !self.keeps_its_place
+    }
+}
+
 impl FairQueue {
     /// Call it before each choice.
     pub fn prepare<'a>(&mut self, streams: impl Iterator<Item = &'a SendStream>, path: usize) {
-        self.shortest = Default::default();
-        for stream in streams.filter(|it| it.queue(path).source_bytes() > 0) {
-            let (shortest, own) =
-                (&mut self.shortest[stream.priority as usize], stream.parameters.deadline);
-            *shortest = Some(shortest.map_or(own, |it| it.min(own)));
+        self.deadlines = Default::default();
+        for stream in streams.filter(|it| it.lane(path).source_bytes() > 0) {
+            let own = stream.parameters.deadline;
+            let (shortest, longest) =
+                self.deadlines[stream.priority as usize].get_or_insert((own, own));
+            (*shortest, *longest) = (own.min(*shortest), own.max(*longest));
         }
     }
 
-    /// Within a precedence, a stream's repairs wait for the sources of the others, unless some of those have more
-    /// time: `longest` is the longest deadline of the sources of its priority that wait.
-    pub fn rank(&self, now: Time, stream: &SendStream, path: usize, longest: TimeDelta) -> Rank {
+    /// Within a precedence, a stream's repairs wait for the sources of the others, unless some of those have more time.
+    pub fn rank(&self, now: Time, stream: &SendStream, path: usize) -> Rank {
         let overtaken = self.overtaken(now, stream, path);
+        let (_, longest) = self.deadlines[stream.priority as usize].unwrap_or_default();
         Rank {
             served_at: overtaken.unwrap_or(stream.precedence()),
             keeps_its_place: overtaken.is_none(),
             precedence: stream.precedence(),
-            waits_for_sources: stream.queue(path).source_bytes() == 0
+            waits_for_sources: stream.lane(path).source_bytes() == 0
                 && longest <= stream.parameters.deadline,
             served: self.served(stream, path),
         }
@@ -61,25 +68,26 @@ impl FairQueue {
     /// priority, unless that has a long deadline and twice its own, or its stream is overfull.
     pub fn overtaken(&self, now: Time, stream: &SendStream, path: usize) -> Option<Precedence> {
         let reserved = stream.place.reserved[path]?;
-        let mut higher = self.shortest[..stream.priority as usize].iter().flatten();
+        let mut higher = self.deadlines[..stream.priority as usize].iter().flatten();
         let may_overtake = !reserved.is_of_repairs
-            || higher
-                .all(|&deadline| deadline >= TIME_PER_COPY.max(stream.parameters.deadline * 2));
+            || higher.all(|&(deadline, _)| {
+                deadline >= TIME_PER_COPY.max(stream.parameters.deadline * 2)
+            });
         (may_overtake && self.light_until - now <= LIGHT_DEPTH).then_some(reserved.overtakes)
     }
 
     fn served(&self, stream: &SendStream, path: usize) -> u64 {
-        let queue = stream.queue(path);
+        let lane = stream.lane(path);
         let virtual_time = self.virtual_time[stream.priority as usize][stream.place.tier];
         // A count from another tier means nothing in this one.
-        if queue.served.0 == stream.place.tier {
-            queue.served.1.max(virtual_time)
+        if lane.served.0 == stream.place.tier {
+            lane.served.1.max(virtual_time)
         } else {
             virtual_time
         }
     }
 
-    /// Counts a packet of so many `bytes`, which takes `send_time` of the path.
+    /// Counts a run of so many `bytes`, which takes `send_time` of the path.
     pub fn charge(
         &mut self,
         now: Time,
@@ -92,6 +100,6 @@ impl FairQueue {
         }
         let (served, tier) = (self.served(stream, path), stream.place.tier);
         self.virtual_time[stream.priority as usize][tier] = served;
-        stream.queue_mut(path).served = (tier, served + bytes as u64);
+        stream.lane_mut(path).served = (tier, served + bytes as u64);
     }
 }

@@ -18,6 +18,10 @@ impl StreamSet {
         Self(self.0 | other.0)
     }
 
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
     pub fn contains(self, index: usize) -> bool {
         self.0 >> index & 1 != 0
     }

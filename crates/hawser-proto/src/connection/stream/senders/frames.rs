@@ -92,7 +92,7 @@ impl Senders {
             (StreamFrame::Close { .. }, State::Open(_)) if sender.closing_until.is_none() => {
                 let name = sender.name;
                 let Some(stream) = sender.stream_mut() else { return false };
-                stream.prepare(now, &session.paths);
+                stream.prepare(now);
                 let mark = stream.mark(now);
                 sender.end_epoch(true, events);
                 self.remember(Closed { number, name, mark, open: None });

@@ -13,7 +13,7 @@ use hawser_wire::{MAX_PATHS, MAX_STREAMS, Priority, Seq, StreamId, TICK, Time, T
 
 use super::fair_queue::FairQueue;
 use super::pace::Pace;
-use super::send::SendStream;
+use super::send::{Competing, SendStream};
 use super::set::StreamSet;
 use super::sharing;
 use crate::connection::MessageCounts;
@@ -83,14 +83,6 @@ enum State {
     Waiting,
     Opening(StreamNumber),
     Open(Box<SendStream>),
-}
-
-/// A packet that [`Senders::pop`] has chosen, and that has not been encoded yet.
-#[derive(Clone, Copy)]
-pub struct NextPacket {
-    sender: usize,
-    /// It is a repair with no equation.
-    is_filler: bool,
 }
 
 impl Senders {
@@ -201,7 +193,6 @@ impl Senders {
         stream: StreamId,
         sent_at: Time,
         message: &[u8],
-        paths: &[Path],
     ) -> Result<Accepted, SendError> {
         let index = self.position(stream).ok_or(SendError::NoEpoch)?;
         if self.senders[index].is_paused(now) {
@@ -209,10 +200,10 @@ impl Senders {
         }
         self.senders[index].was_paused = false;
         let has_no_time = self.shedding == Some(stream);
-        let competing = self.competing_bytes(index, message.len(), paths.len());
+        let competing = self.competing_bytes(index, message.len());
         let (stream, stats) = self.senders[index].accepting()?;
         let (seq, max_symbol) = (stream.next_seq(), stream.parameters.max_symbol);
-        let shed = has_no_time || !stream.send(now, sent_at, message, paths, &competing);
+        let shed = has_no_time || !stream.send(now, sent_at, message, &competing);
         if has_no_time {
             stream.skip(1);
         }
@@ -250,17 +241,17 @@ impl Senders {
     }
 
     /// For each path, the bytes of other streams that would go before a new message of one stream.
-    fn competing_bytes(&self, index: usize, len: usize, paths: usize) -> [usize; MAX_PATHS] {
+    fn competing_bytes(&self, index: usize, len: usize) -> Competing {
         let mut competing = [0; MAX_PATHS];
         let Some(own) = self.senders[index].stream() else { return competing };
         let others = self.streams(self.live).filter(|other| !std::ptr::eq(*other, own));
         for other in others.filter(|other| other.precedence() <= own.precedence()) {
             let waits = |(path, _): &(usize, _)| own.place.reserved[*path].is_none();
-            for (path, bytes) in competing.iter_mut().enumerate().take(paths).filter(waits) {
+            for (path, bytes) in competing.iter_mut().enumerate().take(own.lanes()).filter(waits) {
                 // A stream of the same precedence takes turns with this one.
-                let turns = own.queue(path).source_bytes() + len;
+                let turns = own.lane(path).source_bytes() + len;
                 let most = if other.precedence() == own.precedence() { turns } else { usize::MAX };
-                *bytes += other.queue(path).source_bytes().min(most);
+                *bytes += other.lane(path).source_bytes().min(most);
             }
         }
         competing

@@ -1,77 +1,91 @@
-//! Choosing whose packet is next on a path, and sending it.
+//! Choosing whose run of records is next on a path, and sending it.
 
 use arrayvec::ArrayVec;
+use hawser_schedule::interleaving::Symbols;
+use hawser_schedule::lane::Room;
 use hawser_trunk::hop::Trunks;
 use hawser_wire::format::Kind;
 use hawser_wire::{MAX_STREAMS, Priority, Time, TimeDelta};
 
-use super::{NextPacket, Senders};
-use crate::connection::path::{Hop, Path};
-use crate::connection::schedule::Room;
-use crate::connection::stream::send::SendStream;
+use super::Senders;
+use crate::connection::path::{Credit, Hop, Path};
+use crate::connection::stream::send::{SendStream, kind_of};
+use crate::connection::stream::set::StreamSet;
 use crate::connection::stream::sharing;
+
+/// While several streams have packets due, a run ends once it has taken this much of the path.
+const FAIR_TURN: TimeDelta = TimeDelta::from_micros(200);
+
+/// A run that [`Senders::pop`] has chosen, and that has not been encoded yet.
+pub struct Run {
+    sender: usize,
+    /// Those of its next record. Filler has none.
+    symbols: Symbols,
+    pub credit: Credit,
+    /// It must make way soon: for another stream, or for a control packet.
+    pub is_contended: bool,
+}
 
 impl Senders {
     /// Call it before each round of packets.
-    pub fn prepare(&mut self, now: Time, paths: &[Path]) {
+    pub fn prepare(&mut self, now: Time) {
         for index in self.live.iter() {
             let stream = self.senders[index].stream_mut();
-            if !stream.is_some_and(|stream| stream.prepare(now, paths)) {
+            if !stream.is_some_and(|stream| stream.prepare(now)) {
                 self.live.remove(index);
             }
         }
     }
 
-    /// Takes the next packet for one path from the queues, if one is due and the path has room.
-    pub fn pop(&mut self, now: Time, index: usize, path: &mut Path) -> Option<NextPacket> {
-        self.pop_symbols(now, index, path).or_else(|| {
-            let gap_of = |sender: usize| {
-                Some((self.senders[sender].stream()?.packet_gap(now, index)?, sender))
-            };
-            let (gap, sender) = self.live.iter().filter_map(gap_of).min().unzip();
-            path.needs_filler(now, gap).then_some(NextPacket { sender: sender?, is_filler: true })
+    /// Begins the next run on one path, if a packet is due and the path has room.
+    pub fn pop(&mut self, now: Time, index: usize, path: &mut Path) -> Option<Run> {
+        let (backlog, mut due, mut filler) = (path.pacing.backlog(now), StreamSet::default(), None);
+        for sender in self.live.iter() {
+            let Some(stream) = self.senders[sender].stream() else { continue };
+            if stream.lane(index).is_due(now, backlog) {
+                due.insert(sender);
+            }
+            if let Some(gap) = stream.packet_gap(now, index) {
+                filler = Some(filler.map_or((gap, sender), |it: (_, _)| it.min((gap, sender))));
+            }
+        }
+        self.pop_symbols(now, due, path).or_else(|| {
+            let (gap, sender) = filler.unzip();
+            let credit = path.filler_credit(now, gap)?;
+            Some(Run { sender: sender?, symbols: Symbols::new(), credit, is_contended: true })
         })
     }
 
-    fn pop_symbols(&mut self, now: Time, index: usize, path: &Path) -> Option<NextPacket> {
-        let backlog = path.pacing.backlog(now);
-        let Some(room) = path.room(now) else {
-            self.streams_mut(self.live).for_each(|stream| stream.expire(now, index, backlog));
+    /// The same among the streams that have a packet `due`.
+    fn pop_symbols(&mut self, now: Time, due: StreamSet, path: &Path) -> Option<Run> {
+        let (index, backlog) = (path.index, path.pacing.backlog(now));
+        let streams = due.iter().filter_map(|it| Some((self.senders[it].stream()?, it)));
+        let fair_queue = &mut self.fair_queues[index];
+        fair_queue.prepare(streams.clone().map(|(stream, _)| stream), index);
+        if due.is_empty() || !path.pacing.has_room_for_data(now) {
+            self.streams_mut(due).for_each(|stream| stream.expire(now, index, backlog));
             return None;
-        };
-        let live = self.live.iter().filter_map(|it| self.senders[it].stream());
-        self.fair_queues[index].prepare(live, index);
-        let fair_queue = &self.fair_queues[index];
-        let mut longest = [TimeDelta::ZERO; Priority::ALL.len()];
-        for stream in self.streams(self.live).filter(|it| it.queue(index).source_bytes() > 0) {
-            let longest = &mut longest[stream.priority as usize];
-            *longest = stream.parameters.deadline.max(*longest);
         }
-        let rank = |it: &SendStream| fair_queue.rank(now, it, index, longest[it.priority as usize]);
         let mut turns = ArrayVec::<_, { 2 * MAX_STREAMS }>::new();
-        for sender in self.live.iter() {
-            let stream = self.senders[sender].stream();
-            turns.extend(stream.map(|stream| (rank(stream), sender)));
-        }
+        turns.extend(streams.map(|(stream, sender)| (fair_queue.rank(now, stream, index), sender)));
         turns.sort_unstable();
         let mut gap_is_open = false;
         // Neither a lower priority nor a flood must keep the path so busy that the repairs of this one never leave.
         let (mut lowest, mut floods_wait) = (Priority::Low, None);
-        turns.into_iter().find_map(|(rank, sender)| {
+        for &(rank, sender) in &turns {
             let (stream, priority) = (self.senders[sender].stream_mut()?, rank.served_at.priority);
             gap_is_open |= stream.gap_until(path).is_some_and(|until| now < until)
-                && stream.queue(index).next_due().is_some_and(|due| due <= now);
+                && stream.lane(index).due().is_some_and(|due| due <= now);
             let gives_way =
                 priority > lowest || (stream.place.goes_last && floods_wait == Some(priority));
-            let is_held =
-                path.pacing.restrains(now, priority) || now < path.data_at_for(now, priority);
-            if gap_is_open || gives_way || is_held {
-                stream.expire(now, index, backlog);
-                return None;
+            let (credit, mut symbols) = (path.credit(now, Some(priority)), Symbols::new());
+            let room = credit.room().filter(|_| !gap_is_open && !gives_way);
+            if room.is_some_and(|room| stream.pop(now, index, (room, backlog), &mut symbols)) {
+                let is_contended = turns.len() > 1 || rank.overtakes();
+                return Some(Run { sender, symbols, credit, is_contended });
             }
-            let popped = stream.pop(now, index, (room, backlog));
-            if !popped && room == Room::Repairs && stream.queue(index).waits_for_idle(now, backlog)
-            {
+            stream.expire(now, index, backlog);
+            if room == Some(Room::Repairs) && stream.lane(index).waits_for_idle(now, backlog) {
                 if path.has_priorities {
                     lowest = priority;
                 }
@@ -80,45 +94,58 @@ impl Senders {
                     floods_wait = Some(priority);
                 }
             }
-            popped.then_some(NextPacket { sender, is_filler: false })
-        })
+        }
+        None
     }
 
-    /// Encodes and sends the packet that was just popped. Returns false if the hop has no trunk.
+    /// Encodes and sends the records of a run, for as long as its credit lasts. Returns false if the hop has no trunk.
     pub fn transmit(
         &mut self,
         now: Time,
-        packet: NextPacket,
+        Run { sender, mut symbols, mut credit, is_contended }: Run,
         path: &mut Path,
         hop: &mut Hop,
         trunks: &mut Trunks,
     ) -> bool {
-        let Some(stream) = self.senders[packet.sender].stream_mut() else { return false };
-        let is_filler = packet.is_filler;
-        let kind = if stream.popped_a_source() && !is_filler { Kind::Source } else { Kind::Repair };
-        let header = (kind, stream.parameters.number);
-        let size = path.send_data(now, header, is_filler, &mut hop.link, trunks, |out| {
-            if !is_filler {
-                stream.write_popped(out);
+        let Some(stream) = self.senders[sender].stream_mut() else { return false };
+        let (index, backlog, is_filler) =
+            (path.index, path.pacing.backlog(now), symbols.is_empty());
+        let stats = &mut hop.stats.send;
+        let has_trunk = loop {
+            let (kind, had_sources) = (kind_of(&symbols), stream.lane(index).source_bytes() > 0);
+            let header = (kind, stream.parameters.number, is_filler);
+            let write = |out: &mut _| stream.write(&symbols, out);
+            if !path.send_data(now, header, &mut credit, (&mut hop.link, trunks), write) {
+                break false;
             }
-        });
-        if size > 0 {
-            let stats = &mut hop.stats.send;
             *(if kind == Kind::Source { &mut stats.sources } else { &mut stats.repairs }) += 1;
-            stats.bytes += size as u64;
+            let time = path.pacing.time_for(credit.bytes);
+            // The other streams' sources go before this one's redundancy.
+            let makes_way = is_contended && (is_filler || time >= FAIR_TURN || !had_sources);
+            let room = credit.room().filter(|_| !makes_way);
+            if !room
+                .is_some_and(|room| stream.pop(now, index, (room, backlog + time), &mut symbols))
+            {
+                break true;
+            }
+        };
+        if credit.bytes > 0 {
+            path.end_run(now, &credit);
+            stats.bytes += credit.bytes as u64;
             // What the relay adds is on the wire too.
-            stream.budget.add_wire(size as f64 * (1.0 + path.estimator.loss.recoded));
-            let cost = (size, path.pacing.time_for(size));
-            self.fair_queues[path.index].charge(now, stream, path.index, cost);
+            stream.budget.add_wire(credit.bytes as f64 * (1.0 + path.estimator.loss.recoded));
+            let cost = (credit.bytes, path.pacing.time_for(credit.bytes));
+            self.fair_queues[index].charge(now, stream, index, cost);
         }
-        size > 0
+        stream.expire(now, index, path.pacing.backlog(now));
+        has_trunk
     }
 
     /// When a path will next have a packet to send. A stream that waits for a report has no such time,
     /// and must not hide that of another stream.
     pub fn next_due(&self, now: Time, path: &Path) -> Option<Time> {
         let due = |stream: &SendStream| {
-            let due = stream.queue(path.index).next_due()?;
+            let due = stream.lane(path.index).due()?;
             let overtaken = self.fair_queues[path.index].overtaken(now, stream, path.index);
             let priority = overtaken.map_or(stream.priority, |it| it.priority);
             let wakeup = path.pacing.data_wakeup(priority).max(path.data_at_for(now, priority));

@@ -2,8 +2,9 @@
 //!
 //! This models the queue that the path would have if it carried every symbol.
 
-use hawser_schedule::allocate::LOSSY;
 use hawser_wire::{Time, TimeDelta};
+
+use crate::allocate::LOSSY;
 
 /// The share of symbols that would expire in the queue is averaged over this many symbols, which is enough to hold a few keyframes.
 const MEMORY: f64 = 4_000.0;
@@ -18,12 +19,13 @@ pub struct BurstOverflow {
 
 impl BurstOverflow {
     /// Adds a symbol that takes `send_time` to send, and expires at the age of `window`.
+    #[inline]
     pub fn add_symbol(&mut self, sent_at: Time, send_time: TimeDelta, window: TimeDelta) {
         let fits = self.empty_at - sent_at <= window;
         if fits {
             self.empty_at = self.empty_at.max(sent_at) + send_time;
         }
-        self.expired += (f64::from(u8::from(!fits)) - self.expired) / MEMORY;
+        self.expired += (f64::from(u8::from(!fits)) - self.expired) * MEMORY.recip();
     }
 
     /// Whether the queue would lose as much as a lossy path does.

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use super::queue::MAX_DENSE_DEGREE;
+use super::MAX_DENSE_DEGREE;
 
 /// The repairs cover the symbols of up to so many ticks, and a path sends its usual ratio for those in as many. So they
 /// double the repairs of a steady stream. It is about two RTTs, so little is wasted before a tally shows that the gap is filled.
@@ -33,6 +33,7 @@ impl GapRepairs {
         self.symbols = symbols;
     }
 
+    #[inline]
     pub fn is_due(&self) -> bool {
         self.credit >= 1.0 && self.allowed > 0
     }
