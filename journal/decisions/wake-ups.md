@@ -29,8 +29,8 @@ The guess was that any pause would save time. It was wrong: 100 µs is dearer th
 30,000 a second against 21,000), presumably because a pause that gathers nothing is followed by a second sleep.
 
 250 µs saves a tenth of the CPU for 0.3 ms. 500 µs saves three tenths for 0.7 ms, and for over a millisecond at p99. A
-millisecond costs about a tenth more misses in long fades, and misses come before cores, so it is 250 µs. A busy
-thread now stretches it (`endpoint-speed.md`).
+millisecond costs about a tenth more misses in long fades, and misses come before cores, so it was 250 µs. A busy
+thread later stretched it (`endpoint-speed.md`). [The present rule](#turns-follow-the-slack) has replaced that, and the next section's.
 
 ## Longer turns while nothing is urgent
 
@@ -50,6 +50,41 @@ Turns of 2 ms for all roles saved 8% of their time, and added 3 ms to the median
 
 The gain is about 1% of a core, which is not worth another millisecond for a command. So the turn is 2 ms only for a nearly idle thread that has no stream to send and receives none of high priority, such as
 one that only receives video. **A crane that also takes commands stays at 0.64.** A lone sender takes 1.2 times what it took in 0.1.0; we did not find one cause for that.
+
+## Turns follow the slack
+
+`Tempo` stretched a turn to twice its work, so a thread stayed half busy however fast its code was, until its turns were down to 250 µs. No timer could be over 500 µs late, and
+with 32 connections one is always due. An end had three more rules for spare time, a relay had none, and the simulator had no `Tempo`.
+
+Now there is one rule, in `hawser-worker/src/gathering.rs`: a twentieth of the least slack, from 250 µs to 2 ms. Timers wait for the turn too.
+
+64 cranes of `250-cranes-trunked` on ten cores of a busy EPYC, all paths up. One run each, in µs for each message, and divided by the proxies' time as a ratio to the first row:
+
+| turns of sender, relay and receiver | sender | relays | receiver | median delay, ms |
+| --- | --- | --- | --- | --- |
+| `Tempo` | 10.9 | 8.3 | 11.6 | 13.4 |
+| all 1 ms | 10.5 (1.00) | 7.0 (0.88) | 11.3 (1.02) | 13.4 |
+| all 2 ms | 9.8 (0.98) | 6.0 (0.80) | 10.5 (1.00) | 15.8 |
+| by the slack: about 0.85 ms; 2, 1.45 and 0.85 ms on the three paths; 2 ms | | 7.7 (0.88) | 11.5 (0.95) | 14.9 |
+
+So by itself it gains a tenth at the relays, and nothing yet at the ends, which were three quarters busy and so had long turns already. Its use there is that they keep them as they get faster.
+
+Misses are too rare to count on real processes. These are from the simulator: 16 cranes with threads for all roles, the fibre cut, 8% of loss on both radios, 7 seeds of 16 s. Each is good to about 0.15.
+
+| turns | missed, of 10,000 | median delay, ms |
+| --- | --- | --- |
+| as the simulator had them before | 1.47 | 28.9 |
+| all 250 µs | 1.31 | 28.3 |
+| only the sender's at 1 ms; at 2 ms | 1.73; 1.82 | 28.9; 29.7 |
+| only the relays' at 2 ms | 2.08 | 29.3 |
+| only the receiver's at 2 ms | 1.53 | 29.4 |
+| by the slack, with a hole's time counted twice; not counted | 1.70; 1.47 | 29.9 |
+
+- **A twentieth, and not a tenth.** Three threads wait, and a path's last repairs are planned with only a sixteenth of its window to spare. A tenth gives 2 ms nearly everywhere, which breaks the 1.5 ms that the median may grow by.
+- **A wrong guess: that a hole needs short turns all along.** The simulator shows no gain from any rule for holes. But the timer that ends a hole has only 2 ms to spare, and without the rule one real run of two lost 0.26%. So the turn is a fifth of what is left.
+- **A failure: a nearly full path as little slack.** Its pacer leaves it idle if a timer is over 500 µs late. But one such crane among 32 then shortened every turn, and the sender took 12.0 µs. Now only that connection's timers end a turn early.
+- **A relay has no deadlines.** Its hop reports had only the *longest* horizon of an end's streams, so a transfer would have hidden a command. They now add the least, where that differs.
+- **The cost.** A relay adds up to 2 ms where it added 0.6, and a lone crane's steady stream waits as long as a centre's. Only a shorter deadline shortens that.
 
 ## GRO at a gateway's ingress
 

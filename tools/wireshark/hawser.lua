@@ -18,6 +18,7 @@ local ROLES = { [0] = "initiator", "responder" }
 local CHALLENGE = 8
 local WAIT_REST = 1 + CHALLENGE
 local VERSION, GROUP_SIZE, RECODING_REQUEST, CONTROLLER, URGENT_STREAMS, CHANGES, CONTROL_PROOF = 4, 32, 1, 2, 3, 4, 5
+local SLACK = 9
 
 local HEADER, PACKET_NUMBER, RECORD_HEAD, TAG, MAC = 5, 3, 4, 8, 16
 local FIRST_RECORD_AT = HEADER + PACKET_NUMBER
@@ -82,6 +83,7 @@ flag("hop.no_controller", 4, "No controller")
 number("hop.rate", 8, "Rate, bit/s")
 number("hop.mtu", 2, "MTU")
 number("hop.horizon", 4, "Horizon, µs")
+number("hop.slack", 4, "Slack, µs")
 number("hop.loss", 2, "Loss, in units of 1/65,535")
 number("hop.tick", 2, "Tick, ms")
 number("recode.stream", 1, "Recode: stream byte")
@@ -223,6 +225,7 @@ local HOP_REPORT_FIELDS = {
         r:fields("recode.stream", "recode.ratio", "recode.horizon")
         if r:left() > 0 then r:field("recode.sparse") end
     end,
+    [SLACK] = function(r) r:field("hop.slack") end,
     [CONTROLLER] = function(r) r:field("controller") end,
     [URGENT_STREAMS] = function(r)
         while r:left() > 0 do r:field("urgent.stream") end

@@ -56,6 +56,8 @@ pub use stats::*;
 
 /// What only `hawser-worker` needs.
 pub mod for_worker {
+    pub use hawser_schedule::congestion::RESUME_AT;
+
     pub use crate::connection::{Demand, MIN_PAUSED_RATE, MessageCounts, Worth};
     pub use crate::relay_budgets::RelayBudgets;
 }

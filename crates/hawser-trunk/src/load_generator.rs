@@ -103,6 +103,7 @@ impl LoadGenerator {
                 rate,
                 mtu: MTU,
                 horizon,
+                slack: None,
                 loss: 0.0,
                 tick: TICK,
                 recoding: [Some(request), None, None, None],

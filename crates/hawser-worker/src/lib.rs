@@ -8,6 +8,7 @@
 #![forbid(unsafe_code)]
 
 mod endpoint;
+mod gathering;
 mod relay;
 #[cfg(any(test, feature = "testing"))]
 pub mod testing;

@@ -5,17 +5,24 @@ use std::ops::{Deref, DerefMut};
 use hawser_proto::{Backlog, Relay};
 use hawser_wire::{DropReason, Outbox, Received, Time, TimeDelta};
 
+use crate::gathering::Gathering;
 use crate::{Io, Next, Node};
 
 /// A turn reads no further batch after this long. Each connection has one slice in a turn, so in a much longer
 /// one an honest connection would be deferred.
 const LONGEST_READING: TimeDelta = TimeDelta::from_millis(1);
+/// A shorter datagram takes as much of a socket's room as one of this length.
+const LEAST_ROOM: usize = 400;
 
 /// One thread's share of a [`Relay`], which it stands for.
 pub struct RelayNode {
     relay: Relay,
     outbox: Outbox,
+    gathering: Gathering,
     turn_began: Time,
+    /// What this turn has read, and how long after the last one it began.
+    bytes: usize,
+    interval: TimeDelta,
     has_queued: bool,
     /// The socket is not known to be empty.
     has_unread: bool,
@@ -33,8 +40,23 @@ impl RelayNode {
 
     /// A thread that runs `relay`.
     pub fn new(relay: Relay) -> Self {
-        let (outbox, turn_began, has_queued, has_unread, has_read) = Default::default();
-        Self { relay, outbox, turn_began, has_queued, has_unread, has_read, late_batches: 0 }
+        Self {
+            relay,
+            outbox: Outbox::default(),
+            gathering: Gathering::default(),
+            turn_began: Time::default(),
+            bytes: 0,
+            interval: TimeDelta::ZERO,
+            has_queued: false,
+            has_unread: false,
+            has_read: false,
+            late_batches: 0,
+        }
+    }
+
+    /// Says how many bytes its socket holds, so that input never gathers until that overflows.
+    pub fn set_socket_size(&mut self, bytes: usize) {
+        self.gathering.socket_size = Some(bytes);
     }
 
     /// Takes in a datagram between turns, for a host that has no socket. The next turn sends the result.
@@ -52,7 +74,10 @@ impl RelayNode {
                 self.late_batches += u64::from(self.relay.begin_batch(now, backlog));
                 self.has_unread = has_more;
             }
-            batch.datagrams.for_each(|received| _ = self.inject(now, received));
+            for received in batch.datagrams {
+                self.bytes += received.bytes.len().max(LEAST_ROOM);
+                _ = self.inject(now, received);
+            }
             self.relay.poll_transmit(now, &mut self.outbox);
             self.flush(host);
         });
@@ -68,7 +93,9 @@ impl RelayNode {
 
 impl<Host: Io> Node<Host> for RelayNode {
     fn begin(&mut self, host: &mut Host) {
-        (self.turn_began, self.has_read) = (host.now(), false);
+        let now = host.now();
+        self.interval = now - std::mem::replace(&mut self.turn_began, now);
+        (self.bytes, self.has_read) = (0, false);
         // A relay that is behind needs to be told of each batch, also of an empty one.
         self.has_unread |= self.relay.is_behind();
         host.readable(|socket| match socket {
@@ -97,9 +124,11 @@ impl<Host: Io> Node<Host> for RelayNode {
         self.flush(host);
         let ended = host.now();
         self.relay.note_busy_time(ended, ended - self.turn_began);
+        let byte_rate = self.bytes as f64 / self.interval.as_secs_f64();
+        self.gathering.end_turn([self.turn_began, ended], self.relay.slack(), byte_rate);
         match self.has_unread || self.relay.is_behind() {
-            true => Next::AtOnce,
-            false => Next::OnInput(self.relay.next_wakeup()),
+            true => Next::AT_ONCE,
+            false => self.gathering.next(self.relay.next_wakeup()),
         }
     }
 }

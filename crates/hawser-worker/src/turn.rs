@@ -30,14 +30,26 @@ pub struct Batch<'a, 'bytes> {
 }
 
 /// When the next turn should begin.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Next {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Next {
+    /// It begins no sooner than this, whatever comes and whatever is due.
+    pub earliest: Time,
+    /// After that it begins when input comes, or else at this time. A late turn is safe, but may cause losses.
+    pub latest: Option<Time>,
+}
+
+impl Next {
     /// Work is left.
-    AtOnce,
-    /// At this time, and no sooner even if input comes.
-    After(Time),
-    /// When input comes, or else at this time. A late turn is safe, but may cause losses.
-    OnInput(Option<Time>),
+    pub const AT_ONCE: Self = Self::at(Time::from_nanos(0));
+
+    pub(crate) const fn at(time: Time) -> Self {
+        Self { earliest: time, latest: Some(time) }
+    }
+
+    /// The same with one more timer.
+    pub fn or_at(self, timer: Time) -> Self {
+        Self { latest: Some(self.latest.map_or(timer, |it| it.min(timer))), ..self }
+    }
 }
 
 /// What a thread runs: an [`Endpoint`](crate::Endpoint) or a [`RelayNode`](crate::RelayNode). A [`Turn`] calls these

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use hawser_io::{Inbox, Poller, Socket};
+use hawser_io::{Inbox, Options, Poller, Socket};
 use hawser_proto::{Envelope, Outbox, Received, Relay, RelayConfig, Time, TimeDelta, addressee};
 use hawser_worker::{Batch, Io, Next, RelayNode, Turn};
 
@@ -12,7 +12,7 @@ use hawser::now;
 use hawser::runtime::clock::{Interval, WallClock, entropy};
 use hawser::runtime::packed::{BatchQueue, Packed};
 use hawser::runtime::packets::{batch, outgoing, received};
-use hawser::runtime::pool::{AT_ONCE, Work, owner};
+use hawser::runtime::pool::{Work, owner};
 
 const SOCKET: u64 = RelayNode::SOCKET as u64;
 const QUEUE: u64 = RelayNode::QUEUE as u64;
@@ -55,14 +55,11 @@ struct Host<'a> {
 }
 
 impl Work for Worker {
-    /// With the work of a turn on top, this keeps the delay under a millisecond.
-    const LONGEST_TURN: TimeDelta = TimeDelta::from_micros(600);
-
     fn poller(&mut self) -> &mut Poller {
         &mut self.poller
     }
 
-    fn turn(&mut self, ready: &[u64]) -> Time {
+    fn turn(&mut self, ready: &[u64]) -> Next {
         let now = now();
         if let Some(offset) = self.wall.poll_offset(now) {
             self.relay.set_wall_offset(offset);
@@ -72,10 +69,7 @@ impl Work for Worker {
         }
         let Self { socket, input, counts, .. } = self;
         let mut host = Host { ready, socket, ecn: self.ecn, input: Some(input), counts };
-        match Turn::run(&mut self.relay, &mut host) {
-            Next::OnInput(timer) => timer.into_iter().fold(self.sweeping.next(), Time::min),
-            Next::AtOnce | Next::After(_) => AT_ONCE,
-        }
+        Turn::run(&mut self.relay, &mut host).or_at(self.sweeping.next())
     }
 }
 
@@ -88,12 +82,15 @@ impl Worker {
     ) -> io::Result<Vec<Self>> {
         let queues = sockets.iter().map(|_| BatchQueue::new(QUEUE_BYTES));
         let queues: Arc<[_]> = queues.collect::<io::Result<_>>()?;
+        let socket_size = Options::default().granted_buffer()?;
         let worker = |(place, socket)| {
             let (poller, wall) = (Poller::new()?, WallClock::new());
             poller.add(&socket, SOCKET)?;
             poller.add(&queues[place], QUEUE)?;
+            let mut relay = RelayNode::new(Relay::new(config.clone(), entropy()?, wall.offset()));
+            relay.set_socket_size(socket_size);
             Ok(Self {
-                relay: RelayNode::new(Relay::new(config.clone(), entropy()?, wall.offset())),
+                relay,
                 poller,
                 socket,
                 ecn,
@@ -175,7 +172,6 @@ impl Io for Host<'_> {
 
 #[cfg(test)]
 mod tests {
-    use hawser_io::Options;
     use hawser_proto::Recode;
 
     use super::*;
@@ -195,7 +191,7 @@ mod tests {
         // Two full batches, and a third that empties the socket.
         worker.socket.send([(worker.socket.local_addr(), &b"junk"[..]); 70]);
         std::thread::sleep(TimeDelta::from_millis(8).into());
-        while worker.turn(&[SOCKET]) == AT_ONCE {}
+        while worker.turn(&[SOCKET]) == Next::AT_ONCE {}
         let counts = worker.snapshot();
         assert_eq!((counts.datagrams.received, counts.shed_batches), (70, 2));
     }

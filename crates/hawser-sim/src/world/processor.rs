@@ -18,10 +18,6 @@ use super::timers::NEVER;
 use crate::scenario::ThreadKeys;
 use crate::time::Nanos;
 
-/// A thread that is not behind begins a turn no more often than this.
-const SHORTEST_TURN: Nanos = 250_000;
-/// Waiting for input to gather makes no timer later than this.
-const TIMER_SLACK: Nanos = 500_000;
 /// The cost of a turn with nothing to do.
 const TURN_US: f64 = 2.0;
 
@@ -33,7 +29,6 @@ pub(super) struct Processor {
     /// The time that it has spent on work.
     pub ran: Nanos,
     pub turn: Turn,
-    turn_began: Nanos,
     /// Something has come since this turn began.
     pub has_input: bool,
     sockets: Vec<PathSocket>,
@@ -73,7 +68,6 @@ impl Processor {
             time: Now { at: 0, origin: NEVER },
             ran: 0,
             turn: Turn::Begin,
-            turn_began: 0,
             has_input: false,
             sockets: (0..sockets).map(|_| PathSocket::default()).collect(),
             unsent: VecDeque::new(),
@@ -111,7 +105,7 @@ impl Processor {
 
     /// Pays for the start of a turn, and names the sockets that have datagrams.
     pub fn begin_turn(&mut self, note: impl FnMut(usize)) {
-        (self.turn_began, self.has_input) = (self.time.at, false);
+        self.has_input = false;
         self.spend(TURN_US);
         (0..self.sockets.len()).filter(|&it| self.sockets[it].bytes > 0).for_each(note);
     }
@@ -143,18 +137,12 @@ impl Processor {
         self.unsent.front().map_or(NEVER, |first| first.at)
     }
 
-    /// When its next step begins. Input may gather for `spare_time` from the start of the last turn.
-    pub fn next_step_at(&self, next: Next, spare_time: Nanos) -> Nanos {
-        let wanted = match next {
-            _ if self.turn != Turn::Begin => 0,
-            Next::AtOnce => 0,
-            Next::After(until) => self.clock.when(until),
-            Next::OnInput(timer) => {
-                let timer = timer.map_or(NEVER, |at| self.clock.when(at));
-                let spared = (self.turn_began + spare_time).min(timer.saturating_add(TIMER_SLACK));
-                let wanted = if self.has_input { 0 } else { timer };
-                wanted.max(spared).max(self.turn_began + SHORTEST_TURN)
-            }
+    /// When its next step begins.
+    pub fn next_step_at(&self, Next { earliest, latest }: Next) -> Nanos {
+        let timer = latest.map_or(NEVER, |at| self.clock.when(at));
+        let wanted = match self.turn {
+            Turn::Begin => self.clock.when(earliest).max(if self.has_input { 0 } else { timer }),
+            _ => 0,
         };
         wanted.max(self.time.at)
     }

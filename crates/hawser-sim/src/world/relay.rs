@@ -64,10 +64,11 @@ impl RelayHost {
 
     pub(super) fn start(&mut self) {
         let (entropy, wall) = (self.host.entropy(), self.host.clock.wall_offset());
-        self.host.start(RelayNode::new(Relay::new(self.config.clone(), entropy, wall)));
+        let mut relay = RelayNode::new(Relay::new(self.config.clone(), entropy, wall));
+        self.thread_keys.iter().for_each(|keys| relay.set_socket_size(keys.socket_kib << 10));
+        self.host.start(relay);
         let processor = self.thread_keys.map(|keys| Processor::new(keys, self.host.clock, 1));
-        self.thread =
-            processor.map(|processor| RelayThread { processor, next: Next::OnInput(None) });
+        self.thread = processor.map(|processor| RelayThread { processor, next: Next::default() });
     }
 
     /// Ends the process, and adds its counters to `diagnostics`.
@@ -114,7 +115,7 @@ impl RelayHost {
             (Some(relay), Some(thread)) => thread.run(relay, time, leave),
             (Some(relay), None) => {
                 let mut host = Instant(clock.read(now), leave);
-                while Turn::run(relay, &mut host) == Next::AtOnce {}
+                while Turn::run(relay, &mut host) == Next::AT_ONCE {}
                 relay.next_wakeup().map_or(NEVER, |at| clock.when(at).max(now + 1))
             }
         };
@@ -149,15 +150,15 @@ impl RelayThread {
         while let Some(due) = self.processor.poll_sent(now.at) {
             send(due.to, &due.datagram);
         }
-        if self.processor.next_step_at(self.next, 0) <= now.at {
+        if self.processor.next_step_at(self.next) <= now.at {
             let (mut turn, paid) = (self.processor.turn, relay.work());
             self.processor.time = now;
-            self.next = turn.step(relay, self).unwrap_or(Next::AtOnce);
+            self.next = turn.step(relay, self).unwrap_or(Next::AT_ONCE);
             self.processor.turn = turn;
             self.processor
                 .spend((relay.work().0 - paid.0) as f64 * self.processor.keys.work_ns / 1e3);
         }
-        self.processor.next_step_at(self.next, 0).min(self.processor.next_sent_at()).max(now.at)
+        self.processor.next_step_at(self.next).min(self.processor.next_sent_at()).max(now.at)
     }
 }
 

@@ -150,7 +150,7 @@ impl Thread {
     }
 
     fn next_step_at(&self) -> Nanos {
-        self.core.next_step_at(self.endpoint.next(), self.endpoint.spare_time().as_nanos())
+        self.core.next_step_at(self.endpoint.next())
     }
 
     fn step(&mut self, ends: &mut [EndHost], apps: Applications<'_>) {

@@ -172,6 +172,12 @@ impl ForwardingEntry {
         self.reservation.is_some()
     }
 
+    /// The least time that its ends say their packets can spare, if it is carried.
+    pub fn slack(&self) -> Option<TimeDelta> {
+        let of_end = |it: &Attachment| it.report.slack.unwrap_or(it.report.horizon);
+        self.attachments().filter(|_| self.is_active()).map(of_end).min()
+    }
+
     /// Whether it is carried, and an initiator ticks too seldom to leave in time. The default is often enough.
     pub fn holds_up_a_drain(&self) -> bool {
         let is_slow = |it: &Attachment| {

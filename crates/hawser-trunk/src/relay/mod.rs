@@ -79,6 +79,8 @@ pub struct Relay {
     turn_time: TimeDelta,
     /// How long the last input that was deferred had waited.
     deferred_wait: TimeDelta,
+    /// See [`slack`](Self::slack).
+    slack: Option<TimeDelta>,
     admission: Admission,
     max_entries: usize,
     recode: Recode,
@@ -116,6 +118,7 @@ impl Relay {
             last_len: 0,
             turn_time: TimeDelta::ZERO,
             deferred_wait: TimeDelta::ZERO,
+            slack: None,
             wall,
             rng: fastrand::Rng::with_seed(entropy.u64()),
             stats: RelayStats::default(),
@@ -370,10 +373,19 @@ impl Relay {
             .min()
     }
 
+    /// The least time that the packets of a connection that it carries can spare, as of the last sweep.
+    pub fn slack(&self) -> Option<TimeDelta> {
+        self.slack
+    }
+
     /// Frees the state of connections that have gone. Call it about ten times a second.
     pub fn sweep(&mut self, now: Time) {
         let date = self.wall.unix_seconds(now);
-        self.entries.retain(|_, entry| entry.expire(now, date, &self.admission, &mut self.server));
+        self.slack = None;
+        self.entries.retain(|_, entry| {
+            self.slack = self.slack.into_iter().chain(entry.slack()).min();
+            entry.expire(now, date, &self.admission, &mut self.server)
+        });
         let is_held_up =
             self.admission.draining && self.entries.values().any(ForwardingEntry::holds_up_a_drain);
         self.drain_held_up_at = is_held_up.then_some(now);

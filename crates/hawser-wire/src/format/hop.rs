@@ -19,6 +19,7 @@ const CONTROLLER: u8 = 2;
 const URGENT_STREAMS: u8 = 3;
 const CHANGES: u8 = 4;
 const CONTROL_PROOF: u8 = 5;
+const SLACK: u8 = 9;
 
 /// The X25519 public key that a client has made for one trunk.
 pub type ClientKey = [u8; 32];
@@ -176,6 +177,9 @@ pub struct HopReport {
     pub mtu: u16,
     /// How long a packet from this end may wait at the relay and still be useful.
     pub horizon: TimeDelta,
+    /// The least time that any of its packets can spare, if that is not the horizon. It decides how long the relay lets
+    /// packets gather.
+    pub slack: Option<TimeDelta>,
     /// Packet loss rate from the relay to this end, from 0 to 1.
     pub loss: f64,
     /// The time between this end's ticks, which is longer while it is idle.
@@ -276,6 +280,7 @@ impl HopReport {
             rate,
             mtu,
             horizon: LINK_DOWN_AFTER,
+            slack: None,
             loss: 0.0,
             tick: TICK,
             controller: Some(Console::FIRST),
@@ -323,6 +328,9 @@ impl HopReport {
         if let Some(proof) = self.control_proof {
             write_field(CONTROL_PROOF, out, |out| proof.write(out));
         }
+        if let Some(slack) = self.slack {
+            write_field(SLACK, out, |out| out.extend(duration_bytes(slack)));
+        }
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
@@ -334,6 +342,7 @@ impl HopReport {
             rate: Rate(reader.u64()?),
             mtu: reader.u16()?,
             horizon: reader.duration()?,
+            slack: None,
             loss: f64::from(reader.u16()?) / f64::from(u16::MAX),
             tick: TimeDelta::from_millis(reader.u16()?.into()),
             controller: (!no_controller).then_some(Console::FIRST),
@@ -359,6 +368,8 @@ impl HopReport {
                 report.changes = value.varint()?;
             } else if kind == CONTROL_PROOF {
                 report.control_proof = Some(ControlProof::read(&mut value)?);
+            } else if kind == SLACK {
+                report.slack = Some(value.duration()?);
             }
         }
         Ok(report)

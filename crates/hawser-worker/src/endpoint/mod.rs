@@ -38,6 +38,7 @@ use self::read::Reads;
 use self::shed::Absence;
 use self::timers::Timers;
 use crate::Io;
+use crate::gathering::Gathering;
 
 /// What an [`Endpoint`] needs from its host besides sockets: mainly the applications.
 pub trait Driver: Io {
@@ -96,10 +97,12 @@ pub struct Endpoint {
     /// When this turn began, and the last reading of the clock.
     turn_began: Time,
     clock: Time,
-    /// See [`spare_time`](Self::spare_time).
-    is_urgent: bool,
-    tight_until: Time,
-    prompt_until: Time,
+    gathering: Gathering,
+    /// When each connection stops waiting for a missing symbol, and its [slack](Connection::slack) as a time from zero.
+    holes: Timers,
+    slacks: Timers,
+    /// The timers of those that [fill a path](Connection::fills_a_path).
+    pacers: Timers,
     meter: Meter,
     load: Load,
     overload: Overload,
@@ -113,6 +116,9 @@ struct Slot {
     is_listed: bool,
     /// While it is deferred: whether its next slice is for serving it, and not for its packets.
     needs_serving: bool,
+    /// Its slack and this are asked for again from `slack_until` on.
+    fills_a_path: bool,
+    slack_until: Time,
     load: ConnectionLoad,
     pause_times: PauseTimes,
 }
@@ -144,6 +150,8 @@ impl Endpoint {
             connection,
             is_listed: false,
             needs_serving: false,
+            fills_a_path: false,
+            slack_until: Time::default(),
             load,
             pause_times,
         });
@@ -163,8 +171,8 @@ impl Endpoint {
         self.handles.remove(&(connection.config().id, connection.config().role));
         self.listed.retain(|&listed| listed != handle);
         self.feeds.remove(handle);
-        self.timers.set(handle.0, None);
-        self.searches.set(handle.0, None);
+        let Self { timers, searches, holes, slacks, pacers, .. } = self;
+        [timers, searches, holes, slacks, pacers].into_iter().for_each(|it| it.set(handle.0, None));
         self.fair_queue.remove(handle);
         self.overload.remove(handle);
         connection

@@ -101,7 +101,6 @@ pub(super) struct Overload {
     has_relapsed: bool,
     /// See [`DEEP_SHARE`].
     is_deep: bool,
-    socket_size: Option<usize>,
 }
 
 /// The streams of one connection that have one priority, in both directions.
@@ -123,7 +122,7 @@ pub(super) struct PauseTimes {
 impl Endpoint {
     /// Says how many bytes each path's socket holds, so that the endpoint never rests until one overflows.
     pub fn set_socket_size(&mut self, bytes: usize) {
-        self.overload.socket_size = Some(bytes);
+        self.gathering.socket_size = Some(bytes);
     }
 
     /// The earliest time for the next turn, whatever input comes, if there is such a limit now. It does not
@@ -131,7 +130,8 @@ impl Endpoint {
     pub fn rests_until(&self) -> Option<Time> {
         let has_paused = self.overload.is_full && !self.overload.paused.is_empty();
         let turn = if self.overload.mostly_sends { SENDERS_TURN } else { OVERLOADED_TURN };
-        has_paused.then(|| self.turn_began + self.within_sockets(turn))
+        has_paused
+            .then(|| self.turn_began + self.gathering.within_sockets(turn, self.load.byte_rate))
     }
 
     /// On a shared core, a thread also waits for its core between its turns. A sender that took that for spare time
@@ -140,13 +140,6 @@ impl Endpoint {
         if let Some(until) = self.rests_until().filter(|_| self.overload.mostly_sends) {
             self.meter.busy = self.meter.busy + (now - until.max(self.clock));
         }
-    }
-
-    /// Shortens a `rest` between two turns, so that no socket overflows in it.
-    pub(super) fn within_sockets(&self, rest: TimeDelta) -> TimeDelta {
-        // One of the sockets may get most of the bytes, and they come in bursts.
-        let half_full = self.overload.socket_size.map(|it| it as f64 / 2.0 / self.load.byte_rate);
-        rest.scaled(half_full.map_or(1.0, |it| (it / rest.as_secs_f64()).min(1.0)))
     }
 
     /// About how many connections have their main streams running. One connection may have several classes paused.

@@ -4,11 +4,12 @@
 //! timer is due, and sends the results together. It then gives slices to the connections that the
 //! [`FairQueue`](hawser_trunk::fair_queue::FairQueue) has deferred.
 
+use hawser_proto::for_worker::RESUME_AT;
 use hawser_wire::format::control::ThreadLoad;
-use hawser_wire::{Time, TimeDelta};
+use hawser_wire::{TICK, Time, TimeDelta};
 
 use super::load::WATCH_FROM;
-use super::{ConnectionHandle, Driver, Endpoint};
+use super::{ConnectionHandle, Driver, Endpoint, Slot};
 use crate::{Next, Node};
 
 /// A turn leaves the remaining timers to the next turn after this long, or after as long as its
@@ -24,21 +25,13 @@ const FLUSH_BYTES: usize = 512 << 10;
 /// When an endpoint that has work left asks for its next turn. It is not zero, so that simulated time
 /// always advances.
 const NEXT_TURN: TimeDelta = TimeDelta::from_micros(1);
-/// A missing symbol is urgent for this long before its stream stops waiting for it. That time is set by the
-/// next message, which may be a few frames newer.
-const URGENT_WITHIN: TimeDelta = TimeDelta::from_millis(12);
-/// How long input may gather when nothing is urgent. `journal/decisions/wake-ups.md` has the measurements.
-const SPARE_TIME: TimeDelta = TimeDelta::from_millis(1);
-/// The same for a thread that only receives, has no stream of high priority, and is less busy than the second
-/// figure. Most of such a thread's time goes to waking.
-const LONG_SPARE_TIME: TimeDelta = TimeDelta::from_millis(2);
-const LIGHT_LOAD: f64 = 0.15;
+/// The time for which a stream still waits for a missing symbol counts as so many times as much slack. Only a repair
+/// that comes in the last turn before that end can be lost by the wait, and it is over soon.
+const HOLE_WEIGHT: u64 = 4;
 /// The busy shares of each [`ThreadLoad`]. A thread that is always busy may still take more, in longer turns. So it is
 /// full only if its input waits too, or overflows.
 const MODERATE_FROM: f64 = 0.25;
 const HIGH_FROM: f64 = 0.9;
-/// A connection's need for short turns is remembered for this long, since its next message may have it too.
-const NEED_LASTS: TimeDelta = TimeDelta::from_millis(250);
 
 impl<Host: Driver> Node<Host> for Endpoint {
     fn begin(&mut self, host: &mut Host) {
@@ -76,9 +69,9 @@ impl Endpoint {
     /// When its next turn should begin.
     pub fn next(&self) -> Next {
         match self.rests_until() {
-            _ if self.is_behind() => Next::AtOnce,
-            Some(until) => Next::After(until),
-            None => Next::OnInput(self.earliest_timer()),
+            _ if self.is_behind() => Next::AT_ONCE,
+            Some(until) => Next::at(until),
+            None => self.gathering.next(self.earliest_timer()),
         }
     }
 
@@ -88,7 +81,6 @@ impl Endpoint {
         self.feeds.begin_turn(now, self.clock - self.turn_began, self.overload.is_full());
         (self.turn_began, self.clock) = (now, now);
         self.expect_urgent_messages();
-        self.is_urgent = false;
         self.relay_budgets.set_load(self.slots.len(), self.load.busy);
         self.reads.begin_turn();
         self.fair_queue.begin_turn();
@@ -103,7 +95,6 @@ impl Endpoint {
         has_symbols: bool,
     ) {
         let connection = &mut self.slots[handle.0].connection;
-        self.is_urgent = true;
         connection.take_message_wait().into_iter().for_each(|it| self.meter.note_message_wait(it));
         if connection.has_peer(self.turn_began) {
             if has_symbols || connection.has_news() {
@@ -147,6 +138,7 @@ impl Endpoint {
         self.give_slices(driver);
         self.serve_searches(driver);
         self.watch_load(driver);
+        self.end_turn();
     }
 
     /// When to begin the next turn, if no datagram or message comes first.
@@ -155,16 +147,13 @@ impl Endpoint {
         self.earliest_timer().into_iter().chain(soon).min()
     }
 
-    /// For how long after the start of the last turn the next packets may gather, which saves wake-ups. It is
-    /// zero if that turn had a message to send, or if a message or a missing symbol is near its deadline.
-    pub fn spare_time(&self) -> TimeDelta {
-        if self.is_urgent || self.clock < self.tight_until {
-            TimeDelta::ZERO
-        } else if self.clock < self.prompt_until || self.load.busy >= LIGHT_LOAD {
-            self.within_sockets(SPARE_TIME)
-        } else {
-            self.within_sockets(LONG_SPARE_TIME)
-        }
+    /// Decides how long the next input may gather.
+    fn end_turn(&mut self) {
+        let hole = self.holes.earliest().map(|at| (at - self.clock) * HOLE_WEIGHT);
+        let streams = self.slacks.earliest().map(|it| it - Time::default());
+        let slack = hole.into_iter().chain(streams).min();
+        self.gathering.end_turn([self.turn_began, self.clock], slack, self.load.byte_rate);
+        self.pacers.earliest().into_iter().for_each(|at| self.gathering.end_by(at + RESUME_AT));
     }
 
     /// Whether the last turn has left work waiting. The next one should begin at once.
@@ -181,7 +170,9 @@ impl Endpoint {
     }
 
     fn set_timer(&mut self, handle: ConnectionHandle, due: Time) {
-        let has_peer = self.slots[handle.0].connection.has_peer(self.turn_began);
+        let Slot { connection, fills_a_path, .. } = &self.slots[handle.0];
+        let has_peer = connection.has_peer(self.turn_began);
+        self.pacers.set(handle.0, fills_a_path.then_some(due));
         self.timers.set(handle.0, has_peer.then_some(due));
         self.searches.set(handle.0, (!has_peer).then_some(due));
     }
@@ -226,15 +217,13 @@ impl Endpoint {
         if self.slots[handle.0].connection.may_transmit(self.clock) {
             self.transmit(self.clock, handle);
         }
-        let connection = &mut self.slots[handle.0].connection;
+        let Slot { connection, slack_until, fills_a_path, .. } = &mut self.slots[handle.0];
         driver.take_events(handle, connection);
-        self.is_urgent |=
-            connection.next_delivery().is_some_and(|at| at - self.clock < URGENT_WITHIN);
-        if connection.is_tight() {
-            self.tight_until = self.clock + NEED_LASTS;
-        }
-        if connection.sends_or_has_high_priority() {
-            self.prompt_until = self.clock + NEED_LASTS;
+        self.holes.set(handle.0, connection.next_delivery());
+        // It changes no faster, and takes a look at every stream and path.
+        if self.clock >= *slack_until {
+            (*slack_until, *fills_a_path) = (self.clock + TICK, connection.fills_a_path());
+            self.slacks.set(handle.0, connection.slack().map(|it| Time::default() + it));
         }
         let (due, is_finished) = (connection.next_wakeup(), !connection.has_unfinished_poll());
         self.set_timer(handle, due);

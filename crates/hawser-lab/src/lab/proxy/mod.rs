@@ -9,6 +9,7 @@ mod port;
 mod relay_side;
 mod router;
 mod stats;
+mod tempo;
 
 use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader};
@@ -18,7 +19,7 @@ use std::process::ChildStdout;
 use std::thread;
 
 use anyhow::{Context, Result};
-use hawser_io::{Inbox, Poller, Tempo, now};
+use hawser_io::{Inbox, Poller, now};
 use serde::{Deserialize, Serialize};
 
 use self::hop::EmulatedHop;
@@ -27,6 +28,7 @@ use self::relay_side::RelaySide;
 use self::router::{MOST_HOPS, Router};
 use self::stats::Meter;
 pub use self::stats::ProxyStats;
+use self::tempo::Tempo;
 use super::cluster::tunnel::Tunnels;
 use super::layout::Layout;
 use super::namespaces;

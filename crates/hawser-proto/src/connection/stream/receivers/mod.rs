@@ -24,9 +24,6 @@ use crate::{
     Alarm, ConnectionEvent, Correction, Delivery, Epoch, Event, RecvConfig, RecvStats, StreamError,
 };
 
-/// A stream whose messages arrive with less time left than this cannot wait for a longer turn of its thread.
-const MIN_SLACK: TimeDelta = TimeDelta::from_millis(4);
-
 pub struct Receivers {
     /// Most urgent first.
     receivers: Vec<Receiver>,
@@ -87,8 +84,8 @@ struct Receiver {
     /// It is fed with the symbols of this epoch, of which it has had so many.
     pace: Pace,
     paced: u64,
-    /// Its last message had less than [`MIN_SLACK`] left.
-    is_tight: bool,
+    /// The time that its last message had left.
+    slack: Option<TimeDelta>,
     delivered_at: Option<Time>,
     /// An epoch that has ended, but whose last deliveries still wait for the clock's check, and until when.
     checking: Option<(StreamNumber, Time)>,
@@ -144,7 +141,7 @@ impl Receivers {
             sources: 0,
             pace: Pace::default(),
             paced: 0,
-            is_tight: false,
+            slack: None,
             delivered_at: None,
             checking: None,
             stats: RecvStats { stream, ..RecvStats::default() },
@@ -373,7 +370,7 @@ impl Receivers {
             self.remove_closed();
             return None;
         }
-        let Receiver { stream, stats, account, pace, is_tight, closing, delivered_at, .. } =
+        let Receiver { stream, stats, account, pace, slack, closing, delivered_at, .. } =
             &mut self.receivers[index];
         let stream = stream.as_mut()?;
         stats.given_up = stats.given_up.saturating_add(stream.take_given_up());
@@ -386,7 +383,7 @@ impl Receivers {
             Step::Deliver { seq, valid_until } => {
                 stats.received += 1;
                 *delivered_at = Some(now);
-                *is_tight = valid_until - now < MIN_SLACK;
+                *slack = Some(valid_until - now);
                 let (payload, sent_at) =
                     (stream.payload(), valid_until - stream.parameters.deadline);
                 stats.delays.record(now - sent_at);
@@ -468,13 +465,11 @@ impl Receivers {
         self.next_poll
     }
 
-    /// Whether the last message of some stream came only just in time.
-    pub fn is_tight(&self) -> bool {
-        self.receivers.iter().any(|receiver| receiver.is_tight)
-    }
-
-    pub fn has_high_priority(&self) -> bool {
-        self.receivers.first().is_some_and(|receiver| receiver.priority == Priority::High)
+    /// The least time that a stream's last message had left. Before its first, that is at most its deadline.
+    pub fn slack(&self) -> Option<TimeDelta> {
+        let of_stream =
+            |it: &Receiver| Some(it.slack.unwrap_or(it.stream.as_ref()?.parameters.deadline));
+        self.receivers.iter().filter_map(of_stream).min()
     }
 
     pub fn dropped_rows(&self) -> u64 {

@@ -4,12 +4,16 @@ mod frames;
 mod packets;
 
 use arrayvec::ArrayVec;
+use hawser_schedule::allocate::Allocation;
+use hawser_schedule::estimate::PathState;
 use hawser_wire::crypto::Entropy;
 use hawser_wire::format::FIRST_NUMBER;
 use hawser_wire::format::control::{HighWaterMark, NameHash, StreamFrame, Tally};
 use hawser_wire::format::hop::HopReport;
 use hawser_wire::format::packet::StreamNumber;
-use hawser_wire::{MAX_PATHS, MAX_STREAMS, Priority, Seq, StreamId, TICK, Time, TimeDelta};
+use hawser_wire::{
+    LINK_DOWN_AFTER, MAX_PATHS, MAX_STREAMS, Priority, Seq, StreamId, TICK, Time, TimeDelta,
+};
 
 use super::fair_queue::FairQueue;
 use super::pace::Pace;
@@ -131,10 +135,6 @@ impl Senders {
 
     fn position(&self, stream: StreamId) -> Option<usize> {
         self.senders.iter().position(|sender| sender.stats.stream == stream)
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.senders.is_empty()
     }
 
     pub fn contains(&self, stream: StreamId) -> bool {
@@ -435,11 +435,27 @@ impl Senders {
         }
     }
 
+    /// The least time that a stream's symbols can spare on one path.
+    pub fn slack(&self, path: usize) -> Option<TimeDelta> {
+        self.in_use(path).map(|it| it.window.last_chance).min()
+    }
+
+    /// Whether a stream leaves little of this path's rate unused.
+    pub fn fills(&self, path: usize) -> bool {
+        self.in_use(path).any(|it| it.is_tight)
+    }
+
+    fn in_use(&self, path: usize) -> impl Iterator<Item = &Allocation> {
+        self.open().map(move |it| it.allocation(path)).filter(|it| it.state != PathState::Down)
+    }
+
     /// Adds what a path's relay needs for recoding, and to know which streams go first.
     pub fn fill_hop_report(&self, index: usize, path: &Path, report: &mut HopReport) {
         let awake = self.streams(self.awake);
         let horizons = awake.clone().map(|stream| stream.allocation(index).window.last_chance);
         report.horizon = horizons.max().unwrap_or(report.horizon);
+        let slack = self.slack(index).or(self.open().next().map(|_| LINK_DOWN_AFTER));
+        report.slack = slack.filter(|&it| it != report.horizon);
         let mut requests = awake.filter_map(|stream| stream.recoding_request(index, path));
         report.recoding = std::array::from_fn(|_| requests.next());
         let urgent = self.senders.iter().take_while(|it| it.config.priority == Priority::High);

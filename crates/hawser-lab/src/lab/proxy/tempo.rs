@@ -1,4 +1,4 @@
-//! Adaptive batching: how often a lightly loaded thread runs its loop.
+//! Adaptive batching: how often a proxy's thread runs its loop. A link should add as little delay as its thread can afford.
 
 use std::ops::RangeInclusive;
 
