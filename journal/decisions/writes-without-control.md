@@ -31,7 +31,7 @@ Each end appends a line when a connection opens or closes, so a crash keeps it t
 A packet of an open connection costs nothing more.
 
 **It costs** a plain tunnel its connections at a boot of either end, in a new container, and once at the upgrade. A connection that opened by another route is reset.
-**It does not cover** a process in between that has other memory, as in a trial by hand ([H21](../bugs/open/H21-service-misses-a-trial-by-hand.md)). Both ends must then miss the change, and the host must not repeat the write during the trial.
+**It does not cover** a process in between that has other memory, as in a trial by hand ([H21](../bugs/fixed/H21-service-misses-a-trial-by-hand.md)). Both ends must then miss the change, and the host must not repeat the write during the trial.
 
 ## The other places where a write can wait
 

@@ -4,11 +4,12 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use hawser::Direction;
-use hawser::config::{ConfigError, DEFAULT_MTU, EndpointSettings, Settings};
+use hawser::config::{ConfigError, DEFAULT_MTU, EndpointSettings, RelaySettings, Settings};
 
 use crate::commands::service::{warn, warn_of_host, warn_of_relays_host};
 use crate::cost::{self, Costs};
 use crate::diagnosis::permission_warnings;
+use crate::monitor::check_api;
 use crate::{errln, outln};
 
 /// Check an endpoint's or a relay's configuration without running it
@@ -31,7 +32,7 @@ pub struct Args {
     // or a reload during an outage. See journal/decisions/reloading.md.
     #[arg(long)]
     allow_outages: bool,
-    /// The files are for other hosts, so do not look at this one's interfaces and routes
+    /// The files are for other hosts, so do not look at this one's interfaces, routes and certificates
     // On, there are no false warnings about this host. It has no gain to measure. It is off by
     // default, because those warnings find a missing modem or route. Turn it on where you prepare
     // files for other hosts. See journal/decisions/modems.md.
@@ -44,7 +45,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     for file in &args.config {
         let modes = permission_warnings(file).into_iter().map(|warning| warning.in_file(file));
         warn(&Vec::from_iter(modes));
-        match Settings::load(file) {
+        let with_api = |settings: Settings| {
+            let (Settings::Endpoint(EndpointSettings { api, .. })
+            | Settings::Relay(RelaySettings { api, .. })) = &settings;
+            check_api(file, api.as_ref().filter(|_| !args.other_host)).map(|()| settings)
+        };
+        match Settings::load(file).and_then(with_api) {
             Ok(Settings::Relay(relay)) => {
                 warn(&relay.warnings);
                 if !args.other_host {

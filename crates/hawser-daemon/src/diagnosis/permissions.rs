@@ -44,10 +44,12 @@ fn secret_places(file: &Path) -> BTreeSet<Option<PathBuf>> {
     if let Ok(endpoint) = config::from_toml::<EndpointFile>(&text) {
         let keys = endpoint.peers.iter().flat_map(|peer| &peer.key).chain(&endpoint.key);
         let tokens = endpoint.peers.iter().flat_map(|peer| &peer.paths).flat_map(|it| &it.token);
-        return keys.map(place).chain(tokens.map(place)).collect();
+        let api_key = endpoint.api.iter().map(|it| Some(it.key.clone()));
+        return keys.map(place).chain(tokens.map(place)).chain(api_key).collect();
     }
     let relay = config::from_toml::<RelayFile>(&text);
-    relay.iter().flat_map(|relay| &relay.secrets).map(place).collect()
+    let api_key = relay.iter().flat_map(|relay| &relay.api).map(|it| Some(it.key.clone()));
+    relay.iter().flat_map(|relay| &relay.secrets).map(place).chain(api_key).collect()
 }
 
 fn mode(file: &Path) -> u32 {

@@ -39,6 +39,8 @@ pub struct Inventory {
     pub takeover_after: Option<TimeDelta>,
     #[serde(default, with = "text::optional")]
     pub metrics: Option<SocketAddr>,
+    /// For the centres' hosts and the relays.
+    pub api: Option<hawser::config::ApiEntry>,
     #[serde(rename = "pool")]
     pub pools: Vec<Pool>,
     #[serde(default, rename = "stream")]

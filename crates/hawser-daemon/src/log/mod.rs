@@ -11,7 +11,8 @@ mod stream;
 pub mod trace;
 mod writer;
 
-pub use line::{Changes, Event, Level, Line, Numbers, StreamName};
+pub use line::{Action, Changes, Command, Event, Level, Line, Numbers, StreamName};
+pub(crate) use rate_limit::RateLimit;
 pub(crate) use stream::{Losses, StreamLog};
 pub(crate) use writer::Log;
 pub use writer::{Logger, Output};

@@ -3,7 +3,7 @@
 use hawser_proto::{Time, TimeDelta};
 
 /// Allows a burst of lines, and after that one line for each `interval`.
-pub(super) struct RateLimit {
+pub(crate) struct RateLimit {
     interval: TimeDelta,
     burst: TimeDelta,
     /// When the bucket will be full again.

@@ -48,6 +48,7 @@ pub fn start_relay_at(listen: SocketAddr, threads: usize) -> Relay {
         listen,
         threads,
         metrics: None,
+        api: None,
         dscp: None,
         ecn: true,
         drain,

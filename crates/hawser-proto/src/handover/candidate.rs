@@ -154,6 +154,16 @@ impl Candidate {
         Ok(())
     }
 
+    /// Has the take that has just begun fail if another console has the crane. It must not ask in a state that has one.
+    pub fn expect_nobody(&mut self) {
+        if let Some(Command::Take { from, .. }) = &mut self.command {
+            *from = Some(None);
+        }
+        if self.known.flatten().is_some_and(|it| it != self.own) {
+            self.challenge = SessionId(0);
+        }
+    }
+
     pub fn release(&mut self) -> Outcome {
         self.start(Command::Release { had_control: self.usual.intent == Intent::Resume })?;
         self.usual.intent = Intent::Watch;

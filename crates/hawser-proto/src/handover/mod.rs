@@ -21,7 +21,7 @@ mod tests;
 
 pub use arbiter::{Arbiter, Grounds};
 pub use candidate::Candidate;
-use hawser_wire::TimeDelta;
+use hawser_wire::{Console, TimeDelta};
 pub use record::{ControlRecord, Standing};
 
 /// For how long a crane keeps an offer that would give it to a console that was commanded to take it.
@@ -36,6 +36,21 @@ pub const TAKE_ENDS_WITHIN: TimeDelta = TimeDelta::from_millis(2_600);
 
 /// A console that takes a waiting crane by itself has done so within this time, so a longer wait needs an operator.
 pub const WAIT_ALARM_AFTER: TimeDelta = TimeDelta::from_secs(2);
+
+/// Who controls a crane, as far as one of its consoles knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CraneControl {
+    /// This console, which has this number.
+    Own(Console),
+    /// Another console.
+    Taken(Console),
+    /// Nobody, after a release.
+    Released,
+    /// Nobody: it waits for a take, as after its boot.
+    Waiting,
+    /// The crane is not heard, or a command is under way.
+    Unknown,
+}
 
 /// Why a command to take or to release a crane has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]

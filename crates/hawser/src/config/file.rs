@@ -10,6 +10,7 @@ use hawser_proto::{
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::api::ApiEntry;
 use super::prefix::Prefix;
 use super::text::{self, Text};
 use super::tunnel::TunnelEntry;
@@ -43,6 +44,8 @@ pub struct EndpointFile {
     /// Where applications attach to the streams that have a `ring`. By default `NAME.sock`, for the file `NAME.toml`:
     /// in systemd's `RuntimeDirectory`, or else beside the file.
     pub socket: Option<PathBuf>,
+    /// The HTTP API for other hosts. With none, nothing can be changed from there.
+    pub api: Option<ApiEntry>,
     /// The default of [`PathEntry::shared_interface`].
     // Off by default, for the reason given there. Turn it on at a centre whose paths all leave
     // through one switch. See journal/decisions/modems.md.
@@ -449,6 +452,8 @@ pub struct RelayFile {
     /// on loopback.
     #[serde(default, with = "text::optional")]
     pub metrics: Option<SocketAddr>,
+    /// The HTTP API for other hosts. With none, nothing can be changed from there.
+    pub api: Option<ApiEntry>,
     /// The pool's secret, or two while it is being rotated.
     pub secrets: Vec<Secret<PoolSecret>>,
     /// Beyond this many connections, new ones are refused; by default [`DEFAULT_MAX_CONNECTIONS`].
@@ -481,6 +486,7 @@ impl RelayFile {
             listen,
             threads: None,
             metrics: None,
+            api: None,
             secrets,
             max_connections: None,
             max_rate: None,

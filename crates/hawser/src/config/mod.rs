@@ -8,6 +8,7 @@
 //! A program that has no file uses a [`PeerBuilder`], which makes the same checks.
 
 mod address;
+mod api;
 mod builder;
 mod clock_claims;
 mod consoles;
@@ -39,6 +40,7 @@ use zeroize::Zeroizing;
 
 #[cfg(feature = "internals")]
 pub use address::{look_up, port_of};
+pub use api::{ApiClient, ApiEntry, Right};
 pub use builder::{PathBuilder, PeerBuilder, StreamBuilder};
 pub use consoles::ConsoleNames;
 #[cfg(feature = "internals")]

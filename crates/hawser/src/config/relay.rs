@@ -33,8 +33,9 @@ impl RelayFile {
         };
         let &Self { listen, threads, metrics, dscp, .. } = self;
         let (ecn, drain) = (self.ecn.unwrap_or(true), self.drain.unwrap_or(DEFAULT_DRAIN));
+        let api = self.api.as_ref().map(|it| it.resolve(host)).transpose()?;
         let settings =
-            RelaySettings { listen, threads, metrics, dscp, ecn, drain, config, warnings };
+            RelaySettings { listen, threads, metrics, api, dscp, ecn, drain, config, warnings };
         settings.validate()?;
         Ok(settings)
     }

@@ -9,6 +9,7 @@ use hawser_proto::{
     ConnectionConfig, Delivery, Priority, Redundancy, RelayConfig, Role, TimeDelta,
 };
 
+use super::api::ApiEntry;
 use super::consoles::ConsoleNames;
 use super::error::ConfigError;
 use super::file::DEFAULT_DEADLINE;
@@ -23,6 +24,8 @@ pub struct EndpointSettings {
     pub metrics: Option<SocketAddr>,
     /// Where applications attach to rings, if a stream has one.
     pub socket: Option<PathBuf>,
+    /// The HTTP API for other hosts, if it has one.
+    pub api: Option<ApiEntry>,
     /// The IP or Ethernet tunnel, if it has one.
     pub tunnel: Option<TunnelSettings>,
     /// Where it keeps what must outlast a boot, unless a peer names another place: systemd's
@@ -233,6 +236,8 @@ pub struct RelaySettings {
     pub drain: TimeDelta,
     /// Where metrics are served, if the operator says.
     pub metrics: Option<SocketAddr>,
+    /// The HTTP API for other hosts, if it has one.
+    pub api: Option<ApiEntry>,
     /// Its limits are for the whole process, not for each thread.
     pub config: RelayConfig,
     /// What will work, but probably not as meant.

@@ -17,6 +17,7 @@ pub(crate) mod process;
 mod adapter;
 mod balance;
 mod control;
+mod cranes;
 mod engine;
 mod outputs;
 mod peer;
@@ -33,7 +34,8 @@ mod worker;
 
 pub use adapter::{Adapter, Luggage, PeerKey, SendStream, Sink, StreamKey, Watcher};
 pub use control::EndpointControl;
+pub use cranes::Crane;
 pub use engine::{Changes, Engine};
-pub use handover::RUSH_FROM;
+pub use handover::{RUSH_FROM, TakeIf};
 pub use sockets::try_socket;
 pub use uplinks::uplinks;

@@ -15,14 +15,16 @@ use crate::diagnosis::{host_warnings, relay_host_warnings};
 use crate::errln;
 use crate::log::Changes;
 use crate::log::Event;
-use crate::monitor::SharedReloads;
+use crate::monitor::{Reload, Reloads};
 
 /// The signals, caught.
 pub struct Signals {
     /// SIGTERM and SIGINT.
     pub stops: mpsc::Receiver<Stop>,
     /// SIGHUP. Any number that come during one reload ask for one more.
-    pub reloads: mpsc::Receiver<()>,
+    pub reloads: mpsc::Receiver<Reload>,
+    /// For the API, whose requests join those.
+    pub ask_to_reload: Reloads,
 }
 
 /// How a service was asked to stop.
@@ -40,17 +42,18 @@ impl Signals {
         let mut signals = signal_hook::iterator::Signals::new([SIGHUP, SIGINT, SIGTERM])
             .context("cannot catch signals")?;
         let ((stop, stops), (reload, reloads)) = (mpsc::sync_channel(2), mpsc::sync_channel(1));
+        let ask_to_reload = reload.clone();
         spawn("signals", move || {
             for signal in signals.forever() {
                 // A full queue already holds the same request.
                 match signal {
-                    SIGHUP => _ = reload.try_send(()),
+                    SIGHUP => _ = reload.try_send(None),
                     SIGINT => _ = stop.try_send(Stop::Interrupt),
                     _ => _ = stop.try_send(Stop::Terminate),
                 }
             }
         })?;
-        Ok(Self { stops, reloads })
+        Ok(Self { stops, reloads, ask_to_reload })
     }
 }
 
@@ -94,13 +97,12 @@ pub fn failed(error: anyhow::Error) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::FAILURE)
 }
 
-/// Runs a reload, tells systemd and the operator how it went, and returns the line for programs.
-pub fn reload(record: &SharedReloads, reload: impl FnOnce() -> anyhow::Result<Changes>) -> Event {
-    record.lock().begun += 1;
+/// Runs a reload, tells systemd, the operator and whoever has asked how it went, and returns the line for programs.
+pub fn reload(reply: Reload, reload: impl FnOnce() -> anyhow::Result<Changes>) -> Event {
     let since = NotifyState::monotonic_usec_now();
     notify(&Vec::from_iter([NotifyState::Reloading].into_iter().chain(since)));
     let outcome = reload();
-    let error = outcome.as_ref().err().map(|error| format!("{error:#}"));
+    let answer = outcome.as_ref().copied().map_err(|error| format!("{error:#}"));
     let (status, event) = match outcome {
         Ok(changes) => ("running".to_owned(), Event::Reloaded(changes)),
         Err(error) => {
@@ -111,8 +113,7 @@ pub fn reload(record: &SharedReloads, reload: impl FnOnce() -> anyhow::Result<Ch
         }
     };
     notify(&[NotifyState::Ready, NotifyState::Status(&status)]);
-    let mut record = record.lock();
-    (record.ended, record.error) = (record.begun, error);
+    reply.map(|reply| reply.send(answer));
     event
 }
 
@@ -121,11 +122,6 @@ pub fn wait_for_stop(stops: &mpsc::Receiver<Stop>) -> Stop {
     let stop = stops.recv().unwrap_or(Stop::Terminate);
     notify(&[NotifyState::Stopping, NotifyState::Status("stopping")]);
     stop
-}
-
-/// Waits for at most `timeout`, and returns whether a signal arrived.
-pub fn arrives_within<T>(signals: &mpsc::Receiver<T>, timeout: Duration) -> bool {
-    signals.recv_timeout(timeout).is_ok()
 }
 
 /// Shows a configuration's warnings.

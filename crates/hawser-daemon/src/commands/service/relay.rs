@@ -13,7 +13,7 @@ use super::diagnose;
 use super::process::{self, Signals, Stop, warn, warn_of_relays_host};
 use crate::log::Changes;
 use crate::log::{Event, Log, Logger, Output, trace};
-use crate::monitor::Monitor;
+use crate::monitor::{Hooks, Monitor, check_api};
 use crate::relay::Relay;
 
 /// How often a draining relay counts its connections.
@@ -31,14 +31,17 @@ pub struct Args {
 }
 
 pub fn run(Args { config }: Args) -> anyhow::Result<ExitCode> {
-    let Signals { stops, reloads } = Signals::catch()?;
+    let Signals { stops, reloads, ask_to_reload } = Signals::catch()?;
     let trace = trace::Filter::from_env()?;
     let settings = RelaySettings::load(&config)?;
+    check_api(&config, settings.api.as_ref())?;
     warn(&settings.warnings);
     warn_of_relays_host(&config, &settings);
     let relay = Relay::start(settings).with_context(|| config.display().to_string())?;
-    let monitor = Monitor::of_relay(&relay).with_context(|| config.display().to_string())?;
     let (log, writer) = Log::new();
+    let hooks = Hooks { logger: Some(log.logger.clone()), reloads: Some(ask_to_reload) };
+    let monitor =
+        Monitor::of_relay_with(&relay, hooks).with_context(|| config.display().to_string())?;
     writer.start(Output::stdout())?;
     log.logger.write(None, Event::Ready { address: relay.local_addr() });
     trace.write_to(log.logger.clone());
@@ -48,10 +51,9 @@ pub fn run(Args { config }: Args) -> anyhow::Result<ExitCode> {
 
     let relay = Arc::new(Mutex::new(relay));
     let (shared, logger) = (relay.clone(), log.logger.clone());
-    let record = monitor.reloads.clone();
     process::spawn("reloader", move || {
-        for () in reloads {
-            logger.write(None, process::reload(&record, || reload(&shared, &config)));
+        for reply in reloads {
+            logger.write(None, process::reload(reply, || reload(&shared, &monitor, &config)));
         }
     })?;
     if process::wait_for_stop(&stops) == Stop::Terminate {
@@ -60,10 +62,13 @@ pub fn run(Args { config }: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn reload(relay: &Mutex<Relay>, config: &Path) -> anyhow::Result<Changes> {
+fn reload(relay: &Mutex<Relay>, monitor: &Monitor, config: &Path) -> anyhow::Result<Changes> {
     let settings = RelaySettings::load(config)?;
     warn(&settings.warnings);
-    relay.lock().reload(settings).with_context(|| config.display().to_string())?;
+    let about = || config.display().to_string();
+    let change_api = monitor.prepare(settings.api.as_ref()).with_context(about)?;
+    relay.lock().reload(settings).with_context(about)?;
+    change_api();
     Ok(Changes::default())
 }
 
@@ -78,10 +83,7 @@ fn drain(
     control.set_draining(true)?;
     let mut connections = count()?;
     logger.write(None, Event::Draining { connections });
-    while connections > 0
-        && Instant::now() < give_up
-        && !process::arrives_within(stops, COUNT_EVERY)
-    {
+    while connections > 0 && Instant::now() < give_up && stops.recv_timeout(COUNT_EVERY).is_err() {
         connections = count()?;
     }
     logger.write(None, Event::Drained { connections });

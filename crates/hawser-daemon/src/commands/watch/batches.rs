@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 /// whatever host is short of time.
 pub const BATCH: usize = hawser::runtime::RUSH_FROM;
 /// A crane that is away holds its batch up for a second or more. So the next one begins after this time at the latest, while
-/// no more than so many are under way. An endpoint serves 16 requests at once.
+/// no more than so many are under way.
 const NEXT_AFTER: Duration = Duration::from_millis(200);
 const MAX_BATCHES: usize = 8;
 /// How often a crane is tried. In a command of one batch that is once, so that it ends within three seconds.

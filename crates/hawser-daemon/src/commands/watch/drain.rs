@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 
+use super::remote::Remote;
 use super::{ask, local};
 use crate::monitor::{RelayStatus, Service, Status, Target};
 use crate::outln;
@@ -16,11 +17,12 @@ const ASK_EVERY: Duration = Duration::from_millis(300);
 
 /// Move a relay's connections to the rest of its pool, so that it can be stopped unnoticed
 ///
-/// Run it on the relay's machine, as root or as the relay's user. The relay goes on forwarding until
+/// Run it on the relay's machine, as root or as the relay's user, or give --host. The relay goes on forwarding until
 /// each connection has moved, and takes no new ones until --undo or a restart.
 #[derive(clap::Args)]
 pub struct Args {
     /// Where the relay listens; needed only if this machine runs several
+    #[arg(conflicts_with = "hosts")]
     relay: Option<SocketAddr>,
     /// Have it take connections again
     #[arg(long)]
@@ -28,10 +30,19 @@ pub struct Args {
     /// How long to wait for the last connection to leave
     #[arg(long, default_value = "30s", value_parser = crate::commands::values::duration, conflicts_with = "undo")]
     wait: Duration,
+    #[command(flatten)]
+    remote: Remote,
 }
 
-pub fn run(Args { relay, undo, wait }: Args) -> anyhow::Result<ExitCode> {
-    let (target, listen) = find(relay)?;
+pub fn run(Args { relay, undo, wait, remote }: Args) -> anyhow::Result<ExitCode> {
+    let (target, listen) = match remote.target()? {
+        Some(host) => {
+            let status = host.status(0).with_context(|| host.to_string())?;
+            let listen = as_relay(status).with_context(|| format!("{host} is no relay"))?.listen;
+            (host, listen)
+        }
+        None => find(relay)?,
+    };
     let about = || format!("the relay on {listen}");
     target.set_draining(!undo).with_context(about)?;
     if undo {

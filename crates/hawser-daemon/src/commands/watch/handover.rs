@@ -1,16 +1,18 @@
 //! `hawser take` and `hawser release`
 
 use std::collections::BTreeMap;
-use std::io::ErrorKind::{ConnectionRefused, NotFound};
+use std::io::ErrorKind::{ConnectionRefused, Unsupported};
 use std::process::ExitCode;
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use hawser::config::text::check_name;
+use hawser::runtime::TakeIf;
 
 use super::batches::{self, BATCH, Outcome};
+use super::remote::Remote;
 use crate::monitor::{self, Target};
 use crate::{errln, outln};
 
@@ -24,21 +26,24 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(1);
 
 /// Take control of cranes, with all their streams, from whichever consoles have them
 ///
-/// Run it on the console's machine, as root or as the endpoint's user. It returns when each crane has
+/// Run it on the console's machine, as root or as the endpoint's user, or give --host. It returns when each crane has
 /// confirmed it, and fails if one has not. Each crane must list this console in its `consoles`.
 /// Many cranes are taken in batches, and each is then tried up to three times.
 #[derive(clap::Args)]
 pub struct Take {
-    #[command(flatten)]
-    cranes: Cranes,
     /// Every crane that waits for a take, as after its boot, unless this console is its standby
     #[arg(long, group = "which")]
     waiting: bool,
+    /// Fail for a crane that another console controls, and leave it there
+    #[arg(long, conflicts_with = "waiting")]
+    if_free: bool,
+    #[command(flatten)]
+    cranes: Cranes,
 }
 
 /// Give up control of cranes, which then have no console until one takes them
 ///
-/// Run it on the console's machine, as root or as the endpoint's user. The console stops sending at once. The
+/// Run it on the console's machine, as root or as the endpoint's user, or give --host. The console stops sending at once. The
 /// command returns when each crane has confirmed it, and fails if one has not.
 #[derive(clap::Args)]
 pub struct Release {
@@ -57,8 +62,10 @@ struct Cranes {
     all: bool,
     /// The endpoint's process id; needed only if this machine runs several consoles of one crane, or if its user is
     /// not yours, root or `hawser`
-    #[arg(long)]
+    #[arg(long, conflicts_with = "hosts")]
     pid: Option<u32>,
+    #[command(flatten)]
+    remote: Remote,
 }
 
 /// The machine's processes.
@@ -70,18 +77,17 @@ struct Consoles {
     silent: Vec<Target>,
 }
 
-pub fn take(Take { cranes, waiting }: Take) -> anyhow::Result<ExitCode> {
+pub fn take(Take { cranes, waiting, if_free }: Take) -> anyhow::Result<ExitCode> {
+    let condition = match (waiting, if_free) {
+        (true, _) => TakeIf::Waiting,
+        (_, true) => TakeIf::Free,
+        _ => TakeIf::Always,
+    };
     let consoles = cranes.find_consoles(waiting)?;
     let count = consoles.command("is in control of", |process, listed, names, report| {
         let take = |batch: &[&str]| {
             let renewed = (names.len() > BATCH).then(|| process.renew(listed)).transpose()?;
-            let listed = renewed.as_ref().unwrap_or(listed);
-            match waiting {
-                true => process.take_waiting(listed, batch),
-                false => {
-                    process.set_in_control(listed, batch, true).map(|it| with_names(batch, it))
-                }
-            }
+            process.take(renewed.as_ref().unwrap_or(listed), batch, condition)
         };
         batches::run(names, take, report);
     })?;
@@ -95,27 +101,27 @@ pub fn take(Take { cranes, waiting }: Take) -> anyhow::Result<ExitCode> {
 pub fn release(Release { cranes }: Release) -> anyhow::Result<ExitCode> {
     cranes.find_consoles(false)?.command("has released", |process, listed, names, report| {
         match process.set_in_control(listed, names, false) {
-            Ok(errors) => with_names(names, errors).into_iter().for_each(report),
+            Ok(errors) => names.iter().map(|&it| it.to_owned()).zip(errors).for_each(report),
             Err(error) => names.iter().for_each(|name| report(batches::failure(name, &error))),
         }
     })?;
     Ok(ExitCode::SUCCESS)
 }
 
-fn with_names(names: &[&str], errors: Vec<Option<String>>) -> Vec<Outcome> {
-    names.iter().map(|&name| name.to_owned()).zip(errors).collect()
-}
-
 impl Cranes {
     /// Nothing is commanded unless each crane has exactly one console here. For the cranes that are `waiting`, each
     /// console decides by itself.
     fn find_consoles(&self, waiting: bool) -> anyhow::Result<Consoles> {
-        let Self { names, all, pid } = self;
+        let Self { names, all, pid, remote } = self;
         for name in names {
             check_name(name).map_err(|problem| anyhow!("`{name}`: {problem}"))?;
         }
-        let processes =
-            Target::local_to_trust(*pid).context("cannot list this machine's sockets")?;
+        let hosts = remote.targets()?;
+        let is_local = hosts.is_empty();
+        let processes = match is_local {
+            true => Target::local_to_trust(*pid).context("cannot list this machine's sockets")?,
+            false => hosts,
+        };
         let (answer, answers) = mpsc::channel();
         for (index, process) in processes.iter().cloned().enumerate() {
             let (answer, pid) = (answer.clone(), *pid);
@@ -127,7 +133,9 @@ impl Cranes {
         let (mut of_crane, mut listed, mut silent) =
             (BTreeMap::new(), BTreeMap::new(), processes.clone());
         let needs_all = *all || waiting;
-        let mut until = needs_all.then(|| Instant::now() + ALL_WAIT);
+        // A single host that is far away holds up no other.
+        let is_bounded = needs_all && (is_local || processes.len() > 1);
+        let mut until = is_bounded.then(|| Instant::now() + ALL_WAIT);
         while let Some((index, cranes)) = match until {
             Some(until) => answers.recv_timeout(until - Instant::now()).ok(),
             None => answers.recv().ok(),
@@ -142,12 +150,15 @@ impl Cranes {
             for (name, _) in cranes.names.iter().filter(is_wanted) {
                 if let Some(other) = of_crane.insert(name.clone(), index) {
                     let (one, other) = (&processes[index], &processes[other]);
-                    bail!("both {one} and {other} are consoles of `{name}`; choose one with --pid");
+                    let option = if is_local { "--pid" } else { "--host" };
+                    bail!(
+                        "both {one} and {other} are consoles of `{name}`; choose one with {option}"
+                    );
                 }
             }
             listed.insert(index, cranes);
             if names.iter().all(|name| of_crane.contains_key(name)) {
-                until.get_or_insert(Instant::now() + OTHERS_WAIT);
+                until.get_or_insert(Instant::now() + if is_local { OTHERS_WAIT } else { ALL_WAIT });
             }
         }
         let missing = names.iter().find(|&name| !of_crane.contains_key(name));
@@ -155,6 +166,7 @@ impl Cranes {
         if missing.is_some() || (of_crane.is_empty() && !may_wait) {
             let crane =
                 missing.map_or("a crane with `consoles`".into(), |name| format!("`{name}`"));
+            ensure!(is_local, "no host that answers is a console of {crane}");
             bail!(
                 "no endpoint on this machine is a console of {crane}; `hawser status` lists their peers. \
                  Another user's endpoint must be named with --pid"
@@ -173,9 +185,11 @@ impl Cranes {
 fn cranes_of(process: &Target, named: Option<u32>) -> Option<monitor::Cranes> {
     let ask = |is_trusted| if is_trusted { process.cranes() } else { Ok(Default::default()) };
     match process.is_trusted(named).and_then(ask) {
-        Err(error) if matches!(error.kind(), ConnectionRefused | NotFound) => {
-            Some(Default::default())
+        Err(error) if process.pid().is_none() || error.kind() == Unsupported => {
+            errln!("{process}: {}", error.to_string().replace(char::is_control, " "));
+            None
         }
+        Err(error) if error.kind() == ConnectionRefused => Some(Default::default()),
         outcome => outcome.ok(),
     }
 }

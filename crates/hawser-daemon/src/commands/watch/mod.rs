@@ -7,6 +7,7 @@ pub mod reload;
 pub mod status;
 pub mod top;
 
+mod remote;
 mod table;
 mod view;
 
@@ -14,6 +15,7 @@ use std::{io, thread};
 
 use anyhow::Context;
 
+use self::remote::Remote;
 use crate::monitor::{Status, Target};
 
 /// What a process said, or why it did not.
@@ -25,12 +27,18 @@ struct Targets {
     /// The `host:port` of each one's metrics [default: every endpoint and relay on this machine]
     #[arg(value_name = "ADDRESS")]
     given: Vec<Target>,
+    #[command(flatten)]
+    remote: Remote,
 }
 
 impl Targets {
-    fn find(&self) -> anyhow::Result<Vec<Target>> {
-        if self.given.is_empty() { local() } else { Ok(self.given.clone()) }
+    fn named(&self) -> anyhow::Result<Vec<Target>> {
+        Ok([self.given.clone(), self.remote.targets()?].concat())
     }
+}
+
+fn or_local(named: Vec<Target>) -> anyhow::Result<Vec<Target>> {
+    if named.is_empty() { local() } else { Ok(named) }
 }
 
 fn local() -> anyhow::Result<Vec<Target>> {

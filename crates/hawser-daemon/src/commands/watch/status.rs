@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::bail;
 
-use super::{Answer, Targets, ask, table, view};
+use super::{Answer, Targets, ask, or_local, table, view};
 use crate::{errln, outln};
 
 /// The peers in a table, unless the operator says.
@@ -16,18 +16,18 @@ const USUAL_PEERS: usize = 20;
 /// It fails if a process does not answer. docs/monitoring.md explains the figures.
 #[derive(clap::Args)]
 pub struct Args {
-    #[command(flatten)]
-    targets: Targets,
     /// Print one JSON object a line, for each process
     #[arg(long)]
     json: bool,
     /// The most peers to show of each process [default: 20, or all with --json]
     #[arg(long, value_name = "N")]
     peers: Option<usize>,
+    #[command(flatten)]
+    targets: Targets,
 }
 
 pub fn run(Args { targets, json, peers }: Args) -> anyhow::Result<ExitCode> {
-    let targets = targets.find()?;
+    let targets = or_local(targets.named()?)?;
     if targets.is_empty() {
         bail!("no endpoint or relay is running on this machine; start one, or give an address");
     }
@@ -36,7 +36,9 @@ pub fn run(Args { targets, json, peers }: Args) -> anyhow::Result<ExitCode> {
     print(&answered, json)?;
     for (target, error) in silent.iter().filter_map(|it| Some((&it.0, it.1.as_ref().err()?))) {
         let remedy = match error.kind() {
-            io::ErrorKind::ConnectionRefused => "; start it, or give its file's `metrics` address",
+            io::ErrorKind::ConnectionRefused => {
+                "; start it, or give its file's `metrics` address, or with --host its `api.listen`"
+            }
             _ => "",
         };
         errln!("error: {target}: {}{remedy}", error.to_string().escape_debug());

@@ -11,7 +11,7 @@ use ratatui::style::Stylize;
 use ratatui::text::Text;
 use ratatui::{DefaultTerminal, Frame};
 
-use super::{Answer, Targets, ask_one, table, view};
+use super::{Answer, Targets, ask_one, or_local, table, view};
 use crate::monitor::Target;
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
@@ -37,18 +37,19 @@ struct Poll {
 
 pub fn run(Args { targets }: Args) -> anyhow::Result<ExitCode> {
     ensure!(io::stdout().is_terminal(), "this needs a terminal; use `hawser status` instead");
+    let targets = targets.named()?;
     let mut terminal = ratatui::try_init().context("cannot take over the terminal")?;
     let outcome = watch(&mut terminal, &targets);
     ratatui::restore();
     outcome.map(|()| ExitCode::SUCCESS)
 }
 
-fn watch(terminal: &mut DefaultTerminal, targets: &Targets) -> anyhow::Result<()> {
+fn watch(terminal: &mut DefaultTerminal, targets: &[Target]) -> anyhow::Result<()> {
     let (mut poll, mut ask_at) = (Poll::default(), Instant::now());
     loop {
         if Instant::now() >= ask_at {
             ask_at = Instant::now() + ASK_EVERY;
-            poll.ask(targets.find()?, terminal.size()?.height.into());
+            poll.ask(or_local(targets.into())?, terminal.size()?.height.into());
         }
         if event::poll(DRAW_EVERY)? && is_farewell(&event::read()?) {
             return Ok(());

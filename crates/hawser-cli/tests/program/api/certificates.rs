@@ -1,0 +1,115 @@
+//! Certificates and keys, as people make and save them.
+
+use hawser_daemon::log::Event;
+
+use super::{Port, RELAY, as_client};
+
+/// `make NAME ISSUER EXTENSIONS KEY...` makes `NAME.key` and `NAME.crt`. The default names suit both ends.
+const TOOLS: &str = r#"
+    leaf=subjectAltName=DNS:tos,IP:127.0.0.1
+    make() {
+        name=$1 issuer=$2; echo "$3" >extensions; shift 3
+        "$@" >$name.key
+        openssl req -new -key $name.key -subj /CN=$name |
+            openssl x509 -req -CA $issuer.crt -CAkey $issuer.key -days ${days:-1} -extfile extensions >$name.crt
+    }
+    ec="openssl ecparam -genkey -name prime256v1"
+    make own ca $leaf $ec
+"#;
+
+fn with_own(port: &Port, script: &str) {
+    port.shell(&format!("{TOOLS}{script}\nchmod -f 600 own.key || true"));
+}
+
+fn start() -> Option<Port> {
+    let port = Port::new()?;
+    with_own(&port, "");
+    ["host.crt", "host.key"]
+        .iter()
+        .for_each(|it| port.0.edit("relay.toml", it, &it.replace("host", "own")));
+    Some(port)
+}
+
+#[test]
+fn every_usual_form_works_at_both_ends() {
+    let Some(port) = start() else { return };
+    let relay = port.0.start("relay relay.toml");
+    let chain = "make middle ca basicConstraints=CA:TRUE $ec; make own middle $leaf $ec";
+    for script in [
+        "make own ca $leaf openssl genrsa -traditional 2048",
+        "make own ca $leaf openssl genrsa 3072",
+        "make own ca $leaf openssl genpkey -algorithm ed25519",
+        "make own ca $leaf openssl ecparam -genkey -name secp384r1",
+        r"sed -i 's/$/\r/; 1s/^/\xef\xbb\xbf/' own.crt own.key ca.crt",
+        "for it in own.crt own.key; do iconv -t UTF-16 $it >x; mv x $it; done",
+        "sed -i 's/^/    /; s/$/ /' own.crt own.key",
+        "openssl x509 -text -in own.crt >x; cat x own.key >own.crt; cp own.crt own.key",
+        &format!("{chain}; cat middle.crt ca.crt >>own.crt"),
+        &format!(r#"{chain}; printf %s "$(cat middle.crt)" "$(cat own.crt)" >x; mv x own.crt"#),
+    ] {
+        with_own(&port, script);
+        relay.reload().expect(script);
+        port.0.run(&format!("drain --undo {}", as_client("own", RELAY)));
+    }
+}
+
+#[test]
+fn a_file_that_cannot_work_is_named_with_its_cause() {
+    let Some(port) = start() else { return };
+    for (script, cause) in [
+        ("rm own.key", "api.key: cannot read"),
+        ("openssl pkey -aes128 -passout pass:word -in tos.key >own.key", "passphrase"),
+        ("openssl ec -aes128 -passout pass:word -in tos.key >own.key", "passphrase"),
+        ("cp tos.key own.key", "not that of the certificate"),
+        ("cp own.crt own.key", "no PRIVATE KEY, but only CERTIFICATE"),
+        ("openssl req -new -key own.key -subj /CN=x >own.crt", "only CERTIFICATE REQUEST"),
+        ("openssl x509 -in tos.crt -outform DER >own.crt", "not in PEM"),
+        ("openssl pkcs12 -export -passout pass: -in tos.crt -inkey tos.key >own.crt", "not in PEM"),
+        ("head -n 3 tos.crt >own.crt", "cut short"),
+        (": >own.crt", "BEGIN CERTIFICATE"),
+        ("make own ca $leaf openssl genrsa 1024", "2,048"),
+    ] {
+        with_own(&port, script);
+        port.0.refuses("check relay.toml", &["relay.toml: api.", cause]);
+        assert_eq!(port.0.command("relay relay.toml").output().unwrap().status.code(), Some(2));
+        port.0.refuses(
+            &format!("status {}", as_client("own", RELAY)),
+            &[cause.trim_start_matches("api.key: ")],
+        );
+    }
+}
+
+#[test]
+fn a_client_that_is_not_let_in_is_logged_with_the_cause() {
+    let Some(port) = Port::new() else { return };
+    let relay = port.0.start("relay relay.toml");
+    for (script, logged, told) in [
+        (
+            "make own ca basicConstraints=CA:FALSE $ec",
+            "its CN does not count",
+            "its CN does not count",
+        ),
+        ("make own ca 'subjectAltName=DNS:*.port.test' $ec", "api.clients", "api.clients"),
+        ("days=-1; make own ca $leaf $ec", "expired", "expired"),
+        (
+            "make own stranger $leaf $ec",
+            "not from a known authority",
+            "does not know the authority",
+        ),
+        ("cp ca.crt own.crt; cp ca.key own.key", "CA:FALSE", "see its log"),
+    ] {
+        with_own(&port, script);
+        port.0.refuses(&format!("drain {}", as_client("own", RELAY)), &[told]);
+        let refusal = relay.wait_for(|it| matches!(it, Event::ClientRefused { .. }));
+        assert!(format!("{refusal:?}").contains(logged), "{script}: {refusal:?}");
+    }
+    let options = as_client("tos", RELAY);
+    port.0.refuses(
+        &format!("status {}", options.replace("ca.crt", "stranger.crt")),
+        &["known authority"],
+    );
+    port.0.refuses(
+        &format!("status {}", options.replace("127.0.0.1", "127.0.0.2")),
+        &["not valid for name"],
+    );
+}

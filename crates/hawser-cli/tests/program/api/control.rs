@@ -1,0 +1,183 @@
+//! Takes, releases, rights, events and the log of commands.
+
+use std::io::Write;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixStream};
+use std::thread;
+
+use hawser_daemon::log::{Action, Command, Event};
+use hawser_testkit::eventually;
+use rustix::process::Signal;
+
+use super::{CRANE, NORTH, Port, RELAY, SOUTH, as_client};
+use crate::fixture::Service;
+use crate::handover::next_named;
+
+const IF_FREE: &str = r#"{"if_free": true}"#;
+
+fn next_command(service: &Service) -> Command {
+    match service.wait_for(|it| matches!(it, Event::Command(_))) {
+        Event::Command(command) => *command,
+        _ => unreachable!(),
+    }
+}
+
+#[test]
+fn a_client_moves_a_crane_between_centres_and_each_step_is_listed_streamed_and_logged() {
+    let Some(port) = Port::new() else { return };
+    let [crane, north, _south] = port.start();
+    let [take, release] = ["take", "release"].map(|it| format!("POST {CRANE}/{it}"));
+    let events = port.events("prometheus", SOUTH, "?event=controller");
+    assert_eq!(port.state(NORTH), "waiting null");
+
+    let person = "badge \"4411\"\n<b>é";
+    let body = serde_json::json!({ "if_free": true, "operator": person }).to_string();
+    assert_eq!(port.outcome("tos", NORTH, &take, &body), "ok");
+    assert_eq!(port.state(NORTH), "own north");
+    let Command { action, crane: name, client, from, operator, error, .. } = next_command(&north);
+    assert_eq!((action, error, from.unwrap().ip().is_loopback()), (Action::TakeIfFree, None, true));
+    assert_eq!([name, client, operator].map(Option::unwrap), ["crane-17", "tos", person]);
+
+    eventually("the other hears of it", || port.state(SOUTH) == "taken north");
+    assert_eq!(port.outcome("tos", SOUTH, &take, IF_FREE), "not_free");
+    assert_eq!(port.outcome("tos", SOUTH, &take, r#"{"if_waiting": true}"#), "not_waiting");
+    assert_eq!(port.outcome("tos", SOUTH, &release, ""), "not_in_control");
+    assert_eq!(port.outcome("tos", NORTH, &take, IF_FREE), "ok", "it has it already");
+    assert_eq!(port.outcome("tos", SOUTH, &take, ""), "ok");
+    assert_eq!(port.outcome("tos", SOUTH, &release, ""), "ok");
+    assert_eq!(port.state(SOUTH), "released null");
+    let told = [Some("north"), Some("south"), None].map(|it| it.map(str::to_owned));
+    assert!(events.take(3).eq(told.map(|console| Event::Controller { console })));
+
+    assert_eq!(port.outcome("tos", SOUTH, "POST /v1/cranes/crane-18/take", ""), "not_found");
+    drop(crane);
+    eventually("it is missed", || port.state(SOUTH) == "unknown null");
+    assert_eq!(port.outcome("tos", SOUTH, &take, IF_FREE), "unconfirmed");
+}
+
+/// Each round begins before the loser of the last has heard of the release.
+#[test]
+fn of_two_takes_if_free_just_one_succeeds_and_nobody_is_displaced() {
+    let Some(port) = Port::new() else { return };
+    let [crane, _north, _south] = port.start();
+    assert_eq!(next_named(&crane), None);
+    let take = |console| port.outcome("tos", console, &format!("POST {CRANE}/take"), IF_FREE);
+    for round in 0..20 {
+        let outcomes = match round % 4 {
+            1 => [take(NORTH), take(SOUTH)],
+            3 => {
+                let south = take(SOUTH);
+                [take(NORTH), south]
+            }
+            _ => thread::scope(|scope| {
+                [NORTH, SOUTH].map(|it| scope.spawn(move || take(it))).map(|it| it.join().unwrap())
+            }),
+        };
+        let (winner, name) = match outcomes.each_ref().map(String::as_str) {
+            ["ok", "not_free"] if round % 4 != 3 => (NORTH, "north"),
+            ["not_free", "ok"] if round % 4 != 1 => (SOUTH, "south"),
+            other => panic!("round {round}: {other:?}"),
+        };
+        assert_eq!(port.outcome("tos", winner, &format!("POST {CRANE}/release"), ""), "ok");
+        assert_eq!([next_named(&crane), next_named(&crane)], [Some(name.into()), None]);
+    }
+}
+
+#[test]
+fn a_client_has_only_its_rights_and_a_reload_changes_them_at_once() {
+    let Some(port) = Port::new() else { return };
+    let [_crane, north, _south] = port.start();
+    let take = format!("POST {CRANE}/take");
+    for client in ["prometheus", "quay-2"] {
+        for request in [&take, &format!("POST {CRANE}/release"), "POST /v1/reload", "PUT /v1/drain"]
+        {
+            assert_eq!(port.outcome(client, NORTH, request, ""), "forbidden", "{client} {request}");
+            assert!(next_command(&north).error.unwrap().contains(client));
+        }
+    }
+    assert_eq!(port.outcome("stranger", NORTH, "GET /status", ""), "forbidden");
+    assert_eq!(port.outcome("quay-2", NORTH, &take, IF_FREE), "forbidden", "not its crane");
+
+    let mut events = port.events("prometheus", NORTH, "?event=drained");
+    port.0.edit("north.toml", "crane-02*", "crane-1*");
+    port.0.edit("north.toml", r#""prometheus""#, r#""Stranger""#);
+    assert_eq!(port.outcome("tos", NORTH, "POST /v1/reload", ""), "ok");
+    assert_eq!(events.next(), None);
+    assert_eq!(port.outcome("prometheus", NORTH, "GET /status", ""), "forbidden");
+    assert_eq!(port.outcome("stranger", NORTH, "GET /status", ""), "ok");
+    let both = r#"{"cranes": ["crane-17", "crane-20"], "if_free": true}"#;
+    assert_eq!(port.outcome("quay-2", NORTH, "POST /v1/take", both), "forbidden");
+    assert_eq!(port.outcome("quay-2", NORTH, &take, ""), "forbidden");
+    assert_eq!(port.state(SOUTH), "waiting null");
+    assert_eq!(port.outcome("quay-2", NORTH, &take, IF_FREE), "ok");
+
+    let file = port.0.read("north.toml");
+    port.0.edit("north.toml", "host.key", "tos.key");
+    assert_eq!(port.outcome("tos", NORTH, "POST /v1/reload", ""), "not_reloaded");
+    port.0.write("north.toml", file.split_once("[api]").unwrap().0);
+    assert_eq!(port.outcome("tos", NORTH, "POST /v1/reload", ""), "ok");
+    eventually("the port closes", || std::net::TcpStream::connect(("127.0.0.1", NORTH)).is_err());
+    port.0.write("north.toml", &file);
+    north.wait_for(|it| matches!(it, Event::ReloadFailed { .. }));
+    port.0.run(&format!("reload {}", north.pid()));
+    assert_eq!(port.outcome("stranger", NORTH, "GET /status", ""), "ok");
+}
+
+#[test]
+fn the_commands_reach_another_host_and_print_what_they_print_on_this_one() {
+    let Some(port) = Port::new() else { return };
+    let ([_crane, north, south], _relay) = (port.start(), port.0.start("relay relay.toml"));
+    let run = |command: &str, at| port.0.run(&format!("{command} {}", as_client("tos", at)));
+    assert_eq!(run("take --waiting", NORTH), "this console is in control of crane-17\n");
+    port.0.refuses(
+        &format!("take crane-17 --if-free {}", as_client("tos", SOUTH)),
+        &["another console"],
+    );
+    assert_eq!(run("take --all", SOUTH), "this console is in control of crane-17\n");
+    assert_eq!(run("release crane-17", SOUTH), "this console has released crane-17\n");
+    assert!(run("status", SOUTH).contains(&south.pid().to_string()));
+    assert_eq!(
+        run("drain", RELAY),
+        "the relay on 127.0.0.1:7400 carries no connection, and can be stopped\n"
+    );
+    assert_eq!(run("drain --undo", RELAY), "the relay on 127.0.0.1:7400 takes connections again\n");
+    assert_eq!(run("reload", RELAY), "");
+    for (client, at, why) in [
+        ("prometheus", NORTH, "lacks the right"),
+        ("stranger", NORTH, "api.clients"),
+        ("tos", 9740, "TLS"),
+        ("tos", 1, "refused"),
+    ] {
+        port.0.refuses(&format!("take crane-17 {}", as_client(client, at)), &[why]);
+    }
+    port.0.refuses("status 127.0.0.1:9743", &["only TLS"]);
+    port.0.refuses("status --host 127.0.0.1:9743", &["--cert"]);
+
+    port.0.run(&format!("take crane-17 --if-free --pid {}", north.pid()));
+    let is_local =
+        |it: &Command| it.user == Some(rustix::process::geteuid().as_raw()) && it.client.is_none();
+    north.wait_for(|it| matches!(it, Event::Command(command) if is_local(command)));
+}
+
+/// Unlike the command, this client does not say when it has asked.
+#[test]
+fn a_take_whose_client_gave_up_on_a_paused_console_does_nothing() {
+    let Some(port) = Port::new() else { return };
+    let [_crane, north, _south] = port.start();
+    let sockets = std::fs::read_to_string("/proc/thread-self/net/unix").unwrap();
+    let prefix = format!("hawser/{}-", north.pid());
+    let name = sockets.split(['@', '\n']).find(|name| name.starts_with(&prefix)).unwrap();
+    north.signal(Signal::STOP);
+    let threads = || std::fs::read_dir(format!("/proc/{}/task", north.pid())).unwrap();
+    let is_stopped = |it: std::fs::DirEntry| {
+        std::fs::read_to_string(it.path().join("stat")).unwrap().contains(") T ")
+    };
+    eventually("it is paused", || threads().flatten().all(is_stopped));
+    let mut socket =
+        UnixStream::connect_addr(&SocketAddr::from_abstract_name(name).unwrap()).unwrap();
+    socket.write_all(format!("POST {CRANE}/take HTTP/1.1\r\n\r\n").as_bytes()).unwrap();
+    drop(socket);
+    north.signal(Signal::CONT);
+    assert!(next_command(&north).error.unwrap().contains("too old"));
+    assert_eq!(port.state(SOUTH), "waiting null");
+}

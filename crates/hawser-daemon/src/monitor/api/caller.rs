@@ -1,0 +1,165 @@
+//! Who is calling, what they may do, and the log of what they did.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use axum::extract::FromRequestParts;
+use axum::http::{header, request::Parts};
+use hawser::config::{ApiClient, Right};
+use hawser_proto::Time;
+use rustls::pki_types::CertificateDer;
+
+use super::{Api, Code, Problem};
+use crate::log::{Action, Command, Event};
+use crate::monitor::server::TlsPorts;
+
+const LONGEST_OPERATOR: usize = 200;
+
+#[derive(Clone)]
+pub struct Caller {
+    who: Who,
+    /// A time at which it was waiting for its answer, and before this process read its request.
+    pub(super) waiting_at: Option<Time>,
+}
+
+#[derive(Clone)]
+enum Who {
+    /// At the `metrics` address, or another user of this machine.
+    Anybody,
+    /// Root or the service's user.
+    Operator(u32),
+    Certified {
+        chain: Arc<[CertificateDer<'static>]>,
+        ports: TlsPorts,
+        from: SocketAddr,
+    },
+}
+
+/// A caller who asks for a change, and may have the right to it.
+pub(super) struct Commander {
+    pub caller: Caller,
+    /// An operator has none, and may do everything.
+    client: Option<ApiClient>,
+    /// The person whom the caller says that it acts for.
+    person: Option<String>,
+}
+
+impl Caller {
+    pub fn anybody() -> Self {
+        Self { who: Who::Anybody, waiting_at: None }
+    }
+
+    pub fn operator(user: u32, waiting_at: Option<Time>) -> Self {
+        Self { who: Who::Operator(user), waiting_at }
+    }
+
+    pub fn certified(
+        chain: Vec<CertificateDer<'static>>,
+        ports: TlsPorts,
+        from: SocketAddr,
+        connected_at: Time,
+    ) -> Self {
+        Self {
+            who: Who::Certified { chain: chain.into(), ports, from },
+            waiting_at: Some(connected_at),
+        }
+    }
+
+    pub fn is_known(&self) -> bool {
+        !matches!(self.who, Who::Anybody)
+    }
+
+    /// Whether it gets any answer, by the file that is in force now.
+    pub fn may_call(&self) -> Result<(), Problem> {
+        self.client().map(drop)
+    }
+
+    pub(super) fn must_be_known(&self) -> Result<(), Problem> {
+        let message = "only root or the service's user on its machine, or a client with a certificate at `api.listen`";
+        self.is_known().then_some(()).ok_or(Problem::new(Code::Forbidden, message))
+    }
+
+    /// What changes with each reload, if that matters to this caller.
+    pub(super) fn ports(&self) -> Option<TlsPorts> {
+        if let Who::Certified { ports, .. } = &self.who { Some(ports.clone()) } else { None }
+    }
+
+    fn client(&self) -> Result<Option<ApiClient>, Problem> {
+        let Who::Certified { chain, ports, .. } = &self.who else { return Ok(None) };
+        let port = ports.borrow().clone().ok_or("the file no longer has an [api]".to_owned());
+        let client = port.and_then(|port| port.credentials.client(chain).cloned());
+        client.map(Some).map_err(|why| Problem::new(Code::Forbidden, why))
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for Caller {
+    type Rejection = Problem;
+
+    async fn from_request_parts(head: &mut Parts, _: &S) -> Result<Self, Problem> {
+        Ok(head.extensions.remove().expect("the server adds it"))
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for Commander {
+    type Rejection = Problem;
+
+    async fn from_request_parts(head: &mut Parts, state: &S) -> Result<Self, Problem> {
+        let caller = Caller::from_request_parts(head, state).await?;
+        caller.must_be_known()?;
+        // A browser shows its certificate for whichever page asks.
+        if head.headers.contains_key(header::ORIGIN) {
+            return Err(Problem::new(Code::Forbidden, "a web page may not give commands"));
+        }
+        // To ignore `?if_free=true` would displace a controller.
+        if head.uri.query().is_some_and(|it| !it.is_empty()) {
+            return Err(Problem::new(Code::BadRequest, "a command has no query; use its body"));
+        }
+        Ok(Self { client: caller.client()?, caller, person: None })
+    }
+}
+
+impl Commander {
+    pub fn acting_for(self, person: Option<String>) -> Result<Self, Problem> {
+        if person.as_ref().is_some_and(|it| it.chars().count() > LONGEST_OPERATOR) {
+            let message = format!("`operator` may have at most {LONGEST_OPERATOR} characters");
+            return Err(Problem::new(Code::BadRequest, message));
+        }
+        Ok(Self { person, ..self })
+    }
+
+    /// A refusal is logged.
+    pub fn check(&self, api: &Api, action: Action, crane: Option<&str>) -> Result<(), Problem> {
+        let (right, name) = match action {
+            Action::Take => (Right::Take, "take"),
+            Action::TakeIfFree | Action::TakeWaiting => (Right::TakeIfFree, "take_if_free"),
+            Action::Release => (Right::Release, "release"),
+            Action::Drain | Action::Undrain => (Right::Drain, "drain"),
+            Action::Reload => (Right::Reload, "reload"),
+        };
+        let Some(client) = self.client.as_ref().filter(|it| !it.is_allowed(right, crane)) else {
+            return Ok(());
+        };
+        let crane_named = crane.map(|it| format!(" for `{it}`")).unwrap_or_default();
+        let message = format!("client `{}` lacks the right `{name}`{crane_named}", client.name);
+        let problem = Problem::new(Code::Forbidden, message);
+        self.log(api, action, crane, Some(&problem));
+        Err(problem)
+    }
+
+    pub fn log(&self, api: &Api, action: Action, crane: Option<&str>, problem: Option<&Problem>) {
+        let (user, from) = match self.caller.who {
+            Who::Anybody => (None, None),
+            Who::Operator(user) => (Some(user), None),
+            Who::Certified { from, .. } => (None, Some(from)),
+        };
+        api.log(Event::Command(Box::new(Command {
+            action,
+            crane: crane.map(str::to_owned),
+            client: self.client.as_ref().map(|it| it.name.clone()),
+            from,
+            user,
+            operator: self.person.clone(),
+            error: problem.map(|it| it.message.clone()),
+        })));
+    }
+}

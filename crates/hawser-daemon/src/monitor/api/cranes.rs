@@ -1,0 +1,278 @@
+//! A console's cranes: who controls them, and the commands to take and release them.
+
+use std::sync::Arc;
+
+use axum::body::Bytes;
+use axum::extract::{FromRequestParts, Path, State};
+use axum::http::request::Parts;
+use axum::response::Response;
+use hawser::config::text::check_name;
+use hawser::runtime::{EndpointControl, RUSH_FROM, TakeIf};
+use hawser::{Error, HandoverError, now};
+use hawser_proto::{CraneControl, Time, TimeDelta};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
+
+use super::caller::Commander;
+use super::{Api, Caller, Code, Options, Problem, Shared, aside, json, parse};
+use crate::log::Action;
+use crate::monitor::sampler::{ANSWER_TIMEOUT, FRESH_FOR, Subject};
+
+/// A client waits five seconds for an answer, and a take can have its effect for up to three. So it must start
+/// within the rest. Otherwise a console that was paused would obey a command that was reported as failed.
+pub const TAKE_STARTS_WITHIN: TimeDelta = TimeDelta::from_secs(2);
+
+/// The last list. One request at a time asks the workers, and those that waited for it share the next answer.
+#[derive(Default)]
+pub(super) struct Listing(Arc<Mutex<Option<Arc<List>>>>);
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct List {
+    /// The endpoint's own clock, which a command gives back to show its age.
+    pub listed_at: u64,
+    /// Sorted by name.
+    pub cranes: Vec<Crane>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Crane {
+    pub name: String,
+    pub id: u32,
+    pub lists_consoles: bool,
+    pub state: String,
+    pub controller: Option<String>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Take {
+    pub cranes: Option<Vec<String>>,
+    pub if_free: bool,
+    pub if_waiting: bool,
+    pub listed_at: Option<u64>,
+    pub first_listed_at: Option<u64>,
+    pub operator: Option<String>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Release {
+    pub cranes: Option<Vec<String>>,
+    pub operator: Option<String>,
+}
+
+/// In the order of the command's cranes.
+#[derive(Serialize, Deserialize)]
+pub struct Outcomes {
+    pub cranes: Vec<Outcome>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Outcome {
+    pub name: String,
+    #[serde(flatten)]
+    pub problem: Option<Problem>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Limit {
+    limit: Option<usize>,
+}
+
+/// The crane in a request's path.
+pub(super) struct Named(String);
+
+pub(super) async fn list(
+    State(api): Shared,
+    caller: Caller,
+    Options(Limit { limit }): Options<Limit>,
+) -> Result<Response, Problem> {
+    if limit == Some(0) {
+        return Ok(json(&List { listed_at: now().as_nanos(), cranes: Vec::new() }));
+    }
+    let list = listed(&api, &caller).await?;
+    Ok(aside(move || match limit.and_then(|limit| list.cranes.get(..limit)) {
+        Some(first) => json(&List { listed_at: list.listed_at, cranes: first.into() }),
+        None => json(&*list),
+    })
+    .await)
+}
+
+pub(super) async fn one(
+    State(api): Shared,
+    caller: Caller,
+    Named(name): Named,
+) -> Result<Response, Problem> {
+    let list = listed(&api, &caller).await?;
+    let index = list.cranes.binary_search_by(|it| it.name.cmp(&name));
+    index.map(|it| json(&list.cranes[it])).map_err(|_| Error::NoPeer(name).into())
+}
+
+pub(super) async fn take(api: Shared, by: Commander, body: Bytes) -> Result<Response, Problem> {
+    Ok(json(&take_these(api, by, None, parse(&body)?).await?))
+}
+
+pub(super) async fn take_one(
+    api: Shared,
+    by: Commander,
+    name: Named,
+    body: Bytes,
+) -> Result<Response, Problem> {
+    take_these(api, by, Some(name), parse(&body)?).await?.only()
+}
+
+pub(super) async fn release(api: Shared, by: Commander, body: Bytes) -> Result<Response, Problem> {
+    Ok(json(&release_these(api, by, None, parse(&body)?).await?))
+}
+
+pub(super) async fn release_one(
+    api: Shared,
+    by: Commander,
+    name: Named,
+    body: Bytes,
+) -> Result<Response, Problem> {
+    release_these(api, by, Some(name), parse(&body)?).await?.only()
+}
+
+async fn take_these(
+    api: Shared,
+    by: Commander,
+    name: Option<Named>,
+    take: Take,
+) -> Result<Outcomes, Problem> {
+    let names = names(name, take.cranes)?;
+    if names.len() > RUSH_FROM {
+        let message = format!(
+            "a take may name at most {RUSH_FROM} cranes, or their handshakes hold each other up"
+        );
+        return Err(Problem::new(Code::TooLarge, message));
+    }
+    let (action, condition) = match (take.if_waiting, take.if_free) {
+        (true, _) => (Action::TakeWaiting, TakeIf::Waiting),
+        (_, true) => (Action::TakeIfFree, TakeIf::Free),
+        _ => (Action::Take, TakeIf::Always),
+    };
+    let at_most = |time: Time, given: Option<u64>| given.map_or(time, Time::from_nanos).min(time);
+    let listed_at = at_most(by.caller.waiting_at.unwrap_or_default(), take.listed_at);
+    let start_by = by.caller.waiting_at.map_or(Time::default(), |_| listed_at + TAKE_STARTS_WITHIN);
+    let times = Some([at_most(listed_at, take.first_listed_at), start_by]);
+    command(api, by.acting_for(take.operator)?, action, names, move |control, names| {
+        let outcomes = control.take_if(names, condition, times).into_iter();
+        Vec::from_iter(outcomes.map(|outcome| match outcome {
+            Err(Error::NoPeer(name)) if condition == TakeIf::Waiting => Some(Problem::new(
+                Code::NotWaiting,
+                format!("peer `{name}` does not wait for this console"),
+            )),
+            Err(Error::Handover { peer, cause: HandoverError::Overtaken, .. })
+                if condition == TakeIf::Free =>
+            {
+                Some(Problem::new(
+                    Code::NotFree,
+                    format!("peer `{peer}`: another console has it, or has just had it"),
+                ))
+            }
+            outcome => outcome.err().map(Problem::from),
+        }))
+    })
+    .await
+}
+
+async fn release_these(
+    api: Shared,
+    by: Commander,
+    name: Option<Named>,
+    release: Release,
+) -> Result<Outcomes, Problem> {
+    let (names, by) = (names(name, release.cranes)?, by.acting_for(release.operator)?);
+    command(api, by, Action::Release, names, |control, names| {
+        control.release(names).into_iter().map(|it| it.err().map(Problem::from)).collect()
+    })
+    .await
+}
+
+/// Nothing is done unless the caller has the right for every crane.
+async fn command(
+    State(api): Shared,
+    by: Commander,
+    action: Action,
+    names: Vec<String>,
+    act: impl FnOnce(&EndpointControl, &[&str]) -> Vec<Option<Problem>> + Send + 'static,
+) -> Result<Outcomes, Problem> {
+    aside(move || {
+        names.iter().try_for_each(|name| by.check(&api, action, Some(name)))?;
+        let Subject::Endpoint(control) = &api.subject else {
+            return Err(Problem::new(Code::NotFound, "only an endpoint can be a console"));
+        };
+        let problems = act(control, &Vec::from_iter(names.iter().map(String::as_str)));
+        let outcome = |(name, problem): (String, Option<Problem>)| {
+            if problem.as_ref().is_none_or(|it| it.error != Code::NotWaiting) {
+                by.log(&api, action, Some(&name), problem.as_ref());
+            }
+            Outcome { name, problem }
+        };
+        Ok(Outcomes { cranes: names.into_iter().zip(problems).map(outcome).collect() })
+    })
+    .await
+}
+
+fn names(in_path: Option<Named>, in_body: Option<Vec<String>>) -> Result<Vec<String>, Problem> {
+    let bad = |message: &str| Problem::new(Code::BadRequest, message);
+    let names = match (in_path, in_body) {
+        (Some(Named(name)), None) => vec![name],
+        (None, Some(names)) => names,
+        (Some(_), Some(_)) => {
+            return Err(bad("the path names the crane, so the body has no `cranes`"));
+        }
+        (None, None) => return Err(bad("the body needs `cranes`, a list of names")),
+    };
+    let check = |name: &String| check_name(name).map_err(|it| bad(&format!("`{name:.80}`: {it}")));
+    names.iter().try_for_each(check).map(|()| names)
+}
+
+/// A known caller gets a list from after its request, so it sees the effect of its last command.
+async fn listed(api: &Api, caller: &Caller) -> Result<Arc<List>, Problem> {
+    let Subject::Endpoint(control) = api.subject.clone() else { return Ok(Arc::default()) };
+    let (asked_at, may_age) = (now(), if caller.is_known() { TimeDelta::ZERO } else { FRESH_FOR });
+    let list = async {
+        let mut last = api.listing.0.clone().lock_owned().await;
+        match last.clone().filter(|it| Time::from_nanos(it.listed_at) + may_age >= asked_at) {
+            Some(list) => Ok(list),
+            None => aside(move || Ok(last.insert(List::of(&control)?.into()).clone())).await,
+        }
+    };
+    tokio::time::timeout(ANSWER_TIMEOUT, list).await.unwrap_or_else(|_| Err(Problem::stuck()))
+}
+
+impl List {
+    fn of(control: &EndpointControl) -> Result<Self, Error> {
+        let listed_at = now().as_nanos();
+        let crane = |hawser::runtime::Crane { name, id, lists_consoles, state, controller }| {
+            let state = match state {
+                CraneControl::Own(_) => "own",
+                CraneControl::Taken(_) => "taken",
+                CraneControl::Released => "released",
+                CraneControl::Waiting => "waiting",
+                CraneControl::Unknown => "unknown",
+            };
+            Crane { name, id: id.0, lists_consoles, state: state.into(), controller }
+        };
+        Ok(Self { listed_at, cranes: control.cranes()?.into_iter().map(crane).collect() })
+    }
+}
+
+impl Outcomes {
+    fn only(mut self) -> Result<Response, Problem> {
+        let outcome = self.cranes.pop().expect("the path names one");
+        outcome.problem.clone().map_or_else(|| Ok(json(&outcome)), Err)
+    }
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Named {
+    type Rejection = Problem;
+
+    async fn from_request_parts(head: &mut Parts, state: &S) -> Result<Self, Problem> {
+        let path = Path::from_request_parts(head, state).await;
+        path.map(|it| Self(it.0)).map_err(|it| Problem::new(Code::BadRequest, it.body_text()))
+    }
+}

@@ -1,0 +1,205 @@
+//! The thread that serves HTTP: it accepts connections, and finds out who is calling.
+//!
+//! Each class of client has its own table of connections, so that neither the network nor another user can keep
+//! the operator out.
+
+mod connections;
+mod exchange;
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{self, UnixListener};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use axum::Router;
+use hawser::runtime::clock::{entropy, now};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tokio::net::{TcpStream, UnixStream};
+use tokio::sync::{oneshot, watch};
+use tokio_rustls::TlsAcceptor;
+
+use self::connections::{Client, Connection, Connections};
+use self::exchange::{exchange, refuse};
+use super::api::{self, Api, Caller, Code, Problem};
+use super::tls::{self, Credentials};
+
+/// What the name of each process's Unix socket starts with.
+pub(super) const SOCKET_PREFIX: &str = "hawser/";
+
+/// The connections of those who may only read, and of those who may be able to give commands.
+const READERS: usize = 32;
+const COMMANDERS: usize = 256;
+/// The first byte of a TLS handshake.
+const TLS_RECORD: u8 = 0x16;
+
+/// The port for other hosts, as the file in force has it.
+pub(super) struct TlsPort {
+    /// As the file gives it.
+    pub(super) address: SocketAddr,
+    pub(super) listener: Arc<TcpListener>,
+    pub(super) credentials: Credentials,
+}
+
+pub(super) type TlsPorts = watch::Receiver<Option<Arc<TlsPort>>>;
+
+pub(super) struct Server {
+    running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+#[derive(Clone)]
+struct Service {
+    api: Arc<Api>,
+    router: Router,
+}
+
+impl Server {
+    pub fn start(plain: TcpListener, tls: TlsPorts, api: Api) -> io::Result<Self> {
+        // The id alone would not do: containers that share a network may each have a process 1.
+        let [a, b, c, d, ..] = entropy()?;
+        let (id, random) = (std::process::id(), u32::from_be_bytes([a, b, c, d]));
+        let name = net::SocketAddr::from_abstract_name(format!("{SOCKET_PREFIX}{id}-{random:08x}"));
+        let local = UnixListener::bind_addr(&name?)?;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .thread_name("request")
+            .build()?;
+        let (api, entered) = (Arc::new(api), runtime.enter());
+        let service = Service { router: api::router(api.clone()), api };
+        local.set_nonblocking(true)?;
+        runtime.spawn(service.clone().serve_local(local.try_into()?));
+        runtime.spawn(service.clone().serve_plain(register(&plain)?));
+        runtime.spawn(service.serve_tls(tls));
+        drop(entered);
+        let (stop, stopped) = oneshot::channel();
+        let thread = thread::Builder::new().name("monitor".into()).spawn(move || {
+            runtime.block_on(stopped).ok();
+            // A request may be waiting for a worker that is stuck.
+            runtime.shutdown_background();
+        })?;
+        Ok(Self { running: Some((stop, thread)) })
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.running.take() {
+            drop(stop);
+            // A panic has been printed already.
+            thread.join().ok();
+        }
+    }
+}
+
+impl Service {
+    async fn serve_plain(self, listener: tokio::net::TcpListener) {
+        let table = Connections::new(READERS);
+        loop {
+            let (socket, from) = next(|| listener.accept()).await;
+            let connection = table.admit(Client::Address(from.ip()));
+            tokio::spawn(exchange(socket, connection, Caller::anybody(), self.router.clone()));
+        }
+    }
+
+    async fn serve_local(self, listener: tokio::net::UnixListener) {
+        let [users, operators] = [READERS, COMMANDERS].map(Connections::new);
+        loop {
+            let (socket, _) = next(|| listener.accept()).await;
+            let Ok(user) = socket.peer_cred().map(|it| it.uid()) else { continue };
+            // Whoever could stop the process with a signal may also command it.
+            let (table, caller) = match user == 0 || user == rustix::process::geteuid().as_raw() {
+                true => (&operators, Caller::operator(user, waiting_now(&socket))),
+                false => (&users, Caller::anybody()),
+            };
+            let connection = table.admit(Client::User(user));
+            tokio::spawn(exchange(socket, connection, caller, self.router.clone()));
+        }
+    }
+
+    async fn serve_tls(self, mut ports: TlsPorts) {
+        let (table, for_callers) = (Connections::new(COMMANDERS), ports.clone());
+        loop {
+            let port = ports.borrow_and_update().clone();
+            let serve = async {
+                let Some(port) = port else { return std::future::pending().await };
+                let listener = next(|| async { register(&port.listener) }).await;
+                loop {
+                    let (socket, from) = next(|| listener.accept()).await;
+                    let connection = table.admit(Client::Address(from.ip()));
+                    let acceptor = port.credentials.config.clone().into();
+                    tokio::spawn(self.clone().greet(
+                        socket,
+                        from,
+                        connection,
+                        acceptor,
+                        for_callers.clone(),
+                    ));
+                }
+            };
+            tokio::select! { biased; changed = ports.changed() => if changed.is_err() { return }, () = serve => {} }
+        }
+    }
+
+    async fn greet(
+        self,
+        mut socket: TcpStream,
+        from: SocketAddr,
+        connection: Connection,
+        acceptor: TlsAcceptor,
+        ports: TlsPorts,
+    ) {
+        /// Ends a stream of events whose client has gone, or reads nothing.
+        const UNACKNOWLEDGED_FOR: Duration = Duration::from_secs(30);
+        // No request can have been sent yet, since it needs this end's part of the handshake.
+        let (began, mut first) = (now(), [0]);
+        socket.set_nodelay(true).ok();
+        socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED_FOR)).ok();
+        let Some(Ok(1)) = connection.run(socket.peek(&mut first)).await else { return };
+        if first != [TLS_RECORD] {
+            let problem = Problem::new(Code::BadRequest, "this port speaks only TLS; use https://");
+            return refuse(&mut socket, &connection, problem).await;
+        }
+        match connection.run(acceptor.accept(socket).into_fallible()).await {
+            Some(Ok(socket)) => {
+                let chain = socket.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
+                let caller = Caller::certified(chain, ports, from, began);
+                if let Err(problem) = caller.may_call() {
+                    self.api.log_refusal(from, problem.message);
+                }
+                exchange(socket, connection, caller, self.router).await;
+            }
+            Some(Err((error, mut socket))) => {
+                if let Some(error) = error.get_ref().and_then(|it| it.downcast_ref()) {
+                    self.api.log_refusal(from, tls::explain(error));
+                }
+                exchange::close(&mut socket, &connection).await;
+            }
+            None => {}
+        }
+    }
+}
+
+/// Repeats a step that fails while the process is out of descriptors.
+async fn next<T, F: Future<Output = io::Result<T>>>(step: impl Fn() -> F) -> T {
+    // The last connection reads its request before a later one can evict it.
+    tokio::task::yield_now().await;
+    loop {
+        match step().await {
+            Ok(done) => return done,
+            Err(_) => tokio::time::sleep(Duration::from_millis(50)).await,
+        }
+    }
+}
+
+fn register(listener: &TcpListener) -> io::Result<tokio::net::TcpListener> {
+    listener.set_nonblocking(true)?;
+    listener.try_clone()?.try_into()
+}
+
+/// The time, unless the client has given up while its request lay in the socket.
+fn waiting_now(socket: &UnixStream) -> Option<hawser_proto::Time> {
+    let (now, mut polled) = (now(), [PollFd::new(socket, PollFlags::empty())]);
+    (poll(&mut polled, Some(&Timespec::default())) == Ok(0)).then_some(now)
+}

@@ -1,0 +1,178 @@
+//! Certificates and keys, for both sides of the API. Each refusal names its cause.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use hawser::config::{ApiClient, ApiEntry, ConfigError};
+use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::{AlertDescription, CertificateError, ClientConfig, RootCertStore, ServerConfig};
+use zeroize::Zeroizing;
+
+/// What a service shows its clients, and whom it lets in.
+pub(super) struct Credentials {
+    pub(super) config: Arc<ServerConfig>,
+    verifier: Arc<dyn ClientCertVerifier>,
+    clients: Vec<ApiClient>,
+}
+
+/// The certificate that a command shows to other hosts, and the authorities that it believes.
+#[derive(Clone, Debug)]
+pub struct Identity(pub(super) Arc<ClientConfig>);
+
+impl Credentials {
+    pub fn load(api: &ApiEntry) -> Result<Self, ConfigError> {
+        let of = |key: &'static str| move |message: String| ConfigError::new(key, message);
+        let chain = certificates(&api.certificate).map_err(of("api.certificate"))?;
+        let own = with_key(chain, &api.key).map_err(of("api.key"))?;
+        let roots = authorities(&api.client_ca).map_err(of("api.client_ca"))?;
+        let provider = Arc::new(default_provider());
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+        let verifier = verifier.build().expect("there is an authority");
+        let mut config = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .expect("the provider has them")
+            .with_client_cert_verifier(verifier.clone())
+            .with_cert_resolver(own);
+        // A client proves its key at each request.
+        (config.session_storage, config.send_tls13_tickets) =
+            (Arc::new(NoServerSessionStorage {}), 0);
+        Ok(Self { config: config.into(), verifier, clients: api.clients.clone() })
+    }
+
+    /// The first client that is named in a chain from a handshake. That may have been under earlier credentials.
+    pub(super) fn client(&self, chain: &[CertificateDer<'_>]) -> Result<&ApiClient, String> {
+        let (own, rest) = chain.split_first().ok_or("it has shown no certificate")?;
+        self.verifier.verify_client_cert(own, rest, UnixTime::now()).map_err(|it| explain(&it))?;
+        let own = webpki::EndEntityCert::try_from(own).map_err(|it| it.to_string())?;
+        let names = Vec::from_iter(own.valid_dns_names());
+        let is_named =
+            |it: &&ApiClient| names.iter().any(|name| name.eq_ignore_ascii_case(&it.name));
+        self.clients.iter().find(is_named).ok_or_else(|| match names.is_empty() {
+            true => "the certificate has no DNS name; give it `subjectAltName=DNS:NAME`, since its CN does not count".into(),
+            false => format!("no name in the certificate ({}) is among `api.clients`", names.join(", ")),
+        })
+    }
+}
+
+impl Identity {
+    /// Reads files in PEM. The key may be in the certificate's.
+    pub fn load(certificate: &Path, key: &Path, authorities_file: &Path) -> Result<Self, String> {
+        let own = with_key(certificates(certificate)?, key)?;
+        let config = ClientConfig::builder_with_provider(default_provider().into())
+            .with_safe_default_protocol_versions()
+            .expect("the provider has them")
+            .with_root_certificates(authorities(authorities_file)?)
+            .with_client_cert_resolver(own);
+        Ok(Self(config.into()))
+    }
+}
+
+impl PartialEq for Identity {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl Eq for Identity {}
+
+/// The usual mistakes, with their remedies.
+pub(super) fn explain(error: &rustls::Error) -> String {
+    use rustls::Error::{AlertReceived, InvalidCertificate, InvalidMessage};
+    let other = match error {
+        InvalidCertificate(CertificateError::Other(other)) => other.0.downcast_ref(),
+        _ => None,
+    };
+    match (error, other) {
+        (_, Some(webpki::Error::UnsupportedCertVersion)) => {
+            "the certificate is of X.509 version 1; sign it again with a `subjectAltName`"
+        }
+        (_, Some(webpki::Error::CaUsedAsEndEntity)) => {
+            "the certificate is an authority's; use one with `basicConstraints=CA:FALSE`"
+        }
+        (InvalidCertificate(CertificateError::UnknownIssuer | CertificateError::BadSignature), _) => {
+            "the other side's certificate is not from a known authority, or lacks an intermediate one"
+        }
+        (InvalidCertificate(CertificateError::Expired | CertificateError::ExpiredContext { .. }), _) => {
+            "the other side's certificate has expired, or this host's clock is wrong"
+        }
+        (AlertReceived(AlertDescription::UnknownCA | AlertDescription::DecryptError), _) => {
+            "the other side does not know the authority of this side's certificate"
+        }
+        (AlertReceived(AlertDescription::CertificateExpired), _) => {
+            "this side's certificate has expired, or is not valid yet"
+        }
+        (AlertReceived(alert), _) => return format!("the other side has refused TLS ({alert:?}); see its log"),
+        (InvalidMessage(_), _) => "the other side does not speak TLS; the API has a port of its own",
+        _ => return error.to_string(),
+    }
+    .into()
+}
+
+/// Puts the key's own certificate first, wherever its file had it.
+fn with_key(
+    mut chain: Vec<CertificateDer<'static>>,
+    file: &Path,
+) -> Result<Arc<SingleCertAndKey>, String> {
+    let (text, name) = (read(file)?, file.display());
+    if text.contains("BEGIN ENCRYPTED") || text.contains("Proc-Type: 4,ENCRYPTED") {
+        return Err(format!("{name} has a passphrase; remove that with `openssl pkey`"));
+    }
+    let key = sections::<PrivateKeyDer<'_>>(file, &text, "PRIVATE KEY")?.remove(0);
+    let key = default_provider().key_provider.load_private_key(key).map_err(|_| {
+        format!("the key in {name} is not RSA of 2,048 to 8,192 bits, ECDSA on P-256, P-384 or P-521, or Ed25519")
+    })?;
+    let is_own = |it: &CertificateDer<'static>| {
+        CertifiedKey::new(vec![it.clone()], key.clone()).keys_match().is_ok()
+    };
+    let Some(own) = chain.iter().position(is_own) else {
+        let unreadable = ParsedCertificate::try_from(&chain[0]).err();
+        let other = || format!("the key in {name} is not that of the certificate");
+        return Err(unreadable.as_ref().map_or_else(other, explain));
+    };
+    chain[..=own].rotate_right(1);
+    Ok(Arc::new(CertifiedKey::new(chain, key).into()))
+}
+
+fn authorities(file: &Path) -> Result<Arc<RootCertStore>, String> {
+    let mut roots = RootCertStore::empty();
+    for certificate in certificates(file)? {
+        roots.add(certificate).map_err(|it| format!("{}: {}", file.display(), explain(&it)))?;
+    }
+    Ok(roots.into())
+}
+
+fn certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>, String> {
+    sections(file, &read(file)?, "CERTIFICATE")
+}
+
+/// There is at least one.
+fn sections<T: PemObject>(file: &Path, text: &str, label: &str) -> Result<Vec<T>, String> {
+    let name = file.display();
+    let all: Vec<T> = T::pem_slice_iter(text.as_bytes())
+        .collect::<Result<_, _>>()
+        .map_err(|_| format!("{name} is damaged or cut short; copy it again"))?;
+    let others =
+        text.lines().filter_map(|it| it.strip_prefix("-----BEGIN ")?.strip_suffix("-----"));
+    match Vec::from_iter(others).join(", ") {
+        _ if !all.is_empty() => Ok(all),
+        others if others.is_empty() => Err(format!("{name} has no line `-----BEGIN {label}-----`")),
+        others => Err(format!("{name} has no {label}, but only {others}")),
+    }
+}
+
+/// Its text, with each marker on a line of its own: files get indented, and joined with no line break.
+fn read(file: &Path) -> Result<Zeroizing<String>, String> {
+    let name = file.display();
+    let text = hawser_input::read(file).map_err(|it| match hawser_input::is_about_contents(&it) {
+        true => format!("{name} is not in PEM; convert DER or PKCS#12 with `openssl x509`, `pkey` or `pkcs12`"),
+        false => format!("cannot read {name}: {it}"),
+    })?;
+    let text = Zeroizing::new(text.replace("-----BEGIN ", "\n-----BEGIN "));
+    let lines = text.split(['\r', '\n']).flat_map(|line| [hawser_input::trim(line), "\n"]);
+    Ok(Zeroizing::new(lines.collect()))
+}

@@ -1,0 +1,137 @@
+//! One request to a process, and its answer.
+
+use std::io;
+use std::os::unix::net::UnixStream;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use axum::http::{Method, Request, StatusCode, header};
+use http_body_util::{BodyExt, Limited};
+use hyper::body::Bytes;
+use hyper_util::rt::TokioIo;
+use rustix::net::sockopt::{Timeout, set_socket_timeout};
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, socket_with};
+use rustls::pki_types::ServerName;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::runtime::{Builder, Runtime};
+use tokio_rustls::TlsConnector;
+
+use super::tls::{self, Identity};
+
+/// Longer than a process takes to say that its workers are not answering.
+pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// Some ten times the status of 8,000 streams.
+const LONGEST_ANSWER: usize = 128 << 20;
+
+/// It has no thread: those that wait for an answer drive it.
+static RUNTIME: LazyLock<io::Result<Runtime>> =
+    LazyLock::new(|| Builder::new_current_thread().enable_all().build());
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Location {
+    Local { pid: u32, socket: String },
+    Plain(String),
+    Tls(String, Identity),
+}
+
+type Answer = (StatusCode, Bytes);
+
+impl Location {
+    pub fn ask(
+        &self,
+        method: Method,
+        page: &str,
+        body: String,
+        patience: Duration,
+    ) -> io::Result<Answer> {
+        let host = match self {
+            Self::Local { .. } => "localhost",
+            Self::Plain(address) | Self::Tls(address, _) => address,
+        };
+        let request = Request::builder().method(method).uri(page).header(header::HOST, host);
+        let request = request.header(header::CONTENT_TYPE, "application/json").body(body);
+        let request = request.map_err(io::Error::other)?;
+        match self {
+            Self::Local { socket, .. } => {
+                let socket = connect_local(socket)?;
+                socket.set_nonblocking(true)?;
+                wait(patience, async {
+                    exchange(tokio::net::UnixStream::from_std(socket)?, request).await
+                })
+            }
+            Self::Plain(address) => {
+                let socket = connect(address)?;
+                wait(patience, async {
+                    exchange(tokio::net::TcpStream::from_std(socket)?, request).await
+                })
+            }
+            Self::Tls(address, Identity(config)) => {
+                let socket = connect(address)?;
+                let name = host.rsplit_once(':').map_or(host, |it| it.0).trim_matches(['[', ']']);
+                let name = ServerName::try_from(name.to_owned()).map_err(io::Error::other)?;
+                wait(patience, async {
+                    let socket = tokio::net::TcpStream::from_std(socket)?;
+                    let socket = TlsConnector::from(config.clone()).connect(name, socket).await;
+                    exchange(socket.map_err(|it| cause(&it))?, request).await
+                })
+            }
+        }
+    }
+}
+
+/// Connects with a time limit. Any user can listen under such a name, and then never accept.
+pub fn connect_local(name: &str) -> io::Result<UnixStream> {
+    let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    set_socket_timeout(&socket, Timeout::Send, Some(ANSWER_TIMEOUT))?;
+    rustix::net::connect(&socket, &SocketAddrUnix::new_abstract_name(name.as_bytes())?)?;
+    Ok(socket.into())
+}
+
+fn connect(address: &str) -> io::Result<std::net::TcpStream> {
+    let mut outcome = Err(io::ErrorKind::NotFound.into());
+    for address in hawser::config::look_up(address)? {
+        outcome =
+            outcome.or_else(|_| std::net::TcpStream::connect_timeout(&address, ANSWER_TIMEOUT));
+    }
+    outcome.and_then(|it| it.set_nonblocking(true).and(it.set_nodelay(true)).and(Ok(it)))
+}
+
+fn wait(patience: Duration, work: impl Future<Output = io::Result<Answer>>) -> io::Result<Answer> {
+    let runtime = RUNTIME.as_ref().map_err(|it| io::Error::new(it.kind(), it.to_string()))?;
+    let silent =
+        |_| io::Error::new(io::ErrorKind::TimedOut, "it does not answer; it may be paused");
+    runtime.block_on(async { tokio::time::timeout(patience, work).await }).map_err(silent)?
+}
+
+async fn exchange(
+    socket: impl AsyncRead + AsyncWrite + Unpin,
+    request: Request<String>,
+) -> io::Result<Answer> {
+    let handshake = hyper::client::conn::http1::handshake(TokioIo::new(socket)).await;
+    let (mut sender, connection) = handshake.map_err(|it| cause(&it))?;
+    let answer = async move {
+        let (head, body) =
+            sender.send_request(request).await.map_err(|it| cause(&it))?.into_parts();
+        let body = Limited::new(body, LONGEST_ANSWER).collect().await.map_err(|it| cause(&*it))?;
+        Ok((head.status, body.to_bytes()))
+    };
+    // It ends when the sender is dropped. A refusal of TLS may show only here.
+    match tokio::join!(answer, connection) {
+        (Err(_), Err(error)) => Err(cause(&error)),
+        (answer, _) => answer,
+    }
+}
+
+/// The innermost cause, in the operator's words.
+fn cause(error: &(dyn std::error::Error + 'static)) -> io::Error {
+    let inner = error.downcast_ref::<io::Error>().and_then(io::Error::get_ref);
+    match (error.downcast_ref::<rustls::Error>(), inner, error.source()) {
+        (Some(error), ..) => io::Error::other(tls::explain(error)),
+        (_, Some(inner), _) => cause(inner),
+        (.., Some(source)) => cause(source),
+        _ if error.downcast_ref().is_some_and(hyper::Error::is_parse) => {
+            io::Error::other("its answer is not HTTP")
+        }
+        _ => io::Error::other(error.to_string()),
+    }
+}

@@ -1,0 +1,63 @@
+//! The peers that an endpoint is a console of, and who controls them.
+
+use std::sync::Arc;
+
+use hawser_proto::{ConnectionId, CraneControl, Role};
+
+use super::control::EndpointControl;
+use super::pool::WorkerHandle;
+use crate::Error;
+use crate::config::{ConsoleNames, PeerSettings};
+
+/// One of them.
+#[derive(Clone, Debug)]
+pub struct Crane {
+    /// What this endpoint calls it.
+    pub name: String,
+    /// What both ends call the connection.
+    pub id: ConnectionId,
+    /// Whether it has a list of consoles.
+    pub lists_consoles: bool,
+    /// What this console knows.
+    pub state: CraneControl,
+    /// The name of the console that has it, if it lists them and that is known.
+    pub controller: Option<String>,
+}
+
+/// What a crane's settings say.
+#[derive(Clone)]
+pub(super) struct Listed {
+    id: ConnectionId,
+    consoles: Option<ConsoleNames>,
+}
+
+impl EndpointControl {
+    /// Sorted by name. That includes those that a reload is restarting. It takes one turn of each worker.
+    pub fn cranes(&self) -> Result<Vec<Crane>, Error> {
+        let all = self.cranes_by_name();
+        let ids: Arc<[_]> = all.values().map(|it| it.id).collect();
+        let states = WorkerHandle::call_all(&self.workers, move |worker| {
+            Vec::from_iter(ids.iter().map(|&id| worker.crane_control((id, Role::Initiator))))
+        })?;
+        let crane = |(index, (name, Listed { id, consoles })): (usize, _)| {
+            let state = states.iter().find_map(|it| it[index]).unwrap_or(CraneControl::Unknown);
+            let controller = match (state, &consoles) {
+                (CraneControl::Own(it) | CraneControl::Taken(it), Some(names)) => {
+                    Some(names.of(it))
+                }
+                _ => None,
+            };
+            Crane { name, id, lists_consoles: consoles.is_some(), state, controller }
+        };
+        Ok(all.into_iter().enumerate().map(crane).collect())
+    }
+}
+
+pub(super) fn cranes_of<'a>(
+    peers: impl Iterator<Item = &'a PeerSettings>,
+) -> impl Iterator<Item = (String, Listed)> {
+    peers.filter(|it| it.config.role == Role::Initiator).map(|it| {
+        let consoles = it.config.handover.map(|_| it.consoles.clone());
+        (it.name.clone(), Listed { id: it.config.id, consoles })
+    })
+}
