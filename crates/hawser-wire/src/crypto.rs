@@ -1,13 +1,11 @@
 //! Cryptographic primitives: keyed BLAKE3 for key derivation and for the MACs of handshake
-//! messages, X25519 for key exchange, AES-128-GCM-SIV for encryption, and SipHash-2-4 or GMAC for short
-//! tags. `journal/decisions/repeated-nonces.md` has the reasons and the costs.
+//! messages, X25519 for key exchange, AEGIS-128X2 with a synthetic nonce for encryption, and SipHash-2-4 or AEGIS for short
+//! tags. `journal/decisions/cipher.md` has the reasons and the costs.
 
 use std::fmt;
 use std::hash::Hasher;
 
-use aws_lc_rs::aead::{
-    AES_128_GCM, AES_128_GCM_SIV, Aad, Algorithm, LessSafeKey, Nonce, UnboundKey,
-};
+use aegis::aegis128x2::{Aegis128X2, Aegis128X2Mac};
 use curve25519_dalek::MontgomeryPoint;
 use siphasher::sip::SipHasher24;
 use subtle::ConstantTimeEq;
@@ -18,8 +16,8 @@ pub const TAG_LEN: usize = 16;
 /// The length of a [`Tagger::short_tag`]. 64 bits are enough, because each symbol has its own full tag, and
 /// the guesses at each key are limited.
 pub const SHORT_TAG_LEN: usize = 8;
-/// A short tag of up to this many bytes is made with SipHash. A call of GMAC has a fixed cost, which
-/// SipHash reaches at about this length.
+/// A short tag of up to this many bytes is made with SipHash. A call of AEGIS has a fixed cost, which SipHash
+/// reaches at about this length, or far later on a processor without AES instructions.
 const MAX_SIPHASH_INPUT: usize = 256;
 
 /// 32 secret bytes, wiped when dropped and never printed.
@@ -138,22 +136,30 @@ pub fn key_exchange(private: &Secret, public: &[u8; 32]) -> Secret {
     Secret::new(MontgomeryPoint(*public).mul_clamped(*private.bytes()).0)
 }
 
-/// Encrypts with AES-128-GCM-SIV (RFC 8452). The `counter` is the nonce. A process that is restored from a
-/// snapshot repeats it, which shows only whether the two texts are equal.
-pub struct Cipher(LessSafeKey);
+/// Encrypts in the SIV mode (Rogaway and Shrimpton, 2006; RFC 5297): the tag is a pseudorandom function of all the input,
+/// and is the nonce of the key stream. A process that is restored from a snapshot repeats the `counter`, which shows only
+/// whether the two texts are equal.
+pub struct Cipher {
+    mac: Key,
+    siphash: Key,
+    stream: Key,
+}
+
+/// AEGIS and SipHash have no key schedule, so a connection's keys lie beside its other state.
+type Key = Zeroizing<[u8; 16]>;
 
 impl Cipher {
-    /// Derives its key from `secret`.
+    /// Derives its keys from `secret`.
     pub fn new(secret: &Secret) -> Self {
-        Self(aes_key(&AES_128_GCM_SIV, &secret.derive("seal", &[])))
+        let [mac, siphash] = two_keys(&secret.derive("seal", &[]));
+        Self { mac, siphash, stream: Zeroizing::new(secret.derive("key stream", &[]).prefix()) }
     }
 
     /// Encrypts `text` in place, and also authenticates `associated_data`.
     pub fn seal(&self, counter: u64, associated_data: &[u8], text: &mut [u8]) -> [u8; TAG_LEN] {
-        let tag =
-            self.0.seal_in_place_separate_tag(nonce(counter), Aad::from(associated_data), text);
-        let tag = tag.expect("a datagram is within the cipher's limits");
-        tag.as_ref().try_into().expect("its tag is 16 bytes")
+        let tag = self.tag(counter, associated_data, text);
+        Aegis128X2::<TAG_LEN>::new(&self.stream, &tag).stream_xor_in_place(text);
+        tag
     }
 
     /// Decrypts `sealed`, which ends with its tag, into `text`. Returns whether it is authentic.
@@ -164,53 +170,78 @@ impl Cipher {
         sealed: &[u8],
         text: &mut Vec<u8>,
     ) -> bool {
-        let Some((sealed, tag)) = sealed.split_last_chunk::<TAG_LEN>() else { return false };
-        text.resize(sealed.len(), 0);
-        self.0
-            .open_separate_gather(nonce(counter), Aad::from(associated_data), sealed, tag, text)
-            .is_ok()
+        let Some((sealed, tag)) = sealed.split_last_chunk() else { return false };
+        text.clear();
+        text.extend_from_slice(sealed);
+        self.open_in_place(counter, associated_data, text, tag)
+    }
+
+    /// Decrypts `text`, and returns whether it is authentic. If not, it is left as zeros.
+    pub fn open_in_place(
+        &self,
+        counter: u64,
+        associated_data: &[u8],
+        text: &mut [u8],
+        tag: &[u8; TAG_LEN],
+    ) -> bool {
+        Aegis128X2::<TAG_LEN>::new(&self.stream, tag).stream_xor_in_place(text);
+        let tags = [self.tag(counter, associated_data, text), *tag].map(u128::from_ne_bytes);
+        let is_authentic = bool::from(tags[0].ct_eq(&tags[1]));
+        if !is_authentic {
+            text.fill(0);
+        }
+        is_authentic
+    }
+
+    /// AEGISMAC is the one use of AEGIS that allows a nonce twice. Its result cannot be forged, so none can find two inputs
+    /// with the same. But it is not claimed to look random, and SipHash is.
+    fn tag(&self, counter: u64, associated_data: &[u8], text: &[u8]) -> [u8; TAG_LEN] {
+        let nonce = nonce(counter, (associated_data.len() as u64).to_be_bytes());
+        let mut mac = Aegis128X2Mac::<TAG_LEN>::new_with_nonce(&self.mac, &nonce);
+        mac.update(associated_data);
+        mac.update(text);
+        let (mac, mut tag) = (mac.finalize(), [0; TAG_LEN]);
+        tag[..8].copy_from_slice(&siphash(&self.siphash, 0, [], &mac));
+        tag[8..].copy_from_slice(&siphash(&self.siphash, 1, [], &mac));
+        tag
     }
 }
 
 /// Authenticates without encrypting. A repeated `counter` lets an observer forge these tags, so they share no
 /// key with a [`Cipher`], and no message depends on one alone.
 pub struct Tagger {
-    gmac: LessSafeKey,
-    siphash: Zeroizing<[u8; 16]>,
+    aegis: Key,
+    siphash: Key,
 }
 
 impl Tagger {
     /// Derives its keys from `secret`.
     pub fn new(secret: &Secret) -> Self {
-        let keys = secret.derive("tag", &[]);
-        let siphash = Zeroizing::new(std::array::from_fn(|i| keys.bytes()[16 + i]));
-        Self { gmac: aes_key(&AES_128_GCM, &keys), siphash }
+        let [aegis, siphash] = two_keys(&secret.derive("tag", &[]));
+        Self { aegis, siphash }
     }
 
-    /// SipHash, or GMAC truncated to 64 bits.
+    /// SipHash, or the tag of AEGIS truncated to 64 bits.
+    #[inline]
     pub fn short_tag(&self, counter: u64, bytes: &[u8]) -> [u8; SHORT_TAG_LEN] {
         self.short_tag_with(counter, bytes, [])
     }
 
-    /// The same for `bytes` and `unsent` bytes that both sides know. Those are GCM's plaintext, so that
+    /// The same for `bytes` and up to eight `unsent` bytes that both sides know. Those go into the nonce, so that
     /// `bytes` need not be copied to join them. One `counter` must always go with the same `N`.
+    #[inline]
     pub fn short_tag_with<const N: usize>(
         &self,
         counter: u64,
         bytes: &[u8],
-        mut unsent: [u8; N],
+        unsent: [u8; N],
     ) -> [u8; SHORT_TAG_LEN] {
         if bytes.len() <= MAX_SIPHASH_INPUT {
-            let mut hasher = SipHasher24::new_with_key(&self.siphash);
-            [&counter.to_be_bytes(), &unsent[..], bytes]
-                .into_iter()
-                .for_each(|it| hasher.write(it));
-            return hasher.finish().to_le_bytes();
+            return siphash(&self.siphash, counter, unsent, bytes);
         }
-        let tag =
-            self.gmac.seal_in_place_separate_tag(nonce(counter), Aad::from(bytes), &mut unsent);
-        let tag = tag.expect("a datagram is within GCM's limits");
-        std::array::from_fn(|i| tag.as_ref()[i])
+        let aegis = Aegis128X2::<TAG_LEN>::new(&self.aegis, &nonce(counter, unsent));
+        let tag = aegis.encrypt_in_place(&mut [], bytes);
+        std::array::from_fn(|i| tag[i])
     }
 
     pub fn verifies(&self, counter: u64, bytes: &[u8], tag: &[u8; SHORT_TAG_LEN]) -> bool {
@@ -223,15 +254,28 @@ pub fn tags_are_equal(one: &[u8; SHORT_TAG_LEN], other: &[u8; SHORT_TAG_LEN]) ->
     u64::from_ne_bytes(*one).ct_eq(&u64::from_ne_bytes(*other)).into()
 }
 
-fn aes_key(algorithm: &'static Algorithm, secret: &Secret) -> LessSafeKey {
-    let key = UnboundKey::new(algorithm, &secret.bytes()[..16]);
-    LessSafeKey::new(key.expect("16 bytes are an AES-128 key"))
+fn two_keys(secret: &Secret) -> [Key; 2] {
+    [0, 16].map(|start| Zeroizing::new(std::array::from_fn(|i| secret.bytes()[start + i])))
 }
 
-fn nonce(counter: u64) -> Nonce {
-    let mut nonce = [0; 12];
-    nonce[4..].copy_from_slice(&counter.to_be_bytes());
-    Nonce::assume_unique_for_key(nonce)
+fn nonce<const N: usize>(counter: u64, more: [u8; N]) -> [u8; 16] {
+    const { assert!(N <= 8) };
+    let mut nonce = [0; 16];
+    nonce[..8].copy_from_slice(&counter.to_be_bytes());
+    nonce[8..][..N].copy_from_slice(&more);
+    nonce
+}
+
+/// Of `counter`, `more` and `bytes`. A part of fixed length that is written as a slice would cost as much as 30 bytes.
+#[inline]
+fn siphash<const N: usize>(key: &Key, counter: u64, more: [u8; N], bytes: &[u8]) -> [u8; 8] {
+    let mut hasher = SipHasher24::new_with_key(key);
+    hasher.write_u64(counter.to_be());
+    if N > 0 {
+        hasher.write(&more);
+    }
+    hasher.write(bytes);
+    hasher.finish().to_le_bytes()
 }
 
 /// A sequence of keys with automatic key update. The packet or symbol number selects the key. So,
@@ -243,8 +287,7 @@ pub struct Keyring {
 }
 
 impl Keyring {
-    /// Each key protects 2^22 packets. At 9,000 bytes that is 2^31.2 blocks, within even the
-    /// limit for plain AES-GCM (RFC 9001, appendix B.1).
+    /// Each key protects 2^22 packets, and the guesses at its tags are counted for that long.
     const RENEWAL_BITS: u32 = 22;
 
     pub fn new(secret: Secret) -> Self {
@@ -288,7 +331,38 @@ fn renewed<'a, K>(
 mod tests {
     use super::*;
 
-    /// Under GCM with one nonce, the XOR of three sealed texts is a fourth.
+    #[test]
+    fn texts_that_differ_in_their_last_bit_share_no_key_stream_under_one_nonce() {
+        let cipher = Cipher::new(&Secret::new([1; 32]));
+        let [a, b] = [0, 1].map(|last| {
+            let mut text = [&[0; 1_199][..], &[last]].concat();
+            cipher.seal(7, b"stamp", &mut text);
+            text
+        });
+        assert!(a.chunks(8).zip(b.chunks(8)).all(|(a, b)| a != b));
+    }
+
+    #[test]
+    fn every_part_of_a_seal_is_authenticated_and_a_false_one_shows_nothing() {
+        let (cipher, mut sealed) = (Cipher::new(&Secret::new([1; 32])), vec![9; 200]);
+        let tag = cipher.seal(7, &[9; 4], &mut sealed);
+        sealed.extend(tag);
+        let open = |counter, associated_data: &[u8], sealed: &[u8]| {
+            let mut text = vec![1];
+            (cipher.open(counter, associated_data, sealed, &mut text), text)
+        };
+        assert_eq!(open(7, &[9; 4], &sealed), (true, vec![9; 200]));
+        assert_eq!(open(8, &[9; 4], &sealed), (false, vec![0; 200]));
+        // The same bytes, but one has moved from the text to the associated data.
+        assert!(!open(7, &[9; 5], &[&sealed[..199], &tag].concat()).0);
+        for at in 0..sealed.len() {
+            let mut changed = sealed.clone();
+            changed[at] ^= 1;
+            assert!(!open(7, &[9; 4], &changed).0);
+        }
+    }
+
+    /// Under a stream cipher with one nonce, the XOR of three sealed texts is a fourth.
     #[test]
     fn texts_that_were_sealed_with_one_nonce_do_not_add_up_to_a_forgery() {
         let cipher = Cipher::new(&Secret::new([1; 32]));

@@ -27,7 +27,7 @@ use crate::{Equation, MAX_ROWS, Work, field};
 
 /// The scalar steps for each row that sorting the rows takes.
 const SORT_STEPS: usize = 16;
-/// The caller's check of a solved symbol is counted as this many terms. AES-GCM costs about that.
+/// The caller's check of a solved symbol is counted as this many terms. The cipher costs at most that.
 const CHECK_TERMS: usize = 8;
 /// The scalar steps that it takes to add a number to the window, or to remove one.
 const SLOT_STEPS: usize = 2;

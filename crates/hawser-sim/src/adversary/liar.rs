@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use aegis::aegis128x2::Aegis128X2;
 use base64::Engine;
 use curve25519_dalek::MontgomeryPoint;
 use hawser_proto::PoolSecret;
@@ -180,15 +180,12 @@ fn tag(key: &[u8; 32], packet_number: u64, datagram: &[u8]) -> [u8; TAG_LEN] {
     }
     bytes.extend(&datagram[read..datagram.len() - TAG_LEN]);
     let keys = derive(key, "tag", &[]);
-    let (gcm_key, siphash_key) = keys.split_last_chunk().expect("16 bytes");
+    let (&[aegis_key, siphash_key], _) = keys.as_chunks::<16>() else { unreachable!("32 bytes") };
     if bytes.len() <= MAX_SIPHASH_INPUT {
         let input = [&packet_number.to_be_bytes(), &bytes[..]].concat();
-        return SipHasher24::new_with_key(siphash_key).hash(&input).to_le_bytes();
+        return SipHasher24::new_with_key(&siphash_key).hash(&input).to_le_bytes();
     }
-    let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, gcm_key).expect("16 bytes"));
-    let mut nonce = [0; 12];
-    nonce[4..].copy_from_slice(&packet_number.to_be_bytes());
-    let nonce = Nonce::assume_unique_for_key(nonce);
-    let tag = key.seal_in_place_separate_tag(nonce, Aad::from(bytes), &mut []);
-    *tag.expect("nothing to encrypt").as_ref().first_chunk().expect("16 bytes")
+    let nonce = (u128::from(packet_number) << 64).to_be_bytes();
+    let tag = Aegis128X2::<16>::new(&aegis_key, &nonce).encrypt_in_place(&mut [], &bytes);
+    *tag.first_chunk().expect("16 bytes")
 }

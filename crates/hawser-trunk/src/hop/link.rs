@@ -20,7 +20,7 @@ use super::parts::Joiner;
 /// The replay window has this many words of 64 bits. A full trunk sends that many datagrams in 140 ms.
 const REPLAY_WORDS: usize = 128;
 
-/// After so many wrong tags a trunk gets new keys, because each forgery of a short GCM tag makes the next easier.
+/// After so many wrong tags a trunk gets new keys, which bounds what a lucky guess could teach.
 const MANY_GUESSES: u32 = 1 << 20;
 /// After so many its keys open nothing more. NIST SP 800-38D, appendix C, allows 2^32. The gap between the
 /// two leaves time for the renewal, at any rate of guesses that a thread can read.

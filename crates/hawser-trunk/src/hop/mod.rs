@@ -62,8 +62,7 @@ pub(crate) use {link::Link, link::Opening, order::sort as sort_relays};
 
 /// How long either side remembers that the other has another version. An idle client asks again sooner.
 const WRONG_VERSION_FOR: TimeDelta = TimeDelta::from_secs(6);
-/// A client replaces a trunk's keys this often, long before they reach the usage limits of AES-GCM
-/// (RFC 9001, section 6.6).
+/// A client replaces a trunk's keys this often, so that a pool secret that was removed stops working.
 const RENEW_AFTER: TimeDelta = TimeDelta::from_secs(600);
 
 /// What an end knows about an authentic datagram of a trunk.
