@@ -25,6 +25,8 @@ pub(crate) struct Elapsed<K> {
     slept_at_start: i64,
     /// The last suspension had ended by this time on `CLOCK_MONOTONIC`.
     woke_by: AtomicI64,
+    /// `slept` has every suspension that began before this time on `CLOCK_BOOTTIME`.
+    checked_at: AtomicI64,
 }
 
 /// The clock, and `CLOCK_BOOTTIME` just after it.
@@ -38,14 +40,28 @@ impl<K: Fn(clockid_t) -> i64> Elapsed<K> {
     pub(crate) fn new(kernel: K) -> Self {
         let tries = [(); TRIES].map(|()| kernel(CLOCK_BOOTTIME) - kernel(CLOCK_MONOTONIC));
         let slept = tries.into_iter().fold(i64::MIN, i64::max);
-        Self { kernel, slept: slept.into(), slept_at_start: slept, woke_by: i64::MIN.into() }
+        let (woke_by, checked_at) = (i64::MIN.into(), i64::MIN.into());
+        Self { kernel, slept: slept.into(), slept_at_start: slept, woke_by, checked_at }
     }
 
     #[inline]
     pub(crate) fn sample(&self) -> Sample {
         // In this order, a delay between two reads can only lower the result.
-        let [raw, boot, monotonic] =
-            [CLOCK_MONOTONIC_RAW, CLOCK_BOOTTIME, CLOCK_MONOTONIC].map(&self.kernel);
+        let [raw, boot] = [CLOCK_MONOTONIC_RAW, CLOCK_BOOTTIME].map(&self.kernel);
+        if boot.saturating_sub(self.checked_at.load(SeqCst)) >= SHORTEST_SLEEP {
+            self.check_for_sleep(boot);
+        }
+        Sample { now: raw + self.slept.load(SeqCst), boot }
+    }
+
+    /// The clock, without a suspension that has come since the last [`sample`](Self::sample).
+    #[inline]
+    pub(crate) fn quick_sample(&self) -> i64 {
+        (self.kernel)(CLOCK_MONOTONIC_RAW) + self.slept.load(SeqCst)
+    }
+
+    fn check_for_sleep(&self, boot: i64) {
+        let monotonic = (self.kernel)(CLOCK_MONOTONIC);
         let (slept, known) = (boot - monotonic, self.slept.load(SeqCst));
         if slept > known {
             if slept - known >= SHORTEST_SLEEP {
@@ -53,7 +69,10 @@ impl<K: Fn(clockid_t) -> i64> Elapsed<K> {
             }
             self.slept.fetch_max(slept, SeqCst);
         }
-        Sample { now: raw + slept.max(known), boot }
+        // A delay before the last read has lowered this reading, and may have hidden a suspension.
+        if (self.kernel)(CLOCK_BOOTTIME) - boot <= TOGETHER {
+            self.checked_at.store(boot, SeqCst);
+        }
     }
 
     pub(crate) fn last_wake(&self) -> Option<u64> {
@@ -148,6 +167,32 @@ mod tests {
             assert_eq!(clock.sample().now - start, count * 2_000 * MS);
         }
         assert_eq!(host.clock().sample().now, clock.sample().now, "in a later process");
+    }
+
+    #[test]
+    fn a_suspension_is_counted_even_if_a_delay_has_hidden_it_from_one_reading() {
+        let host = Host::new();
+        let is_delayed = Cell::new(false);
+        let clock = Elapsed::new(|clock| {
+            host.run(if clock == CLOCK_MONOTONIC && is_delayed.take() { 9 * MS } else { 0 }, 0);
+            host.read(clock)
+        });
+        let start = clock.sample().now;
+        host.sleep(8 * MS);
+        is_delayed.set(true);
+        assert_eq!(clock.sample().now, start);
+        assert_eq!(clock.sample().now - start, 17 * MS);
+    }
+
+    #[test]
+    fn a_quick_sample_lies_between_two_others_and_lacks_only_a_new_suspension() {
+        let host = Host::new();
+        let clock = host.clock();
+        let start = clock.sample().now;
+        host.run(MS, 0);
+        host.sleep(2_000 * MS);
+        let times = [clock.quick_sample(), clock.sample().now, clock.quick_sample()];
+        assert_eq!(times.map(|it| (it - start) / MS), [1, 2_001, 2_001]);
     }
 
     #[test]

@@ -60,7 +60,7 @@ impl Poller {
     pub fn wait(&mut self, until: Option<u64>) -> io::Result<&[u64]> {
         tighten_timer_slack();
         let began = clock::now();
-        let count = match self.fetch(until) {
+        let count = match self.fetch(timeout(began, until)) {
             Err(error) if error.kind() == ErrorKind::Interrupted => None,
             result => Some(result?),
         };
@@ -85,10 +85,10 @@ impl Poller {
         sys::check(unsafe { libc::epoll_ctl(epoll, operation, fd, &mut event) }).map(drop)
     }
 
-    fn fetch(&mut self, until: Option<u64>) -> io::Result<usize> {
+    fn fetch(&mut self, timeout: Option<libc::timespec>) -> io::Result<usize> {
         let (epoll, events) = (self.epoll.as_raw_fd(), self.events.as_mut_ptr());
         if self.fine {
-            let (timeout, no_mask) = (timeout(until), ptr::null::<libc::sigset_t>());
+            let no_mask = ptr::null::<libc::sigset_t>();
             let timeout = timeout.as_ref().map_or(ptr::null(), ptr::from_ref);
             // SAFETY: `events` has room for `BATCH`, and the timeout and mask are valid or null.
             let result = unsafe {
@@ -110,7 +110,7 @@ impl Poller {
             }
         }
         // `epoll_wait` counts in whole milliseconds, so do the sleeping elsewhere.
-        wait_readable(self.epoll.as_fd(), until)?;
+        wait_readable(self.epoll.as_fd(), timeout)?;
         // SAFETY: `events` has room for `BATCH`.
         sys::check(unsafe { libc::epoll_wait(epoll, events, BATCH as _, 0) })
     }
@@ -150,7 +150,7 @@ impl Waker {
     /// Sleeps until it is readable, a signal comes or the clock reaches `until`. Returns whether it
     /// is readable.
     pub fn wait(&self, until: Option<u64>) -> bool {
-        wait_readable(self.as_fd(), until).unwrap_or(false)
+        wait_readable(self.as_fd(), timeout(clock::now(), until)).unwrap_or(false)
     }
 }
 
@@ -160,16 +160,15 @@ impl AsFd for Waker {
     }
 }
 
-fn wait_readable(fd: BorrowedFd<'_>, until: Option<u64>) -> io::Result<bool> {
+fn wait_readable(fd: BorrowedFd<'_>, timeout: Option<libc::timespec>) -> io::Result<bool> {
     let mut entry = libc::pollfd { fd: fd.as_raw_fd(), events: libc::POLLIN, revents: 0 };
-    let timeout = timeout(until);
     let timeout = timeout.as_ref().map_or(ptr::null(), ptr::from_ref);
     // SAFETY: there is one entry, and the timeout and mask are valid or null.
     sys::check(unsafe { libc::ppoll(&mut entry, 1, timeout, ptr::null()) }).map(|ready| ready > 0)
 }
 
-fn timeout(until: Option<u64>) -> Option<libc::timespec> {
-    until.map(|until| sys::timespec(until.saturating_sub(clock::now())))
+fn timeout(now: u64, until: Option<u64>) -> Option<libc::timespec> {
+    until.map(|until| sys::timespec(until.saturating_sub(now)))
 }
 
 fn tighten_timer_slack() {

@@ -4,7 +4,8 @@ use hawser_wire::{Outbox, Received, Time};
 
 /// The clock and the sockets of a thread's host.
 pub trait Io {
-    /// Reads the monotonic clock. It must never decrease, since the clock bound depends on that.
+    /// Reads the monotonic clock. It must never decrease, since the clock bound depends on that. It may lack a suspension
+    /// of the host since the turn began or a socket was last read, so a delivery takes its own reading.
     fn now(&mut self) -> Time;
 
     /// Names each socket that has datagrams at the start of a turn.

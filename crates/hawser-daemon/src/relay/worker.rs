@@ -9,7 +9,7 @@ use hawser_worker::{Batch, Io, Next, RelayNode, Turn};
 
 use super::snapshot::RelaySnapshot;
 use hawser::now;
-use hawser::runtime::clock::{Interval, WallClock, entropy};
+use hawser::runtime::clock::{Interval, WallClock, entropy, quick_now};
 use hawser::runtime::packed::{BatchQueue, Packed};
 use hawser::runtime::packets::{batch, outgoing, received};
 use hawser::runtime::pool::{Work, owner};
@@ -125,7 +125,7 @@ impl Worker {
 
 impl Io for Host<'_> {
     fn now(&mut self) -> Time {
-        now()
+        quick_now()
     }
 
     fn readable(&mut self, note: impl FnMut(usize)) {
