@@ -31,7 +31,8 @@ Each end appends a line when a connection opens or closes, so a crash keeps it t
 A packet of an open connection costs nothing more.
 
 **It costs** a plain tunnel its connections at a boot of either end, in a new container, and once at the upgrade. A connection that opened by another route is reset.
-**It does not cover** a process in between that has other memory, as in a trial by hand ([H21](../bugs/fixed/H21-service-misses-a-trial-by-hand.md)). Both ends must then miss the change, and the host must not repeat the write during the trial.
+A service and a trial by hand have different memories ([H21](../bugs/fixed/H21-service-misses-a-trial-by-hand.md)), and the first version of this missed what happened in a trial. So each run now leaves its mark in a file that all users share,
+and drops its memory if the last mark is another's. By reading, a run with no tunnel or another device leaves none. A write could then pass only if the other end missed the change too.
 
 ## The other places where a write can wait
 

@@ -229,6 +229,28 @@ fn a_crash_of_the_console_after_a_release_that_was_not_confirmed_lets_no_write_t
     [served, client].into_iter().for_each(expect_reset);
 }
 
+/// The trial has other memory than the service, and the crane never hears of its release.
+#[test]
+fn a_service_keeps_no_connection_from_before_a_trial_by_hand() {
+    let Some(()) = may_make_devices() else { return };
+    let mut port = Port::start("");
+    reaches("desk", "10.50.0.1");
+    let [mut client, served] = connect(["desk", "plc"], PLC);
+    run("ip -n north route add blackhole 10.1.0.2; ip -n north route add blackhole 10.50.0.1");
+    port.north.stop(Signal::TERM);
+    let mut by_hand = port.fixture.command("endpoint north.toml");
+    by_hand.env("RUNTIME_DIRECTORY", port.fixture.path(""));
+    let mut trial = within("north", || Service::start(&mut by_hand));
+    within("north", || port.fixture.refuses("release peer", &["has not confirmed"]));
+    client.write_all(b"stale").unwrap();
+    trial.stop(Signal::TERM);
+    run("ip -n north route delete blackhole 10.1.0.2");
+    port.north = start(&port.fixture, "north");
+    reaches("north", "10.88.0.2");
+    run("ip -n north route delete blackhole 10.50.0.1");
+    [served, client].into_iter().for_each(expect_reset);
+}
+
 #[test]
 fn while_control_stays_a_connection_outlasts_restarts_but_not_a_boot() {
     let Some(()) = may_make_devices() else { return };

@@ -4,13 +4,14 @@
 //! removed at a change of control, and no boot leaves one.
 
 use std::collections::HashSet;
-use std::fs;
 use std::io::{self, Seek, SeekFrom, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::{env, fs};
 
 use hawser::config::PeerSettings;
-use hawser_io::{boot_files, boot_id, open_boot_file, remove_boot_file};
+use hawser_io::{boot_files, boot_id, open_boot_file, open_host_file, remove_boot_file};
 use hawser_proto::ConnectionConfig;
+use rustix::process::geteuid;
 
 /// The files of one device.
 #[derive(Clone)]
@@ -28,10 +29,16 @@ pub(super) struct Memory {
 }
 
 impl Memories {
+    /// Call it once for a run, when that has the device.
     pub fn of(device: &str) -> Self {
         let network = fs::metadata("/proc/thread-self/ns/net").map_or(0, |it| it.ino());
         let hash = |boot| blake3::hash(format!("{boot} {network} {device}").as_bytes()).to_hex();
-        Self { prefix: boot_id().map(|boot| format!("hawser-tcp-{}-", &hash(boot)[..16])) }
+        let prefix = boot_id().map(|boot| format!("hawser-tcp-{}-", &hash(boot)[..16]));
+        let memories = Self { prefix };
+        if !memories.prefix.as_ref().is_some_and(|it| follows_itself(&format!("{it}last-run"))) {
+            memories.keep_only(&[]);
+        }
+        memories
     }
 
     pub fn of_peer(&self, ConnectionConfig { id, role, .. }: &ConnectionConfig) -> Memory {
@@ -45,6 +52,18 @@ impl Memories {
         let others = boot_files().filter(|it| it.starts_with(prefix) && !kept.contains(it));
         others.for_each(|name| remove_boot_file(&name));
     }
+}
+
+/// Whether the device's last run had the same memory as this one, which a service and a run by hand do not. Any user
+/// can write the file that tells, but it can only take connections away.
+fn follows_itself(name: &str) -> bool {
+    let own = format!("{:?} {:?}", geteuid(), env::var_os("RUNTIME_DIRECTORY"));
+    let (own, mut last) = (blake3::hash(own.as_bytes()), [0; blake3::OUT_LEN]);
+    let swap = |file: fs::File| {
+        file.read_at(&mut last, 0)?;
+        file.write_all_at(own.as_bytes(), 0)
+    };
+    open_host_file(name, true).and_then(swap).is_ok() && own == last
 }
 
 impl Memory {
