@@ -79,14 +79,19 @@ impl TinyRecords {
     /// Every control packet, source and repair is at least this long.
     const LIMIT: usize = 32;
 
+    /// Whether a record with this `body` is limited.
+    pub fn is_tiny(body: &[u8]) -> bool {
+        body.len() < Self::LIMIT
+    }
+
     /// Whether to drop a record with this `body`, without a look at its connection.
     pub fn drops(&self, member: u8, body: &[u8]) -> bool {
-        body.len() < Self::LIMIT && self.members >> member & 1 != 0
+        Self::is_tiny(body) && self.members >> member & 1 != 0
     }
 
     /// Call it for each record of a connection that is deferred.
     pub fn note_queued(&mut self, member: u8, body: &[u8]) {
-        self.members |= u32::from(body.len() < Self::LIMIT) << member;
+        self.members |= u32::from(Self::is_tiny(body)) << member;
     }
 }
 

@@ -11,6 +11,9 @@ use crate::{Io, Next, Node};
 /// A turn reads no further batch after this long. Each connection has one slice in a turn, so in a much longer
 /// one an honest connection would be deferred.
 const LONGEST_READING: TimeDelta = TimeDelta::from_millis(1);
+/// A turn sends at its end, so that each trunk's datagrams leave together. But once this many bytes are waiting they
+/// are sent, while they are still in the cache.
+const FLUSH_BYTES: usize = 256 << 10;
 /// A shorter datagram takes as much of a socket's room as one of this length.
 const LEAST_ROOM: usize = 400;
 
@@ -74,12 +77,12 @@ impl RelayNode {
                 self.late_batches += u64::from(self.relay.begin_batch(now, backlog));
                 self.has_unread = has_more;
             }
-            for received in batch.datagrams {
-                self.bytes += received.bytes.len().max(LEAST_ROOM);
-                _ = self.inject(now, received);
+            let count = |it: &Received<'_>| self.bytes += it.bytes.len().max(LEAST_ROOM);
+            _ = self.relay.handle_datagrams(now, batch.datagrams.inspect(count), &mut self.outbox);
+            if self.outbox.bytes().len() >= FLUSH_BYTES {
+                self.relay.poll_transmit(now, &mut self.outbox);
+                self.flush(host);
             }
-            self.relay.poll_transmit(now, &mut self.outbox);
-            self.flush(host);
         });
     }
 

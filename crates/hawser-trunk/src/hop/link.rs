@@ -91,7 +91,13 @@ pub struct Content<'a> {
     pub congested: bool,
 }
 
-impl Content<'_> {
+impl<'a> Content<'a> {
+    /// The records, unless some had to be joined from parts, and so do not lie in the datagram.
+    pub fn records_in_place(&self) -> Option<Records<'a>> {
+        let Cow::Borrowed(bytes) = self.bytes else { return None };
+        Some(Records::new(bytes))
+    }
+
     pub fn records(&self) -> Records<'_> {
         Records::new(&self.bytes)
     }

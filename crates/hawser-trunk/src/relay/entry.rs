@@ -268,24 +268,38 @@ impl ForwardingEntry {
         self.reservation.is_some()
     }
 
-    /// The author of a record that came in `trunk`, and its token's limits, if the record is recent and within those.
-    pub fn admit<'a>(
+    /// The author of a record that came in `trunk`, and its token's limits, if the record is recent.
+    pub fn identify<'a>(
         &mut self,
         now: Time,
         arrived: Time,
-        (trunk, path): (TrunkId, u8),
-        record: Record<'_>,
+        trunk: TrunkId,
         tokens: &'a mut Tokens,
     ) -> Result<(EndIndex, &'a mut Limits), DropReason> {
         let index = self.author_in(trunk).ok_or(DropReason::UnknownConnection)?;
-        let End { attachment, own_rate, .. } = &mut self.ends[index.0];
-        let author = attachment.as_mut().ok_or(DropReason::UnknownConnection)?;
-        if now - arrived > author.report.horizon.max(FORWARD_BACKLOG) {
-            return Err(DropReason::Stale);
-        }
+        self.check_age(now, arrived, index)?;
+        let author = self.attachment(index).as_mut().ok_or(DropReason::UnknownConnection)?;
         author.note_record(now, trunk);
+        Ok((index, tokens.limits(author.claims)))
+    }
+
+    pub fn check_age(&self, now: Time, arrived: Time, author: EndIndex) -> Result<(), DropReason> {
+        let is_stale = |it: &Attachment| now - arrived > it.report.horizon.max(FORWARD_BACKLOG);
+        let is_stale = self.ends[author.0].attachment.as_ref().is_some_and(is_stale);
+        if is_stale { Err(DropReason::Stale) } else { Ok(()) }
+    }
+
+    /// Counts a record against its author's rates, if it is within them.
+    pub fn admit(
+        &mut self,
+        arrived: Time,
+        (author, path): (EndIndex, u8),
+        record: Record<'_>,
+        limits: &mut Limits,
+    ) -> Result<(), DropReason> {
+        let End { attachment, own_rate, .. } = &mut self.ends[author.0];
+        let author = attachment.as_ref().ok_or(DropReason::UnknownConnection)?;
         let bytes = counted_size(author.address, record.body.len());
-        let limits = tokens.limits(author.claims);
         // A burst on one path must not take what the token's other paths need.
         if limits.note_path(path) {
             own_rate.set_rate(author.report.rate);
@@ -294,7 +308,7 @@ impl ForwardingEntry {
             }
         }
         let within_rate = limits.inbound.admit(arrived, bytes, INBOUND_BURST);
-        within_rate.then_some((index, limits)).ok_or(DropReason::OverRate)
+        within_rate.then_some(()).ok_or(DropReason::OverRate)
     }
 
     /// The end that a record is for, and its head from here on. The responder names a console, and an

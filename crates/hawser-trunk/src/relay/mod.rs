@@ -8,6 +8,7 @@ mod entry;
 mod initials;
 mod overload;
 mod recoding;
+mod run;
 mod sparse;
 mod tokens;
 mod turn;
@@ -29,8 +30,9 @@ use self::admission::Admission;
 use self::entry::{EndIndex, ForwardingEntry, Occasion, Sending};
 use self::initials::Initials;
 pub use self::overload::Backlog;
-use self::overload::{Rank, Service};
-use self::tokens::Tokens;
+use self::overload::{Demand, Rank, Service};
+use self::run::Arrived;
+use self::tokens::{Limits, Tokens};
 use crate::fair_queue::FairQueue;
 use crate::hop::{Answer, Attached, Request, TrunkId, TrunkServer};
 use crate::{Recode, RelayConfig, RelayStats};
@@ -54,9 +56,8 @@ type EntryKey = (ConnectionId, u8);
 /// A relay, or one thread's share of one. All the connections of a [`Group`](hawser_wire::Group) must reach the
 /// same value.
 ///
-/// Give it a batch with [`handle_datagram`](Self::handle_datagram), then call
-/// [`poll_transmit`](Self::poll_transmit) and send the outbox. Call [`end_turn`](Self::end_turn) in place
-/// of that after the last batch. Call it also at [`next_wakeup`](Self::next_wakeup), and call
+/// Give it each batch with [`handle_datagrams`](Self::handle_datagrams), then call [`end_turn`](Self::end_turn) and send
+/// the outbox. To send it sooner, call [`poll_transmit`](Self::poll_transmit). End a turn also at [`next_wakeup`](Self::next_wakeup), and call
 /// [`sweep`](Self::sweep) regularly.
 ///
 /// A driver that can fall behind also calls [`begin_batch`](Self::begin_batch) and
@@ -88,6 +89,8 @@ pub struct Relay {
     rng: fastrand::Rng,
     stats: RelayStats,
     drops: Drops,
+    /// The reason for the first since the present batch began.
+    first_drop: Option<DropReason>,
 }
 
 /// Where a record came from.
@@ -123,6 +126,7 @@ impl Relay {
             rng: fastrand::Rng::with_seed(entropy.u64()),
             stats: RelayStats::default(),
             drops: Drops::default(),
+            first_drop: None,
         }
     }
 
@@ -200,12 +204,16 @@ impl Relay {
 
     /// Answers or forwards a record. One that waited too long is dropped, so that a relay that wakes to a
     /// full socket does not flood the next hop.
+    ///
+    /// `rest` is what follows it in its [run](run). If those need no decisions of their own, it passes and counts them too,
+    /// and leaves `rest` empty.
     fn handle_record(
         &mut self,
         now: Time,
         connection: ConnectionId,
         Origin { trunk, path, author: role, arrived }: Origin,
         record: Record<'_>,
+        rest: &mut &[Arrived<'_>],
         outbox: &mut Outbox,
     ) -> Result<(), DropReason> {
         let (key, RecordHead { kind, .. }) = ((connection, path), record.head);
@@ -227,8 +235,8 @@ impl Relay {
             return Err(DropReason::Overloaded);
         }
         let entry = self.entries.get_mut(&key).ok_or(DropReason::UnknownConnection)?;
-        let (author, limits) =
-            entry.admit(now, arrived, (trunk, path), record, &mut self.tokens)?;
+        let (author, limits) = entry.identify(now, arrived, trunk, &mut self.tokens)?;
+        entry.admit(arrived, (author, path), record, limits)?;
         let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
         if kind == Kind::Status {
             entry.attachment(author).iter_mut().try_for_each(|it| it.handle_report(record.body))?;
@@ -240,7 +248,9 @@ impl Relay {
         let service = entry.service_for(kind, overload);
         let is_whole = service == Service::Everything;
         let may_end_bar = !is_whole && entry.may_end_bar(now, (role, Some(author)), kind);
-        if may_end_bar || (overload.minds_urgency() && entry.is_urgent(now, role, record)) {
+        let is_urgent =
+            may_end_bar || (overload.minds_urgency() && entry.is_urgent(now, role, record));
+        if is_urgent {
             if entry.admit_urgent(arrived, author, record.body.len(), service) {
                 overload.count_urgent();
             } else if !is_whole {
@@ -259,17 +269,35 @@ impl Relay {
         }
         let (receiver, head) = entry.route(now, author, record)?;
         // Recoded packets would take a standby beyond its share of the hop.
-        let mode = if is_whole && !entry.is_standby(author) { self.recode } else { Recode::Off };
+        let is_plain = is_whole && !entry.is_standby(author);
+        let mode = if is_plain { self.recode } else { Recode::Off };
         let replaces_all = matches!(mode, Recode::All { .. });
-        if !(kind.is_data()
-            && replaces_all
-            && entry.recoding(author).settle(arrived, &mut limits.work))
-        {
-            entry.forward(receiver, Record { head, ..record }, out)?;
-        }
-        if kind.is_data() {
-            entry.renew_reservation(now);
-            entry.buffer(arrived, (author, receiver), record, mode, limits, out.stats)?;
+        let mut pass =
+            |entry: &mut ForwardingEntry, limits: &mut Limits, arrived, record: Record<'_>| {
+                let record =
+                    Record { head: RecordHead { console: head.console, ..record.head }, ..record };
+                if !(kind.is_data()
+                    && replaces_all
+                    && entry.recoding(author).settle(arrived, &mut limits.work))
+                {
+                    entry.forward(receiver, record, out)?;
+                }
+                if kind.is_data() {
+                    entry.renew_reservation(now);
+                    entry.buffer(arrived, (author, receiver), record, mode, limits, out.stats)?;
+                }
+                Ok(())
+            };
+        pass(entry, limits, arrived, record)?;
+        if is_plain && !is_urgent && !replaces_all {
+            for &(arrived, record) in std::mem::take(rest) {
+                let outcome = (entry.check_age(now, arrived, author))
+                    .and_then(|()| entry.admit(arrived, (author, path), record, limits))
+                    .and_then(|()| pass(entry, limits, arrived, record));
+                self.first_drop = self.first_drop.or(outcome.err());
+                self.drops.count(outcome);
+                self.admission.overload.count(Demand::of(outcome));
+            }
         }
         if replaces_all {
             // Each combination must be made before the next packet moves the window.

@@ -12,7 +12,7 @@
 
 use std::ops::RangeInclusive;
 
-use hawser_wire::{ConnectionId, Time, TimeDelta};
+use hawser_wire::{ConnectionId, DropReason, Time, TimeDelta};
 
 /// A thread is late if its input has waited this long. That is more than usual scheduling jitter, and a
 /// small part of a deadline.
@@ -89,6 +89,17 @@ pub enum Demand {
     Refused,
     /// Anyone could have sent it, one connection sends more than is fair, or it is a call in a rush.
     Excess,
+}
+
+impl Demand {
+    pub fn of(outcome: Result<(), DropReason>) -> Self {
+        match outcome {
+            Ok(()) => Self::Honest,
+            Err(DropReason::Stale) => Self::Stale,
+            Err(DropReason::Overloaded) => Self::Refused,
+            Err(_) => Self::Excess,
+        }
+    }
 }
 
 pub struct Overload {

@@ -9,6 +9,7 @@ use hawser_wire::{ConnectionId, DropReason, Outbox, Received, Time, TimeDelta};
 
 use super::initials::Waiting;
 use super::overload::Demand;
+use super::run::{Arrived, Run, Sameness};
 use super::{Backlog, Origin, Relay};
 use crate::fair_queue::{SLICE, TinyRecords};
 
@@ -59,39 +60,112 @@ impl Relay {
         received: Received<'_>,
         outbox: &mut Outbox,
     ) -> Result<(), DropReason> {
-        let Received { envelope, bytes } = received;
-        let header = Header::parse(bytes).inspect_err(|&reason| self.count(Err(reason)))?;
+        self.handle_datagrams(now, [received], outbox)
+    }
+
+    /// The same for several, which costs less for each.
+    pub fn handle_datagrams<'a>(
+        &mut self,
+        now: Time,
+        datagrams: impl IntoIterator<Item = Received<'a>>,
+        outbox: &mut Outbox,
+    ) -> Result<(), DropReason> {
+        let mut run = Run::default();
+        for received in datagrams {
+            self.take_datagram(now, received, &mut run, outbox);
+        }
+        self.end_run(now, &mut run, outbox);
+        self.first_drop.take().map_or(Ok(()), Err)
+    }
+
+    #[inline]
+    fn take_datagram<'a>(
+        &mut self,
+        now: Time,
+        received: Received<'a>,
+        run: &mut Run<'a>,
+        outbox: &mut Outbox,
+    ) {
+        let header = match Header::parse(received.bytes) {
+            Ok(header) => header,
+            Err(reason) => return self.count(Err(reason)),
+        };
         let opened = match header.kind {
             DatagramType::Initial | DatagramType::InitialWithCookie => {
-                return self.offer_initial(now, header, received, outbox);
+                self.end_run(now, run, outbox);
+                let outcome = self.offer_initial(now, header, received, outbox);
+                return self.first_drop = self.first_drop.or(outcome.err());
             }
-            DatagramType::Trunk if self.refuses_all(now, header, bytes) => {
+            DatagramType::Trunk if self.refuses_all(now, header, received.bytes) => {
                 Err(DropReason::Overloaded)
             }
             DatagramType::Trunk => self.server.open(now, header, received, &mut outbox.scratch),
             DatagramType::CookieReply | DatagramType::WrongVersion => Err(DropReason::Malformed),
         };
-        let (trunk, content) = opened.inspect_err(|&reason| self.count(Err(reason)))?;
+        let (trunk, content) = match opened {
+            Ok(opened) => opened,
+            Err(reason) => return self.count(Err(reason)),
+        };
         let (path, author) = (header.path as u8, header.towards.peer());
-        let origin = Origin { trunk, path, author, arrived: envelope.arrived };
+        let origin = Origin { trunk, path, author, arrived: received.envelope.arrived };
+        let from = (header.connection, origin, content.congested);
+        if let Some(records) = content.records_in_place() {
+            return self.take_records(now, from, records, run, outbox);
+        }
+        self.end_run(now, run, outbox);
+        let mut run = Run::default();
+        self.take_records(now, from, content.records(), &mut run, outbox);
+        self.end_run(now, &mut run, outbox);
+    }
+
+    /// Adds one datagram's sources and repairs to runs, and handles its other records in their order.
+    #[inline]
+    fn take_records<'a>(
+        &mut self,
+        now: Time,
+        (opener, origin, congested): (ConnectionId, Origin, bool),
+        records: Records<'a>,
+        run: &mut Run<'a>,
+        outbox: &mut Outbox,
+    ) {
         let mut tiny = TinyRecords::default();
-        let outcomes = content.records().map(|Record { head, body }| {
-            let head = RecordHead { congested: content.congested, ..head };
-            let connection = header.connection.group().connection(head.member);
-            // A record can name any member. Until that is proved, its cost is the trunk's opener's.
-            let is_attached = self.server.is_attached(trunk, head.member);
-            let payer = if is_attached { connection } else { header.connection };
+        for Record { head, body } in records {
+            let record = Record { head: RecordHead { congested, ..head }, body };
+            let sameness = Sameness::of(opener, record);
+            if run.ends_before(origin, sameness) {
+                self.end_run(now, run, outbox);
+            }
+            if let Some(sameness) = sameness {
+                run.of.get_or_insert((origin, sameness));
+                run.records.push((origin.arrived, record));
+                continue;
+            }
+            let payer = self.payer(origin, opener, head.member);
             if tiny.drops(payer.member(), body) {
                 self.drops.overflowed += 1;
                 self.admission.overload.count(Demand::Excess);
-                return Ok(());
+                continue;
             }
             if self.fair_queue.is_deferred(payer) {
                 tiny.note_queued(payer.member(), body);
             }
-            self.offer(now, payer, origin, Record { head, body }, outbox)
-        });
-        outcomes.fold(Ok(()), Result::and)
+            self.offer(now, payer, origin, record, &mut &[][..], outbox);
+        }
+    }
+
+    fn end_run(&mut self, now: Time, run: &mut Run<'_>, outbox: &mut Outbox) {
+        let Some((origin, Sameness { opener, member, .. })) = run.of.take() else { return };
+        let (payer, mut rest) = (self.payer(origin, opener, member), &run.records[..]);
+        while let Some(&(arrived, record)) = rest.split_off_first() {
+            self.offer(now, payer, Origin { arrived, ..origin }, record, &mut rest, outbox);
+        }
+        run.records.clear();
+    }
+
+    /// A record can name any member. Until that is proved, its cost is the trunk's opener's.
+    fn payer(&self, origin: Origin, opener: ConnectionId, member: u8) -> ConnectionId {
+        let is_attached = self.server.is_attached(origin.trunk, member);
+        if is_attached { opener.group().connection(member) } else { opener }
     }
 
     /// Whether an overloaded relay can drop a datagram without checking its tag.
@@ -116,13 +190,9 @@ impl Relay {
     }
 
     fn count(&mut self, outcome: Result<(), DropReason>) {
+        self.first_drop = self.first_drop.or(outcome.err());
         self.drops.count(outcome);
-        self.admission.overload.count(match outcome {
-            Ok(()) => Demand::Honest,
-            Err(DropReason::Stale) => Demand::Stale,
-            Err(DropReason::Overloaded) => Demand::Refused,
-            Err(_) => Demand::Excess,
-        });
+        self.admission.overload.count(Demand::of(outcome));
     }
 
     /// Handles an Initial, or queues it in a rush, if it is a known replay, or if its connection has had enough in this turn.
@@ -186,15 +256,17 @@ impl Relay {
         }
     }
 
-    /// Handles a record, or queues it if the connection that pays for it is deferred.
+    /// Handles a record, or queues it if the connection that pays for it is deferred. See
+    /// [`handle_record`](Self::handle_record) for `rest`.
     fn offer(
         &mut self,
         now: Time,
         payer: ConnectionId,
         origin: Origin,
         record: Record<'_>,
+        rest: &mut &[Arrived<'_>],
         outbox: &mut Outbox,
-    ) -> Result<(), DropReason> {
+    ) {
         if self.fair_queue.is_deferred(payer) {
             // A standby's records must not push out the controller's, or wait in front of them.
             let entry = self.entries.get(&(payer, origin.path));
@@ -203,19 +275,18 @@ impl Relay {
             self.drops.overflowed +=
                 self.fair_queue.push(payer, queue, (origin, record.head), record.body);
             let demand = if self.has_many_deferred() { Demand::Honest } else { Demand::Excess };
-            self.admission.overload.count(demand);
-            return Ok(());
+            return self.admission.overload.count(demand);
         }
-        let (outcome, time) = self.handle(now, payer, origin, record, outbox);
+        let (outcome, time) = self.handle(now, payer, origin, record, rest, outbox);
         self.turn_time = self.turn_time + time;
         let is_idle = || self.entries.get(&(payer, origin.path)).is_some_and(|it| it.is_idle());
         if self.admission.rush.is_on(now) && !record.head.kind.is_data() && is_idle() {
+            self.first_drop = self.first_drop.or(outcome.err());
             self.drops.count(outcome);
             self.admission.overload.count(Demand::Excess);
         } else {
             self.count(outcome);
         }
-        outcome
     }
 
     /// Returns the outcome, and the time that `payer` was charged.
@@ -224,20 +295,25 @@ impl Relay {
         now: Time,
         payer: ConnectionId,
         origin: Origin,
-        record @ Record { head, body }: Record<'_>,
+        record: Record<'_>,
+        rest: &mut &[Arrived<'_>],
         outbox: &mut Outbox,
     ) -> (Result<(), DropReason>, TimeDelta) {
         // A connection's recoded packets are made while its buffer is still in the cache.
         if self.due.first().is_some_and(|&(other, _)| other != payer) {
             self.recode_and_charge(now, outbox);
         }
-        let (work, connection) = (self.stats.work, payer.group().connection(head.member));
-        let last_len = std::mem::replace(&mut self.last_len, body.len());
-        let ends_run = head.alone || last_len.abs_diff(body.len()) > SAME_SIZE_WITHIN;
-        let time = if ends_run { SEND_TIME } else { RECORD_TIME };
-        let time = time + TOKEN_TIME * u64::from(head.kind == Kind::Attach);
-        let outcome = self.handle_record(now, connection, origin, record, outbox);
-        let time = time + TimeDelta::from_nanos(self.stats.work.0 - work.0);
+        let (work, connection) = (self.stats.work, payer.group().connection(record.head.member));
+        let before = *rest;
+        let outcome = self.handle_record(now, connection, origin, record, rest, outbox);
+        let others = before[..before.len() - rest.len()].iter().map(|&(_, record)| record);
+        let mut time = TimeDelta::from_nanos(self.stats.work.0 - work.0)
+            + TOKEN_TIME * u64::from(record.head.kind == Kind::Attach);
+        for Record { head, body } in std::iter::once(record).chain(others) {
+            let last_len = std::mem::replace(&mut self.last_len, body.len());
+            let may_go_alone = head.alone || last_len.abs_diff(body.len()) > SAME_SIZE_WITHIN;
+            time = time + if may_go_alone { SEND_TIME } else { RECORD_TIME };
+        }
         self.fair_queue.charge(payer, time);
         (outcome, time)
     }
@@ -293,8 +369,14 @@ impl Relay {
             && let Some(((origin, head), bytes)) = self.fair_queue.pop(payer)
         {
             self.deferred_wait = now - origin.arrived;
-            let (outcome, time) =
-                self.handle(now, payer, origin, Record { head, body: &bytes }, outbox);
+            let (outcome, time) = self.handle(
+                now,
+                payer,
+                origin,
+                Record { head, body: &bytes },
+                &mut &[][..],
+                outbox,
+            );
             self.fair_queue.recycle(bytes);
             self.drops.count(outcome);
             used = used + time;
