@@ -8,7 +8,7 @@ use gst::prelude::*;
 use hawser::{Direction, Endpoint, Stream};
 use parking_lot::Mutex;
 
-/// The endpoints that elements use, by their files. All elements with one file share its connections,
+/// The endpoints that elements use, by their files or sockets. All elements with one file share its connections,
 /// so that priorities hold between their streams.
 static ENDPOINTS: Mutex<Vec<(PathBuf, Arc<Endpoint>)>> = Mutex::new(Vec::new());
 
@@ -16,12 +16,16 @@ static ENDPOINTS: Mutex<Vec<(PathBuf, Arc<Endpoint>)>> = Mutex::new(Vec::new());
 #[derive(Clone, Default)]
 pub struct Location {
     file: Option<String>,
+    socket: Option<String>,
     peer: Option<String>,
     stream: Option<String>,
 }
 
 /// A share in an endpoint. The last one to be dropped shuts it down.
-pub struct Lease(Option<Arc<Endpoint>>);
+pub struct Lease {
+    endpoint: Option<Arc<Endpoint>>,
+    is_attached: bool,
+}
 
 impl Location {
     pub fn properties() -> Vec<ParamSpec> {
@@ -29,6 +33,7 @@ impl Location {
             |name, blurb| ParamSpecString::builder(name).blurb(blurb).mutable_ready().build();
         vec![
             property("file", "The endpoint's configuration file"),
+            property("socket", "In place of `file`, the socket of a running `hawser endpoint`"),
             property("peer", "The peer's name; needed if the file has several"),
             property(
                 "stream",
@@ -41,6 +46,7 @@ impl Location {
     pub fn field(&mut self, property: &ParamSpec) -> &mut Option<String> {
         match property.name() {
             "file" => &mut self.file,
+            "socket" => &mut self.socket,
             "peer" => &mut self.peer,
             "stream" => &mut self.stream,
             other => unreachable!("there is no property `{other}`"),
@@ -53,9 +59,17 @@ impl Location {
         element: &gst::Element,
         direction: Direction,
     ) -> Result<(Lease, Stream), String> {
-        let file = self.file.as_ref().ok_or("set `file` to an endpoint's configuration file")?;
-        let lease = Lease::open(element, file.as_ref())?;
-        let endpoint = lease.0.as_ref().expect("it is taken only by the drop");
+        let lease =
+            match (&self.file, &self.socket) {
+                (Some(file), None) => Lease::open(element, file.as_ref(), false)?,
+                (None, Some(socket)) => Lease::open(element, socket.as_ref(), true)?,
+                (None, None) => return Err(
+                    "set `file` to an endpoint's configuration file, or `socket` to a service's"
+                        .into(),
+                ),
+                (Some(_), Some(_)) => return Err("set only one of `file` and `socket`".into()),
+            };
+        let endpoint = lease.endpoint.as_ref().expect("it is taken only by the drop");
         let peer = match &self.peer {
             Some(name) => endpoint.peer(name).map_err(|error| error.to_string())?,
             None => only(endpoint.peers(), "the file", "peer")?,
@@ -81,27 +95,38 @@ fn only<T>(all: Vec<T>, owner: &str, property: &str) -> Result<T, String> {
 }
 
 impl Lease {
-    fn open(element: &gst::Element, file: &Path) -> Result<Self, String> {
+    fn open(element: &gst::Element, file: &Path, is_attached: bool) -> Result<Self, String> {
         // If this fails, so will the endpoint, and with a better message.
         let name = file.canonicalize().unwrap_or_else(|_| file.to_owned());
         let mut endpoints = ENDPOINTS.lock();
         if let Some((_, endpoint)) = endpoints.iter().find(|(open, _)| *open == name) {
-            return Ok(Self(Some(endpoint.clone())));
+            return Ok(Self { endpoint: Some(endpoint.clone()), is_attached });
         }
-        let endpoint = Arc::new(Endpoint::open(file).map_err(|error| error.to_string())?);
+        let endpoint = if is_attached { Endpoint::attach(file) } else { Endpoint::open(file) };
+        let endpoint = Arc::new(endpoint.map_err(|error| error.to_string())?);
         endpoints.push((name, endpoint.clone()));
         drop(endpoints);
         endpoint.warnings().iter().for_each(|warning| crate::warn(element, warning));
-        Ok(Self(Some(endpoint)))
+        Ok(Self { endpoint: Some(endpoint), is_attached })
     }
 
-    /// Gives the share up, and ends the epoch of a stream that it was for. If it is the last share, the
-    /// shutdown does that.
+    /// Gives the share up. A service's stream is then free for another program.
+    pub fn give_back(self, stream: &Stream) {
+        if self.is_attached {
+            stream.close();
+        }
+    }
+
+    /// Gives the share up, and ends the epoch of a stream that it was for. If it is the last share of an
+    /// endpoint of this process, the shutdown does that.
     pub fn end_epoch_of(self, stream: &Stream) {
         // An element that starts meanwhile must find the stream.
         let endpoints = ENDPOINTS.lock();
         // The list holds one count, and this share another.
-        if self.0.as_ref().is_some_and(|endpoint| Arc::strong_count(endpoint) > 2)
+        if self
+            .endpoint
+            .as_ref()
+            .is_some_and(|endpoint| self.is_attached || Arc::strong_count(endpoint) > 2)
             && let Err(error) = stream.restart()
         {
             gst::warning!(crate::LOG, "{stream} cannot start again: {error}");
@@ -114,7 +139,7 @@ impl Drop for Lease {
     /// The shutdown is under the lock, so that an element that starts meanwhile finds the ports free.
     fn drop(&mut self) {
         let mut endpoints = ENDPOINTS.lock();
-        self.0 = None;
+        self.endpoint = None;
         endpoints.retain(|(_, endpoint)| Arc::strong_count(endpoint) > 1);
     }
 }

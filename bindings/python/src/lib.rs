@@ -52,6 +52,12 @@ impl Endpoint {
         Ok(Self(Mutex::new(Some(py.detach(open).map_err(failed)?.into()))))
     }
 
+    #[staticmethod]
+    fn attach(py: Python<'_>, socket: PathBuf) -> PyResult<Self> {
+        let endpoint = py.detach(|| hawser::Endpoint::attach(socket)).map_err(failed)?;
+        Ok(Self(Mutex::new(Some(endpoint.into()))))
+    }
+
     fn add_peer(&self, py: Python<'_>, config: Bound<'_, PyAny>) -> PyResult<Peer> {
         let builder = config.extract().and_then(PeerConfig::builder);
         let (builder, endpoint) = (builder.map_err(|it| name_overflow(py, it))?, self.get()?);
@@ -66,8 +72,9 @@ impl Endpoint {
         Ok(self.get()?.peers().into_iter().map(Peer).collect())
     }
 
-    fn events(&self) -> PyResult<Queue> {
-        self.get()?.events().map(Queue::of_many).map_err(failed)
+    fn events(&self, py: Python<'_>) -> PyResult<Queue> {
+        let endpoint = self.get()?;
+        py.detach(move || endpoint.events()).map(Queue::of_many).map_err(failed)
     }
 
     fn reload(&self, py: Python<'_>) -> PyResult<()> {
@@ -106,16 +113,16 @@ impl Peer {
         self.0.name()
     }
 
-    fn sender(&self, stream: &str) -> PyResult<Sender> {
-        self.0.sender(stream).map(Sender).map_err(failed)
+    fn sender(&self, py: Python<'_>, stream: &str) -> PyResult<Sender> {
+        py.detach(|| self.0.sender(stream)).map(Sender).map_err(failed)
     }
 
-    fn receiver(&self, stream: &str) -> PyResult<Queue> {
-        self.0.receiver(stream).map(Queue::of_one).map_err(failed)
+    fn receiver(&self, py: Python<'_>, stream: &str) -> PyResult<Queue> {
+        py.detach(|| self.0.receiver(stream)).map(Queue::of_one).map_err(failed)
     }
 
-    fn events(&self) -> PyResult<Queue> {
-        self.0.events().map(Queue::of_many).map_err(failed)
+    fn events(&self, py: Python<'_>) -> PyResult<Queue> {
+        py.detach(|| self.0.events()).map(Queue::of_many).map_err(failed)
     }
 
     fn add_stream(&self, py: Python<'_>, config: StreamConfig) -> PyResult<()> {

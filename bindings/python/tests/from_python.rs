@@ -9,6 +9,7 @@ fn run(script: &str, directory: &tempfile::TempDir, address: &str) {
         .args(["-ec", script])
         .envs([("HERE", env!("CARGO_MANIFEST_DIR")), ("ADDRESS", address)])
         .env("PYTHONPATH", directory.path().join("installed"))
+        .env("HAWSER", std::env::current_exe().unwrap().parent().unwrap().with_file_name("hawser"))
         .env("PYTHONDONTWRITEBYTECODE", "1")
         .env("RUNTIME_DIRECTORY", runtime.path())
         .env("TOOLS", hawser_testkit::python_tools())
@@ -31,6 +32,7 @@ fn the_wheel_installs_has_true_type_hints_and_passes_its_tests() {
     let check = r#"
         "$TOOLS/mypy" --strict installed/hawser "$HERE"/examples/*.py
         "$TOOLS/python" -m mypy.stubtest hawser._native
-        "$TOOLS/python" "$HERE/tests/test_package.py""#;
+        "$TOOLS/python" "$HERE/tests/test_package.py"
+        "$TOOLS/python" "$HERE/tests/test_attached.py""#;
     run(check, &directory, &hawser_testkit::reserve_address().to_string());
 }

@@ -348,6 +348,12 @@ enum hawser_status hawser_new(size_t threads, struct hawser_endpoint **endpoint)
 // for the peers.
 enum hawser_status hawser_open(const char *path, struct hawser_endpoint **endpoint);
 
+// Attaches to the `hawser endpoint` that listens at the Unix socket `path`, and sets `*endpoint`. It has that service's
+// streams with `ring = true` for this user, through shared memory. One program has a stream at a time, from its first
+// sender or receiver on. The handles outlast the service's restarts. The calls that add, take or count fail.
+enum hawser_status hawser_attach(const char *path,
+                                 struct hawser_endpoint **endpoint);
+
 // Reads the file of `hawser_open` again, and changes only what differs. New relays, tokens or
 // addresses end no epoch. A stream with any other change is closed, and needs new handles.
 enum hawser_status hawser_reload(const struct hawser_endpoint *endpoint);

@@ -16,6 +16,7 @@ mod liar;
 mod parsers;
 mod peer;
 mod relay;
+mod ring;
 mod tape;
 
 pub use config::config;
@@ -25,3 +26,4 @@ pub use liar::liar;
 pub use parsers::parsers;
 pub use peer::peer;
 pub use relay::relay;
+pub use ring::ring;

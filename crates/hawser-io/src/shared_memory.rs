@@ -3,6 +3,7 @@
 //! No reference to its bytes is ever given out. They are copied in and out, or used as atomic words, so that whatever
 //! the other process does, this one sees only values. The file's size is sealed, so no access can fault.
 
+use std::arch::asm;
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::ptr::{self, NonNull};
@@ -127,6 +128,35 @@ impl SharedMemory {
         }
         // So that the compiler cannot read the original again in place of the copy.
         compiler_fence(Ordering::SeqCst);
+    }
+
+    /// Begins to fetch the cache lines of `len` bytes from `offset` on, which another core may have.
+    #[inline]
+    pub fn prefetch(&self, offset: usize, len: usize, is_for_writing: bool) {
+        let start = self.place(offset, len);
+        for line in (0..len).step_by(64).map(|it| start.wrapping_add(it)) {
+            // SAFETY: each instruction is only a hint, which changes nothing and cannot fault.
+            unsafe {
+                #[cfg(target_arch = "x86_64")]
+                match is_for_writing {
+                    true => {
+                        asm!("prefetchw [{}]", in(reg) line, options(nostack, readonly, preserves_flags))
+                    }
+                    false => {
+                        asm!("prefetcht0 [{}]", in(reg) line, options(nostack, readonly, preserves_flags))
+                    }
+                }
+                #[cfg(target_arch = "aarch64")]
+                match is_for_writing {
+                    true => {
+                        asm!("prfm pstl1keep, [{}]", in(reg) line, options(nostack, readonly, preserves_flags))
+                    }
+                    false => {
+                        asm!("prfm pldl1keep, [{}]", in(reg) line, options(nostack, readonly, preserves_flags))
+                    }
+                }
+            }
+        }
     }
 
     #[inline]

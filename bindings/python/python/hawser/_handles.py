@@ -29,6 +29,17 @@ class Endpoint:
         self._native = _native.Endpoint(file, threads)
         self._native.warn(ConfigWarning, 2)
 
+    @classmethod
+    def attach(cls, socket: str | PathLike[str]) -> Self:
+        """Attaches to the `hawser endpoint` that listens at `socket`, for its streams that have `ring = true`.
+
+        One program has a stream at a time, from its first sender or receiver on. The handles outlast the service's
+        restarts. Changes of peers, hand-overs and counters are the service's business, and raise `Error`.
+        """
+        endpoint = cls.__new__(cls)
+        endpoint._native = _native.Endpoint.attach(socket)
+        return endpoint
+
     def add_peer(
         self,
         name: str,

@@ -49,6 +49,7 @@ fn the_units_work_under_a_real_systemd() {
     machine.run(FILES);
     nothing_waits_for_a_dead_link(&machine);
     the_sandbox_allows_every_feature(&machine);
+    only_its_user_attaches_to_a_ring(&machine);
     only_a_good_file_is_reloaded(&machine);
     a_stuck_service_is_restarted(&machine);
     an_upgrade_restarts_nothing(&machine);
@@ -94,6 +95,26 @@ fn the_sandbox_allows_every_feature(machine: &Machine) {
     machine.run(&format!("hawser release console --pid {pid}; ls /var/lib/hawser/controller-1"));
     machine.run(&format!("hawser take console --pid {pid}"));
     machine.run("systemctl start hawser-tunnel@crane; ip link show hawser0");
+}
+
+fn only_its_user_attaches_to_a_ring(machine: &Machine) {
+    let example = include_str!("../../../hawser-c/examples/attached.c");
+    machine.run(&format!("gcc -x c - -lhawser -o /run/attached <<'END'\n{example}END"));
+    machine.run(
+        r#"chmod 755 /run/attached; cd /etc/hawser; cp -p receiver.toml receiver.udp
+        sed -i 's/^gateway = .*/ring = true\nuser = 4242/' receiver.toml
+        systemctl reload hawser-endpoint@receiver"#,
+    );
+    let attach = |user| {
+        let program = "/run/attached /run/hawser/receiver.sock crane video";
+        format!("timeout 1 setpriv --reuid {user} --regid {user} --clear-groups {program} 2>&1")
+    };
+    let send = "(sleep 0.3; echo hello | socat -u - udp-sendto:127.0.0.1:7300) &";
+    machine.wait_until(&format!("{send}\n{} | grep ': hello'", attach(4242)));
+    machine.run(&format!("{} | grep 'no stream there is for user 4243'", attach(4243)));
+    machine.run(
+        "cd /etc/hawser; mv receiver.udp receiver.toml; systemctl reload hawser-endpoint@receiver",
+    );
 }
 
 fn only_a_good_file_is_reloaded(machine: &Machine) {

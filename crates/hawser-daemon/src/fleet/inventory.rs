@@ -110,12 +110,22 @@ pub struct Stream {
     #[serde(default, with = "text::optional")]
     pub priority: Option<Priority>,
     /// A crane's gateway at its centre has this port plus the crane's number times `port_step`.
-    #[serde(with = "text")]
-    pub centre_gateway_base: SocketAddr,
+    #[serde(default, with = "text::optional")]
+    pub centre_gateway_base: Option<SocketAddr>,
     /// By default 1, but a new stream that is not framed must state it.
     pub port_step: Option<NonZeroU16>,
-    #[serde(with = "text")]
-    pub crane_gateway: SocketAddr,
+    #[serde(default, with = "text::optional")]
+    pub crane_gateway: Option<SocketAddr>,
+    // Each takes the place of that end's gateway. Off by default: `SendEntry::ring` says why, and
+    // when to turn it on. See journal/decisions/rings.md.
+    #[serde(default)]
+    pub centre_ring: bool,
+    #[serde(default)]
+    pub crane_ring: bool,
+    #[serde(default, deserialize_with = "text::name_or_number")]
+    pub centre_user: Option<String>,
+    #[serde(default, deserialize_with = "text::name_or_number")]
+    pub crane_user: Option<String>,
     // Off by default: `ReceiveEntry::framed` says why, and when to turn it on. See
     // journal/reviews/independent-check.md.
     #[serde(default)]
@@ -140,6 +150,39 @@ pub struct Stream {
     // journal/decisions/library.md.
     #[serde(default, with = "text::optional")]
     pub delivery: Option<Delivery>,
+}
+
+impl Stream {
+    /// Whether this end has a ring, and for which user.
+    pub fn ring(&self, side: Side) -> (bool, Option<String>) {
+        match side {
+            Side::Centre => (self.centre_ring, self.centre_user.clone()),
+            Side::Crane => (self.crane_ring, self.crane_user.clone()),
+        }
+    }
+
+    /// Checks that each end has a gateway or a ring.
+    fn check_ends(&self) -> Result<(), ConfigError> {
+        let centre = (Side::Centre, "centre", "centre_gateway_base", self.centre_gateway_base);
+        for (side, end, key, gateway) in
+            [centre, (Side::Crane, "crane", "crane_gateway", self.crane_gateway)]
+        {
+            let (key, message) = match (gateway, self.ring(side)) {
+                (None, (false, _)) => {
+                    (key.into(), format!("missing; give a UDP address, or `{end}_ring = true`"))
+                }
+                (Some(_), (true, _)) => {
+                    (key.into(), format!("`{end}_ring` takes its place; remove one"))
+                }
+                (_, (false, Some(_))) => {
+                    (format!("{end}_user"), format!("only a ring has one; add `{end}_ring = true`"))
+                }
+                _ => continue,
+            };
+            return Err(ConfigError::new(format!("stream[{}].{key}", self.name), message));
+        }
+        Ok(())
+    }
 }
 
 /// Two-way UDP that every crane has.
@@ -251,6 +294,7 @@ impl Inventory {
         check_names("pool", inventory.pools.iter().map(|pool| &pool.name))?;
         check_names("stream", inventory.streams.iter().map(|stream| &stream.name))?;
         check_names("two_way", inventory.two_way.iter().map(|entry| &entry.name))?;
+        inventory.streams.iter().try_for_each(Stream::check_ends)?;
         if inventory.streams.is_empty()
             && inventory.two_way.is_empty()
             && inventory.tunnel.is_none()

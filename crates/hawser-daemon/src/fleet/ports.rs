@@ -26,9 +26,15 @@ pub struct CentrePorts<'a> {
 }
 
 impl Stream {
-    pub fn centre_ports(&self) -> CentrePorts<'_> {
+    /// None if the centre has rings.
+    pub fn centre_ports(&self) -> Option<CentrePorts<'_>> {
         let Self { name, centre_gateway_base, port_step, .. } = self;
-        CentrePorts { name, base: *centre_gateway_base, step: *port_step, stream: Some(self) }
+        Some(CentrePorts {
+            name,
+            base: (*centre_gateway_base)?,
+            step: *port_step,
+            stream: Some(self),
+        })
     }
 }
 
@@ -73,7 +79,8 @@ impl CentrePorts<'_> {
     fn is_rtcp_of(&self, rtp: &Self) -> bool {
         let follows = |a: SocketAddr, b: SocketAddr| b.port().checked_add(1) == Some(a.port());
         let at_the_crane = |(own, rtp): (&Stream, &Stream)| {
-            own.from == rtp.from && follows(own.crane_gateway, rtp.crane_gateway)
+            let gateways = own.crane_gateway.zip(rtp.crane_gateway);
+            own.from == rtp.from && gateways.is_none_or(|(own, rtp)| follows(own, rtp))
         };
         self.step == rtp.step
             && follows(self.base, rtp.base)
@@ -135,7 +142,7 @@ pub struct PortChanges {
 impl Inventory {
     fn centre_ports(&self) -> Vec<CentrePorts<'_>> {
         let two_way = self.two_way.iter().filter_map(TwoWay::centre_ports);
-        self.streams.iter().map(Stream::centre_ports).chain(two_way).collect()
+        self.streams.iter().filter_map(Stream::centre_ports).chain(two_way).collect()
     }
 
     /// Checks that every port exists, and that spaced ports are their crane's alone. `cranes` is sorted.
@@ -241,10 +248,13 @@ impl Inventory {
         let all = self.centre_ports();
         let may_be_rtp =
             rtp.is_spaced() && rtp.is_unframed_stream() && !all.iter().any(|it| rtp.is_rtcp_of(it));
-        let own = rtp.stream.filter(|_| may_be_rtp)?.crane_gateway;
+        let own = rtp.stream.filter(|_| may_be_rtp)?.crane_gateway?;
         let port = own.port().checked_add(1)?;
-        let streams = self.streams.iter().filter(|it| !it.centre_ports().is_rtcp_of(rtp));
-        let (name, _) = (streams.map(|it| (&it.name, it.crane_gateway)))
+        let streams = self
+            .streams
+            .iter()
+            .filter(|it| !it.centre_ports().is_some_and(|it| it.is_rtcp_of(rtp)));
+        let (name, _) = (streams.filter_map(|it| Some((&it.name, it.crane_gateway?))))
             .chain(self.two_way.iter().map(|it| (&it.name, it.crane_address)))
             .find(|&(_, address)| address.port() == port && overlap(own, address))?;
         let message = format!(

@@ -2,7 +2,9 @@
 
 use std::thread;
 
+use hawser::config::EndpointSettings;
 use hawser::{Direction, Endpoint, Event};
+use hawser_daemon::gateway::Gateway;
 use hawser_proto::Role::{Initiator, Responder};
 
 use crate::test_network::*;
@@ -58,4 +60,37 @@ fn a_peer_that_listens_stays_where_its_datagrams_come() {
     let crane = Endpoint::with_settings(settings(2, [peer(1, Responder, &paths)])).unwrap();
     assert!(!crane.control().move_peer(&name(1), 1).unwrap());
     exercise(&mut [Line::new(1, &open(Initiator, &paths), &crane)]);
+}
+
+#[test]
+fn streams_with_rings_move_while_their_applications_use_them() {
+    let (relay, directory) = (start_relay(V4, 2), tempfile::tempdir().unwrap());
+    let paths = [Path::through(&relay)];
+    let [(centre, at_centre), (cranes, at_cranes)] = [Initiator, Responder].map(|role| {
+        let mut peer = peer(1, role, &paths);
+        peer.streams[0].ring = Some(Default::default());
+        let socket = directory.path().join(format!("{role:?}"));
+        let settings = EndpointSettings { socket: Some(socket.clone()), ..settings(3, [peer]) };
+        (Gateway::start(settings, std::io::sink()).unwrap(), Endpoint::attach(socket).unwrap())
+    });
+    let mut lines = [Line::new(1, &at_centre, &at_cranes)];
+    thread::scope(|scope| {
+        let movers = [centre.control(), cranes.control()].map(|control| {
+            scope.spawn(move || {
+                for to in [1, 2, 0, 1] {
+                    eventually("it moves", || control.move_peer(&name(1), to).unwrap());
+                }
+            })
+        });
+        while !movers.iter().all(|it| it.is_finished()) {
+            exercise(&mut lines);
+        }
+    });
+    exercise(&mut lines);
+    assert!(lines[0].events.iter().all(|it| !matches!(it, Event::EpochEnded { .. })));
+    drop((lines, at_centre, at_cranes));
+    for role in ["Initiator", "Responder"] {
+        let again = Endpoint::attach(directory.path().join(role)).unwrap();
+        again.peer(&name(1)).unwrap().stream(STREAM).unwrap().events().unwrap();
+    }
 }

@@ -42,6 +42,11 @@ impl Inlet {
         }
     }
 
+    /// Whether a feed would find anything.
+    pub fn has_news(&self) -> bool {
+        self.reader.has_news()
+    }
+
     /// Whether the last feed has left messages, of which the bell will not tell again.
     pub fn has_more(&self) -> bool {
         self.reader.has_more()

@@ -59,6 +59,10 @@ pub enum Word {
     Closed = 32,
     /// From the service: not zero once it takes no more messages.
     Closing = 40,
+    /// From the service: not zero while the application must ask for the bell of another worker.
+    Unbound = 48,
+    /// From the service: the stream's present epoch, or zero. The records may still be of an earlier one.
+    Epoch = 56,
     /// From the application: the messages that ran out before it read them.
     Expired = 136,
     /// From the application: those that it has named as late.

@@ -24,6 +24,10 @@ const LABEL_LEN: u64 = 8 * LABEL_WORDS as u64;
 /// needed take memory, and they are the same few that stay in the cache.
 const REWIND_AFTER: u64 = 8 << 10;
 
+/// Each side fetches so much ahead. A line from a distant core takes 200 ns, and the next label's place is not known
+/// until the last has been read.
+const READ_AHEAD: u64 = 4 << 10;
+
 /// A ring is so much larger than its capacity: for the record that makes it full, and a reserve.
 pub(super) const OVERHANG: usize = MAX_MESSAGE + (8 << 10);
 
@@ -61,6 +65,8 @@ pub struct Reader {
     base: u64,
     /// The position and the length of the last record's bytes.
     payload: (u64, usize),
+    /// The position up to which the bytes have been asked for.
+    fetched: u64,
 }
 
 impl Ring {
@@ -91,6 +97,11 @@ impl Ring {
     fn parts(&self, offset: u64, len: usize) -> [(usize, usize); 2] {
         let first = len.min((self.size - offset) as usize);
         [(self.bytes + offset as usize, first), (self.bytes, len - first)]
+    }
+
+    fn prefetch(&self, offset: u64, len: u64, is_for_writing: bool) {
+        let (start, len) = self.parts(offset, len as usize)[0];
+        self.memory.prefetch(start, len, is_for_writing);
     }
 
     fn label_word(&self, offset: u64, index: usize) -> &AtomicU64 {
@@ -134,6 +145,8 @@ impl Writer {
             return false;
         }
         let offset = self.ring.offset(self.head, self.base);
+        // The next is often as long.
+        self.ring.prefetch(offset, (2 * len).min(READ_AHEAD), true);
         for (index, word) in label.encode(payload.len()).into_iter().enumerate() {
             self.ring.label_word(offset, index).store(word, Relaxed);
         }
@@ -175,7 +188,7 @@ impl Writer {
 impl Reader {
     /// The reader of `ring`.
     pub fn new(ring: Ring) -> Self {
-        Self { ring, position: 0, head: 0, base: 0, payload: (0, 0) }
+        Self { ring, position: 0, head: 0, base: 0, payload: (0, 0), fetched: 0 }
     }
 
     /// Looks for new records. [`pop`](Self::pop) gives only those that were there at the last look.
@@ -201,11 +214,22 @@ impl Reader {
         self.head != self.position
     }
 
+    /// Begins to bring the next records that the last look has found into the cache.
+    pub fn fetch(&mut self) {
+        let (from, to) =
+            (self.fetched.max(self.position), self.head.min(self.position + READ_AHEAD));
+        if from < to {
+            self.ring.prefetch(self.ring.offset(from, self.base), to - from, false);
+            self.fetched = to;
+        }
+    }
+
     /// The next record's label.
     pub fn pop(&mut self) -> Result<Option<Label>, Corrupt> {
         if !self.has_more() {
             return Ok(None);
         }
+        self.fetch();
         let offset = self.ring.offset(self.position, self.base);
         let words = std::array::from_fn(|index| self.ring.label_word(offset, index).load(Relaxed));
         let (label, len) = Label::decode(words).ok_or(Corrupt)?;

@@ -23,7 +23,7 @@ pub const CHANGES_SLOT: u32 = 0;
 
 /// A peer with all its streams takes far less.
 const LONGEST_PACKET: usize = 32 << 10;
-const MOST_DESCRIPTORS: usize = 3;
+const MOST_DESCRIPTORS: usize = 2;
 
 /// From the application.
 #[derive(Debug, Serialize, Deserialize)]
@@ -45,10 +45,17 @@ pub enum Request {
         /// Its slot in the application's bell.
         slot: u32,
     },
+    /// Asks which bell to ring for the send stream that has this slot. The answer is [`Reply::Bound`].
+    Bind {
+        /// As in the request to attach.
+        slot: u32,
+    },
     /// Gives up the stream that has this slot. The answer is [`Reply::Done`].
     Detach {
         /// As in the request to attach.
         slot: u32,
+        /// The service also ends the stream's epoch cleanly, and starts it again.
+        restart: bool,
     },
 }
 
@@ -65,8 +72,10 @@ pub enum Reply {
     },
     /// A peer that has rings for this user.
     Peer(ListedPeer),
-    /// It comes with the stream's memory. For a send stream, a worker's bell and that bell's eventfd follow.
-    Attached {
+    /// It comes with the stream's memory.
+    Attached,
+    /// It comes with a worker's bell, and that bell's eventfd.
+    Bound {
         /// The number of that worker. Each has one bell for each application.
         worker: usize,
         /// The stream's slot in that bell.

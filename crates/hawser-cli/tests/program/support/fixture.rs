@@ -144,7 +144,12 @@ impl Service {
         let lines = follow(child.stdout.take().unwrap(), |_| ());
         let stderr = follow(child.stderr.take().unwrap(), |line| eprintln!("{line}"));
         let service = Self { program: Program(child), lines, stderr };
-        service.wait_for(|event| matches!(event, Event::Ready { .. } | Event::TunnelReady { .. }));
+        service.wait_for(|event| {
+            matches!(
+                event,
+                Event::Ready { .. } | Event::RingsReady { .. } | Event::TunnelReady { .. }
+            )
+        });
         service
     }
 

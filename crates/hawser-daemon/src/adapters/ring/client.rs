@@ -9,7 +9,7 @@ use hawser::ring::{Label, Word, Writer};
 use hawser::runtime::backlog::{Backlog, Record};
 use hawser_proto::{Correction, Epoch, Seq, Time};
 
-use super::Attachment;
+use super::places::Attachment;
 
 pub(super) struct Client {
     pub attachment: Attachment,
@@ -110,8 +110,11 @@ impl Client {
         self.attachment.memory.word(Word::VoidBefore).store(self.writer.position(), SeqCst);
     }
 
-    pub fn note_new_epoch(&mut self) {
-        self.epoch_from = self.writer.position();
+    pub fn set_epoch(&mut self, epoch: Option<Epoch>) {
+        self.attachment.memory.word(Word::Epoch).store(epoch.map_or(0, |it| it.0), SeqCst);
+        if epoch.is_some() {
+            self.epoch_from = self.writer.position();
+        }
     }
 
     pub fn publish(&mut self, is_urgent: bool) {
@@ -123,6 +126,10 @@ impl Client {
     /// Tells the application that nothing more will come.
     pub fn close(&self) {
         self.attachment.memory.word(Word::Closed).store(1, SeqCst);
+        self.alert();
+    }
+
+    pub fn alert(&self) {
         self.attachment.session.bell.ring(self.attachment.slot, true);
     }
 

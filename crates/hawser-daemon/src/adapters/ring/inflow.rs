@@ -9,8 +9,8 @@ use hawser::runtime::backlog::StreamEvent;
 use hawser::stats::Failures;
 use hawser_proto::{ConnectionEvent, Epoch, SendError, Seq, Time};
 
-use super::Answer;
 use super::outflow::Outflow;
+use super::places::Answer;
 use crate::adapters::intake::Intake;
 use crate::diagnosis::Fault;
 use crate::log::StreamLog;
@@ -34,8 +34,8 @@ pub(super) struct Inflow {
 struct Source {
     inlet: Inlet,
     memory: StreamMemory,
-    /// In the worker's bell.
-    slot: u32,
+    /// In the worker's bell, once the application has that.
+    slot: Option<u32>,
     /// A time at which none of the messages was waiting yet, if any are.
     empty_at: Option<Time>,
     /// The session that waits for its end.
@@ -48,20 +48,36 @@ impl Inflow {
     }
 
     /// Returns the number that the application must go on from.
-    pub fn attach(&mut self, memory: &StreamMemory, slot: u32) -> Option<Seq> {
+    pub fn attach(&mut self, memory: &StreamMemory) -> Option<Seq> {
         let inlet = Inlet::new(memory.inbound().expect("it is a send stream"));
-        self.source =
-            Some(Source { inlet, memory: memory.clone(), slot, empty_at: None, leaving: None });
+        self.source = Some(Source {
+            inlet,
+            memory: memory.clone(),
+            slot: None,
+            empty_at: None,
+            leaving: None,
+        });
         if self.is_closed {
             self.close();
         }
         self.next.map(|it| it.1)
     }
 
-    /// Returns the slot that is now free.
-    pub fn detach(&mut self) -> Option<u32> {
+    pub fn detach(&mut self) {
         self.intake.failures = self.failures();
-        self.source.take().map(|it| it.slot)
+        self.source = None;
+    }
+
+    /// Returns the slot that it has had. With none, the application is asked to fetch its worker's bell.
+    pub fn set_slot(&mut self, slot: Option<u32>) -> Option<u32> {
+        let source = self.source.as_mut()?;
+        source.memory.word(Word::Unbound).store(slot.is_none().into(), SeqCst);
+        std::mem::replace(&mut source.slot, slot)
+    }
+
+    /// Whether an application has it that rings no bell of this worker's. If so, whether it has sent anything.
+    pub fn look_if_unbound(&self) -> Option<bool> {
+        self.source.as_ref().filter(|it| it.slot.is_none()).map(|it| it.inlet.has_news())
     }
 
     /// Takes only the messages that are waiting now, and then lets the application go.

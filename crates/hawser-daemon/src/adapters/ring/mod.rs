@@ -6,6 +6,7 @@
 //! | `outflow` | a stream's events on their way to the application, and what the next one is told |
 //! | `client` | what one application has been given, and what it has taken |
 //! | `inflow` | a send stream's messages |
+//! | `places` | how a session finds a stream's worker, and what it may ask |
 //! | `server` | the socket, and who may have which stream |
 //! | `session` | the thread that answers one application |
 //!
@@ -14,18 +15,17 @@
 mod client;
 mod inflow;
 mod outflow;
+mod places;
 mod server;
 mod session;
 
 use std::io;
-use std::os::fd::OwnedFd;
 use std::sync::{Arc, mpsc};
 
 use hawser::config::{PeerSettings, StreamSettings};
-use hawser::ring::socket::ListedStream;
-use hawser::ring::{Bell, MOST_SLOTS, Sleeper, StreamMemory};
+use hawser::ring::{MOST_SLOTS, Sleeper};
 use hawser::runtime::backlog::StreamEvent;
-use hawser::runtime::{Adapter, PeerKey, SendStream, StreamKey, Watcher};
+use hawser::runtime::{Adapter, Luggage, PeerKey, SendStream, StreamKey, Watcher};
 use hawser::stats::Failures;
 use hawser::{Direction, Error};
 use hawser_io::{Poller, Waker};
@@ -36,9 +36,8 @@ use slab::Slab;
 
 use self::inflow::Inflow;
 use self::outflow::Outflow;
-use self::server::{Place, Places};
+use self::places::{Answer, Attachment, Command, Mailbox, Place, Places, Question, WorkerBell};
 pub(crate) use self::server::{RingServer, user_id};
-use self::session::Session;
 use super::ledger::Ledger;
 use crate::log::{Logger, Losses, StreamLog};
 
@@ -62,6 +61,8 @@ pub(crate) struct RingAdapter {
     unflushed: Vec<StreamKey>,
     /// The send streams that are to be fed although their bell has not rung.
     unfinished: Vec<StreamKey>,
+    /// Those that have come from another worker, until their applications ring this one's bell.
+    unbound: Vec<StreamKey>,
     /// When the last turn began. What a bell tells of in this one was not waiting then.
     polled_at: Time,
     /// A message on its way from a ring to its stream.
@@ -69,51 +70,16 @@ pub(crate) struct RingAdapter {
 }
 
 struct Entry {
-    name: (String, String),
-    /// Its key may be another stream's later, but this is not.
-    serial: u64,
+    place: Arc<Place>,
     is_at_crane: bool,
     outflow: Outflow,
     inflow: Option<Box<Inflow>>,
 }
 
-/// How the sessions reach one worker.
-struct Mailbox {
-    number: usize,
-    commands: mpsc::Sender<Command>,
-    waker: Waker,
-}
+/// What goes to another worker: a crane's controller, and the streams.
+type Packing = (Option<Option<Console>>, Vec<(StreamKey, Entry)>);
 
-enum Command {
-    Attach(Place, Attachment, Option<Arc<WorkerBell>>, mpsc::SyncSender<Answer>),
-    /// From the session with this id. The channel closes once the worker has let go of the memory.
-    Detach(Place, u64, mpsc::SyncSender<Answer>),
-    /// That session has ended.
-    Leave(u64),
-}
-
-enum Answer {
-    /// With a send stream's slot in the worker's bell.
-    Attached(u32),
-    Taken(Arc<Session>),
-    Failed(io::Error),
-}
-
-/// One application's hold on one stream.
-struct Attachment {
-    session: Arc<Session>,
-    /// In the session's bell.
-    slot: u32,
-    memory: StreamMemory,
-}
-
-/// What one application rings when it has sent on any of one worker's streams.
-struct WorkerBell {
-    bell: Bell,
-    /// The application could make it block, so the worker neither reads nor writes it, but only hears of each write.
-    waker: OwnedFd,
-}
-
+/// One application's bell at this worker.
 struct Line {
     bell: Arc<WorkerBell>,
     /// It never shrinks, so that no bit is left set.
@@ -125,7 +91,7 @@ impl RingAdapter {
         let ((sender, commands), poller) = (mpsc::channel(), Poller::new()?);
         let mailbox = Arc::new(Mailbox { number, commands: sender, waker: Waker::new()? });
         poller.add(&mailbox.waker, MAILBOX)?;
-        let (lines, streams, controllers, unflushed, unfinished, polled_at, scratch) =
+        let (lines, streams, controllers, unflushed, unfinished, unbound, polled_at, scratch) =
             Default::default();
         Ok(Self {
             logger,
@@ -138,6 +104,7 @@ impl RingAdapter {
             controllers,
             unflushed,
             unfinished,
+            unbound,
             polled_at,
             scratch,
         })
@@ -148,75 +115,76 @@ impl RingAdapter {
     }
 
     fn obey(&mut self, command: Command, waiting: &mut Vec<StreamKey>) {
-        match command {
-            Command::Attach(place, attachment, bell, answer) => {
-                answer
-                    .try_send(self.attach(&place, attachment, bell).unwrap_or_else(Answer::Failed))
-                    .ok();
-            }
-            Command::Detach(Place { key, serial, .. }, session, done) => {
-                let is_its = |it: &&mut Entry| {
-                    it.serial == serial && it.outflow.holder().is_some_and(|it| it.id == session)
-                };
-                match self.streams.get_mut(&key).filter(is_its) {
-                    // What it has sent still goes.
-                    Some(Entry { inflow: Some(inflow), .. }) => {
-                        inflow.leave(done);
-                        waiting.push(key);
-                    }
-                    Some(_) => self.detach(key),
-                    None => {}
-                }
-            }
+        let (place, key, question, answer) = match command {
+            Command::Ask { place, key, question, answer } => (place, key, question, answer),
             Command::Leave(session) => {
-                if let Some(line) = self.lines.remove(&session) {
-                    self.poller.remove(&line.bell.waker).ok();
-                }
+                let line = self.lines.remove(&session);
+                return line.into_iter().for_each(|it| _ = self.poller.remove(&it.bell.waker));
             }
-        }
+        };
+        let Some(entry) = self.streams.get_mut(&key).filter(|it| Arc::ptr_eq(&it.place, &place))
+        else {
+            return drop(answer.try_send(Answer::Elsewhere));
+        };
+        let outcome = match (question, entry.outflow.holder(), &mut entry.inflow) {
+            (Question::Attach(_), Some(holder), _) => Answer::Taken(holder.clone()),
+            (Question::Attach(attachment), None, _) => entry.attach(attachment),
+            (Question::Bind(id, bell), Some(holder), Some(_)) if holder.id == id => {
+                waiting.push(key);
+                self.bind(key, id, bell).map_or_else(Answer::Failed, Answer::Bound)
+            }
+            // What it has sent still goes.
+            (Question::Detach(id), Some(holder), Some(inflow)) if holder.id == id => {
+                waiting.push(key);
+                return inflow.leave(answer);
+            }
+            (Question::Detach(id), Some(holder), None) if holder.id == id => {
+                return self.detach(key);
+            }
+            (Question::Bind(..) | Question::Detach(_), ..) => return,
+        };
+        answer.try_send(outcome).ok();
     }
 
-    fn attach(
-        &mut self,
-        place: &Place,
-        attachment: Attachment,
-        bell: Option<Arc<WorkerBell>>,
-    ) -> io::Result<Answer> {
-        let entry = self.streams.get_mut(&place.key).filter(|it| it.serial == place.serial);
-        let entry = entry.ok_or_else(|| io::Error::other("the stream has just closed"))?;
-        if let Some(holder) = entry.outflow.holder() {
-            return Ok(Answer::Taken(holder.clone()));
+    /// Gives a send stream a slot in the bell of the session with this id.
+    fn bind(&mut self, key: StreamKey, id: u64, bell: Arc<WorkerBell>) -> io::Result<u32> {
+        if !self.lines.contains_key(&id) {
+            let on_each_write = epoll::EventFlags::IN | epoll::EventFlags::ET;
+            epoll::add(&self.poller, &bell.waker, epoll::EventData::new_u64(id), on_each_write)?;
+            bell.bell.arm(Sleeper::Reader);
         }
-        let (mut slot, mut next) = (0, None);
-        if let Some((inflow, bell)) = entry.inflow.as_mut().zip(bell) {
-            let id = attachment.session.id;
-            if !self.lines.contains_key(&id) {
-                let on_each_write = epoll::EventFlags::IN | epoll::EventFlags::ET;
-                epoll::add(
-                    &self.poller,
-                    &bell.waker,
-                    epoll::EventData::new_u64(id),
-                    on_each_write,
-                )?;
-                bell.bell.arm(Sleeper::Reader);
-            }
-            let line = self.lines.entry(id).or_insert(Line { bell, slots: Slab::new() });
-            if line.slots.len() >= MOST_SLOTS as usize {
-                return Err(io::Error::other("this program has too many streams"));
-            }
-            slot = line.slots.insert(place.key) as u32;
-            next = inflow.attach(&attachment.memory, slot);
+        let line = self.lines.entry(id).or_insert(Line { bell, slots: Slab::new() });
+        if line.slots.len() >= MOST_SLOTS as usize {
+            return Err(io::Error::other("this program has too many streams"));
         }
-        entry.outflow.attach(attachment, next);
-        Ok(Answer::Attached(slot))
+        let slot = line.slots.insert(key) as u32;
+        self.set_slot(key, Some(slot));
+        Ok(slot)
+    }
+
+    fn set_slot(&mut self, key: StreamKey, slot: Option<u32>) {
+        let Entry { outflow, inflow, .. } =
+            self.streams.get_mut(&key).expect("the stream was added");
+        let line = outflow.holder().and_then(|it| self.lines.get_mut(&it.id));
+        if let Some((old, line)) = inflow.as_mut().and_then(|it| it.set_slot(slot)).zip(line) {
+            line.slots.remove(old as usize);
+        }
     }
 
     fn detach(&mut self, key: StreamKey) {
-        let entry = self.streams.get_mut(&key).expect("the stream was added");
-        let line = entry.outflow.detach().and_then(|it| self.lines.get_mut(&it.id));
-        if let Some((slot, line)) = entry.inflow.as_mut().and_then(|it| it.detach()).zip(line) {
-            line.slots.remove(slot as usize);
-        }
+        self.set_slot(key, None);
+        let Entry { outflow, inflow, .. } = self.entry(key);
+        outflow.detach();
+        inflow.iter_mut().for_each(|it| it.detach());
+    }
+
+    /// Takes a stream out of this worker, with its application.
+    fn take_out(&mut self, key: StreamKey) -> Entry {
+        self.set_slot(key, None);
+        [&mut self.unfinished, &mut self.unbound]
+            .into_iter()
+            .for_each(|it| it.retain(|other| *other != key));
+        self.streams.remove(&key).expect("the stream was added")
     }
 
     /// Returns whether messages are left. Unless it `reads` them, they only get their numbers.
@@ -247,6 +215,29 @@ impl Adapter for RingAdapter {
         self.controllers.remove(&key);
     }
 
+    fn can_move(&self, _: bool) -> bool {
+        true
+    }
+
+    fn pack(&mut self, peer: PeerKey, streams: &[StreamKey], _: Watcher<'_>) -> Luggage {
+        let streams = streams.iter().map(|&key| (key, self.take_out(key))).collect();
+        Box::<Packing>::new((self.controllers.remove(&peer), streams))
+    }
+
+    fn unpack(&mut self, peer: PeerKey, luggage: Luggage, _: Watcher<'_>) {
+        let (controller, streams) = *luggage.downcast::<Packing>().expect("it is this adapter's");
+        self.controllers.extend(controller.map(|it| (peer, it)));
+        for (old, entry) in streams {
+            let key = old.with_peer(peer);
+            *entry.place.location.lock() = Some((self.mailbox.clone(), key));
+            if entry.inflow.is_some() {
+                entry.outflow.alert();
+                self.unbound.push(key);
+            }
+            self.streams.insert(key, entry);
+        }
+    }
+
     fn add_stream(
         &mut self,
         key: StreamKey,
@@ -261,34 +252,28 @@ impl Adapter for RingAdapter {
                 (Outflow::of_receive_stream(Ledger::new(log, None), stream), None)
             }
         };
-        let name = (peer.name.clone(), stream.name.clone());
-        let user = stream.ring.as_ref().and_then(|it| it.user.clone());
-        let serial = self.places.add(
-            name.clone(),
-            self.mailbox.clone(),
-            key,
-            ListedStream::new(stream),
-            user,
-        );
+        let (name, location) =
+            ((peer.name.clone(), stream.name.clone()), Some((self.mailbox.clone(), key)));
+        let place = Arc::new(Place { name, stream: stream.clone(), location: location.into() });
+        self.places.add(place.clone());
         let is_at_crane = peer.config.role == Role::Responder;
-        self.streams.insert(key, Entry { name, serial, is_at_crane, outflow, inflow });
+        self.streams.insert(key, Entry { place, is_at_crane, outflow, inflow });
         Ok(())
     }
 
     fn close_stream(&mut self, stream: &mut SendStream<'_>, _: Watcher<'_>) {
         let entry = self.streams.get_mut(&stream.key).expect("the stream was added");
-        self.places.remove(&entry.name, entry.serial);
+        self.places.remove(&entry.place);
         entry.inflow.iter_mut().for_each(|it| it.close());
         while self.take_in(stream, true) {}
     }
 
     fn remove_stream(&mut self, key: StreamKey, _: Watcher<'_>) {
         if let Some(entry) = self.streams.get_mut(&key) {
-            self.places.remove(&entry.name, entry.serial);
+            self.places.remove(&entry.place);
             entry.outflow.close();
             self.detach(key);
-            self.streams.remove(&key);
-            self.unfinished.retain(|other| *other != key);
+            self.take_out(key);
         }
     }
 
@@ -314,7 +299,12 @@ impl Adapter for RingAdapter {
         }
     }
 
-    fn poll(&mut self, now: Time, _: &mut Vec<StreamKey>) {
+    fn poll(&mut self, now: Time, waiting: &mut Vec<StreamKey>) {
+        self.unbound.retain(|key| {
+            let has_news = self.streams[key].inflow.as_ref().and_then(|it| it.look_if_unbound());
+            waiting.extend(has_news.filter(|&it| it).map(|_| key));
+            has_news.is_some()
+        });
         self.polled_at = now;
     }
 
@@ -378,10 +368,16 @@ impl Adapter for RingAdapter {
     }
 }
 
-impl Mailbox {
-    fn send(&self, command: Command) {
-        if self.commands.send(command).is_ok() {
-            self.waker.wake();
-        }
+impl Entry {
+    fn attach(&mut self, attachment: Attachment) -> Answer {
+        let next = self.inflow.as_mut().and_then(|it| it.attach(&attachment.memory));
+        self.outflow.attach(attachment, next);
+        Answer::Attached
+    }
+}
+
+impl Drop for Entry {
+    fn drop(&mut self) {
+        *self.place.location.lock() = None;
     }
 }

@@ -14,15 +14,16 @@ use hawser_proto::{
     ConnectionEvent, Correction, Delivery, Epoch, Event, Seq, Time, TimeDelta, Undelivered,
 };
 
-use super::Attachment;
 use super::client::{Client, Listed};
+use super::places::Attachment;
 use super::session::Session;
 use crate::adapters::ledger::Ledger;
 
 pub(super) struct Outflow {
     client: Option<Client>,
-    /// The stream's latest epoch.
+    /// The stream's latest epoch, and whether that goes on.
     epoch: Epoch,
+    is_live: bool,
     backlog: Backlog,
     /// For a receive stream, the state after all that applications have read. For a send stream, the present one.
     context: Context,
@@ -52,7 +53,7 @@ struct Context {
 impl Outflow {
     pub fn of_send_stream() -> Self {
         let (client, backlog, context, receiving) = Default::default();
-        Self { client, epoch: Epoch(0), backlog, context, receiving }
+        Self { client, epoch: Epoch(0), is_live: false, backlog, context, receiving }
     }
 
     pub fn of_receive_stream(ledger: Ledger, stream: &StreamSettings) -> Self {
@@ -74,7 +75,8 @@ impl Outflow {
         let epoch = epoch.map(|(epoch, first)| Label::NewEpoch(epoch, next.unwrap_or(first)));
         let link = is_link_down.then_some(ConnectionEvent::LinkDown);
         let greeting = [controller.map(of_event), epoch, sending.map(of_event), link.map(of_event)];
-        self.client = Some(Client::new(attachment, greeting.into_iter().flatten()));
+        let client = self.client.insert(Client::new(attachment, greeting.into_iter().flatten()));
+        client.set_epoch(self.is_live.then_some(self.epoch));
         self.flush();
     }
 
@@ -84,11 +86,11 @@ impl Outflow {
         self.client.iter_mut().for_each(|it| while it.pop_before(u64::MAX).is_some() {});
     }
 
-    /// Ends the ring. Returns the session that had the stream.
-    pub fn detach(&mut self) -> Option<Arc<Session>> {
+    /// Ends the ring.
+    pub fn detach(&mut self) {
         self.flush();
         self.take_counts();
-        let mut client = self.client.take()?;
+        let Some(mut client) = self.client.take() else { return };
         client.close();
         let mut later = std::mem::take(&mut self.backlog);
         if let Some(receiving) = &mut self.receiving {
@@ -108,7 +110,6 @@ impl Outflow {
             }
             std::iter::from_fn(|| later.pop()).for_each(|it| self.backlog.push(it));
         }
-        Some(client.attachment.session)
     }
 
     /// Takes an event of a receive stream. The application sees it after the next [`flush`](Self::flush).
@@ -148,11 +149,18 @@ impl Outflow {
 
     /// Takes any event but a message, of a stream in either direction.
     pub fn tell(&mut self, event: StreamEvent) {
-        if let StreamEvent::Connection(ConnectionEvent::NewEpoch(epoch)) = event {
-            self.take_counts();
-            self.epoch = epoch;
-            self.client.iter_mut().for_each(Client::note_new_epoch);
-            self.receiving.iter_mut().for_each(|it| it.unnumbered = 0);
+        match event {
+            StreamEvent::Connection(ConnectionEvent::NewEpoch(epoch)) => {
+                self.take_counts();
+                (self.epoch, self.is_live) = (epoch, true);
+                self.client.iter_mut().for_each(|it| it.set_epoch(Some(epoch)));
+                self.receiving.iter_mut().for_each(|it| it.unnumbered = 0);
+            }
+            StreamEvent::Connection(ConnectionEvent::EpochEnded { .. }) => {
+                self.is_live = false;
+                self.client.iter_mut().for_each(|it| it.set_epoch(None));
+            }
+            _ => {}
         }
         if self.receiving.is_none() {
             self.context.apply(&event);
@@ -163,6 +171,11 @@ impl Outflow {
     }
 
     /// Makes every message in the ring a loss, unless the application has taken it already.
+    /// Makes the application's library look at the header.
+    pub fn alert(&self) {
+        self.client.iter().for_each(Client::alert);
+    }
+
     pub fn void_messages(&mut self) {
         self.client.iter_mut().for_each(Client::void_messages);
     }

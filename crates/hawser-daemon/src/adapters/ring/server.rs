@@ -8,8 +8,8 @@ use std::io::{self, ErrorKind};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
@@ -17,13 +17,14 @@ use std::time::Duration;
 use hawser::Error;
 use hawser::config::{ConfigError, EndpointSettings, PeerSettings};
 use hawser::ring::socket::{self, CHANGES_SLOT, ListedPeer, ListedStream, Reply};
-use hawser::runtime::StreamKey;
-use parking_lot::Mutex;
+use hawser::runtime::EndpointControl;
+use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
 use rustix::net::{Shutdown, SocketAddrUnix, SocketFlags};
 
+use super::RingAdapter;
+use super::places::Places;
 use super::session::Session;
-use super::{Mailbox, RingAdapter};
 use crate::log::{Event, Logger};
 
 /// A user may have one connection for each of its streams, and so many more.
@@ -52,6 +53,8 @@ pub(crate) struct Listener {
 pub(super) struct Directory {
     pub places: Places,
     pub is_stopping: AtomicBool,
+    /// For the streams that their applications restart. There is none while the service changes them itself.
+    pub control: RwLock<Option<EndpointControl>>,
     listing: Mutex<Arc<Listing>>,
     connections: Mutex<Vec<Connection>>,
 }
@@ -70,24 +73,16 @@ pub(super) struct Listing {
 /// With its `user`.
 type OwnedStream = (ListedStream, Option<String>);
 
-/// The streams that run, by their peers' names and their own.
-#[derive(Clone, Default)]
-pub(super) struct Places(Arc<Mutex<HashMap<(String, String), Place>>>);
-
-#[derive(Clone)]
-pub(super) struct Place {
-    pub mailbox: Arc<Mailbox>,
-    pub key: StreamKey,
-    pub serial: u64,
-    pub stream: ListedStream,
-    pub user: Option<String>,
-}
-
 impl RingServer {
     /// The adapter of one more worker.
     pub fn adapter(&mut self, logger: &Logger) -> io::Result<RingAdapter> {
         self.workers += 1;
         RingAdapter::new(logger.clone(), self.directory.places.clone(), self.workers - 1)
+    }
+
+    /// Lets applications restart their streams, or waits until none does.
+    pub fn set_control(&self, control: Option<EndpointControl>) {
+        *self.directory.control.write() = control;
     }
 
     /// Opens the socket that `settings` need, unless it is open. Connections wait there until [`apply`](Self::apply).
@@ -293,33 +288,4 @@ pub(crate) fn user_id(user: Option<&str>) -> Result<u32, String> {
         ));
     }
     Ok(uid)
-}
-
-impl Places {
-    /// Returns the stream's serial number.
-    pub fn add(
-        &self,
-        name: (String, String),
-        mailbox: Arc<Mailbox>,
-        key: StreamKey,
-        stream: ListedStream,
-        user: Option<String>,
-    ) -> u64 {
-        static SERIALS: AtomicU64 = AtomicU64::new(0);
-        let serial = SERIALS.fetch_add(1, Relaxed);
-        self.0.lock().insert(name, Place { mailbox, key, serial, stream, user });
-        serial
-    }
-
-    pub fn find(&self, name: &(String, String)) -> Option<Place> {
-        self.0.lock().get(name).cloned()
-    }
-
-    /// It leaves a successor of the same name.
-    pub fn remove(&self, name: &(String, String), serial: u64) {
-        let mut places = self.0.lock();
-        if places.get(name).is_some_and(|it| it.serial == serial) {
-            places.remove(name);
-        }
-    }
 }

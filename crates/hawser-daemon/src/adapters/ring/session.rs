@@ -4,23 +4,27 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
 use hawser::Direction;
+use hawser::config::RingSettings;
 use hawser::ring::socket::{self, CHANGES_SLOT, ListedPeer, ListedStream, Reply, Request, VERSION};
 use hawser::ring::{Bell, MOST_SLOTS, StreamMemory};
 use hawser_proto::TimeDelta;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec};
 
-use super::server::{Directory, Place};
-use super::{Answer, Attachment, Command, MAILBOX, Mailbox, WorkerBell};
+use super::MAILBOX;
+use super::places::{
+    Answer, Attachment, Command, Mailbox, Name, Place, Question, WorkerBell, has_closed,
+};
+use super::server::Directory;
 
-/// An application that has died keeps a stream until its last messages are sent. Its successor looks so often, at this
-/// interval.
+/// A stream may be between two workers, or its last application may have died with messages still to send. Then it is
+/// asked for so often, at this interval.
 const LOOKS_FOR_STREAM: (usize, Duration) = (2_000, Duration::from_millis(1));
 
 /// What the workers know of an application.
@@ -35,14 +39,14 @@ struct Server<'a> {
     uid: u32,
     directory: &'a Directory,
     /// What it has attached to, by the names of peer and stream. The worker may have let go meanwhile.
-    held: HashMap<(String, String), Held>,
+    held: HashMap<Name, Held>,
     /// By the number of their worker, each with its descriptor.
     bells: HashMap<usize, (Arc<Mailbox>, Arc<WorkerBell>, OwnedFd)>,
 }
 
 struct Held {
     slot: u32,
-    place: Place,
+    place: Arc<Place>,
     memory: StreamMemory,
 }
 
@@ -105,20 +109,43 @@ impl Server<'_> {
                 }
             }
             Request::Attach { peer, stream, slot } => {
-                let refuse = |error: io::Error| Reply::Refused(error.to_string());
-                let (reply, files) =
-                    self.attach(peer, stream, slot).unwrap_or_else(|it| (refuse(it), Vec::new()));
-                return socket::send(
-                    &self.session.socket,
-                    &reply,
-                    &Vec::from_iter(files.iter().map(AsFd::as_fd)),
-                );
+                let outcome = self.attach(peer, stream, slot);
+                return self.send_outcome(outcome);
             }
-            Request::Detach { slot } => {
-                let_go(&self.session, self.held.extract_if(|_, it| it.slot == slot).map(|it| it.1));
+            Request::Bind { slot } => {
+                let place =
+                    self.held.values().find(|it| it.slot == slot).map(|it| it.place.clone());
+                let outcome = place.ok_or_else(has_closed).and_then(|it| self.bind(&it));
+                return self.send_outcome(outcome);
+            }
+            Request::Detach { slot, restart } => {
+                for (_, held) in Vec::from_iter(self.held.extract_if(|_, it| it.slot == slot)) {
+                    let place = held.place.clone();
+                    let_go(&self.session, [held]);
+                    if restart {
+                        self.restart(&place);
+                    }
+                }
             }
         }
         self.send(&Reply::Done)
+    }
+
+    /// A stream that a reload has replaced meanwhile has had a new epoch already.
+    fn restart(&self, place: &Place) {
+        let (peer, stream) = &place.name;
+        if let Some(control) = &*self.directory.control.read()
+            && place.location.lock().is_some()
+            && control.remove_stream(peer, stream).is_ok()
+        {
+            control.add_stream(peer, place.stream.clone()).ok();
+        }
+    }
+
+    fn send_outcome(&self, outcome: io::Result<(Reply, Vec<OwnedFd>)>) -> io::Result<()> {
+        let (reply, files) =
+            outcome.unwrap_or_else(|it| (Reply::Refused(it.to_string()), Vec::new()));
+        socket::send(&self.session.socket, &reply, &Vec::from_iter(files.iter().map(AsFd::as_fd)))
     }
 
     fn send(&self, reply: &Reply) -> io::Result<()> {
@@ -132,9 +159,11 @@ impl Server<'_> {
         slot: u32,
     ) -> io::Result<(Reply, Vec<OwnedFd>)> {
         let name = (peer, stream.name.clone());
-        let_go(&self.session, self.held.remove(&name).into_iter());
-        let is_allowed =
-            |it: &Place| it.stream == stream && self.directory.listing().allows(&it.user, self.uid);
+        let_go(&self.session, self.held.remove(&name));
+        let is_its = |it: &RingSettings| self.directory.listing().allows(&it.user, self.uid);
+        let is_allowed = |it: &Arc<Place>| {
+            ListedStream::new(&it.stream) == stream && it.stream.ring.as_ref().is_some_and(is_its)
+        };
         let Some(place) = self.directory.places.find(&name).filter(is_allowed) else {
             let (peer, stream) = name;
             return Err(io::Error::other(format!(
@@ -147,55 +176,59 @@ impl Server<'_> {
         let direction = if stream.sends { Direction::Send } else { Direction::Receive };
         let (memory, file) =
             StreamMemory::create(direction, TimeDelta::from_nanos(stream.deadline_ns))?;
-        let mut files = vec![file];
-        let bell = stream.sends.then(|| self.bell_of(&place.mailbox, &mut files)).transpose()?;
-        let (looks, interval) = LOOKS_FOR_STREAM;
-        for _ in 0..looks {
-            let attachment =
-                Attachment { session: self.session.clone(), slot, memory: memory.clone() };
-            let (answer, answered) = mpsc::sync_channel(1);
-            place.mailbox.send(Command::Attach(place.clone(), attachment, bell.clone(), answer));
-            match answered.recv().map_err(|_| io::Error::other("the service is stopping"))? {
-                Answer::Attached(theirs) => {
-                    let reply = Reply::Attached { worker: place.mailbox.number, slot: theirs };
-                    self.held.insert(name, Held { slot, place, memory });
-                    return Ok((reply, files));
-                }
-                Answer::Taken(holder) if holder.has_hung_up() => thread::sleep(interval),
-                Answer::Taken(_) => break,
-                Answer::Failed(error) => return Err(error),
-            }
-        }
-        Ok((Reply::Taken, Vec::new()))
+        let attachment = Attachment { session: self.session.clone(), slot, memory: memory.clone() };
+        let Answer::Attached = ask(&place, |_| Ok(Question::Attach(attachment.clone())))? else {
+            return Ok((Reply::Taken, Vec::new()));
+        };
+        self.held.insert(name, Held { slot, place, memory });
+        Ok((Reply::Attached, vec![file]))
     }
 
-    /// This application's bell at a worker. It adds the bell's two descriptors to `files`.
-    fn bell_of(
-        &mut self,
-        worker: &Arc<Mailbox>,
-        files: &mut Vec<OwnedFd>,
-    ) -> io::Result<Arc<WorkerBell>> {
-        if let Entry::Vacant(place) = self.bells.entry(worker.number) {
-            let (bell, file) = Bell::create()?;
-            let waker = rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-            place.insert((worker.clone(), WorkerBell { bell, waker }.into(), file));
+    /// Gives a send stream a slot in this application's bell at its worker.
+    fn bind(&mut self, place: &Arc<Place>) -> io::Result<(Reply, Vec<OwnedFd>)> {
+        let mut worker = 0;
+        let answer = ask(place, |mailbox| {
+            worker = mailbox.number;
+            if let Entry::Vacant(place) = self.bells.entry(worker) {
+                let (bell, file) = Bell::create()?;
+                let waker =
+                    rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+                place.insert((mailbox.clone(), WorkerBell { bell, waker }.into(), file));
+            }
+            Ok(Question::Bind(self.session.id, self.bells[&worker].1.clone()))
+        });
+        let Answer::Bound(slot) = answer? else { return Err(has_closed()) };
+        let (_, bell, file) = &self.bells[&worker];
+        Ok((Reply::Bound { worker, slot }, vec![file.try_clone()?, bell.waker.try_clone()?]))
+    }
+}
+
+/// Asks until the answer is one that will last.
+fn ask(
+    place: &Arc<Place>,
+    mut question: impl FnMut(&Arc<Mailbox>) -> io::Result<Question>,
+) -> io::Result<Answer> {
+    let (mut looks, interval) = LOOKS_FOR_STREAM;
+    loop {
+        match place.ask(&mut question)?.recv().map_err(|_| has_closed())? {
+            Answer::Elsewhere => {}
+            Answer::Taken(holder) if looks > 0 && holder.has_hung_up() => looks -= 1,
+            Answer::Failed(error) => return Err(error),
+            answer => return Ok(answer),
         }
-        let (_, bell, file) = &self.bells[&worker.number];
-        files.extend([file.try_clone()?, bell.waker.try_clone()?]);
-        Ok(bell.clone())
+        thread::sleep(interval);
     }
 }
 
 /// Waits until the workers have let go of these streams, and frees their pages. Those count against the service's
 /// memory, and the application could keep them for ever.
-fn let_go(session: &Session, held: impl Iterator<Item = Held>) {
-    let (done, all_done) = mpsc::sync_channel(0);
-    let detach = |Held { place, memory, .. }| {
-        place.mailbox.send(Command::Detach(place.clone(), session.id, done.clone()));
-        memory
-    };
-    let memories = Vec::from_iter(held.map(detach));
-    drop(done);
-    all_done.recv().ok();
-    memories.iter().for_each(StreamMemory::discard);
+fn let_go(session: &Session, held: impl IntoIterator<Item = Held>) {
+    let detach = |_: &_| Ok(Question::Detach(session.id));
+    let asked = Vec::from_iter(held.into_iter().map(|it| (it.place.ask(detach), it)));
+    for (answered, Held { place, memory, .. }) in asked {
+        if let Ok(Ok(Answer::Elsewhere)) = answered.map(|it| it.recv()) {
+            ask(&place, detach).ok();
+        }
+        memory.discard();
+    }
 }

@@ -36,9 +36,14 @@ pub(in crate::endpoint) struct Outlet {
     memory: StreamMemory,
     events: Ring,
     writer: Writer,
-    worker: Arc<WorkerBell>,
-    slot: u32,
+    doorbell: Doorbell,
     ahead: i64,
+}
+
+/// A send stream's slot in the bell of its worker.
+pub(in crate::endpoint) struct Doorbell {
+    pub(super) worker: Arc<WorkerBell>,
+    pub(super) slot: u32,
 }
 
 /// What wakes one of the service's workers.
@@ -75,6 +80,15 @@ impl Feed {
     /// Whether the service has written its last record.
     pub fn is_closed(&self) -> bool {
         self.memory.word(Word::Closed).load(Acquire) != 0
+    }
+
+    pub fn present_epoch(&self) -> Option<Epoch> {
+        Some(self.memory.word(Word::Epoch).load(Acquire)).filter(|&it| it != 0).map(Epoch)
+    }
+
+    /// Whether a send stream has moved to another worker.
+    pub fn is_unbound(&self) -> bool {
+        self.memory.word(Word::Unbound).load(Acquire) != 0
     }
 
     /// Reads a receive stream's records into `unread`: up to the first message that is still in time, or `all`.
@@ -202,14 +216,15 @@ impl Tally {
 }
 
 impl Outlet {
-    pub(super) fn new(
-        memory: StreamMemory,
-        worker: Arc<WorkerBell>,
-        slot: u32,
-        ahead: i64,
-    ) -> Self {
+    pub(super) fn new(memory: StreamMemory, doorbell: Doorbell, ahead: i64) -> Self {
         let writer = Writer::new(memory.inbound().expect("it is a send stream"));
-        Self { events: memory.outbound(), memory, writer, worker, slot, ahead }
+        Self { events: memory.outbound(), memory, writer, doorbell, ahead }
+    }
+
+    /// The stream has moved to another worker, which may not have seen the last messages.
+    pub fn set_doorbell(&mut self, doorbell: Doorbell) {
+        self.doorbell = doorbell;
+        self.doorbell.ring();
     }
 
     /// Whether there are events that may have changed the epoch.
@@ -226,14 +241,22 @@ impl Outlet {
     pub fn push(&mut self, (epoch, seq): (Epoch, Seq), times: [Time; 2], message: &[u8]) -> bool {
         let [sent_at, then] = times.map(|it| it.minus_nanos(-self.ahead));
         let is_taken = self.writer.push(&Label::Message { epoch, seq, sent_at, then }, message);
-        let WorkerBell { bell, waker } = &*self.worker;
-        if self.writer.publish() && bell.mark(self.slot) && bell.disarm(Sleeper::Reader) {
-            rustix::io::write(waker, &1u64.to_ne_bytes()).ok();
+        if self.writer.publish() {
+            self.doorbell.ring();
         }
         is_taken
     }
 
     pub fn note_refused(&self) {
         self.memory.word(Word::Refused).fetch_add(1, Relaxed);
+    }
+}
+
+impl Doorbell {
+    fn ring(&self) {
+        let WorkerBell { bell, waker } = &*self.worker;
+        if bell.mark(self.slot) && bell.disarm(Sleeper::Reader) {
+            rustix::io::write(waker, &1u64.to_ne_bytes()).ok();
+        }
     }
 }

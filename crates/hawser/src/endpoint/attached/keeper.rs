@@ -75,9 +75,13 @@ impl Service {
             Some(link) => link,
             None => guard.insert(self.connect()?),
         };
+        let mut is_whole = true;
+        for (slot, stream) in self.wanted().into_iter().filter(|(_, it)| it.is_unbound()) {
+            is_whole &=
+                link.bind(slot).map(|it| stream.outgoing().map(|to| to.set_doorbell(it))).is_ok();
+        }
         let peers = link.list()?;
         self.follow(link, registry, peers);
-        let mut is_whole = true;
         for (slot, stream) in self.wanted().into_iter().filter(|(_, it)| !it.has_rings()) {
             is_whole &= self.attach(link, slot, &stream).is_ok() && stream.has_rings();
         }
@@ -109,7 +113,7 @@ impl Service {
                     }
                     _ => {
                         stream.end_rings();
-                        self.remove(Some(link), &stream);
+                        self.remove(Some(link), &stream, false);
                     }
                 }
             }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use hawser_io::Uninherited;
 use hawser_proto::{Time, TimeDelta};
 use rustix::net::SocketAddrUnix;
 
-use super::feed::{Feed, Outlet, WorkerBell};
+use super::feed::{Doorbell, Feed, Outlet, WorkerBell};
 use crate::config::{Direction, StreamSettings};
 use crate::endpoint::Stream;
 use crate::now;
@@ -93,39 +93,44 @@ impl Link {
             slot,
         };
         match self.ask(&request)? {
-            (Reply::Attached { worker, slot: theirs }, files) => self
-                .map(stream, (worker, theirs), files)
+            (Reply::Attached, files) => self
+                .map(slot, stream, &files)
                 .map(Some)
-                .inspect_err(|_| _ = self.detach(slot)),
+                .inspect_err(|_| _ = self.detach(slot, false)),
             (Reply::Taken, _) => Ok(None),
             (other, _) => Err(unexpected(other)),
         }
     }
 
-    pub fn detach(&mut self, slot: u32) -> io::Result<()> {
-        self.ask(&Request::Detach { slot }).map(drop)
+    pub fn detach(&mut self, slot: u32, restart: bool) -> io::Result<()> {
+        self.ask(&Request::Detach { slot, restart }).map(drop)
+    }
+
+    /// What to ring for the send stream in `slot`.
+    pub fn bind(&mut self, slot: u32) -> io::Result<Doorbell> {
+        let (worker, slot, files) = match self.ask(&Request::Bind { slot })? {
+            (Reply::Bound { worker, slot }, files) => (worker, slot, files),
+            (other, _) => return Err(unexpected(other)),
+        };
+        if let Entry::Vacant(place) = self.bells.entry(worker) {
+            let [bell, waker] = files.try_into().map_err(|_| ErrorKind::InvalidData)?;
+            place.insert(WorkerBell { bell: Bell::open(bell.as_fd())?, waker }.into());
+        }
+        Ok(Doorbell { worker: self.bells[&worker].clone(), slot })
     }
 
     fn map(
         &mut self,
+        slot: u32,
         stream: &Stream,
-        (worker, slot): (usize, u32),
-        mut files: Vec<OwnedFd>,
+        files: &[OwnedFd],
     ) -> io::Result<(Feed, Option<Outlet>)> {
-        fn file(files: &[OwnedFd], index: usize) -> io::Result<BorrowedFd<'_>> {
-            files.get(index).map(AsFd::as_fd).ok_or(ErrorKind::InvalidData.into())
-        }
-        let memory =
-            StreamMemory::open(file(&files, 0)?, stream.direction(), stream.deadline().into())?;
-        let feed = Feed::new(memory.clone(), self.ahead);
-        if stream.direction() == Direction::Receive {
-            return Ok((feed, None));
-        }
-        if let Entry::Vacant(place) = self.bells.entry(worker) {
-            let bell = file(&files, 2).and_then(|_| Bell::open(files[1].as_fd()))?;
-            place.insert(WorkerBell { bell, waker: files.remove(2) }.into());
-        }
-        Ok((feed, Some(Outlet::new(memory, self.bells[&worker].clone(), slot, self.ahead))))
+        let file = files.first().ok_or(ErrorKind::InvalidData)?.as_fd();
+        let memory = StreamMemory::open(file, stream.direction(), stream.deadline().into())?;
+        let doorbell =
+            (stream.direction() == Direction::Send).then(|| self.bind(slot)).transpose()?;
+        let outlet = doorbell.map(|it| Outlet::new(memory.clone(), it, self.ahead));
+        Ok((Feed::new(memory, self.ahead), outlet))
     }
 
     fn ask(&mut self, request: &Request) -> io::Result<(Reply, Vec<OwnedFd>)> {

@@ -21,7 +21,7 @@ use hawser_io::{Uninherited, Waker};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use slab::Slab;
 
-pub(super) use self::feed::{Feed, Outlet};
+pub(super) use self::feed::{Doorbell, Feed, Outlet};
 use self::link::Link;
 use super::{Registry, Stream};
 use crate::Error;
@@ -111,12 +111,12 @@ impl Service {
     }
 
     /// Gives the stream back to the service, and closes its handles. Its name gets a fresh one.
-    pub fn release(&self, stream: &Stream) {
+    pub fn release(&self, stream: &Stream, restart: bool) {
         let mut link = self.link.lock();
         if !stream.is_open() || self.is_stopping.load(SeqCst) {
             return;
         }
-        self.remove(link.as_mut(), stream);
+        self.remove(link.as_mut(), stream, restart);
         Stream::register_attached(stream.peer(), stream.settings());
     }
 
@@ -126,7 +126,7 @@ impl Service {
             let slots = self.slots.read();
             self.bell.take(slots.capacity(), |slot| match slots.get(slot as usize) {
                 Some(Some(stream)) if stream.hear() => {}
-                // The list has changed, or a stream's rings have ended.
+                // The list has changed, or a stream's rings have ended or moved.
                 Some(_) => self.keeper.wake(),
                 None => {}
             });
@@ -180,10 +180,10 @@ impl Service {
         self.slots.read().iter().filter_map(|(slot, it)| Some((slot as u32, it.clone()?))).collect()
     }
 
-    fn remove(&self, link: Option<&mut Link>, stream: &Stream) {
+    fn remove(&self, link: Option<&mut Link>, stream: &Stream, restart: bool) {
         stream.drop_rings();
         if let Some((link, slot)) = link.zip(stream.slot())
-            && link.detach(slot).is_err()
+            && link.detach(slot, restart).is_err()
         {
             self.keeper.wake();
         }

@@ -100,6 +100,16 @@ impl Stream {
         Ok(Receiver::new(self.clone(), queue))
     }
 
+    /// Its present epoch, if it has one. Events that have not been read yet may be of an earlier one. This may wait
+    /// as [`stats`](Self::stats) does.
+    pub fn epoch(&self) -> Result<Option<Epoch>, Error> {
+        if self.peer().service().is_none() {
+            return self.stats().map(|stats| stats.epoch);
+        }
+        self.claim()?;
+        Ok(self.lock().feed.as_ref().and_then(Feed::present_epoch))
+    }
+
     /// Its counters. This waits for the peer's thread, for about a millisecond at most.
     pub fn stats(&self) -> Result<StreamStats, Error> {
         let streams = self.peer().stats()?.streams;
@@ -117,7 +127,7 @@ impl Stream {
     /// goes on.
     pub fn close(&self) {
         if let Some(service) = self.peer().service() {
-            return service.release(self);
+            return service.release(self, false);
         }
         let _change = self.peer().begin_change(self.name());
         if let Some(control) = self.peer().control().ok().filter(|_| self.is_open()) {
@@ -134,11 +144,13 @@ impl Stream {
             let (peer, stream) = (self.peer().name().into(), self.name().into());
             return Err(Error::NoStream { peer, stream });
         }
-        self.close();
-        match self.peer().service() {
-            Some(_) => self.peer().stream(self.name()),
-            None => self.peer().start_stream(self.settings()),
+        if let Some(service) = self.peer().service() {
+            self.claim()?;
+            service.release(self, true);
+            return self.peer().stream(self.name());
         }
+        self.close();
+        self.peer().start_stream(self.settings())
     }
 
     pub(super) fn require(&self, direction: Direction) -> Result<(), Error> {

@@ -44,6 +44,10 @@ impl Stream {
         self.lock().queue.is_some()
     }
 
+    pub(in crate::endpoint) fn is_unbound(&self) -> bool {
+        self.lock().feed.as_ref().is_some_and(Feed::is_unbound)
+    }
+
     pub(in crate::endpoint) fn has_rings(&self) -> bool {
         self.lock().feed.is_some()
     }
@@ -65,7 +69,7 @@ impl Stream {
         }
     }
 
-    /// Takes note of what the service has written. Returns false if the rings have just ended.
+    /// Takes note of what the service has written. Returns false if it needs the keeper.
     pub(in crate::endpoint) fn hear(&self) -> bool {
         let mut state = self.lock();
         let has_ended = state.feed.as_ref().is_some_and(Feed::is_closed)
@@ -74,7 +78,7 @@ impl Stream {
             self.end_feed(&mut state);
         }
         self.list(&mut state);
-        !has_ended
+        !has_ended && !state.feed.as_ref().is_some_and(Feed::is_unbound)
     }
 
     /// The service has gone. What it has written still counts, and then the epoch ends.

@@ -1,0 +1,124 @@
+//! How a session finds the worker that has a stream, and what it may ask of it.
+
+use std::collections::HashMap;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::{Arc, mpsc};
+
+use hawser::config::StreamSettings;
+use hawser::ring::{Bell, StreamMemory};
+use hawser::runtime::StreamKey;
+use hawser_io::Waker;
+use parking_lot::Mutex;
+
+use super::session::Session;
+
+/// A peer's name, and that of one of its streams.
+pub(super) type Name = (String, String);
+
+/// The streams that run.
+#[derive(Clone, Default)]
+pub(super) struct Places(Arc<Mutex<HashMap<Name, Arc<Place>>>>);
+
+/// One stream, from its start to its end.
+pub(super) struct Place {
+    pub name: Name,
+    pub stream: StreamSettings,
+    /// Its worker, which may change, and its key there. There is none once it has ended.
+    pub location: Mutex<Option<(Arc<Mailbox>, StreamKey)>>,
+}
+
+/// How the sessions reach one worker.
+pub(super) struct Mailbox {
+    pub number: usize,
+    pub commands: mpsc::Sender<Command>,
+    pub waker: Waker,
+}
+
+pub(super) enum Command {
+    Ask {
+        place: Arc<Place>,
+        key: StreamKey,
+        question: Question,
+        answer: mpsc::SyncSender<Answer>,
+    },
+    /// The session with this id has ended.
+    Leave(u64),
+}
+
+pub(super) enum Question {
+    Attach(Attachment),
+    /// The session with this id will ring this bell for its send stream.
+    Bind(u64, Arc<WorkerBell>),
+    /// From the session with this id. The channel closes once the worker has let go of the memory.
+    Detach(u64),
+}
+
+pub(super) enum Answer {
+    Attached,
+    /// With the stream's slot in the bell.
+    Bound(u32),
+    Taken(Arc<Session>),
+    /// The stream is on its way to another worker, or has ended.
+    Elsewhere,
+    Failed(io::Error),
+}
+
+/// One application's hold on one stream.
+#[derive(Clone)]
+pub(super) struct Attachment {
+    pub session: Arc<Session>,
+    /// In the session's bell.
+    pub slot: u32,
+    pub memory: StreamMemory,
+}
+
+/// What one application rings when it has sent on any of one worker's streams.
+pub(super) struct WorkerBell {
+    pub bell: Bell,
+    /// The application could make it block, so the worker neither reads nor writes it, but only hears of each write.
+    pub waker: OwnedFd,
+}
+
+impl Places {
+    pub fn add(&self, place: Arc<Place>) {
+        self.0.lock().insert(place.name.clone(), place);
+    }
+
+    pub fn find(&self, name: &Name) -> Option<Arc<Place>> {
+        self.0.lock().get(name).cloned()
+    }
+
+    /// It leaves a successor of the same name.
+    pub fn remove(&self, place: &Arc<Place>) {
+        let mut places = self.0.lock();
+        if places.get(&place.name).is_some_and(|it| Arc::ptr_eq(it, place)) {
+            places.remove(&place.name);
+        }
+    }
+}
+
+impl Place {
+    /// Asks the worker that had it last. `question` is given that worker.
+    pub fn ask(
+        self: &Arc<Self>,
+        question: impl FnOnce(&Arc<Mailbox>) -> io::Result<Question>,
+    ) -> io::Result<mpsc::Receiver<Answer>> {
+        let (mailbox, key) = self.location.lock().clone().ok_or_else(has_closed)?;
+        let (question, (answer, answered)) = (question(&mailbox)?, mpsc::sync_channel(1));
+        mailbox.send(Command::Ask { place: self.clone(), key, question, answer });
+        Ok(answered)
+    }
+}
+
+impl Mailbox {
+    pub fn send(&self, command: Command) {
+        if self.commands.send(command).is_ok() {
+            self.waker.wake();
+        }
+    }
+}
+
+pub(super) fn has_closed() -> io::Error {
+    io::Error::other("the stream has just closed")
+}
