@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use crate::buffer::{Buffer, LINE};
-use crate::{MAX_NAMED, MAX_SPAN, coefficient, field, symbol_set};
+use crate::{MAX_NAMED, MAX_SPAN, coefficient, field, prefetch, symbol_set};
 
 /// Numbers source symbols, keeps them until they are retired, and combines them into repairs.
 ///
@@ -38,6 +38,8 @@ impl Encoder {
         assert!((1..=self.max_len).contains(&len), "a symbol of {len} bytes");
         assert!((self.places.len() as u64) < MAX_SPAN, "the window is full");
         let start = self.room_for(len).unwrap_or_else(|| self.grow(len));
+        // The next symbol of a frame is usually as long, and its place is the coldest of the ring.
+        prefetch(&self.ring[start + len..self.ring.len().min(start + 2 * len)]);
         fill(&mut self.ring[start..start + len]);
         self.places.push_back(start as u32..(start + len) as u32);
         self.window().end - 1
@@ -84,6 +86,12 @@ impl Encoder {
         &self.ring[place.start as usize..place.end as usize]
     }
 
+    /// Starts to fetch what the next calls of [`Self::push`] and [`Self::retire_before`] will need.
+    #[inline]
+    pub fn prefetch(&self) {
+        self.places.front().into_iter().chain(self.places.back()).for_each(prefetch);
+    }
+
     /// Drops the symbols older than `number`. The numbering continues without a gap.
     #[inline]
     pub fn retire_before(&mut self, number: u64) {
@@ -102,10 +110,12 @@ impl Encoder {
         out.extend(seed.to_be_bytes());
         symbol_set::write_runs(runs[0].start, runs.iter().cloned(), false, out);
 
-        let numbers = runs.iter().cloned().flatten();
-        let longest = numbers.clone().map(|it| self.places[(it - self.first) as usize].len()).max();
-        let terms = numbers.map(|number| (coefficient(seed, number), self.symbol(number)));
-        field::add_terms(symbol_set::append_zeros(out, longest.unwrap_or(0)), terms);
+        let place = |number: u64| &self.places[(number - self.first) as usize];
+        let longest = |run: &Range<u64>| run.clone().map(|it| place(it).len()).fold(0, usize::max);
+        let sum = symbol_set::append_zeros(out, runs.iter().map(longest).fold(0, usize::max));
+        let terms =
+            runs.iter().cloned().flatten().map(|it| (coefficient(seed, it), self.symbol(it)));
+        field::add_terms(sum, terms);
     }
 
     fn can_combine(&self, runs: &[Range<u64>]) -> bool {

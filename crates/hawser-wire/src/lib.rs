@@ -33,6 +33,8 @@ pub use format::handshake::{ControlState, Term};
 pub use format::hop::VERSION as PROTOCOL_VERSION;
 pub use format::token::TokenClaims;
 pub use format::{CONNECTION_ID_OFFSET, addressee};
+#[doc(hidden)]
+pub use hawser_codec::prefetch;
 pub use keys::*;
 pub use outbox::*;
 pub use priority::*;

@@ -6,6 +6,7 @@
 
 use super::{Term, scalar};
 use crate::buffer::LINE;
+use crate::prefetch;
 
 /// The terms that [`add_to_sums`] prepares at a time. Their blocks must fit the L1 cache.
 const PASS: usize = 24;
@@ -152,17 +153,6 @@ unsafe fn prepare<V: Vector<W>, const W: usize, const N: usize>(
             padded[..tail.len()].copy_from_slice(tail);
             *operand = V::load(&padded).operand();
         }
-    }
-}
-
-/// Starts to fetch a cache line, on the processors for which that has been measured.
-#[inline(always)]
-fn prefetch(_byte: &u8) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: every x86-64 processor has SSE, and a prefetch reads nothing.
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(_byte).cast());
     }
 }
 

@@ -70,10 +70,13 @@ impl SentPackets {
     }
 
     /// Adds the packet with the next packet number.
+    #[inline]
     pub fn push(&mut self, packet: SentPacket) {
-        let oldest_kept = packet.departure - self.memory;
+        // The oldest is seldom in the cache, so only a control packet looks at its age.
+        let oldest_kept = packet.stream.is_none().then(|| packet.departure - self.memory);
         while self.packets.len() == CAPACITY
-            || self.packets.front().is_some_and(|oldest| oldest.departure < oldest_kept)
+            || oldest_kept
+                .is_some_and(|kept| self.packets.front().is_some_and(|it| it.departure < kept))
         {
             self.forget_oldest();
         }

@@ -149,6 +149,26 @@ impl Interleaver {
     }
 
     #[inline]
+    pub fn shapes(&self, among: Branches) -> impl Iterator<Item = Shape> + use<> {
+        Shape::with_any_of(self.waiting & among)
+    }
+
+    /// The oldest symbol of each of these branches.
+    #[inline]
+    pub fn next_of(&self, branches: Branches) -> impl Iterator<Item = u64> {
+        each(self.waiting & branches).map(|branch| self.cursor(branch))
+    }
+
+    /// Starts to fetch what the next frame will need.
+    #[inline]
+    pub fn prefetch(&self, labels: &Labels) {
+        for number in self.next_of(Branches::MAX).chain([self.end]) {
+            self.marks.prefetch(number);
+            labels.prefetch(number);
+        }
+    }
+
+    #[inline]
     pub fn has_any(&self, branches: Branches) -> bool {
         self.waiting & branches != 0
     }
@@ -240,13 +260,13 @@ impl Interleaver {
     /// The same for any shape, or [`NEVER`].
     #[inline]
     pub fn due(&self, labels: &Labels, window: &EncodingWindow) -> Time {
-        let shapes = Shape::ALL.into_iter().filter(|shape| self.has_any(shape.0));
+        let shapes = Shape::with_any_of(self.waiting);
         shapes.fold(NEVER, |due, shape| due.min(self.due_of(shape, labels, window)))
     }
 
     /// Moves the symbols of a packet of this shape into `symbols`, if one is due by the end of `times`. None was sent
     /// before its start. Returns whether one was due.
-    #[inline]
+    #[inline(always)]
     pub fn pop(
         &mut self,
         shape: Shape,
@@ -254,11 +274,8 @@ impl Interleaver {
         (labels, window): (&Labels, &EncodingWindow),
         symbols: &mut Symbols,
     ) -> bool {
-        if !self.has_any(shape.0) {
-            return false;
-        }
-        self.expire(shape.0, |number| labels[number].sent_at < times.start);
         let (mut ready, mut is_forced) = (0, false);
+        self.expire(shape.0, |number| labels[number].sent_at < times.start);
         for branch in each(self.waiting & shape.0) {
             let own = self.times(branch, labels, window);
             ready |= Branches::from(own.start <= times.end) << branch;
@@ -270,10 +287,14 @@ impl Interleaver {
         for branch in each(ready) {
             let number = self.cursor(branch);
             self.remove(branch, number);
-            let place = symbols.iter().take_while(|run| run.start < number).count();
-            if symbols.get(place).is_none_or(|run| run.start != number) {
-                symbols.insert(place, number..number + 1);
+            if symbols.iter().all(|run| run.start != number) {
+                symbols.push(number..number + 1);
             }
+        }
+        // A later branch mostly has the older symbol.
+        symbols.reverse();
+        if !symbols.is_sorted_by_key(|run| run.start) {
+            symbols.sort_unstable_by_key(|run| run.start);
         }
         true
     }

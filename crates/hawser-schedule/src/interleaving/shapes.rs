@@ -26,12 +26,26 @@ impl Shape {
     /// Sparse repairs of the degrees one, two and three, and then the second repeats.
     pub const SPARSE: [Self; 4] =
         [Self(0b1 << 5), Self(0b11 << 6), Self(0b111 << 8), Self(0b1 << 11)];
-    /// All of those.
-    pub const ALL: [Self; 8] = {
-        let [one, two, three, second] = Self::SPARSE;
-        let [copy, staggered] = [Self::COPY, Self::STAGGERED_COPY];
-        [copy, staggered, Self::SMALL_COPY, Self::EXTRA_REPEAT, one, two, three, second]
-    };
+    /// The branches of all copies and extra repeats, and those of all shapes. Lower branches are served first.
+    pub const COPIES: Branches = (1 << 5) - 1;
+    pub const ALL: Branches = (1 << SOURCES) - 1;
+    /// A symbol in one of these makes a packet due at once.
+    pub const AT_ONCE: Branches = 0b11;
+
+    /// The shapes that have any of these branches, in the order in which they are served.
+    #[inline]
+    pub fn with_any_of(mut branches: Branches) -> impl Iterator<Item = Self> {
+        const OF_BRANCH: [Shape; SOURCES] = {
+            let ([one, two, three, second], staggered) = (Shape::SPARSE, Shape::STAGGERED_COPY);
+            let (copy, small, extra) = (Shape::COPY, Shape::SMALL_COPY, Shape::EXTRA_REPEAT);
+            [copy, staggered, staggered, small, extra, one, two, two, three, three, three, second]
+        };
+        std::iter::from_fn(move || {
+            let shape = *OF_BRANCH.get(branches.trailing_zeros() as usize)?;
+            branches &= !shape.0;
+            Some(shape)
+        })
+    }
 }
 
 /// These two are in no shape, and have no lags: a [lane](crate::lane) takes their symbols by rules of its own.

@@ -109,8 +109,8 @@ impl SparseRepairs {
         runs: &mut Vec<Range<u64>>,
     ) -> bool {
         let (mut places, context) = (Symbols::new(), (&self.labels, &window));
-        let mut pop = |shape| self.interleaver.pop(shape, times.clone(), context, &mut places);
-        let is_due = Shape::SPARSE.into_iter().any(&mut pop);
+        let mut shapes = self.interleaver.shapes(Shape::ALL);
+        let is_due = shapes.any(|it| self.interleaver.pop(it, times.clone(), context, &mut places));
         runs.extend(
             places.iter().map(|it| self.numbers[it.start]).map(|number| number..number + 1),
         );

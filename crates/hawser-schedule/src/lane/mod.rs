@@ -60,6 +60,8 @@ pub struct Lane {
     unprotected_since: Time,
     /// When a packet of the usual size was last taken. Packets that are nearly due leave with it.
     popped_at: Time,
+    /// The branches of the last packet.
+    last_shape: Branches,
     /// The number of the newest small symbol.
     newest_small: u64,
     gap_repairs: GapRepairs,
@@ -80,6 +82,7 @@ impl Default for Lane {
             dense_credit: 0,
             unprotected_since: NEVER,
             popped_at: Time::default(),
+            last_shape: 0,
             newest_small: 0,
             gap_repairs: GapRepairs::default(),
             overflow: BurstOverflow::default(),
@@ -246,7 +249,7 @@ impl Lane {
         let window = &self.plan.window;
         self.interleaver.space_out(labels, window);
         let at_once =
-            self.interleaver.has_any(1 << SOURCES | Shape::COPY.0) || self.gap_repairs.is_due();
+            self.interleaver.has_any(1 << SOURCES | Shape::AT_ONCE) || self.gap_repairs.is_due();
         self.due = if at_once {
             Time::default()
         } else {
@@ -266,6 +269,7 @@ impl Lane {
         symbols: &mut Symbols,
     ) -> bool {
         symbols.clear();
+        self.last_shape = 0;
         let plan = &self.plan;
         let room = if plan.is_tight && backlog > RESUME_AT { room.min(Room::Copies) } else { room };
         let room = if plan.is_exempt { Room::Repairs } else { room };
@@ -287,11 +291,11 @@ impl Lane {
             return true;
         }
         let (soon, context) = (self.soon(now), (labels, &self.plan.window));
-        let shapes = &Shape::ALL[..if room == Room::Repairs { Shape::ALL.len() } else { 4 }];
-        for &shape in shapes {
+        let among = if room == Room::Repairs { Shape::ALL } else { Shape::COPIES };
+        for shape in self.interleaver.shapes(among) {
             let by = if shape == Shape::EXTRA_REPEAT { now } else { soon };
             if self.interleaver.pop(shape, since..by, context, symbols) {
-                self.popped_at = now;
+                (self.popped_at, self.last_shape) = (now, shape.0);
                 return true;
             }
         }
@@ -300,6 +304,18 @@ impl Lane {
             symbols.extend(self.pop_filling(now, labels, backlog));
         }
         !symbols.is_empty()
+    }
+
+    /// The older symbols that the next packet will have, if it is like the last.
+    #[inline]
+    pub fn upcoming(&self) -> impl Iterator<Item = u64> {
+        self.interleaver.next_of(self.last_shape & !Shape::AT_ONCE)
+    }
+
+    /// Starts to fetch what the next frame will need.
+    #[inline]
+    pub fn prefetch(&self, labels: &Labels) {
+        self.interleaver.prefetch(labels);
     }
 
     /// The packets that take whatever room the others leave: repeats, repairs for a gap, and dense repairs.

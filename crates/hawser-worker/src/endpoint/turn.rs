@@ -231,7 +231,9 @@ impl Endpoint {
     }
 
     pub(crate) fn transmit(&mut self, now: Time, handle: ConnectionHandle) {
-        self.tell_load(now, handle);
+        if self.slots[handle.0].connection.has_control_work(now) {
+            self.tell_load(now, handle);
+        }
         self.slots[handle.0].connection.poll_transmit(now, &mut self.trunks);
     }
 

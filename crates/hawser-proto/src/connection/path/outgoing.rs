@@ -10,7 +10,7 @@ use hawser_schedule::lane::Room;
 use hawser_trunk::hop::{FirstHop, Trunks};
 use hawser_wire::format::Kind;
 use hawser_wire::format::packet::StreamNumber;
-use hawser_wire::{LINK_DOWN_AFTER, Priority, TICK, Time, TimeDelta};
+use hawser_wire::{LINK_DOWN_AFTER, Priority, TICK, Time, TimeDelta, prefetch};
 
 use super::Path;
 
@@ -18,6 +18,19 @@ use super::Path;
 const BYTES_PER_FILLER: usize = 150;
 /// If that time is longer than this, filler would end no burst in time, and only be in the way of control packets.
 const SLOWEST_FILLER: TimeDelta = TimeDelta::from_micros(1_500);
+
+/// All that a run needs of its path's estimator, state and congestion controller. The control plane writes it.
+#[derive(Default)]
+pub struct Limits {
+    /// How long data may wait in the predicted queue, unless the path is trusted.
+    pub longest_wait: Option<TimeDelta>,
+    pub top_priority: Priority,
+    /// A window may limit the bytes in flight. Most paths have none.
+    has_window: bool,
+    is_failing: bool,
+    /// What the relay adds, as a share of what it is sent.
+    recoded_share: f64,
+}
 
 /// The limits of one run. A record may follow while the run has fewer bytes than a limit.
 pub struct Credit {
@@ -57,23 +70,53 @@ impl Credit {
 }
 
 impl Path {
+    /// Call it after each report and each change of state.
+    pub fn write_limits(&mut self, now: Time) {
+        self.limits = Limits {
+            longest_wait: self.longest_wait(now),
+            top_priority: self.top_priority,
+            has_window: self.is_alone || self.window(now).is_some(),
+            is_failing: self.state() != PathState::Active,
+            recoded_share: self.estimator.loss.recoded,
+        };
+    }
+
+    pub fn recoded_share(&self) -> f64 {
+        self.limits.recoded_share
+    }
+
+    /// Starts to fetch what a run will need.
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch(&self.limits);
+        prefetch(&self.index);
+        prefetch(&self.pacing);
+        prefetch(&self.control);
+        prefetch(&self.filler);
+        self.protection.prefetch_outgoing();
+        self.estimator.prefetch();
+    }
+
     /// The credit for a run of this priority. Filler has none, and keeps to no [restraint](hawser_schedule::congestion::Restraint).
     pub fn credit(&self, now: Time, priority: Option<Priority>) -> Credit {
         let Headroom { data: paced, repairs } = self.pacing.headroom(now, priority);
         let beyond_flight = |window: usize| {
             window.saturating_add(1).saturating_sub(self.estimator.bytes_in_flight())
         };
-        let untried = self.untried_window(now);
-        let window = self.window(now).into_iter().chain(untried.map(|it| it.sources)).min();
+        let (window, untried) = match self.limits.has_window {
+            true => (self.window(now), self.untried_window(now)),
+            false => (None, None),
+        };
+        let window = window.into_iter().chain(untried.map(|it| it.sources)).min();
         Credit {
             paced,
-            queue: self.queue_room(now, priority.unwrap_or(self.top_priority)),
+            queue: self.queue_room(now, priority.unwrap_or(self.limits.top_priority)),
             window: window.map_or(usize::MAX, beyond_flight),
             repairs: untried.map_or(repairs, |it| beyond_flight(it.repairs).min(repairs)),
             bytes: 0,
             records: 0,
             last: 0,
-            is_failing: self.state() != PathState::Active,
+            is_failing: self.limits.is_failing,
         }
     }
 
@@ -106,7 +149,7 @@ impl Path {
     /// Whether a control packet may share a datagram. It may not on a path that is failing:
     /// it must get through if anything does.
     pub fn control_may_share(&self) -> bool {
-        self.state() == PathState::Active
+        !self.limits.is_failing
     }
 
     /// Sends a control packet. Returns the bytes on the wire.

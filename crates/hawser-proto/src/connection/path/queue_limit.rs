@@ -70,24 +70,24 @@ pub fn assign_trust(paths: &mut [Path], order: &[usize]) {
 
 impl Path {
     /// The earliest time for the next source or repair of this priority.
-    pub fn data_at_for(&self, now: Time, priority: Priority) -> Time {
-        let most = self.longest_wait_for(now, priority);
+    pub fn data_at_for(&self, priority: Priority) -> Time {
+        let most = self.longest_wait_for(priority);
         most.map_or(Time::default(), |most| self.estimator.bottleneck.data_at(most))
     }
 
     /// The bytes at which a run of this priority must end.
     pub(super) fn queue_room(&self, now: Time, priority: Priority) -> usize {
-        let most = self.longest_wait_for(now, priority);
+        let most = self.longest_wait_for(priority);
         most.map_or(usize::MAX, |most| self.estimator.bottleneck.room(now, most))
     }
 
-    fn longest_wait_for(&self, now: Time, priority: Priority) -> Option<TimeDelta> {
-        let kept = if priority > self.top_priority { URGENT_ROOM } else { TimeDelta::ZERO };
-        self.longest_wait(now).map(|most| most - kept)
+    fn longest_wait_for(&self, priority: Priority) -> Option<TimeDelta> {
+        let kept = if priority > self.limits.top_priority { URGENT_ROOM } else { TimeDelta::ZERO };
+        self.limits.longest_wait.map(|most| most - kept)
     }
 
     /// How long data may wait in the queue, unless the path is trusted.
-    fn longest_wait(&self, now: Time) -> Option<TimeDelta> {
+    pub(super) fn longest_wait(&self, now: Time) -> Option<TimeDelta> {
         let QueueLimit { trust, reached_at, .. } = self.queue_limit;
         let slack = self.estimator.max_delay() - self.least_delay();
         if self.estimator.bottleneck.was_full(now) {
@@ -107,7 +107,7 @@ impl Path {
 
     /// Call it after each run.
     pub(super) fn note_queue_limit(&mut self, now: Time) {
-        if self.data_at_for(now, self.top_priority) > now {
+        if self.data_at_for(self.limits.top_priority) > now {
             self.queue_limit.reached_at = Some(now);
         }
     }

@@ -9,7 +9,7 @@ use hawser_schedule::allocate::Share;
 use hawser_schedule::interleaving::Symbols;
 use hawser_schedule::lane::{Lane, Room};
 use hawser_wire::format::Kind;
-use hawser_wire::{MAX_PATHS, Time, TimeDelta};
+use hawser_wire::{MAX_PATHS, Time, TimeDelta, prefetch};
 
 use super::SendStream;
 use crate::connection::window::SOURCE_OVERHEAD;
@@ -102,6 +102,15 @@ impl SendStream {
                 .any(|number| self.window.labels[number].carriers == 0)
     }
 
+    /// Starts to fetch what a frame will need, one step of pointers after another.
+    pub fn prefetch(&self) {
+        prefetch(self);
+        prefetch(&self.lanes[..]);
+        self.window.encoder().prefetch();
+        self.window.labels.prefetch(self.window.numbers().start);
+        self.lanes.iter().for_each(|lane| lane.prefetch(&self.window.labels));
+    }
+
     pub fn lanes(&self) -> usize {
         self.lanes.len()
     }
@@ -142,6 +151,8 @@ impl SendStream {
         if kind_of(symbols) == Kind::Source {
             self.window.labels[symbols[0].start].carriers |= 1 << index;
         }
+        // They come into the cache while this packet is encoded and tagged.
+        self.lanes[index].upcoming().for_each(|it| prefetch(self.window.encoder().symbol(it)));
         is_due
     }
 

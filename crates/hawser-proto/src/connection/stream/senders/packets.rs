@@ -1,11 +1,11 @@
 //! Choosing whose run of records is next on a path, and sending it.
 
 use arrayvec::ArrayVec;
-use hawser_schedule::interleaving::Symbols;
-use hawser_schedule::lane::Room;
+use hawser_schedule::interleaving::{NEVER, Symbols};
+use hawser_schedule::lane::{Lane, Room};
 use hawser_trunk::hop::Trunks;
 use hawser_wire::format::Kind;
-use hawser_wire::{MAX_STREAMS, Priority, Time, TimeDelta};
+use hawser_wire::{MAX_STREAMS, Priority, StreamId, Time, TimeDelta, prefetch};
 
 use super::Senders;
 use crate::connection::path::{Credit, Hop, Path};
@@ -35,6 +35,23 @@ impl Senders {
                 self.live.remove(index);
             }
         }
+    }
+
+    /// Starts to fetch what the messages of one stream will need.
+    pub fn prefetch(&self, stream: StreamId) {
+        let Some(sender) = self.position(stream).map(|it| &self.senders[it]) else { return };
+        prefetch(sender);
+        sender.stream().into_iter().for_each(SendStream::prefetch);
+    }
+
+    /// No stream has anything for one path before this time, however much room that has.
+    pub fn quiet_until(&self, index: usize) -> Time {
+        let lanes = self.streams(self.live).map(|stream| stream.lane(index));
+        let until = |lane: &Lane| match lane.plan().packet_gap {
+            Some(_) => Time::default(),
+            None => lane.due().unwrap_or(NEVER),
+        };
+        lanes.map(until).fold(NEVER, Time::min)
     }
 
     /// Begins the next run on one path, if a packet is due and the path has room.
@@ -133,7 +150,7 @@ impl Senders {
             path.end_run(now, &credit);
             stats.bytes += credit.bytes as u64;
             // What the relay adds is on the wire too.
-            stream.budget.add_wire(credit.bytes as f64 * (1.0 + path.estimator.loss.recoded));
+            stream.budget.add_wire(credit.bytes as f64 * (1.0 + path.recoded_share()));
             let cost = (credit.bytes, path.pacing.time_for(credit.bytes));
             self.fair_queues[index].charge(now, stream, index, cost);
         }
@@ -148,7 +165,7 @@ impl Senders {
             let due = stream.lane(path.index).due()?;
             let overtaken = self.fair_queues[path.index].overtaken(now, stream, path.index);
             let priority = overtaken.map_or(stream.priority, |it| it.priority);
-            let wakeup = path.pacing.data_wakeup(priority).max(path.data_at_for(now, priority));
+            let wakeup = path.pacing.data_wakeup(priority).max(path.data_at_for(priority));
             Some(due.max(wakeup)).max(stream.gap_until(path))
         };
         self.streams(self.live).filter_map(due).filter(|&at| at > now).min()
