@@ -86,12 +86,6 @@ impl Encoder {
         &self.ring[place.start as usize..place.end as usize]
     }
 
-    /// Starts to fetch what the next calls of [`Self::push`] and [`Self::retire_before`] will need.
-    #[inline]
-    pub fn prefetch(&self) {
-        self.places.front().into_iter().chain(self.places.back()).for_each(prefetch);
-    }
-
     /// Drops the symbols older than `number`. The numbering continues without a gap.
     #[inline]
     pub fn retire_before(&mut self, number: u64) {

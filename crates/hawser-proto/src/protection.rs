@@ -126,14 +126,6 @@ impl PacketProtection {
         })
     }
 
-    /// Starts to fetch what [`Self::tag_data`] needs.
-    #[inline]
-    pub fn prefetch_outgoing(&self) {
-        hawser_wire::prefetch(&self.session);
-        hawser_wire::prefetch(&self.packet_number);
-        hawser_wire::prefetch(&self.outgoing);
-    }
-
     /// Appends a source or repair packet whose content `write` appends.
     pub fn tag_data(
         &mut self,

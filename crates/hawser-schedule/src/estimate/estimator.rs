@@ -137,13 +137,6 @@ impl Estimator {
         self.sent.push(packet);
     }
 
-    /// Starts to fetch what [`Self::handle_sent`] needs.
-    #[inline]
-    pub fn prefetch(&self) {
-        hawser_wire::prefetch(&self.sent);
-        hawser_wire::prefetch(&self.bottleneck);
-    }
-
     /// Takes in this path's part of a report. While the path is not `carrying_data`, its few
     /// control packets do not show how it would lose data, so its losses are not counted.
     pub fn handle_report(

@@ -2,7 +2,7 @@
 
 use std::ops::{Index, IndexMut, Range};
 
-use hawser_wire::{MAX_PATHS, Time, prefetch};
+use hawser_wire::{MAX_PATHS, Time};
 
 const _: () = assert!(MAX_PATHS <= u8::BITS as usize);
 
@@ -62,12 +62,6 @@ impl Labels {
         start..self.numbers.end
     }
 
-    /// Starts to fetch a label, and those that follow it.
-    #[inline]
-    pub fn prefetch(&self, number: u64) {
-        self.ring.prefetch(number);
-    }
-
     /// When the newest symbol was sent, if there is any.
     #[inline]
     pub fn newest(&self) -> Option<Time> {
@@ -112,15 +106,6 @@ impl<T: Copy + Default> Ring<T> {
             self.grow(held.clone());
         }
         self[held.end] = value;
-    }
-
-    /// Starts to fetch the values for about one frame, from this number on.
-    #[inline]
-    pub fn prefetch(&self, number: u64) {
-        for ahead in [0, 4, 8] {
-            let index = (number + ahead) as usize & self.0.len().wrapping_sub(1);
-            self.0.get(index).into_iter().for_each(prefetch);
-        }
     }
 
     #[cold]

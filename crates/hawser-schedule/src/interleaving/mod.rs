@@ -159,15 +159,6 @@ impl Interleaver {
         each(self.waiting & branches).map(|branch| self.cursor(branch))
     }
 
-    /// Starts to fetch what the next frame will need.
-    #[inline]
-    pub fn prefetch(&self, labels: &Labels) {
-        for number in self.next_of(Branches::MAX).chain([self.end]) {
-            self.marks.prefetch(number);
-            labels.prefetch(number);
-        }
-    }
-
     #[inline]
     pub fn has_any(&self, branches: Branches) -> bool {
         self.waiting & branches != 0

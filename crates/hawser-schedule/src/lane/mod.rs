@@ -312,12 +312,6 @@ impl Lane {
         self.interleaver.next_of(self.last_shape & !Shape::AT_ONCE)
     }
 
-    /// Starts to fetch what the next frame will need.
-    #[inline]
-    pub fn prefetch(&self, labels: &Labels) {
-        self.interleaver.prefetch(labels);
-    }
-
     /// The packets that take whatever room the others leave: repeats, repairs for a gap, and dense repairs.
     fn pop_filling(
         &mut self,

@@ -331,15 +331,6 @@ impl FirstHop {
         }
     }
 
-    /// Starts to fetch what [`Self::send`] needs.
-    #[inline]
-    pub fn prefetch(&self) {
-        hawser_wire::prefetch(&self.controller);
-        if let Side::Client(pool) = &self.side {
-            pool.prefetch();
-        }
-    }
-
     /// Sends a record whose body `write` appends. See [`RecordHead::alone`].
     pub fn send(
         &mut self,

@@ -529,12 +529,6 @@ impl Pool {
         client.map_or(0, |client| client.send(&self.context, head, trunks, write))
     }
 
-    #[inline]
-    pub fn prefetch(&self) {
-        hawser_wire::prefetch(&self.context.limits);
-        self.active().into_iter().for_each(hawser_wire::prefetch);
-    }
-
     /// Whether another process has this end's place, and this one is left at a relay without the peer. That relay may
     /// still forward to the peer's old attachment, and so fill the hop that the other process needs.
     fn is_displaced(&self) -> bool {

@@ -123,7 +123,6 @@ impl Endpoint {
         let (began, mut costliest) = (self.feeds.note_clock(driver.now()), None);
         while let Some(mut next) = self.feeds.waiting.pop_if(|it| it.handle == handle) {
             let connection = &mut self.slots[handle.0].connection;
-            connection.prefetch(next.stream);
             let Some(demand) = connection.demand(began, next.stream) else { continue };
             let waited = next.wait_until(began, self.feeds.gaps) - excuse;
             let is_starved = waited > (demand.deadline - TICK).max(STARVES_AFTER);

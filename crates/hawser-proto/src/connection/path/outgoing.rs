@@ -10,7 +10,7 @@ use hawser_schedule::lane::Room;
 use hawser_trunk::hop::{FirstHop, Trunks};
 use hawser_wire::format::Kind;
 use hawser_wire::format::packet::StreamNumber;
-use hawser_wire::{LINK_DOWN_AFTER, Priority, TICK, Time, TimeDelta, prefetch};
+use hawser_wire::{LINK_DOWN_AFTER, Priority, TICK, Time, TimeDelta};
 
 use super::Path;
 
@@ -83,18 +83,6 @@ impl Path {
 
     pub fn recoded_share(&self) -> f64 {
         self.limits.recoded_share
-    }
-
-    /// Starts to fetch what a run will need.
-    #[inline]
-    pub fn prefetch(&self) {
-        prefetch(&self.limits);
-        prefetch(&self.index);
-        prefetch(&self.pacing);
-        prefetch(&self.control);
-        prefetch(&self.filler);
-        self.protection.prefetch_outgoing();
-        self.estimator.prefetch();
     }
 
     /// The credit for a run of this priority. Filler has none, and keeps to no [restraint](hawser_schedule::congestion::Restraint).

@@ -102,15 +102,6 @@ impl SendStream {
                 .any(|number| self.window.labels[number].carriers == 0)
     }
 
-    /// Starts to fetch what a frame will need, one step of pointers after another.
-    pub fn prefetch(&self) {
-        prefetch(self);
-        prefetch(&self.lanes[..]);
-        self.window.encoder().prefetch();
-        self.window.labels.prefetch(self.window.numbers().start);
-        self.lanes.iter().for_each(|lane| lane.prefetch(&self.window.labels));
-    }
-
     pub fn lanes(&self) -> usize {
         self.lanes.len()
     }

@@ -5,7 +5,7 @@ use hawser_schedule::interleaving::{NEVER, Symbols};
 use hawser_schedule::lane::{Lane, Room};
 use hawser_trunk::hop::Trunks;
 use hawser_wire::format::Kind;
-use hawser_wire::{MAX_STREAMS, Priority, StreamId, Time, TimeDelta, prefetch};
+use hawser_wire::{MAX_STREAMS, Priority, Time, TimeDelta};
 
 use super::Senders;
 use crate::connection::path::{Credit, Hop, Path};
@@ -35,13 +35,6 @@ impl Senders {
                 self.live.remove(index);
             }
         }
-    }
-
-    /// Starts to fetch what the messages of one stream will need.
-    pub fn prefetch(&self, stream: StreamId) {
-        let Some(sender) = self.position(stream).map(|it| &self.senders[it]) else { return };
-        prefetch(sender);
-        sender.stream().into_iter().for_each(SendStream::prefetch);
     }
 
     /// No stream has anything for one path before this time, however much room that has.
