@@ -4,7 +4,11 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use crate::buffer::{Buffer, LINE};
+use crate::field::{Kernel, Term};
 use crate::{MAX_NAMED, MAX_SPAN, coefficient, field, prefetch, symbol_set};
+
+/// A sparse repair has at most this many symbols, and needs no batches.
+const FEW: usize = 3;
 
 /// Numbers source symbols, keeps them until they are retired, and combines them into repairs.
 ///
@@ -104,12 +108,30 @@ impl Encoder {
         out.extend(seed.to_be_bytes());
         symbol_set::write_runs(runs[0].start, runs.iter().cloned(), false, out);
 
-        let place = |number: u64| &self.places[(number - self.first) as usize];
-        let longest = |run: &Range<u64>| run.clone().map(|it| place(it).len()).fold(0, usize::max);
-        let sum = symbol_set::append_zeros(out, runs.iter().map(longest).fold(0, usize::max));
-        let terms =
-            runs.iter().cloned().flatten().map(|it| (coefficient(seed, it), self.symbol(it)));
-        field::add_terms(sum, terms);
+        let index = |number: u64| (number - self.first) as usize;
+        let places = |run: &Range<u64>| self.places.range(index(run.start)..index(run.end));
+        let longest = |run| places(run).fold(0, |most, it| most.max(it.end - it.start));
+        let sum =
+            symbol_set::append_zeros(out, runs.iter().map(longest).fold(0, u32::max) as usize);
+        let ring = &self.ring[..];
+        let term = |number, it: &Range<u32>| {
+            (coefficient(seed, number), &ring[it.start as usize..it.end as usize])
+        };
+        if runs.len() <= FEW && runs.iter().all(|run| run.end - run.start == 1) {
+            let mut terms: [Term<'_>; FEW] = [(0, &[]); FEW];
+            for (slot, run) in terms.iter_mut().zip(runs) {
+                *slot = term(run.start, &self.places[index(run.start)]);
+            }
+            return Kernel::best().add_terms(sum, &terms[..runs.len()]);
+        }
+        let terms_of = |run: &Range<u64>| {
+            let mut number = run.start;
+            places(run).map(move |place| {
+                number += 1;
+                term(number - 1, place)
+            })
+        };
+        field::add_terms(sum, runs.iter().flat_map(terms_of));
     }
 
     fn can_combine(&self, runs: &[Range<u64>]) -> bool {

@@ -6,13 +6,14 @@ use crate::{Rate, TICK, Time, TimeDelta};
 /// time until all bytes sent so far have left at the link's rate.
 #[derive(Clone, Debug)]
 pub struct Pacer {
-    nanos_per_byte: f64,
+    /// In parts of 2^32. A conversion from a float would cost more than all the rest.
+    nanos_per_byte: u64,
     empty_at: Time,
 }
 
 impl Pacer {
     pub fn new(rate: Rate) -> Self {
-        let mut pacer = Self { nanos_per_byte: 0.0, empty_at: Time::default() };
+        let mut pacer = Self { nanos_per_byte: 0, empty_at: Time::default() };
         pacer.set_rate(rate);
         pacer
     }
@@ -20,29 +21,35 @@ impl Pacer {
     pub fn set_rate(&mut self, rate: Rate) {
         // At a lower rate, one datagram would block the pacer for seconds after the rate rises.
         const SLOWEST: Rate = Rate(8_000);
-        self.nanos_per_byte = 8e9 / rate.max(SLOWEST).0 as f64;
+        self.nanos_per_byte = (8e9 * (1u64 << 32) as f64 / rate.max(SLOWEST).0 as f64) as u64 + 1;
     }
 
+    #[inline]
     pub fn time_for(&self, bytes: usize) -> TimeDelta {
-        TimeDelta::from_nanos((bytes as f64 * self.nanos_per_byte) as u64)
+        TimeDelta::from_nanos(((bytes as u128 * u128::from(self.nanos_per_byte)) >> 32) as u64)
     }
 
     /// How long a datagram sent now would wait.
+    #[inline]
     pub fn backlog(&self, now: Time) -> TimeDelta {
         self.empty_at - now
     }
 
     /// When the backlog will be down to `backlog`.
+    #[inline]
     pub fn drained_to(&self, backlog: TimeDelta) -> Time {
         self.empty_at - backlog
     }
 
     /// The fewest bytes after which the backlog is over `limit`.
+    #[inline]
     pub fn room(&self, now: Time, limit: TimeDelta) -> usize {
-        let bytes = ((limit - self.backlog(now)).as_nanos() as f64 / self.nanos_per_byte) as usize;
+        let bytes = (((limit - self.backlog(now)).as_nanos().min(u32::MAX.into()) << 32)
+            / self.nanos_per_byte) as usize;
         bytes.saturating_add(usize::from(self.backlog(now) <= limit))
     }
 
+    #[inline]
     pub fn spend(&mut self, now: Time, bytes: usize) {
         self.empty_at = self.empty_at.max(now) + self.time_for(bytes);
     }
@@ -53,6 +60,7 @@ impl Pacer {
     }
 
     /// Accounts for `bytes` and returns true, unless the backlog is over `limit`.
+    #[inline]
     pub fn admit(&mut self, now: Time, bytes: usize, limit: TimeDelta) -> bool {
         let room = self.backlog(now) <= limit;
         if room {

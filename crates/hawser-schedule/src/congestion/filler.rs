@@ -58,6 +58,7 @@ impl Filler {
     }
 
     /// Whether filler must leave now, for the path to send a packet in each `gap`. Call it when nothing else is due.
+    #[inline]
     pub fn is_due(&mut self, now: Time, gap: Option<TimeDelta>) -> bool {
         let sent = std::mem::take(&mut self.uncounted);
         self.gap = gap.filter(|_| self.share > 0.0).map(|gap| gap.scaled(1.0 / self.share));

@@ -118,6 +118,7 @@ impl Pacing {
     }
 
     /// A stream of some `priority` may have to wait, although the path has room for more urgent ones.
+    #[inline]
     pub fn headroom(&self, now: Time, priority: Option<Priority>) -> Headroom {
         let restraint = priority.and_then(|it| self.restraints[it as usize]);
         let burst = restraint.map_or(self.burst(), |it| it.burst.min(self.burst()));
@@ -140,19 +141,23 @@ impl Pacing {
     }
 
     /// How long `bytes` of data take to send.
+    #[inline]
     pub fn time_for(&self, bytes: usize) -> TimeDelta {
         self.controlled.time_for(bytes)
     }
 
     /// How long a packet that is sent now waits behind earlier ones.
+    #[inline]
     pub fn backlog(&self, now: Time) -> TimeDelta {
         self.controlled.backlog(now)
     }
 
+    #[inline]
     pub fn has_room_for_data(&self, now: Time) -> bool {
         self.backlog(now) <= self.burst()
     }
 
+    #[inline]
     fn burst(&self) -> TimeDelta {
         if self.has_short_queue {
             return RESUME_AT;
@@ -176,6 +181,7 @@ impl Pacing {
     }
 
     /// When to wake up for more data. Waiting for room for several packets makes fewer wake-ups.
+    #[inline]
     pub fn data_wakeup(&self, priority: Priority) -> Time {
         match self.restraints[priority as usize] {
             Some(restraint) => self.drained_to(RESUME_AT.min(restraint.burst / 4), restraint),
@@ -201,6 +207,7 @@ impl Pacing {
 
     /// Counts a run of sources and repairs, whose `last` had that size. A short control packet would catch
     /// up with it in a low-bandwidth second hop's queue and be dropped, so the next control packet leaves a gap.
+    #[inline]
     pub fn sent_data(&mut self, now: Time, bytes: usize, last: usize) {
         self.sent(now, bytes, last);
     }
@@ -215,6 +222,7 @@ impl Pacing {
         self.sent(now, bytes, 0);
     }
 
+    #[inline]
     fn sent(&mut self, now: Time, bytes: usize, gap_bytes: usize) -> Time {
         self.link.spend(now, bytes);
         // Control packets do not wait for the controller, so they can run ahead of its rate. Their debt is

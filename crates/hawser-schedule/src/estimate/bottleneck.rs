@@ -102,6 +102,7 @@ impl Bottleneck {
         empty_at.max(packet.sent_at()) + self.time_for(packet.size)
     }
 
+    #[inline]
     pub fn handle_sent(&mut self, packet: SentPacket) {
         self.empty_at = self.empty_after(self.empty_at, packet);
         if packet.stream.is_some() {
@@ -170,6 +171,7 @@ impl Bottleneck {
 
     /// When a data packet like the last would pass within `most`. An empty queue takes any packet, or the model
     /// could never learn that the link has become faster.
+    #[inline]
     pub fn data_at(&self, most: TimeDelta) -> Time {
         self.empty_at - (most - self.time_for(self.data_size))
     }

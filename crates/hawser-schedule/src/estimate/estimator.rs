@@ -132,6 +132,7 @@ impl Estimator {
         self.unverified_since = Some(now);
     }
 
+    #[inline]
     pub fn handle_sent(&mut self, packet: SentPacket) {
         self.bottleneck.handle_sent(packet);
         self.sent.push(packet);

@@ -22,16 +22,19 @@ pub struct SentPacket {
 }
 
 impl SentPacket {
+    #[inline]
     pub fn new(now: Time, departure: Time, size: usize, stream: Option<u8>) -> Self {
         let queued_nanos = (departure - now).as_nanos().try_into().unwrap_or(u32::MAX);
         Self { departure, size, stream, queued_nanos }
     }
 
+    #[inline]
     pub fn sent_at(&self) -> Time {
         self.departure - self.queued()
     }
 
     /// The time from its sending to its departure. The first hop is busy all that time.
+    #[inline]
     pub fn queued(&self) -> TimeDelta {
         TimeDelta::from_nanos(self.queued_nanos.into())
     }

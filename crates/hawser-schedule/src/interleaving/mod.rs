@@ -137,7 +137,7 @@ impl Interleaver {
     }
 
     /// Takes a symbol out of a branch that has it.
-    #[inline]
+    #[inline(always)]
     pub fn remove(&mut self, branch: usize, number: u64) {
         self.marks[number].waits_in &= !(1 << branch);
         if number as u16 == self.cursors[branch] {
@@ -226,7 +226,7 @@ impl Interleaver {
     }
 
     /// From when the oldest symbol of a branch is ready, to when it cannot wait.
-    #[inline]
+    #[inline(always)]
     fn times(&self, branch: usize, labels: &Labels, window: &EncodingWindow) -> Range<Time> {
         let (number, ages) = (self.cursor(branch), LAGS[branch].ages(window));
         let is_delayed = DELAYED & 1 << branch != 0;
@@ -266,8 +266,17 @@ impl Interleaver {
         symbols: &mut Symbols,
     ) -> bool {
         let (mut ready, mut is_forced) = (0, false);
-        self.expire(shape.0, |number| labels[number].sent_at < times.start);
         for branch in each(self.waiting & shape.0) {
+            if labels[self.cursor(branch)].sent_at < times.start {
+                self.expire(1 << branch, |number| labels[number].sent_at < times.start);
+                if !self.has_any(1 << branch) {
+                    continue;
+                }
+            }
+            if Shape::AT_ONCE & 1 << branch != 0 {
+                (ready, is_forced) = (ready | 1 << branch, true);
+                continue;
+            }
             let own = self.times(branch, labels, window);
             ready |= Branches::from(own.start <= times.end) << branch;
             is_forced |= own.end <= times.end;
@@ -275,19 +284,24 @@ impl Interleaver {
         if !is_forced && ready != shape.0 {
             return false;
         }
-        for branch in each(ready) {
+        // A later branch mostly has the older symbol.
+        while let Some(branch) = ready.checked_ilog2().map(|it| it as usize) {
+            ready &= !(1 << branch);
             let number = self.cursor(branch);
             self.remove(branch, number);
-            if symbols.iter().all(|run| run.start != number) {
-                symbols.push(number..number + 1);
+            match symbols.last() {
+                Some(last) if last.start >= number => insert_in_order(symbols, number),
+                _ => symbols.push(number..number + 1),
             }
         }
-        // A later branch mostly has the older symbol.
-        symbols.reverse();
-        if !symbols.is_sorted_by_key(|run| run.start) {
-            symbols.sort_unstable_by_key(|run| run.start);
-        }
         true
+    }
+}
+
+#[cold]
+fn insert_in_order(symbols: &mut Symbols, number: u64) {
+    if let Err(place) = symbols.binary_search_by_key(&number, |run| run.start) {
+        symbols.insert(place, number..number + 1);
     }
 }
 

@@ -260,7 +260,7 @@ impl Lane {
     }
 
     /// Fills `symbols` with those of the next packet. Returns whether one is due.
-    #[inline]
+    #[inline(always)]
     pub fn pop(
         &mut self,
         now: Time,

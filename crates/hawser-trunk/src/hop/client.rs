@@ -341,6 +341,7 @@ impl HopClient {
     }
 
     /// Sends a record, if the server may take it. Returns its counted size, or zero.
+    #[inline(always)]
     pub fn send(
         &mut self,
         context: &ClientContext,

@@ -332,6 +332,7 @@ impl FirstHop {
     }
 
     /// Sends a record whose body `write` appends. See [`RecordHead::alone`].
+    #[inline(always)]
     pub fn send(
         &mut self,
         kind: Kind,

@@ -50,6 +50,7 @@ impl Packer {
     }
 
     /// Adds a record, unless the body that `write` appends is empty. Returns the body's length.
+    #[inline(always)]
     pub fn push(
         &mut self,
         head: RecordHead,
@@ -111,18 +112,21 @@ impl Packer {
         let Outbox { bytes, transmits, layouts, scratch } = outbox;
         self.fill(is_shared, layouts);
         let size = arrange(is_shared, keeps_sources_first, self.room, layouts);
-        for layout in layouts.drain(..) {
+        transmits.extend(layouts.iter().map(|layout| {
             let range =
                 self.assemble(layout, if layout.is_padded { size } else { layout.len }, bytes);
-            transmits.push(seal(&mut bytes[range.clone()], range, layout.has_data, scratch));
-        }
+            seal(&mut bytes[range.clone()], range, layout.has_data, scratch)
+        }));
+        layouts.clear();
         self.records.clear();
     }
 
     /// Gives each record the first datagram that has room for it.
     fn fill(&mut self, is_shared: bool, layouts: &mut Vec<Layout>) {
         let may_share = self.records.iter().filter(|record| !record.head.alone);
-        let longest = may_share.map(|record| record.range.len()).max().unwrap_or_default();
+        let longest = may_share.fold(0, |most, record| record.range.len().max(most));
+        // No datagram has fewer bytes than this, so most records need not look for room.
+        let mut shortest = usize::MAX / 2;
         // A datagram that grew past the longest record would cost padding in all the others.
         let has_jumbo_frames = is_shared && self.room >= JUMBO_ROOM;
         let room = if has_jumbo_frames { self.room } else { longest.max(SAFE_ROOM).min(self.room) };
@@ -135,8 +139,8 @@ impl Packer {
             let fits = |it: &&mut Layout| {
                 !it.alone && it.len + len <= room && (data_may_share || !(has_data && it.has_data))
             };
-            let searched =
-                if alone || len + RecordHead::LEN > room { 0 } else { SEARCHED_DATAGRAMS };
+            let searched = if alone || len + shortest > room { 0 } else { SEARCHED_DATAGRAMS };
+            shortest = shortest.min(len);
             let from = layouts.len().saturating_sub(searched);
             match layouts[from..].iter_mut().find(fits) {
                 Some(layout) => {
@@ -158,7 +162,7 @@ impl Packer {
     }
 
     /// Puts a datagram's records together, padded to `size`. Returns the place of the whole datagram.
-    fn assemble(&mut self, layout: Layout, size: usize, bytes: &mut Vec<u8>) -> Range<usize> {
+    fn assemble(&mut self, layout: &Layout, size: usize, bytes: &mut Vec<u8>) -> Range<usize> {
         let len = HEAD_LEN + size + SHORT_TAG_LEN;
         if layout.first == layout.last && size - layout.len <= LONE_PADDING {
             let start = self.records[layout.first].range.start - HEAD_LEN;
@@ -202,9 +206,12 @@ fn arrange(
     }
     let sources_first =
         keeps_sources_first && layouts.iter().any(|it| it.has_source && !is_in_run(it));
-    layouts.sort_by_key(|it| {
+    let key = |it: &Layout| {
         (sources_first && !it.has_source, (!is_in_run(it)).then_some(Reverse(it.len)))
-    });
+    };
+    if count < layouts.len() {
+        layouts.sort_by_key(key);
+    }
     if let [others @ .., _] = layouts {
         others.iter_mut().for_each(|it| it.is_padded = is_in_run(it));
     }

@@ -516,6 +516,7 @@ impl Pool {
         self.members.get(self.active)?.client.as_deref()
     }
 
+    #[inline(always)]
     pub fn send(
         &mut self,
         head: RecordHead,

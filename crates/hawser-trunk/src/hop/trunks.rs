@@ -135,6 +135,7 @@ impl Trunks {
     }
 
     /// Adds a record to a trunk, if that is open. See `Link::send`.
+    #[inline(always)]
     pub fn send(
         &mut self,
         index: TrunkIndex,

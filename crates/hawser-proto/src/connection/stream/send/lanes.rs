@@ -127,7 +127,7 @@ impl SendStream {
     }
 
     /// Takes the `symbols` of a path's next packet, if one is due. Returns whether it was.
-    #[inline]
+    #[inline(always)]
     pub fn pop(
         &mut self,
         now: Time,
