@@ -7,9 +7,9 @@ local hawser = Proto("hawser", "Hawser")
 local INITIAL, COOKIE_REPLY, INITIAL_WITH_COOKIE, TRUNK, WRONG_VERSION = 0, 1, 2, 14, 15
 local TYPES = { [0] = "Initial", "CookieReply", "InitialWithCookie", [TRUNK] = "Trunk", [WRONG_VERSION] = "WrongVersion" }
 local ATTACH, STATUS, INITIATION, RESPONSE, CONTROL, SOURCE, REPAIR, RECODED = 1, 3, 4, 5, 6, 7, 8, 9
-local ACK, PART = 2, 10
+local ACK, PART, HOP_RECEIPT, SKIPPED = 2, 10, 11, 12
 local KINDS = {
-    [ACK] = "Ack", [PART] = "Part",
+    [ACK] = "Ack", [PART] = "Part", [HOP_RECEIPT] = "HopReceipt", [SKIPPED] = "Skipped",
     [ATTACH] = "Attach", [STATUS] = "Status", [INITIATION] = "Initiation", [RESPONSE] = "Response",
     [CONTROL] = "Control", [SOURCE] = "Source", [REPAIR] = "Repair", [RECODED] = "Recoded",
 }
@@ -17,7 +17,7 @@ local ROLES = { [0] = "initiator", "responder" }
 -- What a Wait has after `controller`. A Noise message is longer.
 local CHALLENGE = 8
 local WAIT_REST = 1 + CHALLENGE
-local VERSION, GROUP_SIZE, RECODING_REQUEST, CONTROLLER, URGENT_STREAMS, CHANGES, CONTROL_PROOF = 4, 32, 1, 2, 3, 4, 5
+local VERSION, GROUP_SIZE, RECODING_REQUEST, CONTROLLER, URGENT_STREAMS, CHANGES, CONTROL_PROOF, RECEIPT_REQUEST = 4, 32, 1, 2, 3, 4, 5, 6
 local SLACK = 9
 
 local HEADER, PACKET_NUMBER, RECORD_HEAD, TAG, MAC = 5, 3, 4, 8, 16
@@ -90,6 +90,14 @@ number("recode.stream", 1, "Recode: stream byte")
 number("recode.ratio", 1, "Recode: ratio")
 number("recode.horizon", 4, "Recode: horizon, µs")
 number("recode.sparse", 1, "Recode: sparse repairs for 100 sources")
+flag("recode.repair", 1, "Recode: repair by hop receipts")
+flag("recode.skip", 2, "Recode: skip what they name")
+number("receipt.wanted", 1, "Hop receipts wanted: stream byte")
+number("receipt.held", 2, "Held, in units of 16 µs")
+number("receipt.first", 4, "First symbol that may be wanted, low bits")
+bytes("receipt.bitmap", nil, "Known symbols")
+number("skipped.kind", 1, "Kind of the skipped packet", base.DEC, KINDS)
+bytes("skipped.content", nil, "Its content, up to the first byte of the payload")
 number("date", 8, "Date, in ns since 1970")
 bytes("changes", 1, "Changes of the controller, as a varint")
 bytes("control_proof", 16, "Proof of control")
@@ -104,6 +112,9 @@ flag("status.only_urgent", 64, "Carries only urgent streams")
 flag("status.dropped", 128, "Has just dropped packets in an overload")
 flag("status.renew", 1, "Asks for a new trunk")
 flag("status.rush", 2, "Many look for their peers")
+flag("status.has_timeout", 4, "Has the next hop's timeout")
+flag("status.has_request", 8, "Wants hop receipts")
+number("status.timeout", 1, "Timeout of the next hop, ms")
 number("status.onward_mtu", 2, "MTU of the hop to the other end")
 
 number("ack.newest", PACKET_NUMBER, "Newest packet number")
@@ -220,10 +231,16 @@ local function initial(r)
     r:field("client_key")
 end
 
+local function receipt_request(r)
+    while r:left() > 0 do r:field("receipt.wanted") end
+end
+
 local HOP_REPORT_FIELDS = {
+    [RECEIPT_REQUEST] = receipt_request,
     [RECODING_REQUEST] = function(r)
         r:fields("recode.stream", "recode.ratio", "recode.horizon")
         if r:left() > 0 then r:field("recode.sparse") end
+        if r:left() > 0 then r:flags("recode.repair", "recode.skip") end
     end,
     [SLACK] = function(r) r:field("hop.slack") end,
     [CONTROLLER] = function(r) r:field("controller") end,
@@ -256,7 +273,10 @@ local function relay_status(r)
     for index, word in ipairs { "peer present", "refusing", "carrying", "wake", "taken", "offers repairs", "only urgent", "dropped" } do
         if bits(flags, index - 1, 1) == 1 then table.insert(words, word) end
     end
-    if r:left() > 0 and bits(r:flags("status.renew", "status.rush"), 0, 1) == 1 then table.insert(words, "renew") end
+    local more = r:left() > 0 and r:flags("status.renew", "status.rush", "status.has_timeout", "status.has_request") or 0
+    if bits(more, 0, 1) == 1 then table.insert(words, "renew") end
+    if bits(more, 2, 1) == 1 then r:field("status.timeout") end
+    if bits(more, 3, 1) == 1 then r:within(r:varint(), r.tree, receipt_request) end
     if r:left() >= 2 then r:field("status.onward_mtu") end
     return table.concat(words, ", ")
 end
@@ -372,6 +392,29 @@ local BODIES = {
     end,
     [SOURCE] = data(symbol),
     [REPAIR] = data(function(r) return r:left() == 0 and "filler" or equation(r) end),
+    [HOP_RECEIPT] = function(r)
+        r:fields("session", "packet_number", "receipt.held")
+        local count = 0
+        while r:left() > 0 do
+            r:fields("stream", "receipt.first")
+            local length = r:take(1):uint()
+            if length > 0 then r:field("receipt.bitmap", length) end
+            count = count + 1
+        end
+        return ("%d streams"):format(count)
+    end,
+    [SKIPPED] = function(r)
+        local count = 0
+        while r:left() > 0 do
+            r:field("skipped.kind")
+            r:within(r:take(1):uint(), r.tree, data(function(cut)
+                cut:field("skipped.content", cut:left())
+                return ""
+            end))
+            count = count + 1
+        end
+        return ("%d packets"):format(count)
+    end,
     [RECODED] = function(r)
         r:field("session")
         local stream = r:field("stream"):uint()

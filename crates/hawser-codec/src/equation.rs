@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use crate::symbol_set::{self, SymbolSet};
-use crate::{MAX_SPAN, Work};
+use crate::{MAX_SPAN, Work, field};
 
 /// The seed, with which every equation starts.
 pub(crate) const SEED_LEN: usize = 2;
@@ -94,12 +94,29 @@ impl<'a> Equation<'a> {
 
     /// The equation's symbols, in runs that may overlap.
     #[inline]
-    pub(crate) fn runs(&self) -> impl Iterator<Item = Range<u64>> + use<'a> {
+    pub fn runs(&self) -> impl Iterator<Item = Range<u64>> + use<'a> {
         self.seeded.runs().chain(self.listed.runs())
     }
 
     pub(crate) fn header(&self) -> &'a [u8] {
         self.header
+    }
+
+    /// Appends the equation with a payload that is made afresh from its symbols, and returns the work. If `symbol`
+    /// lacks one, it appends nothing.
+    pub fn write_from<'s>(
+        &self,
+        symbol: impl Fn(u64) -> Option<&'s [u8]>,
+        out: &mut Vec<u8>,
+    ) -> Option<Work> {
+        let (mut longest, mut count) = (0, 0);
+        for number in self.runs().flatten() {
+            (longest, count) = (longest.max(symbol(number)?.len()), count + 1);
+        }
+        out.extend(self.header);
+        let terms = self.terms().filter_map(|(number, factor)| Some((factor, symbol(number)?)));
+        field::add_terms(symbol_set::append_zeros(out, longest), terms);
+        Some(self.expansion_work() + Work::terms(count, longest))
     }
 
     /// The work of walking over the [terms](Self::terms), and of writing out a coefficient for each

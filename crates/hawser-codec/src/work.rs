@@ -27,7 +27,7 @@ impl Work {
     }
 
     /// The work of multiplying and adding `terms` vectors of `len` bytes each.
-    pub(crate) fn terms(terms: usize, len: usize) -> Self {
+    pub fn terms(terms: usize, len: usize) -> Self {
         Self((terms * (Self::TERM + len / Self::BYTES_PER_UNIT)) as u64)
     }
 

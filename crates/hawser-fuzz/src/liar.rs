@@ -9,6 +9,7 @@ use hawser_proto::{ConnectionConfig, Epoch, MAX_MESSAGE, SendConfig, Time, TimeD
 use crate::application::{Application, Delivery, Message, NAMES, pick_stream, streams};
 use crate::fixture::{Fixture, START, connection, mirror};
 use crate::forge::{self, FIRST, KINDS, RECODED};
+use crate::receipts;
 use crate::tape::{Tape, assert_connects};
 
 /// How far the responder's clock is ahead of the initiator's.
@@ -17,6 +18,15 @@ const OFFSET: TimeDelta = TimeDelta::from_secs(1_000);
 /// Whatever the relays drop, delay, replay, alter or invent, each delivery is the message that was
 /// sent under that number in that epoch, and is never said to be valid past its true deadline.
 pub fn liar(input: &[u8]) {
+    run(input, World::play);
+}
+
+/// The same, with relays that also ask for hop receipts, forge them, and skip packets.
+pub fn with_receipts(input: &[u8]) {
+    run(input, World::play_receipts);
+}
+
+fn run(input: &[u8], play: fn(&mut World, &mut Tape<'_>)) {
     let tape = &mut Tape(input);
     let (mut config, streams) = (connection(tape), streams(tape));
     // These relays add no delay, and the promise holds only if the `min_delay` claims are true.
@@ -26,7 +36,7 @@ pub fn liar(input: &[u8]) {
     let mut world = World { ends, sent: HashMap::new() };
     (0..12).for_each(|_| world.wait(TimeDelta::from_millis(10)));
     while !tape.is_over() {
-        world.play(tape);
+        play(&mut world, tape);
     }
     for End { fixture, application, .. } in &world.ends {
         let has_clock = fixture.end.stats().clock_uncertainty.is_some();
@@ -76,6 +86,34 @@ impl World {
             }
             _ => self.wait(TimeDelta::ZERO),
         }
+    }
+
+    fn play_receipts(&mut self, tape: &mut Tape<'_>) {
+        let side = tape.pick(&[0, 0, 1]);
+        let path = self.ends[side].fixture.path(tape);
+        let (kind, body) = match tape.below(8) {
+            0..3 => return self.play(tape),
+            3 => (forge::STATUS, receipts::status(tape)),
+            4 | 5 => {
+                let mut sent = self.ends[1 - side].record.iter().rev();
+                let source = sent.find(|it| it.kind == forge::SOURCE && it.path == path);
+                let Some(&[a, b, c, d, e, ref number @ ..]) =
+                    source.and_then(|it| it.body.first_chunk::<9>())
+                else {
+                    return;
+                };
+                let next = u64::from(u32::from_be_bytes(*number)) + 1;
+                (forge::HOP_RECEIPT, receipts::receipt(tape, [a, b, c, d, e], next))
+            }
+            _ => {
+                let recent = self.ends[side].record.iter().rev().skip(tape.len(200));
+                let packets = recent.filter(|it| it.path == path).filter_map(receipts::skipped);
+                let body = packets.take(1 + tape.below(6)).flatten().take(450).collect();
+                (forge::SKIPPED, tape.corrupt(body))
+            }
+        };
+        self.ends[side].fixture.send(kind, path, body);
+        self.wait(TimeDelta::ZERO);
     }
 
     fn send_to(&mut self, side: usize, stream: usize, size: usize) {

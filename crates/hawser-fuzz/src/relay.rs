@@ -11,6 +11,7 @@ use crate::fixture::{START, address, connection, routed};
 use crate::forge::{
     self, COOKIE_REPLY, FIRST, INITIAL, INITIAL_WITH_COOKIE, KINDS, RECODED, REPAIR, SOURCE, STATUS,
 };
+use crate::receipts;
 use crate::tape::{Tape, assert_connects};
 
 /// Both ends of one connection, a rival for each, and both ends of another in the same group.
@@ -28,6 +29,20 @@ const EXPIRY: u64 = 6_000;
 /// Whatever the clients send, the relay sends nothing to strangers, never amplifies, writes only
 /// equations that parse, stays within its limits, and finally frees all state.
 pub fn relay(input: &[u8]) {
+    run(input, forge::hop_report, World::play);
+}
+
+/// The same, with two clients that use hop receipts. Those get them at most one repair for two packets, beside what
+/// a relay may save up.
+pub fn with_receipts(input: &[u8]) {
+    run(input, receipts::hop_report, World::play_receipts);
+}
+
+fn run(
+    input: &[u8],
+    hop_report: fn(&mut Tape<'_>) -> Vec<u8>,
+    play: fn(&mut World, &mut Tape<'_>),
+) {
     let tape = &mut Tape(input);
     let mut ends = connection(tape);
     ends.paths.truncate(1);
@@ -48,11 +63,11 @@ pub fn relay(input: &[u8]) {
     let mut world = World { relay, outbox, now: START, ends, clients, last_initial, cookies };
     for client in [0, 1] {
         world.start(tape, client);
-        world.say(client, STATUS, forge::hop_report(tape), TimeDelta::ZERO);
+        world.say(client, STATUS, hop_report(tape), TimeDelta::ZERO);
         world.end_turn();
     }
     while !tape.is_over() {
-        world.play(tape);
+        play(&mut world, tape);
         world.end_turn();
     }
     world.catch_up();
@@ -130,6 +145,35 @@ impl World {
                 _ => self.report_load(tape),
             },
         }
+    }
+
+    fn play_receipts(&mut self, tape: &mut Tape<'_>) {
+        let client = tape.pick(&[0, 0, 0, 1]);
+        let head = |number: u64| [0, 0, 0, (number >> 8) as u8, number as u8];
+        match tape.below(16) {
+            0..6 => {
+                // Full packets, so that each repair costs a whole credit.
+                for _ in 0..=tape.len(100) {
+                    let number = tape.number(self.clients[client].next);
+                    let content = [&(number as u32).to_be_bytes()[..], &[7; 1_200]].concat();
+                    let body = [&head(number)[..], &content, &[0; 8]].concat();
+                    self.say(client, SOURCE, body, TimeDelta::ZERO);
+                    self.clients[client].next = number.wrapping_add(1);
+                    self.now += TimeDelta::from_micros(300);
+                }
+            }
+            6..11 => {
+                let next = self.clients[client].next;
+                let receipt = receipts::receipt(tape, head(next.wrapping_sub(1)), next);
+                self.say(1 - client, forge::HOP_RECEIPT, receipt, TimeDelta::ZERO);
+            }
+            11..14 => self.now += tape.pause(),
+            14 => self.say(client, STATUS, receipts::hop_report(tape), TimeDelta::ZERO),
+            _ => self.relay.sweep(self.now),
+        }
+        self.catch_up();
+        let RelayStats { recoded, forwarded, skipped, .. } = self.relay.stats();
+        assert!(recoded <= (forwarded + skipped) / 2 + 2 * 128, "the repairs exceed their cap");
     }
 
     /// Makes the relay late or lets it catch up, and may make it refuse connections or take them back.

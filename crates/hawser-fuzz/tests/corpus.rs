@@ -28,4 +28,4 @@ macro_rules! corpora {
     )*};
 }
 
-corpora!(config, consoles, decoder, liar, parsers, peer, relay, ring);
+corpora!(config, consoles, decoder, liar, parsers, peer, receipts, relay, ring);

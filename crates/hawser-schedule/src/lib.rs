@@ -5,6 +5,7 @@
 //! | [`estimate`] | What are a path's delay, loss and delivery rate? May messages depend on it? |
 //! | [`congestion`] | How fast may it send? |
 //! | [`allocate`] | How many sources, copies and repairs of a stream does it carry? |
+//! | [`hop_repair`] | Which symbols does a short, lossy hop repair, by its receipts? |
 //! | [`interleaving`] | Which symbols go into each repair, and when? |
 //! | [`lane`] | What is a stream's next packet on a path? |
 //!
@@ -21,6 +22,8 @@ pub mod allocate;
 pub mod congestion;
 #[allow(missing_docs)]
 pub mod estimate;
+#[allow(missing_docs)]
+pub mod hop_repair;
 #[allow(missing_docs)]
 pub mod interleaving;
 #[allow(missing_docs)]

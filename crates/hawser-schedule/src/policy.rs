@@ -18,6 +18,8 @@ pub struct Redundancy {
     // Off by default: `SendEntry::budget` says why, and when to turn it on. See
     // journal/decisions/redundancy-that-sets-itself.md.
     pub budget: Option<f64>,
+    /// Whether a short, lossy hop repairs what its far side says that it lacks. By default it does.
+    pub hop_receipts: Option<bool>,
 }
 
 /// How the sender spreads source and repair symbols over the paths.

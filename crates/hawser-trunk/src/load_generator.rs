@@ -77,7 +77,12 @@ impl LoadGenerator {
         entropy: [u8; 32],
     ) -> Self {
         let (mut trunks, mut entropy) = (Trunks::default(), Entropy::new(entropy));
-        let request = RecodingRequest { stream: STREAM, ratio: recoding_ratio, horizon, sparse: 0 };
+        let request = RecodingRequest {
+            stream: STREAM,
+            ratio: recoding_ratio,
+            horizon,
+            ..Default::default()
+        };
         let end = |token: Token| {
             let TokenClaims { connection: id, role, rate, .. } = token.claims();
             let context = ClientContext {
@@ -93,6 +98,7 @@ impl LoadGenerator {
                 wall: None,
             };
             let report = HopReport {
+                receipts: None,
                 urgent: Default::default(),
                 changes: 0,
                 control_proof: None,

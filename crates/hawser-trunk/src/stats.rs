@@ -74,6 +74,8 @@ pub struct RelayStats {
     pub draining: bool,
     /// Packets forwarded, in both directions.
     pub forwarded: u64,
+    /// Sources and repairs that were left out, because the receiver had their symbols.
+    pub skipped: u64,
     /// Recoded packets added.
     pub recoded: u64,
     /// Bytes forwarded and added, with IP and UDP headers.

@@ -9,7 +9,8 @@ use hawser_wire::crypto::{KeyPair, Secret, Tagger, key_exchange};
 use hawser_wire::format::hop::{
     Attach, ControlProof, Cookie, HopReport, RecodingRequest, RelayStatus,
 };
-use hawser_wire::format::packet::StreamNumber;
+use hawser_wire::format::hop_receipt::{HopReceipt, KnownSymbols, SkippedPacket};
+use hawser_wire::format::packet::{DataPacket, SessionTag, StreamNumber};
 use hawser_wire::format::trunk::{Ack, RecordHead};
 use hawser_wire::format::{Header, Kind, Reader};
 use hawser_wire::*;
@@ -89,7 +90,8 @@ fn open_at_server<'a>(
 
 fn hop_report() -> HopReport {
     let report = HopReport::new(3, Rate(40_000_000), 1400, true);
-    let request = RecodingRequest { stream: STREAM.tag(), ratio: 3, horizon: ms(30), sparse: 0 };
+    let request =
+        RecodingRequest { stream: STREAM.tag(), ratio: 3, horizon: ms(30), ..Default::default() };
     HopReport {
         horizon: ms(33),
         controller: Some(CONSOLE),
@@ -156,6 +158,24 @@ fn statuses_and_an_attach() {
     let mut sent = datagrams(outbox);
     assert_eq!(sent.remove(1).len(), 1_372, "a probe of the whole MTU");
     assert_eq!(sent, ["relay-status", "taken"].map(vector));
+}
+
+#[test]
+fn hop_receipts() {
+    let (receipts, onward_timeout_ms) = (Some([2].into_iter().collect()), Some(9));
+    let status = RelayStatus { carrying: true, receipts, onward_timeout_ms, ..Default::default() };
+    assert_eq!(written(|out| status.write(out)), vector("receipt-status"));
+
+    let (session, mut known) = (SessionTag([0xd3, 0xc3]), KnownSymbols::new(2, 1_000));
+    [1_001, 1_008].into_iter().for_each(|number| known.insert(number));
+    let (held, streams) = (TimeDelta::from_micros(1_600), [known].into_iter().collect());
+    let receipt = HopReceipt { session, packet_number: 258, held, streams };
+    assert_eq!(written(|out| receipt.write(out)), vector("hop-receipt"));
+
+    let (content, tag) = (&[0, 0, 3, 0xe9, 4], &[0xee; 8]);
+    let packet = DataPacket { session, stream: 2, packet_number: 259, content, tag };
+    let skipped = SkippedPacket { kind: Kind::Source, packet };
+    assert_eq!(written(|out| skipped.write(out)), vector("skipped"));
 }
 
 #[test]

@@ -28,6 +28,9 @@ pub struct Args {
     /// Whether relays add recoded datagrams; they do by default
     #[arg(long, value_parser = PossibleValuesParser::new(["on", "off"]).map(|word| word == "on"))]
     recode: Option<bool>,
+    /// Whether short, lossy hops repair by their receipts; they do by default
+    #[arg(long, value_parser = PossibleValuesParser::new(["on", "off"]).map(|word| word == "on"))]
+    hop_receipts: Option<bool>,
     /// The most bytes on the wire for each byte of messages
     #[arg(long, value_name = "RATIO")]
     budget: Option<f64>,
@@ -45,9 +48,17 @@ pub struct Args {
 impl Args {
     /// The scenario in `file`, as these options change it.
     pub fn load(&self, file: &Path) -> anyhow::Result<Scenario> {
-        let Self { seed, seconds, streams, policy, recode, budget, target_miss, .. } = *self;
-        let transport =
-            Options { policy, recode, budget, target_miss, rates: self.no_rates.then_some(false) };
+        let Self {
+            seed, seconds, streams, policy, recode, hop_receipts, budget, target_miss, ..
+        } = *self;
+        let transport = Options {
+            policy,
+            recode,
+            hop_receipts,
+            budget,
+            target_miss,
+            rates: self.no_rates.then_some(false),
+        };
         Ok(Scenario::load(file)?.with(Overrides { seed, seconds, streams, transport })?)
     }
 }

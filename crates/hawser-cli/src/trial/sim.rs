@@ -12,8 +12,17 @@ use indicatif::ProgressBar;
 use super::{page, play, print};
 
 /// The arguments that have no meaning for random scenarios.
-const ONE_SCENARIO: [&str; 8] =
-    ["scenario", "seconds", "streams", "policy", "recode", "budget", "target_miss", "report"];
+const ONE_SCENARIO: [&str; 9] = [
+    "scenario",
+    "seconds",
+    "streams",
+    "policy",
+    "recode",
+    "hop_receipts",
+    "budget",
+    "target_miss",
+    "report",
+];
 /// How many failures of each kind `--keep` writes.
 const KEPT: usize = 30;
 

@@ -142,6 +142,7 @@ pub struct Stream {
     // Off by default: `SendEntry::budget` says why, and when to turn it on. See
     // journal/decisions/redundancy-that-sets-itself.md.
     pub budget: Option<f64>,
+    pub hop_receipts: Option<bool>,
     // Off by default: `SendEntry::feedback` says why, and when to turn it on. See
     // journal/decisions/target-rate.md.
     #[serde(default)]

@@ -132,7 +132,7 @@ impl ConfigWriter<'_> {
     fn sender(&self, stream: StreamRef, name: &str, gateway: SocketAddr) -> SendEntry {
         let SendConfig { deadline, priority, redundancy, .. } =
             transport::send_config(&self.0.scenario, stream);
-        let Redundancy { policy, target_miss, budget } = redundancy;
+        let Redundancy { policy, target_miss, budget, hop_receipts } = redundancy;
         SendEntry {
             gateway: Some(gateway),
             deadline: Some(deadline),
@@ -140,6 +140,7 @@ impl ConfigWriter<'_> {
             policy,
             target_miss,
             budget,
+            hop_receipts,
             feedback: self.0.scenario.stream(stream).traffic.adapts,
             ..SendEntry::new(name)
         }

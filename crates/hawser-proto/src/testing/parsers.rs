@@ -5,6 +5,7 @@ use hawser_wire::format::handshake::{Initiation, Offer, Response};
 use hawser_wire::format::hop::{
     Attach, Cookie, Initial, InitialWithCookie, RelayStatus, WrongVersion,
 };
+use hawser_wire::format::hop_receipt::{HopReceipt, SkippedPacket};
 use hawser_wire::format::packet::{ControlPacket, DataPacket, RecodedPacket};
 use hawser_wire::format::symbol::{Piece, Sealed};
 use hawser_wire::format::trunk::{OwnRecord, TrunkDatagram, covered_towards_client};
@@ -51,6 +52,8 @@ pub fn parse_as_everything(bytes: &[u8], config: &ConnectionConfig, near: Time) 
         InitialWithCookie::write,
     );
     rewrite(bytes, |it| RelayStatus::read(&mut Reader::new(it)).ok(), RelayStatus::write);
+    rewrite(bytes, |it| HopReceipt::parse(it).ok(), HopReceipt::write);
+    _ = SkippedPacket::read(&mut Reader::new(bytes));
     rewrite_frames(bytes);
     if let Ok(piece) = Piece::parse(bytes) {
         assert!(bytes.starts_with(&[&piece.head(), piece.bytes].concat()));

@@ -36,6 +36,8 @@ pub mod kind {
     pub const SOURCE: u8 = Kind::Source as u8;
     pub const REPAIR: u8 = Kind::Repair as u8;
     pub const RECODED: u8 = Kind::Recoded as u8;
+    pub const HOP_RECEIPT: u8 = Kind::HopReceipt as u8;
+    pub const SKIPPED: u8 = Kind::Skipped as u8;
 }
 
 /// The content of one record.
@@ -146,7 +148,14 @@ impl TestHops {
             let mut report = HopReport::new(self.config.generation, path.rate, path.mtu, true);
             if let Some((horizon, ratio)) = self.recoding {
                 let request = |stream| {
-                    Some(RecodingRequest { stream: stream as u8, ratio, horizon, sparse: ratio })
+                    Some(RecodingRequest {
+                        stream: stream as u8,
+                        ratio,
+                        horizon,
+                        sparse: ratio,
+                        hop_receipts: ratio & 1 != 0,
+                        may_skip: ratio & 2 != 0,
+                    })
                 };
                 (report.horizon, report.recoding) = (horizon, std::array::from_fn(request));
             }

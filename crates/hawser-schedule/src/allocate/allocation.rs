@@ -13,6 +13,7 @@ use hawser_wire::{MAX_PATHS, TimeDelta};
 use super::after_cut::cover_a_cut;
 use super::droppers::with_droppers_cut;
 use super::estimate::{CLEAN_LOSS, COVER_FAILURE, LOSSY, PathEstimate, SPARE_CAPACITY, relied_on};
+use super::hop_receipts::use_hop_receipts;
 use super::profile::RepairProfile;
 use super::ratios::{Goal, MAX_RATIO, Planner, Ratios, fit_to_capacity};
 use crate::interleaving::EncodingWindow;
@@ -56,6 +57,9 @@ pub struct Allocation {
     /// The relay is asked to make the sparse repairs. This is the part of their ratio that it is seen to
     /// make, and that the sender therefore leaves out.
     pub delegated: Option<f64>,
+    /// A short, lossy hop is to repair by its receipts, and a relay may leave out what the receiver has.
+    pub hop_receipts: bool,
+    pub may_skip: bool,
     /// No other path covers its sources, so a cut must be detected in time to resend them.
     pub fast_reports: bool,
     /// It has more sources than room, so it sends the newest, which have the most time left.
@@ -192,6 +196,7 @@ fn allocate_trusting(mut goal: Goal, paths: &[PathEstimate]) -> [Allocation; MAX
         stand_alone(paths, &mut allocations);
     }
     cover_a_cut(goal, paths, &mut allocations);
+    use_hop_receipts(goal, paths, &mut allocations);
     // A budget counts headers too, so it would leave short commands with no redundancy at all.
     if goal.urgent {
         repeat_where_cheap(goal, paths, &mut allocations);

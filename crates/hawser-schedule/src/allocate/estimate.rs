@@ -93,6 +93,8 @@ pub struct PathEstimate {
     pub first_hop_is_clean: bool,
     /// Its relay offers to make sparse repairs for this stream.
     pub relay_repairs: bool,
+    /// How long after a source its loss is known, if all the lossy hops have receipts.
+    pub hop_timeout: Option<TimeDelta>,
 }
 
 impl PathEstimate {
@@ -196,6 +198,7 @@ impl PathEstimate {
             recoded: 0.0,
             first_hop_is_clean: true,
             relay_repairs: false,
+            hop_timeout: None,
         }
     }
 }

@@ -65,6 +65,10 @@ pub struct Goal {
     pub share: f64,
     /// It has too few symbols for them to share their repairs.
     pub is_slow: bool,
+    /// Its symbols in a second.
+    pub symbol_rate: f64,
+    /// See [`is_rate_test`](super::is_rate_test).
+    pub tests_rate: bool,
     pub allowance: Allowance,
     /// How long after its RTT a path with fast reports is known to be cut.
     pub detection_delay: TimeDelta,
@@ -80,6 +84,8 @@ impl Goal {
             is_minority: false,
             share: 1.0,
             is_slow: false,
+            symbol_rate: 2_000.0,
+            tests_rate: false,
             allowance: Allowance::UNLIMITED,
             detection_delay: TimeDelta::from_millis(6),
         }

@@ -79,6 +79,8 @@ pub struct Report {
     pub wire_ratio: f64,
     /// The same for the near hops alone.
     pub sender_ratio: f64,
+    /// The same for the far hops alone: what is left after the relays.
+    pub air_ratio: f64,
     /// The least share of a bottleneck's capacity that its TCP flows got, if there are any.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tcp_share: Option<f64>,
@@ -120,6 +122,8 @@ pub struct PathReport {
     pub rate_share: f64,
     /// The bytes offered to its busier hop, for each byte of messages.
     pub wire_ratio: f64,
+    /// The same for its far hop.
+    pub air_ratio: f64,
     /// The share of datagrams that its hops dropped, for whatever reason.
     pub dropped: f64,
     /// Datagrams that found a queue full.
@@ -203,6 +207,7 @@ impl Report {
             epochs: verdict.epochs,
             wire_ratio: paths.iter().map(|path| path.wire_ratio).sum(),
             sender_ratio: senders_bytes(scenario, wire) as f64 / forward_bytes,
+            air_ratio: paths.iter().map(|path| path.air_ratio).sum(),
             tcp_share: wire.tcp_share(),
             rate_share: scenario.adapts().then(|| rate_share(scenario, verdict)),
             p50_ms: as_millis(verdict.delays.quantile(0.5)),
@@ -270,6 +275,7 @@ impl Report {
         let upper_limits = [
             ("wire_ratio", self.wire_ratio, expect.wire_ratio),
             ("sender_ratio", self.sender_ratio, expect.sender_ratio),
+            ("air_ratio", self.air_ratio, expect.air_ratio),
             ("longest_gap_ms", self.longest_gap_ms, expect.longest_gap_ms),
             ("p50_ms", self.p50_ms, expect.p50_ms),
             ("p99_ms", self.p99_ms, expect.p99_ms),
@@ -337,6 +343,7 @@ fn path_reports(scenario: &Scenario, forward_bytes: f64, wire: &Wire) -> Vec<Pat
             byte_share: near.bytes as f64 / senders_bytes.max(1) as f64,
             rate_share: senders_rate(path) / senders_rates,
             wire_ratio: near.bytes.max(far.bytes) as f64 / forward_bytes,
+            air_ratio: far.bytes as f64 / forward_bytes,
             dropped: either(near.dropped_share(), far.dropped_share()),
             overflowed: near.overflowed + far.overflowed,
             oversized: near.oversized + far.oversized,
@@ -409,8 +416,9 @@ impl Report {
         if let Some(share) = self.tcp_share {
             writeln!(f, "  TCP's share   {:.1}% of the bottleneck", share * 100.0)?;
         }
-        let Self { wire_ratio, sender_ratio, .. } = self;
-        writeln!(f, "  wire ratio    {wire_ratio:.3}  ({sender_ratio:.3} from the senders)\n")?;
+        let Self { wire_ratio, sender_ratio, air_ratio, .. } = self;
+        write!(f, "  wire ratio    {wire_ratio:.3}  ({sender_ratio:.3} from the senders, ")?;
+        writeln!(f, "{air_ratio:.3} after the relays)\n")?;
         self.write_also(f)?;
         writeln!(f, "  path          of bytes  of rates  wire ratio  dropped  queue full")?;
         for path in &self.paths {

@@ -95,6 +95,7 @@ impl Scenario {
         table.within("healed_on_time", expect.healed_on_time, SHARE)?;
         table.within("wire_ratio", expect.wire_ratio, 0.0..=1e6)?;
         table.within("sender_ratio", expect.sender_ratio, 0.0..=1e6)?;
+        table.within("air_ratio", expect.air_ratio, 0.0..=1e6)?;
         table.within("longest_gap_ms", expect.longest_gap_ms, MILLIS)?;
         table.within("p50_ms", expect.p50_ms, MILLIS)?;
         table.within("p99_ms", expect.p99_ms, MILLIS)?;

@@ -118,6 +118,8 @@ pub struct Expect {
     pub wire_ratio: Option<f64>,
     /// The same for the near hops alone.
     pub sender_ratio: Option<f64>,
+    /// The same for the far hops alone.
+    pub air_ratio: Option<f64>,
     /// The least share of a bottleneck's capacity that its TCP flows get.
     pub tcp_share: Option<f64>,
     /// The least bytes that the streams with `adapts` send, as a share of their full rate.

@@ -16,6 +16,9 @@ pub struct Options {
     pub budget: Option<f64>,
     /// The share of messages that may miss the deadline with one path cut.
     pub target_miss: Option<f64>,
+    /// Whether short, lossy hops repair by their receipts.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hop_receipts: Option<bool>,
     /// Whether the ends are told their paths' rates. If not, they know only a ceiling of 1 Gbit/s.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rates: Option<bool>,
@@ -29,14 +32,15 @@ impl Options {
             recode: self.recode.or(others.recode),
             budget: self.budget.or(others.budget),
             target_miss: self.target_miss.or(others.target_miss),
+            hop_receipts: self.hop_receipts.or(others.hop_receipts),
             rates: self.rates.or(others.rates),
         }
     }
 
     /// What senders are told.
     pub fn redundancy(&self) -> Redundancy {
-        let Self { policy, target_miss, budget, .. } = *self;
-        Redundancy { policy, target_miss, budget }
+        let Self { policy, target_miss, budget, hop_receipts, .. } = *self;
+        Redundancy { policy, target_miss, budget, hop_receipts }
     }
 
     /// What relays are told.

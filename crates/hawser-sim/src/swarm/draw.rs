@@ -85,6 +85,7 @@ fn candidate(seed: u64, also: usize, mix: Option<Mix>, dice: &mut Dice) -> Scena
             policy: dice.maybe(0.4, |dice| dice.pick(&Policy::ALL)),
             recode: dice.maybe(0.1, |_| false),
             budget: dice.maybe(0.1, |dice| dice.uniform(1.5, 4.0)),
+            hop_receipts: None,
             target_miss: dice.maybe(0.1, |dice| dice.scale(1e-6, 0.05)),
             rates: None,
         },

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use hawser_wire::crypto::Entropy;
 use hawser_wire::format::hop::{ControlProof, HopReport};
+use hawser_wire::format::hop_receipt::ReceiptRequest;
 use hawser_wire::format::trunk::{Record, RecordHead};
 use hawser_wire::format::{Header, Kind};
 use hawser_wire::{
@@ -457,6 +458,18 @@ impl FirstHop {
     /// Whether the relay in use offers to make sparse repairs.
     pub fn offers_repairs(&self) -> bool {
         matches!(&self.side, Side::Client(pool) if pool.active().is_some_and(|it| it.status.repairs))
+    }
+
+    /// The hop receipts that the relay in use asks for.
+    pub fn wanted_receipts(&self) -> Option<ReceiptRequest> {
+        let Side::Client(pool) = &self.side else { return None };
+        pool.active()?.status.receipts
+    }
+
+    /// See [`RelayStatus::onward_timeout_ms`](hawser_wire::format::hop::RelayStatus::onward_timeout_ms).
+    pub fn onward_timeout(&self) -> Option<TimeDelta> {
+        let Side::Client(pool) = &self.side else { return None };
+        pool.active()?.status.onward_timeout_ms.map(|millis| TimeDelta::from_millis(millis.into()))
     }
 
     /// Whether the relay in use is overloaded, and forwards only the streams of high priority.

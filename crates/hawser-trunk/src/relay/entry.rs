@@ -3,9 +3,11 @@
 use std::ops::RangeInclusive;
 
 use hawser_codec::Work;
+use hawser_schedule::hop_repair::CLEAN_HOP;
 use hawser_schedule::interleaving::EncodingWindow;
 use hawser_wire::format::Kind;
 use hawser_wire::format::hop::{RecodingRequest, RelayStatus};
+use hawser_wire::format::hop_receipt::{HopReceipt, ReceiptRequest};
 use hawser_wire::format::packet::DataPacket;
 use hawser_wire::format::trunk::{Record, RecordHead, counted_size};
 use hawser_wire::pacer::Pacer;
@@ -14,6 +16,7 @@ use hawser_wire::{
 };
 
 use super::admission::{Admission, IDLE_AFTER, Reservation};
+use super::hop_receipts::{LastHop, NextHop};
 use super::overload::{Overload, Rank, Service};
 use super::recoding::{Plan, Recoding};
 use super::tokens::{Limits, Tokens};
@@ -27,13 +30,12 @@ const INBOUND_BURST: TimeDelta = TimeDelta::from_millis(50);
 const FORWARD_BACKLOG: TimeDelta = TimeDelta::from_millis(10);
 /// The same for recoded packets. They use only spare bandwidth, and delay the others by this at most.
 const RECODE_BACKLOG: TimeDelta = TimeDelta::from_micros(1_500);
+/// The same for the repairs that a receipt asks for. They have less time left than the new sources.
+const HOP_REPAIR_BACKLOG: TimeDelta = TimeDelta::from_millis(5);
 /// Recoded packets for each forwarded one. Below this range, buffering is not worth its cost.
 const RECODED_PER_FORWARDED: RangeInclusive<f64> = 0.005..=0.5;
 /// Sparse repairs wait this long at most. It bounds their queues, whatever the sender asks for.
 const MAX_SPARSE_HORIZON: TimeDelta = TimeDelta::from_millis(500);
-/// The relay offers sparse repairs to an end whose datagrams are lost less often than this. It cannot repair
-/// what it never got.
-const CLEAN_FIRST_HOP: f64 = 0.002;
 /// A console that is not in control may use one part in this many of the responder's hop. That is enough for a
 /// handshake, and it cannot fill the queue that the controller's packets wait in.
 const STANDBY_RATE_DIVISOR: u64 = 16;
@@ -80,6 +82,9 @@ struct End {
     /// For what it sends, and the end that this was last forwarded to.
     recoding: Recoding,
     receiver: Option<EndIndex>,
+    /// The receipts for the two hops of what it sends, if it has asked for them.
+    last_hop: Option<Box<LastHop>>,
+    next_hop: Option<Box<NextHop>>,
     /// Holds it to its path's own rate, if its token is shared with another path.
     own_rate: Pacer,
     /// Limits what a console sends while it is not in control.
@@ -87,6 +92,18 @@ struct End {
     /// How many of the [`CONFIRMATIONS`] it has left.
     confirmations: u8,
     urgent: UrgentAllowance,
+}
+
+impl End {
+    /// Notes one of its records for its next receipt, if it asks for receipts.
+    fn note_arrival(&mut self, arrived: Time, record: Record<'_>) {
+        match self.attachment.as_ref().and_then(|it| it.report.receipts) {
+            Some(request) if record.head.kind.is_data() || self.last_hop.is_some() => {
+                self.last_hop.get_or_insert_default().note_record(arrived, request, record);
+            }
+            _ => self.last_hop = None,
+        }
+    }
 }
 
 impl ForwardingEntry {
@@ -108,6 +125,8 @@ impl ForwardingEntry {
                 attachment: None,
                 recoding,
                 receiver: None,
+                last_hop: None,
+                next_hop: None,
                 own_rate: Pacer::new(Rate(0)),
                 standby: Pacer::new(Rate(0)),
                 confirmations: 0,
@@ -121,8 +140,10 @@ impl ForwardingEntry {
         &mut self.ends[end.0].attachment
     }
 
-    pub fn recoding(&mut self, author: EndIndex) -> &mut Recoding {
-        &mut self.ends[author.0].recoding
+    /// Whether what this end has sent may need [`serve_receipts`](Self::serve_receipts) or [`recode`](Self::recode).
+    pub fn has_work(&self, author: EndIndex) -> bool {
+        let End { recoding, last_hop, next_hop, .. } = &self.ends[author.0];
+        recoding.is_active() || next_hop.is_some() || last_hop.is_some()
     }
 
     fn attachments(&self) -> impl Iterator<Item = &Attachment> {
@@ -360,8 +381,92 @@ impl ForwardingEntry {
         Ok((receiver, RecordHead { console, ..head }))
     }
 
+    /// Sends on a record that has no symbols.
+    pub fn pass_control(
+        &mut self,
+        arrived: Time,
+        (author, receiver): (EndIndex, EndIndex),
+        record: Record<'_>,
+        out: &mut Sending<'_>,
+    ) -> Result<(), DropReason> {
+        self.ends[author.0].note_arrival(arrived, record);
+        let departure = self.departure(out.now, receiver);
+        self.forward(receiver, record, out)?;
+        if let (Kind::Control, Some(hop)) = (record.head.kind, &mut self.ends[author.0].next_hop) {
+            hop.note_control(record.body, departure);
+        }
+        Ok(())
+    }
+
+    /// Forwards or skips a source or a repair, and buffers it if the next hop may need that.
+    pub fn pass_data(
+        &mut self,
+        arrived: Time,
+        ends @ (from, to): (EndIndex, EndIndex),
+        record: Record<'_>,
+        mode: Recode,
+        limits: &mut Limits,
+        out: &mut Sending<'_>,
+    ) -> Result<(), DropReason> {
+        let (packet, departure) = (DataPacket::parse(record.body)?, self.departure(out.now, to));
+        if mode == Recode::Fitted {
+            self.ends[from.0].note_arrival(arrived, record);
+        }
+        let is_skipped = self.skip(ends, (record.head, &packet), mode, out);
+        let is_replaced = matches!(mode, Recode::All { .. })
+            && self.ends[from.0].recoding.settle(arrived, &mut limits.work);
+        if !is_skipped && !is_replaced {
+            self.forward(to, record, out)?;
+        }
+        self.renew_reservation(out.now);
+        self.ends[from.0].next_hop.iter_mut().for_each(|hop| hop.note_data(&packet, departure));
+        if is_skipped {
+            Ok(())
+        } else {
+            self.buffer(arrived, ends, (record, &packet), mode, limits, out)
+        }
+    }
+
+    /// When a record would leave that is sent to this end now.
+    fn departure(&self, now: Time, to: EndIndex) -> Time {
+        self.ends[to.0].attachment.as_ref().map_or(now, |it| now + it.outbound.backlog(now))
+    }
+
+    /// Starts or ends the next hop's receipts. Returns whether they let it leave this packet out.
+    fn skip(
+        &mut self,
+        (from, to): (EndIndex, EndIndex),
+        (head, packet): (RecordHead, &DataPacket<'_>),
+        mode: Recode,
+        out: &mut Sending<'_>,
+    ) -> bool {
+        let Ok([author, receiver]) = self.ends.get_disjoint_mut([from.0, to.0]) else {
+            return false;
+        };
+        let (Some(sender), Some(receiver)) = (&author.attachment, &mut receiver.attachment) else {
+            return false;
+        };
+        let mut requests = sender.report.receipt_streams().peekable();
+        let is_wanted = mode == Recode::Fitted && requests.peek().is_some();
+        let Some(hop) = NextHop::update(&mut author.next_hop, out.now, is_wanted, receiver) else {
+            return false;
+        };
+        author.receiver = Some(to);
+        // An ECN mark must reach the receiver.
+        let is_skipped = is_wanted
+            && requests.any(|it| it.stream == packet.stream && it.may_skip)
+            && !head.congested
+            && receiver.outbound.backlog(out.now) <= FORWARD_BACKLOG
+            && hop.skip(out.now, head.kind, packet);
+        if hop.has_skipped_enough() {
+            hop.send_skipped(head, receiver, out);
+        }
+        out.stats.skipped += u64::from(is_skipped);
+        is_skipped
+    }
+
     /// Sends a record on with its body unchanged.
-    pub fn forward(
+    fn forward(
         &mut self,
         receiver: EndIndex,
         Record { head, body }: Record<'_>,
@@ -391,14 +496,14 @@ impl ForwardingEntry {
     }
 
     /// Buffers a source or repair packet for recoding, if the next hop needs any recoded packets.
-    pub fn buffer(
+    fn buffer(
         &mut self,
         arrived: Time,
         (from, to): (EndIndex, EndIndex),
-        record: Record<'_>,
+        (record, packet): (Record<'_>, &DataPacket<'_>),
         mode: Recode,
         limits: &mut Limits,
-        stats: &mut RelayStats,
+        Sending { now, stats, .. }: &mut Sending<'_>,
     ) -> Result<(), DropReason> {
         let Ok([author, receiver]) = self.ends.get_disjoint_mut([from.0, to.0]) else {
             return Ok(());
@@ -406,7 +511,6 @@ impl ForwardingEntry {
         let (Some(sender), Some(receiver)) = (&author.attachment, &receiver.attachment) else {
             return Ok(());
         };
-        let packet = DataPacket::parse(record.body)?;
         let request = sender.report.recoding.iter().flatten().find(|it| it.stream == packet.stream);
         let fitted = receiver.report.loss * f64::from(request.map_or(0, |it| it.ratio));
         let (min, max) = RECODED_PER_FORWARDED.into_inner();
@@ -423,7 +527,10 @@ impl ForwardingEntry {
             ),
             Recode::Off => (0.0, 0.0),
         };
-        if dense + sparse == 0.0 || packet.is_filler(record.head.kind) {
+        let hop = author.next_hop.as_mut().filter(|it| it.repairs.serves(*now, packet.stream));
+        let awaits_receipt = hop.is_some() && horizon <= MAX_SPARSE_HORIZON;
+        let is_awaited = awaits_receipt && record.head.kind == Kind::Source;
+        if (dense + sparse == 0.0 && !is_awaited) || packet.is_filler(record.head.kind) {
             return Ok(());
         }
         if !author.recoding.settle(arrived, &mut limits.work) {
@@ -434,10 +541,91 @@ impl ForwardingEntry {
         limits.inbound.spend(arrived, (bytes as f64 * sparse) as usize);
         let packet_time = receiver.outbound.time_for(receiver.report.mtu.into());
         let window = EncodingWindow::with_last_chance(horizon, packet_time);
-        let plan = Plan { mode, dense, sparse, window };
+        let plan = Plan { mode, dense, sparse, window, awaits_receipt };
         author.receiver = Some(to);
-        stats.work += author.recoding.buffer(arrived, record.head.kind, &packet, plan)?;
+        stats.work += author.recoding.buffer(arrived, record.head.kind, packet, plan)?;
+        if let Some(hop) = hop.filter(|_| is_awaited) {
+            hop.note_source(arrived, packet, (window, packet_time));
+        }
         Ok(())
+    }
+
+    /// Takes in an end's receipt for what the relay has sent it.
+    pub fn handle_receipt(
+        &mut self,
+        arrived: Time,
+        from: EndIndex,
+        body: &[u8],
+    ) -> Result<(), DropReason> {
+        let receipt = HopReceipt::parse(body)?;
+        for author in self.ends.iter_mut().filter(|end| end.receiver == Some(from)) {
+            author.next_hop.iter_mut().for_each(|it| it.handle_receipt(arrived, receipt.clone()));
+        }
+        Ok(())
+    }
+
+    /// Call it after the answer to a hop report. A receipt that only measures the hop shares that datagram.
+    pub fn add_receipt_to_status(&mut self, end: EndIndex, out: &mut Sending<'_>) {
+        if let End { attachment: Some(to), last_hop: Some(hop), .. } = &mut self.ends[end.0]
+            && to.report.receipts.is_some_and(|request| !request.names_a_stream())
+        {
+            hop.send(to, out);
+        }
+    }
+
+    /// Sends the receipts, Skipped records and hop repairs that are due. They are few, and the sender has left out its
+    /// own repairs for them. So a relay that is late sends them too.
+    pub fn serve_receipts(
+        &mut self,
+        admission: &Admission,
+        rng: &mut fastrand::Rng,
+        out: &mut Sending<'_>,
+    ) {
+        let now = out.now;
+        for from in 0..self.ends.len() {
+            if let End { attachment: Some(to), last_hop: Some(hop), .. } = &mut self.ends[from]
+                && hop.next_due().is_some_and(|due| due <= now)
+            {
+                hop.send(to, out);
+            }
+            let Some(to) = self.ends[from].receiver else { continue };
+            let Ok([author, receiver]) = self.ends.get_disjoint_mut([from, to.0]) else { continue };
+            let console = author.console.max(receiver.console);
+            let (Some(hop), Some(receiver)) = (&mut author.next_hop, &mut receiver.attachment)
+            else {
+                continue;
+            };
+            let head = RecordHead { console, ..receiver.head(Kind::Recoded) };
+            while receiver.outbound.backlog(now) <= HOP_REPAIR_BACKLOG
+                && let Some(symbol) = hop.repairs.pop(now, now + receiver.outbound.backlog(now))
+            {
+                author.recoding.repair(symbol, head, receiver, rng.u16(..), out);
+            }
+            hop.send_skipped(head, receiver, out);
+            if hop.take_news(now) {
+                self.send_status(EndIndex(from), admission, out);
+            }
+        }
+    }
+
+    /// The receipts that the relay wants from this end, and [`RelayStatus::onward_timeout_ms`].
+    fn receipt_status(&self, now: Time, end: EndIndex) -> (Option<ReceiptRequest>, Option<u8>) {
+        let request = self.ends.iter().filter(|it| it.receiver == Some(end)).find_map(|author| {
+            let (hop, sender) = (author.next_hop.as_ref()?, author.attachment.as_ref()?);
+            let rate = self.ends[end.0].attachment.as_ref()?.report.rate;
+            Some(hop.repairs.request(rate, sender.report.receipt_streams()))
+        });
+        let End { role, attachment, next_hop, .. } = &self.ends[end.0];
+        let timeout = match next_hop {
+            Some(hop) => hop.repairs.timeout(now),
+            None => {
+                let peers = self.attachments().filter(|it| it.claims.role != *role);
+                let onward = peers.max_by_key(|it| it.forwarded_at);
+                let asks = attachment.as_ref().is_some_and(|it| it.report.receipts.is_some());
+                onward.filter(|it| asks && it.report.loss < CLEAN_HOP).map(|_| TimeDelta::ZERO)
+            }
+        };
+        (request, timeout.and_then(|it| it.as_micros().div_ceil(1_000).try_into().ok()))
     }
 
     /// Sends the recoded packets that are due, while the hop has room and `stats.work` is under
@@ -476,7 +664,13 @@ impl ForwardingEntry {
             let receiver = self.ends[end.receiver?.0].attachment.as_ref()?;
             Some(due.max(receiver.outbound.drained_to(RECODE_BACKLOG / 4)))
         };
-        self.ends.iter().filter_map(of_author).min()
+        let of_hop = |end: &End| {
+            let due = end.next_hop.as_ref()?.repairs.next_due()?;
+            let receiver = self.ends[end.receiver?.0].attachment.as_ref()?;
+            Some(due.max(receiver.outbound.drained_to(HOP_REPAIR_BACKLOG)))
+        };
+        let receipt = |end: &End| end.attachment.as_ref().and(end.last_hop.as_ref())?.next_due();
+        self.ends.iter().flat_map(|end| [of_author(end), of_hop(end), receipt(end)]).flatten().min()
     }
 
     /// Gives up the recoded packets that are scheduled.
@@ -539,10 +733,11 @@ impl ForwardingEntry {
         let onward_mtu = onward.and_then(|it| out.server.reduced_mtu(it.trunk));
         let refusing =
             admission.draining || is_refused || !(carrying || admission.has_room(self.rate()));
+        let (receipts, onward_timeout_ms) = self.receipt_status(now, end);
         if let Some(attachment) = self.attachment(end) {
-            let repairs = admission.repairs
-                && !only_urgent
-                && out.server.loss(attachment.trunk) < CLEAN_FIRST_HOP;
+            // It cannot repair what it never got.
+            let repairs =
+                admission.repairs && !only_urgent && out.server.loss(attachment.trunk) < CLEAN_HOP;
             let status = RelayStatus {
                 peer_present,
                 refusing,
@@ -553,6 +748,8 @@ impl ForwardingEntry {
                 onward_mtu,
                 rush: admission.rush.is_on(now),
                 repairs,
+                receipts,
+                onward_timeout_ms,
                 only_urgent,
                 dropped: service == Service::Nothing || admission.overload.has_just_dropped(now),
             };
@@ -587,7 +784,10 @@ impl ForwardingEntry {
             self.reservation.take_if(|it| !in_use || it.has_lapsed(now, allowance))
         {
             admission.release(lapsed);
-            self.ends.iter_mut().for_each(|end| end.recoding.clear());
+            for end in &mut self.ends {
+                end.recoding.clear();
+                (end.last_hop, end.next_hop) = (None, None);
+            }
         }
         in_use
     }

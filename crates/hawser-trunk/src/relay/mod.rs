@@ -5,12 +5,14 @@
 
 mod admission;
 mod entry;
+mod hop_receipts;
 mod initials;
 mod overload;
 mod recoding;
 mod run;
 mod sparse;
 mod tokens;
+mod transit;
 mod turn;
 mod urgency;
 
@@ -226,7 +228,8 @@ impl Relay {
                 let request = self.server.check_attach(date, trunk, connection, record.body)?;
                 return self.attach(now, key, request, outbox);
             }
-            (Kind::Status | Kind::Control, _) | (Kind::Response, Role::Responder) => {}
+            (Kind::Status | Kind::Control | Kind::HopReceipt, _)
+            | (Kind::Response, Role::Responder) => {}
             (Kind::Initiation, Role::Initiator) => {}
             (Kind::Source | Kind::Repair, _) if record.body.len() > SHORT_TAG_LEN => {}
             _ => return Err(DropReason::Malformed),
@@ -242,6 +245,14 @@ impl Relay {
             entry.attachment(author).iter_mut().try_for_each(|it| it.handle_report(record.body))?;
             entry.handle_control_proof(author, out.server);
             answer_report(Occasion::Report, entry, author, &self.admission, out);
+            entry.add_receipt_to_status(author, out);
+            return Ok(());
+        }
+        if kind == Kind::HopReceipt {
+            entry.handle_receipt(arrived, author, record.body)?;
+            if !self.due.contains(&key) {
+                self.due.push(key);
+            }
             return Ok(());
         }
         let overload = &mut self.admission.overload;
@@ -276,17 +287,11 @@ impl Relay {
             |entry: &mut ForwardingEntry, limits: &mut Limits, arrived, record: Record<'_>| {
                 let record =
                     Record { head: RecordHead { console: head.console, ..record.head }, ..record };
-                if !(kind.is_data()
-                    && replaces_all
-                    && entry.recoding(author).settle(arrived, &mut limits.work))
-                {
-                    entry.forward(receiver, record, out)?;
-                }
                 if kind.is_data() {
-                    entry.renew_reservation(now);
-                    entry.buffer(arrived, (author, receiver), record, mode, limits, out.stats)?;
+                    entry.pass_data(arrived, (author, receiver), record, mode, limits, out)
+                } else {
+                    entry.pass_control(arrived, (author, receiver), record, out)
                 }
-                Ok(())
             };
         pass(entry, limits, arrived, record)?;
         if is_plain && !is_urgent && !replaces_all {
@@ -302,7 +307,7 @@ impl Relay {
         if replaces_all {
             // Each combination must be made before the next packet moves the window.
             entry.recode(mode, out.stats.work + RECODING_PER_POLL, &mut self.rng, out);
-        } else if entry.recoding(author).is_active() && !self.due.contains(&key) {
+        } else if entry.has_work(author) && !self.due.contains(&key) {
             self.due.push(key);
         }
         Ok(())
@@ -368,6 +373,7 @@ impl Relay {
             if self.admission.overload.is_late() {
                 entry.cancel_recoding();
             }
+            entry.serve_receipts(&self.admission, &mut self.rng, out);
             entry.recode(self.recode, work_limit, &mut self.rng, out);
             if let Some(next) = entry.next_recoding().map(|at| at.max(now + MIN_TIMER))
                 && entry.timer.is_none_or(|timer| next < timer)

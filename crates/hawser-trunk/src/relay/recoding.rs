@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use hawser_codec::{Equation, Recoder, Work};
+use hawser_codec::{Equation, Recoder, Work, expand};
 use hawser_schedule::interleaving::EncodingWindow;
 use hawser_wire::format::hop::MAX_RECODED_STREAMS;
 use hawser_wire::format::packet::{DataPacket, RecodedPacket, SessionTag, split_source};
@@ -16,7 +16,7 @@ use hawser_wire::format::trunk::{RecordHead, counted_size};
 use hawser_wire::format::{FIRST_NUMBER, Kind};
 use hawser_wire::replay::ReplayWindow;
 use hawser_wire::work_budget::WorkBudget;
-use hawser_wire::{DropReason, Time, TimeDelta};
+use hawser_wire::{DropReason, GUARD, Time, TimeDelta};
 
 use super::entry::Sending;
 use super::sparse::SparseSchedule;
@@ -43,6 +43,8 @@ pub struct Plan {
     pub sparse: f64,
     /// The ages at which a symbol is still worth sending.
     pub window: EncodingWindow,
+    /// A hop receipt may ask for it.
+    pub awaits_receipt: bool,
 }
 
 #[derive(Default)]
@@ -94,8 +96,11 @@ impl Recoding {
         buffer
             .sparse
             .take_if(|sparse| kind == Kind::Source && plan.sparse == 0.0 && sparse.due().is_none());
-        let kept_for =
-            if buffer.sparse.is_some() { plan.window.duration } else { plan.window.last_chance };
+        let kept_for = match buffer.sparse {
+            _ if plan.awaits_receipt => plan.window.duration + GUARD,
+            Some(_) => plan.window.duration,
+            None => plan.window.last_chance,
+        };
         buffer.recoder.retire_stamped_before((arrived - kept_for).as_nanos());
         let work = if kind == Kind::Source {
             buffer.add_source(arrived, packet.content, plan)
@@ -144,17 +149,46 @@ impl Recoding {
         out: &mut Sending<'_>,
     ) {
         let (now, runs) = (out.now, &mut self.runs);
-        let Some(buffer) = self.buffers.iter_mut().find(|buffer| buffer.is_due(now)) else {
+        let Some(index) = self.buffers.iter().position(|buffer| buffer.is_due(now)) else {
             return;
         };
         runs.clear();
-        let backlog = receiver.outbound.backlog(now);
+        let (buffer, backlog) = (&mut self.buffers[index], receiver.outbound.backlog(now));
         if !buffer.sparse.as_mut().is_some_and(|sparse| sparse.pop(now, backlog, runs)) {
             if buffer.credit < 1.0 {
                 return;
             }
             buffer.credit -= 1.0;
         }
+        self.send_runs(index, head, receiver, seed, out);
+    }
+
+    /// Sends a recoded packet that repairs this symbol of this stream, if that is held.
+    pub fn repair(
+        &mut self,
+        (stream, number): (u8, u32),
+        head: RecordHead,
+        receiver: &mut Attachment,
+        seed: u16,
+        out: &mut Sending<'_>,
+    ) {
+        let Some(index) = self.buffers.iter().position(|it| it.stream == stream) else { return };
+        let number = expand(number.into(), 32, self.buffers[index].near);
+        self.runs.clear();
+        self.runs.push(number..number + 1);
+        self.send_runs(index, head, receiver, seed, out);
+    }
+
+    /// Sends a combination of `self.runs` from one buffer. With no runs, it is of the whole buffer.
+    fn send_runs(
+        &mut self,
+        index: usize,
+        head: RecordHead,
+        receiver: &mut Attachment,
+        seed: u16,
+        out: &mut Sending<'_>,
+    ) {
+        let (buffer, runs) = (&mut self.buffers[index], &self.runs);
         let overhead = counted_size(receiver.address, RecodedPacket::OVERHEAD);
         let room = usize::from(receiver.report.mtu).saturating_sub(overhead);
         let bytes = receiver.send(head, out.server, out.outbox, |body| {
@@ -251,7 +285,8 @@ mod tests {
     #[test]
     fn a_stream_is_recoded_again_after_two_weeks_with_no_loss() {
         let window = EncodingWindow::with_last_chance(TimeDelta::from_millis(30), TimeDelta::ZERO);
-        let plan = Plan { mode: Recode::Fitted, dense: 0.1, sparse: 0.0, window };
+        let plan =
+            Plan { mode: Recode::Fitted, dense: 0.1, sparse: 0.0, window, awaits_receipt: false };
         let mut recoding = Recoding::default();
         let mut held_after = |seconds: u64| {
             for number in (FIRST_NUMBER + seconds * 2_000..).take(10) {

@@ -5,18 +5,14 @@ use std::ops::Range;
 use hawser_schedule::interleaving::{EncodingWindow, SparseRepairs, Symbol, UsualLength};
 use hawser_wire::{Time, TimeDelta};
 
-/// The least transit time rises by one part in this many of the time that passes. That follows any clock's
-/// drift, and a longer route within seconds.
-const TRANSIT_RISE: u64 = 1_000;
+use super::transit::Transit;
 
 #[derive(Default)]
 pub struct SparseSchedule {
     repairs: SparseRepairs,
     window: EncodingWindow,
     usual_len: UsualLength,
-    /// The least recent difference between an arrival and its symbol's timestamp, in wrapping microseconds,
-    /// and when it last rose. The two clocks are unrelated, so only a change in it has a meaning.
-    least_transit: (u32, Time),
+    transit: Transit,
 }
 
 impl SparseSchedule {
@@ -29,28 +25,11 @@ impl SparseSchedule {
         window: EncodingWindow,
     ) {
         self.window = window;
-        let sent_at = arrived - self.wait(arrived, stamp);
+        let sent_at = arrived - self.transit.wait(arrived, stamp, window);
         self.repairs.expire(arrived - window.duration);
         if !self.usual_len.is_small(len) {
             self.repairs.push(Symbol { number, sent_at }, ratio, window);
         }
-    }
-
-    /// How much longer a source took to get here than the quickest recent one. The end of a large frame
-    /// has waited in the sender's queue, and has that much less time left.
-    fn wait(&mut self, arrived: Time, stamp: u32) -> TimeDelta {
-        let transit = ((arrived.as_nanos() / 1_000) as u32).wrapping_sub(stamp);
-        let (least, since) = &mut self.least_transit;
-        let rise = (arrived - *since).as_micros() / TRANSIT_RISE;
-        (*least, *since) =
-            (least.wrapping_add(rise as u32), *since + TimeDelta::from_micros(rise * TRANSIT_RISE));
-        let wait = TimeDelta::from_micros(transit.wrapping_sub(*least).into());
-        if wait <= self.window.duration * 2 {
-            return wait;
-        }
-        // It is the first, or quicker than any before it, or the sender's clock has jumped.
-        *least = transit;
-        TimeDelta::ZERO
     }
 
     pub fn due(&self) -> Option<Time> {

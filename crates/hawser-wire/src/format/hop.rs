@@ -2,8 +2,10 @@
 
 use std::net::{IpAddr, SocketAddr};
 
+use super::hop_receipt::ReceiptRequest;
 use super::{
     DatagramType, Header, Reader, duration_bytes, flags, split_tag, write_field, write_varint,
+    write_with_length,
 };
 use crate::crypto::{Secret, TAG_LEN};
 use crate::{
@@ -19,6 +21,7 @@ const CONTROLLER: u8 = 2;
 const URGENT_STREAMS: u8 = 3;
 const CHANGES: u8 = 4;
 const CONTROL_PROOF: u8 = 5;
+const RECEIPT_REQUEST: u8 = 6;
 const SLACK: u8 = 9;
 
 /// The X25519 public key that a client has made for one trunk.
@@ -194,6 +197,8 @@ pub struct HopReport {
     pub recoding: [Option<RecodingRequest>; MAX_RECODED_STREAMS],
     /// The streams of this end that have high priority. An overloaded relay refuses them last.
     pub urgent: StreamBytes,
+    /// This end wants hop receipts for what it sends.
+    pub receipts: Option<ReceiptRequest>,
 }
 
 /// Tells a relay that does not hear the responder which console is in control. The responder makes it with its own
@@ -254,7 +259,7 @@ pub const LEAST_URGENT_BYTES: usize = 250;
 pub const MAX_RECODED_STREAMS: usize = 4;
 
 /// Asks a relay to recode one stream.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct RecodingRequest {
     /// The stream's byte in data packets.
     pub stream: u8,
@@ -264,6 +269,9 @@ pub struct RecodingRequest {
     pub horizon: TimeDelta,
     /// Sparse repairs that are wanted for every [`SPARSE_PER`](Self::SPARSE_PER) sources.
     pub sparse: u8,
+    /// The relay is to repair a short, lossy next hop by its receipts, and may leave out what those name.
+    pub hop_receipts: bool,
+    pub may_skip: bool,
 }
 
 impl RecodingRequest {
@@ -288,12 +296,18 @@ impl HopReport {
             control_proof: None,
             recoding: Default::default(),
             urgent: Default::default(),
+            receipts: None,
         }
     }
 
     /// Orders processes that compete for one attachment. The higher rank wins.
     pub fn rank(&self) -> (u32, bool) {
         (self.generation, self.hears_peer)
+    }
+
+    /// The requests of the streams that want hop receipts.
+    pub fn receipt_streams(&self) -> impl Iterator<Item = &RecodingRequest> {
+        self.recoding.iter().flatten().filter(|request| request.hop_receipts)
     }
 
     pub fn asks_for_sparse_repairs(&self) -> bool {
@@ -312,7 +326,8 @@ impl HopReport {
             write_field(RECODING_REQUEST, out, |out| {
                 out.extend([request.stream, request.ratio]);
                 out.extend(duration_bytes(request.horizon));
-                out.extend((request.sparse > 0).then_some(request.sparse));
+                out.extend((request.sparse > 0 || request.hop_receipts).then_some(request.sparse));
+                out.extend(request.hop_receipts.then_some(flags([true, request.may_skip])));
             });
         }
         if let Some(controller) = self.controller.filter(|&it| it != Console::FIRST) {
@@ -327,6 +342,9 @@ impl HopReport {
         }
         if let Some(proof) = self.control_proof {
             write_field(CONTROL_PROOF, out, |out| proof.write(out));
+        }
+        if let Some(request) = self.receipts {
+            write_field(RECEIPT_REQUEST, out, |out| out.extend(request.streams()));
         }
         if let Some(slack) = self.slack {
             write_field(SLACK, out, |out| out.extend(duration_bytes(slack)));
@@ -350,6 +368,7 @@ impl HopReport {
             control_proof: None,
             recoding: Default::default(),
             urgent: StreamBytes::default(),
+            receipts: None,
         };
         let mut requests = report.recoding.iter_mut();
         while let Some((kind, mut value)) = reader.field()? {
@@ -358,7 +377,16 @@ impl HopReport {
             {
                 let (stream, ratio, horizon) = (value.u8()?, value.u8()?, value.duration()?);
                 let sparse = value.u8().unwrap_or_default();
-                *request = Some(RecodingRequest { stream, ratio, horizon, sparse });
+                let [hop_receipts, may_skip] = value.flags().unwrap_or_default();
+                let may_skip = may_skip && hop_receipts;
+                *request = Some(RecodingRequest {
+                    stream,
+                    ratio,
+                    horizon,
+                    sparse,
+                    hop_receipts,
+                    may_skip,
+                });
             } else if kind == CONTROLLER {
                 let console = Console::new(value.u8()?).ok_or(DropReason::Malformed)?;
                 report.controller = (!no_controller).then_some(console);
@@ -368,6 +396,8 @@ impl HopReport {
                 report.changes = value.varint()?;
             } else if kind == CONTROL_PROOF {
                 report.control_proof = Some(ControlProof::read(&mut value)?);
+            } else if kind == RECEIPT_REQUEST {
+                report.receipts = Some(value.rest().iter().copied().collect());
             } else if kind == SLACK {
                 report.slack = Some(value.duration()?);
             }
@@ -401,6 +431,11 @@ pub struct RelayStatus {
     pub onward_mtu: Option<u16>,
     /// Many connections look for their peers at once, and should pace their calls.
     pub rush: bool,
+    /// The relay wants hop receipts for what it sends to this end.
+    pub receipts: Option<ReceiptRequest>,
+    /// How long the relay takes to learn what its next hop has lost of this end's packets, in milliseconds. It is zero
+    /// if that hop is clean, and `None` if it is lossy and has no receipts, or if this end has not asked.
+    pub onward_timeout_ms: Option<u8>,
 }
 
 impl RelayStatus {
@@ -422,6 +457,8 @@ impl RelayStatus {
             renew,
             onward_mtu,
             rush,
+            receipts,
+            onward_timeout_ms,
         } = *self;
         out.push(flags([
             peer_present,
@@ -433,14 +470,21 @@ impl RelayStatus {
             only_urgent,
             dropped,
         ]));
-        out.extend((renew || rush || onward_mtu.is_some()).then_some(flags([renew, rush])));
+        let more = flags([renew, rush, onward_timeout_ms.is_some(), receipts.is_some()]);
+        out.extend((more != 0 || onward_mtu.is_some()).then_some(more));
+        out.extend(onward_timeout_ms);
+        if let Some(request) = receipts {
+            write_with_length(out, |out| out.extend(request.streams()));
+        }
         out.extend(onward_mtu.into_iter().flat_map(u16::to_be_bytes));
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
         let [peer_present, refusing, carrying, wake, taken, repairs, only_urgent, dropped] =
             reader.flags()?;
-        let [renew, rush] = reader.flags().unwrap_or_default();
+        let [renew, rush, has_timeout, has_request] = reader.flags().unwrap_or_default();
+        let onward_timeout_ms = has_timeout.then(|| reader.u8()).transpose()?;
+        let request = has_request.then(|| reader.with_length()).transpose()?;
         Ok(Self {
             peer_present,
             refusing,
@@ -453,6 +497,8 @@ impl RelayStatus {
             renew,
             onward_mtu: reader.u16().ok(),
             rush,
+            receipts: request.map(|streams| streams.rest().iter().copied().collect()),
+            onward_timeout_ms,
         })
     }
 }

@@ -4,6 +4,7 @@
 pub mod control;
 pub mod handshake;
 pub mod hop;
+pub mod hop_receipt;
 pub mod packet;
 pub mod report;
 pub mod symbol;
@@ -70,14 +71,20 @@ pub enum Kind {
     Repair = 8,
     // Written by a relay.
     Recoded = 9,
+    Skipped = 12,
+    // Written by the far side of a lossy hop.
+    HopReceipt = 11,
 }
 
 impl Kind {
     pub fn from_number(number: u8) -> Option<Self> {
         use Kind::*;
-        [Source, Repair, Control, Recoded, Status, Attach, Initiation, Response]
-            .into_iter()
-            .find(|&kind| kind as u8 == number)
+        [
+            Source, Repair, Control, Skipped, HopReceipt, Recoded, Status, Attach, Initiation,
+            Response,
+        ]
+        .into_iter()
+        .find(|&kind| kind as u8 == number)
     }
 
     /// Whether it is a source or a repair.

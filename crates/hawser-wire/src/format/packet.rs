@@ -62,6 +62,7 @@ impl<'a> ControlPacket<'a> {
 }
 
 /// A source or repair packet, parsed but not authenticated. This is all that a relay can see.
+#[derive(Clone, Copy)]
 pub struct DataPacket<'a> {
     pub session: SessionTag,
     pub stream: u8,
@@ -78,6 +79,14 @@ impl<'a> DataPacket<'a> {
         let (session, stream, packet_number) =
             (SessionTag(reader.array()?), reader.u8()?, reader.u16()?);
         Ok(Self { session, stream, packet_number, content: reader.rest(), tag })
+    }
+
+    /// Appends the packet, with what `write` appends in place of its content.
+    pub fn write_with(&self, out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+        let ([a, b], [c, d]) = (self.session.0, self.packet_number.to_be_bytes());
+        out.extend([a, b, self.stream, c, d]);
+        write(out);
+        out.extend(self.tag);
     }
 
     /// Whether it is a repair with no equation, which only counts as an arrival.

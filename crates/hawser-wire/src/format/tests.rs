@@ -259,7 +259,7 @@ fn an_unknown_intent_only_asks_who_is_in_control() {
 
 #[test]
 fn a_relay_statuss_unknown_bytes_are_ignored() {
-    let status = RelayStatus::read(&mut Reader::new(&[0x04, 0xfc, 0xff]));
+    let status = RelayStatus::read(&mut Reader::new(&[0x04, 0xf0, 0xff]));
     assert_eq!(status, Ok(RelayStatus { carrying: true, ..RelayStatus::default() }));
 }
 
@@ -272,7 +272,7 @@ fn parse_records(bytes: &[u8]) -> Result<Vec<(Kind, Vec<u8>)>, DropReason> {
 
 #[test]
 fn an_unknown_record_and_the_unknown_bits_of_a_record_are_skipped() {
-    for unknown in [2, 10, 11, 12, 13, 14, 15] {
+    for unknown in [2, 10, 13, 14, 15] {
         let bytes = [[unknown << 4, 0, 0, 5], [0x30, 0, 0, 1], [1, 0x6c, 0, 0], [1, 7, 0, 0]];
         assert_eq!(parse_records(&bytes.concat()), Ok(vec![(Kind::Control, vec![7])]));
     }

@@ -219,6 +219,7 @@ impl Endpoint {
         }
         let Slot { connection, slack_until, fills_a_path, .. } = &mut self.slots[handle.0];
         driver.take_events(handle, connection);
+        connection.poll_receipts(self.clock, &mut self.trunks);
         self.holes.set(handle.0, connection.next_delivery());
         // It changes no faster, and takes a look at every stream and path.
         if self.clock >= *slack_until {

@@ -337,6 +337,12 @@ impl StreamBuilder {
         self
     }
 
+    /// Whether a short, lossy hop repairs what its far side says that it lacks of a send stream. By default it does.
+    pub fn hop_receipts(mut self, is_on: bool) -> Self {
+        self.0.redundancy.hop_receipts = Some(is_on);
+        self
+    }
+
     #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
     pub(crate) fn settings(self) -> StreamSettings {
         self.0

@@ -226,6 +226,8 @@ pub struct SendEntry {
     // over the 99.9%. Turn it on where bytes cost more than losses do. See
     // journal/decisions/redundancy-that-sets-itself.md.
     pub budget: Option<f64>,
+    /// Whether a short, lossy hop repairs what its far side says that it lacks; by default true.
+    pub hop_receipts: Option<bool>,
     /// The gateway tells the application its target rate, in frames.
     // On, an encoder can send less when the paths carry less. In the simulator's overload, video
     // that followed the rate missed 0.12 to 0.22%, and video that did not missed 45%. It is off by

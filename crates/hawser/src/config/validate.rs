@@ -117,12 +117,13 @@ impl StreamSettings {
             return Err(table.error("deadline", "nothing could arrive in no time; raise it"));
         }
         check_time(&table, "deadline", self.deadline)?;
-        let Redundancy { policy, target_miss, budget } = self.redundancy;
+        let Redundancy { policy, target_miss, budget, hop_receipts } = self.redundancy;
         let senders_keys = [
             ("priority", self.priority != Priority::default()),
             ("policy", policy.is_some()),
             ("target_miss", target_miss.is_some()),
             ("budget", budget.is_some()),
+            ("hop_receipts", hop_receipts.is_some()),
         ];
         if self.direction == Direction::Receive
             && let Some((key, _)) = senders_keys.iter().find(|(_, given)| *given)

@@ -17,7 +17,7 @@ use crate::protection::PacketProtection;
 pub struct Incoming {
     pub arrivals: Arrivals,
     /// When the last packet arrived that was read.
-    last_arrived: Time,
+    pub last_arrived: Time,
     pub shed: ShedPackets,
     /// The sender's data packets that have arrived.
     pub by_stream: CountsByStream,

@@ -154,6 +154,7 @@ impl Path {
         if size > 0 {
             let departure = self.pacing.sent_control(now, size);
             self.estimator.handle_sent(SentPacket::new(now, departure, size, None));
+            self.note_departure(departure, false);
             self.filler.handle_sent(1);
         }
         size
@@ -178,8 +179,17 @@ impl Path {
                 (credit.bytes + size, credit.records + 1, size);
             let departure = self.pacing.departure(now, credit.bytes);
             self.estimator.handle_sent(SentPacket::new(now, departure, size, Some(stream.tag())));
+            self.note_departure(departure, true);
         }
         size > 0
+    }
+
+    /// Tells the first hop's repairs of the last packet.
+    #[inline]
+    fn note_departure(&mut self, departure: Time, is_data: bool) {
+        if let Some(repairs) = &mut self.hop_repairs {
+            repairs.note_packet((self.protection.packet_number - 1) as u16, departure, is_data);
+        }
     }
 
     /// Call it after a run that had any records.

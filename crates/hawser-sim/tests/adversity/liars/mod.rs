@@ -3,6 +3,7 @@
 mod against_a_cut;
 mod droppers;
 mod future;
+mod hop_receipts;
 mod work;
 
 use std::sync::Arc;

@@ -77,6 +77,20 @@ impl Setup {
         }
     }
 
+    /// Each radio's `lossy` hop takes 3 ms, and loses 5% in fades of 10 ms.
+    pub fn edge(seed: u64, lossy: Hop) -> Self {
+        let mut setup = Self::kestrel(seed).fading(0.05, 10.0);
+        setup.scenario.paths[FIBRE].far.loss = Some(0.0);
+        for (path, delay_ms) in setup.scenario.paths[FIVE_G..].iter_mut().zip([22.0, 37.0]) {
+            (path.near.delay_ms, path.far.delay_ms) = (Some(delay_ms), Some(3.0));
+        }
+        setup.each_path(|path| {
+            if lossy == Hop::Near {
+                std::mem::swap(&mut path.near, &mut path.far);
+            }
+        })
+    }
+
     /// The fibre alone, with no loss, so that only the protocol can cause a miss.
     pub fn one_clean_path(seed: u64) -> Self {
         let mut setup = Self::kestrel(seed).losing(0.0);

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use hawser_schedule::PathState;
 use hawser_schedule::allocate::Share;
+use hawser_schedule::hop_repair::Source;
 use hawser_schedule::interleaving::Symbols;
 use hawser_schedule::lane::{Lane, Room};
 use hawser_wire::format::Kind;
@@ -124,6 +125,21 @@ impl SendStream {
     /// Call it after a run on a path, and in place of one that the path has no room for. See [`Lane::expire`].
     pub fn expire(&mut self, now: Time, index: usize, backlog: TimeDelta) {
         self.lanes[index].expire(now, &self.window.labels, backlog);
+    }
+
+    /// Sends a symbol once more on a path, before all newer ones, if it is still in the window.
+    pub fn repeat(&mut self, index: usize, low_bits: u32) {
+        let number = hawser_codec::expand(low_bits.into(), 32, self.window.numbers().end);
+        if self.window.numbers().contains(&number) {
+            self.lanes[index].repeat(&self.window.labels, number);
+        }
+    }
+
+    /// A source of a path, as its first hop's repairs know it.
+    pub fn source(&self, index: usize, number: u64) -> Source {
+        let (label, window) = (self.window.labels[number], self.lanes[index].plan().window);
+        let (stream, size) = (self.parameters.number.tag(), label.wire_len.into());
+        Source { stream, number: number as u32, size, sent_at: label.sent_at, window }
     }
 
     /// Takes the `symbols` of a path's next packet, if one is due. Returns whether it was.

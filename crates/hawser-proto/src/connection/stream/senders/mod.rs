@@ -460,6 +460,13 @@ impl Senders {
         report.recoding = std::array::from_fn(|_| requests.next());
         let urgent = self.senders.iter().take_while(|it| it.config.priority == Priority::High);
         report.urgent = urgent.filter_map(Sender::number).map(StreamNumber::tag).collect();
+        let repairs = path.hop_repairs.as_ref();
+        report.receipts = repairs.map(|it| it.request(report.rate, report.receipt_streams()));
+    }
+
+    /// Whether any stream wants hop receipts on a path.
+    pub fn wants_receipts(&self, index: usize) -> bool {
+        self.streams(self.awake).any(|stream| stream.allocation(index).hop_receipts)
     }
 
     /// Counts bytes that belong to no stream against the busiest stream's overhead budget.

@@ -15,6 +15,8 @@ use crate::connection::stream::sharing;
 
 /// While several streams have packets due, a run ends once it has taken this much of the path.
 const FAIR_TURN: TimeDelta = TimeDelta::from_micros(200);
+/// The size of a usual packet of video on the wire.
+const FULL_PACKET: usize = 1_300;
 
 /// A run that [`Senders::pop`] has chosen, and that has not been encoded yet.
 pub struct Run {
@@ -49,6 +51,7 @@ impl Senders {
 
     /// Begins the next run on one path, if a packet is due and the path has room.
     pub fn pop(&mut self, now: Time, index: usize, path: &mut Path) -> Option<Run> {
+        self.queue_hop_repairs(now, path);
         let (backlog, mut due, mut filler) = (path.pacing.backlog(now), StreamSet::default(), None);
         for sender in self.live.iter() {
             let Some(stream) = self.senders[sender].stream() else { continue };
@@ -64,6 +67,16 @@ impl Senders {
             let credit = path.filler_credit(now, gap)?;
             Some(Run { sender: sender?, symbols: Symbols::new(), credit, is_contended: true })
         })
+    }
+
+    /// Gives the lanes the repairs that the first hop's receipts ask for.
+    fn queue_hop_repairs(&mut self, now: Time, path: &mut Path) {
+        let Some(repairs) = &mut path.hop_repairs else { return };
+        while let Some((tag, number)) = repairs.pop(now, now + path.pacing.backlog(now)) {
+            let streams =
+                self.streams_mut(self.live).filter(|it| it.parameters.number.tag() == tag);
+            streams.for_each(|stream| stream.repeat(path.index, number));
+        }
     }
 
     /// The same among the streams that have a packet `due`.
@@ -128,6 +141,12 @@ impl Senders {
             if !path.send_data(now, header, &mut credit, (&mut hop.link, trunks), write) {
                 break false;
             }
+            if let Some(repairs) = path.hop_repairs.as_mut().filter(|_| kind == Kind::Source)
+                && repairs.serves(now, stream.parameters.number.tag())
+            {
+                let packet_time = path.pacing.time_for(FULL_PACKET);
+                repairs.note_source(stream.source(index, symbols[0].start), packet_time);
+            }
             *(if kind == Kind::Source { &mut stats.sources } else { &mut stats.repairs }) += 1;
             let time = path.pacing.time_for(credit.bytes);
             // The other streams' sources go before this one's redundancy.
@@ -161,6 +180,7 @@ impl Senders {
             let wakeup = path.pacing.data_wakeup(priority).max(path.data_at_for(priority));
             Some(due.max(wakeup)).max(stream.gap_until(path))
         };
-        self.streams(self.live).filter_map(due).filter(|&at| at > now).min()
+        let repair = path.hop_repairs.as_ref().and_then(|repairs| repairs.next_due());
+        self.streams(self.live).filter_map(due).chain(repair).filter(|&at| at > now).min()
     }
 }

@@ -1,0 +1,144 @@
+//! Hop receipts at an end. A receiver writes them for each relay that asks, and takes in the packets which that relay
+//! then skips. A sender reads those of its first hop, for [`hawser_schedule::hop_repair`].
+
+use hawser_codec::Work;
+use hawser_schedule::hop_repair::RECEIPT_DELAY;
+use hawser_trunk::hop::Trunks;
+use hawser_wire::format::hop_receipt::{HopReceipt, SkippedPacket};
+use hawser_wire::format::trunk::{Record, RecordHead};
+use hawser_wire::format::{Kind, Reader};
+use hawser_wire::{DropReason, Envelope, Time, TimeDelta};
+
+use super::Connection;
+use super::path::Packet;
+use crate::relay_budgets::RelayBudgets;
+
+/// What it takes to refuse a skipped packet, beside making its payload.
+const REFUSAL: Work = Work::from_micros(1);
+
+/// Receipts leave up to this early if their connection is being served anyway, which saves a visit.
+const EARLY: TimeDelta = TimeDelta::from_millis(1);
+
+/// When the next receipts leave. Those for all paths go together.
+#[derive(Default)]
+pub struct ReceiptTimer {
+    /// Some relay asks for receipts that name streams.
+    is_wanted: bool,
+    due: Option<Time>,
+    /// The buffer in which a skipped packet is made whole.
+    whole: Vec<u8>,
+}
+
+impl ReceiptTimer {
+    /// Call it when a source, a repair or a recoded packet has `arrived` on any path.
+    pub fn note_data(&mut self, arrived: Time) {
+        if self.is_wanted {
+            self.due.get_or_insert(arrived + RECEIPT_DELAY);
+        }
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        self.due
+    }
+
+    /// Whether the receipts may leave.
+    pub fn is_ready(&self, now: Time) -> bool {
+        self.due.is_some_and(|due| due <= now + EARLY)
+    }
+}
+
+impl Connection {
+    /// Sends the receipts that are due.
+    pub fn poll_receipts(&mut self, now: Time, trunks: &mut Trunks) {
+        if !self.receipts.is_ready(now) {
+            return;
+        }
+        self.receipts.due = None;
+        for index in 0..self.hops.len() {
+            if self.hops[index].link.wanted_receipts().is_some_and(|it| it.names_a_stream()) {
+                self.send_receipt(now, index, trunks);
+            }
+        }
+    }
+
+    /// Call it when a hop report has left. A receipt that only measures the hop shares that datagram.
+    pub(super) fn add_receipt_to_report(&mut self, now: Time, index: usize, trunks: &mut Trunks) {
+        let mut requests = self.hops.iter().filter_map(|hop| hop.link.wanted_receipts());
+        self.receipts.is_wanted = requests.any(|it| it.names_a_stream());
+        if self.hops[index].link.wanted_receipts().is_some_and(|it| !it.names_a_stream())
+            && !self.activity.is_idle()
+        {
+            self.send_receipt(now, index, trunks);
+        }
+    }
+
+    fn send_receipt(&mut self, now: Time, index: usize, trunks: &mut Trunks) {
+        let (Some(session), link) = (&self.session, &mut self.hops[index].link) else { return };
+        let (path, request) = (&session.paths[index], link.wanted_receipts().unwrap_or_default());
+        let streams = request.streams().filter_map(|stream| self.receivers.peek(stream));
+        let receipt = HopReceipt {
+            session: path.protection.session(),
+            packet_number: path.protection.last_accepted as u16,
+            held: now - path.incoming.last_arrived,
+            streams: streams.map(|(stream, ..)| stream.known_symbols()).collect(),
+        };
+        let bytes = link.send(Kind::HopReceipt, false, trunks, |out| receipt.write(out));
+        self.count_hop_packets(now, index, bytes);
+    }
+
+    /// Takes in a relay's receipt. It counts only for that path, so a lie costs no other path its repairs.
+    pub(super) fn handle_receipt(
+        &mut self,
+        (index, arrived): (usize, Time),
+        body: &[u8],
+    ) -> Result<(), DropReason> {
+        let receipt = HopReceipt::parse(body)?;
+        let path = &mut self.session.as_mut().ok_or(DropReason::WrongEpoch)?.paths[index];
+        if receipt.session != path.protection.session() {
+            return Err(DropReason::WrongEpoch);
+        }
+        let is_active = self.hops[index].link.arrived_via_active_relay();
+        let repairs = path.hop_repairs.as_mut().filter(|_| is_active).ok_or(DropReason::Stale)?;
+        repairs.handle_receipt(arrived, receipt);
+        self.timers.data = repairs.next_due().into_iter().fold(self.timers.data, Time::min);
+        Ok(())
+    }
+
+    /// Makes each packet of a Skipped record whole, and handles it like any other. The relay pays for those that
+    /// are not the sender's.
+    pub(super) fn handle_skipped(
+        &mut self,
+        now: Time,
+        (index, envelope): (usize, Envelope),
+        (Record { head, body }, counted): (Record<'_>, Packet),
+        relay_budgets: &mut RelayBudgets,
+    ) -> Result<(), DropReason> {
+        let relay = (index, self.hops[index].link.next_hop().ok_or(DropReason::Stale)?);
+        let (mut reader, mut outcome) = (Reader::new(body), Ok(()));
+        while !reader.is_empty() {
+            let SkippedPacket { kind, packet } = SkippedPacket::read(&mut reader)?;
+            let (stream, depth) =
+                self.receivers.by_tag(packet.stream).ok_or(DropReason::WrongEpoch)?;
+            if !self.budgets.admits_recoded(now, relay, depth, relay_budgets) {
+                return Err(DropReason::OverBudget);
+            }
+            let (mut whole, mut work) = (std::mem::take(&mut self.receipts.whole), None);
+            whole.clear();
+            packet.write_with(&mut whole, |out| work = stream.restore(kind, packet.content, out));
+            let record = Record { head: RecordHead { kind, ..head }, body: &whole };
+            let counted = Packet { size: Packet::new(envelope, head, &whole).size, ..counted };
+            let handled = match work {
+                Some(_) => self.handle_data(now, index, record, counted),
+                None => Err(DropReason::Stale),
+            };
+            let work = work.unwrap_or_default();
+            if handled.is_ok() {
+                self.budgets.charge_data(now, work);
+            } else {
+                self.budgets.charge_recoded(now, relay, (work + REFUSAL, Work(0)), relay_budgets);
+            }
+            (self.receipts.whole, outcome) = (whole, outcome.and(handled));
+        }
+        outcome
+    }
+}

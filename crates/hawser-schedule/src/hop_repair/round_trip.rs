@@ -1,0 +1,31 @@
+//! The round trip of one hop, as its receipts show it.
+
+use hawser_wire::{Time, TimeDelta};
+
+/// The least round trip rises by one part in this many of the time that passes, to follow a longer route.
+const LEAST_RISE: u64 = 500;
+/// The high one follows its samples, up and down, by one part in so many of the time that passes.
+const HIGH_RISE: u64 = 10;
+const HIGH_FALL: u64 = 200;
+/// A sample counts for the time since the last one, but for no more than this.
+const LONGEST_STEP: TimeDelta = TimeDelta::from_millis(100);
+
+#[derive(Clone, Copy, Debug)]
+pub struct RoundTrip {
+    pub least: TimeDelta,
+    /// It is longer than this for about a twentieth of the time. So it shows a spell of jitter until the next one.
+    pub high: TimeDelta,
+    sampled_at: Time,
+}
+
+impl RoundTrip {
+    pub fn new(now: Time, sample: TimeDelta) -> Self {
+        Self { least: sample, high: sample, sampled_at: now }
+    }
+
+    pub fn add_sample(&mut self, now: Time, sample: TimeDelta) {
+        let step = (now - std::mem::replace(&mut self.sampled_at, now)).min(LONGEST_STEP);
+        self.least = sample.min(self.least + step / LEAST_RISE);
+        self.high = sample.clamp(self.high - step / HIGH_FALL, self.high + step / HIGH_RISE);
+    }
+}
