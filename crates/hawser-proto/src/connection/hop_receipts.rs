@@ -86,6 +86,12 @@ impl Connection {
         self.count_hop_packets(now, index, bytes);
     }
 
+    /// When a path's first hop may next need a repair.
+    #[inline]
+    pub(super) fn next_hop_repair(&self, index: usize) -> Option<Time> {
+        self.session.as_ref()?.paths[index].hop_repairs.as_ref()?.next_due()
+    }
+
     /// Takes in a relay's receipt. It counts only for that path, so a lie costs no other path its repairs.
     pub(super) fn handle_receipt(
         &mut self,
