@@ -29,7 +29,7 @@ On `random_pauses.rs`, from seed 5,000. The first two columns are from an earlie
 | the same with default delivery: named | not run | 0.68% with one path, 0.08% with more | 0.21% in all: 1,257 with one path, 112 with more |
 
 On 2,000 days on which both ends hide up to four pauses, 167 of 6.4 million messages were silently late, on 4 days. The test's own rule excuses all but 3, since no sample could show those pauses.
-Those 3 are [N18](../bugs/open/N18-four-hidden-pauses-in-turn.md).
+Those 3 led to [the next section](#pauses-in-turn).
 
 On 300 fresh port days (from 731,000,000), with needless reports counted as misses, the old clock missed 0.0005 ± 0.0002% and the new one 0.0004 ± 0.0001%, both at a wire ratio of 3.07.
 On 264 more (from 732,000,000), the final code made no needless report in 12.7 million messages, and missed 0.0008%. The aim was under 0.002%. A blackout of 2 s names about 55 ms of messages.
@@ -39,6 +39,26 @@ The other runs, and those of the next paragraph, were made before the last two f
 **`congestion/busy-host`** allows 191 misses, which is about its mean. On 40 other seeds the new clock missed 192 ± 6. The old one missed 185 ± 6 on 38 of them, and 1,828 and 3,587 on the other two.
 The file's own seed now misses 203, against 179, and its eight test seeds 176 on average, so it passes with little margin.
 [Its misses come from the time that is left for repairs](../bugs/fixed/N11-hidden-pause.md#the-fourth-attempt), which the clock cannot change.
+
+## Pauses in turn
+
+A second pause of the receiver took back the rise that a pause of the sender had left, and the next pause of the sender gave the echo that had to agree. It looked like one day in 2,000.
+But of 1,500 days with three to seven hidden pauses in quick succession, 45 broke the test's rule. The aim was a simpler check, and that failed: it has three more conditions, and one less.
+
+| on 1,500 days each, from seed 5,000 | pauses in turn: days that break the rule; silently late | no hidden pause: named needlessly | a busy sender: the same |
+| --- | --- | --- | --- |
+| before | 45; 6,331 | 45,879 | 0.25% |
+| alone: a shorter round trip is learnt only from two heartbeats | 20; 4,539 | 45,879 | |
+| alone: an echo counts only with its neighbours, which is the simplest sound rule | 11; 558 | 691,055 | |
+| alone: earlier echoes fall with a later one that falls by more than jitter | 11; 616 | 61,876 | |
+| alone: an echo above the bound ends the wait | 3; 4,708 | 47,181 | |
+| a rise that lasts for a round trip is kept for good, with the second row | 16; 4,343 | 46,300 | |
+| rows 2, 4 and 5, where both bounds must fall by four times the mean change | 0; 84 | 45,586 | 0.40% |
+| **chosen:** by eight times, and a path that was silent at an interval's end is no witness | 0; 928 | 45,995 | 0.25% |
+
+The test's rule excuses those 928. On 3,000 fresh days, one message broke it: [N18](../bugs/open/N18-four-hidden-pauses-in-turn.md).
+On days with at most four pauses of any kind, needless reports rose by 4%. Two wrong guesses: to cap such an echo at the bound, and not end the wait, left 7 bad days.
+And a path that returns from a cut beats its own drifted bound, so the record is taken with the drift upwards.
 
 ## What failed
 

@@ -1,17 +1,17 @@
-# N18. Four hidden pauses in turn, within a second, can make a few messages silently late
+# N18. Small hidden pauses in turn, on a path with jitter, can make a message silently late
 
 Status: open
 
-**How it shows.** Within 0.7 s, hypervisors hide pauses of the receiver (5.7 ms), the sender (100 ms), the receiver (4.5 ms) and the sender (13 ms). Three messages are 3.7 ms late, and are not named.
-That is seed 6,229 of `random_pauses.rs`, the only one of 2,000 days that breaks that test's rule.
+**How it shows.** On a path with 0.5 ms of jitter, hypervisors hide pauses of the receiver (3.3 ms), the sender (2.1), the receiver (1.9) and the sender (3.9) within 0.7 s. One message is 1.1 ms late, and is not named.
+That is seed 20,256 of `random_pauses.rs` with pauses in turn, the only one of 4,500 such days that breaks that test's rule.
 
-**Cause.** The second pause restores the lower bound, so the short round trip after the first counts as real, and the third pause raises no suspicion. Its heartbeats then hide
-a part of the upper bound's rise, and the fourth pause gives the echo that has to agree. So [the second check](../../decisions/checking-deliveries-again.md) corrects by 1.2 ms, and not by 5.7.
+**Cause.** [The second check](../../decisions/checking-deliveries-again.md#pauses-in-turn) takes a fall of both bounds for a pause only above eight times the mean change of the echoes, which is about three times the jitter.
+With half of that limit, a busy sender had 0.40% of its messages named needlessly, against 0.25%. Within the jitter itself no receiver can tell: a quick heartbeat and a slow report are the very samples of a pause.
 
-**That seed is mended, and most of its kind.** Days with three to seven pauses in turn showed that it was one of many: 45 of 1,500 broke the rule. An echo is now
-lowered when both bounds of a path fall, an echo above any that a drained queue explains ends an interval's wait, and a shorter round trip is learnt only while the heartbeats stay that quick.
-None of those days breaks the rule now, but two of 1,500 fresh ones do (seeds 20,129 and 21,330).
+**A lead.** Leave the ends' own waits out of the samples ([N20](N20-busy-hosts-cause-needless-late-reports.md)). The limit could then come down to the path's own jitter.
 
-**Test,** expected to fail: `a_pause_among_four_others_while_a_path_is_cut_makes_nothing_silently_late`.
+**Mended:** larger pauses in turn, as on seed 6,229, with which this bug was first seen.
+
+**Test,** expected to fail: `pauses_in_turn_of_a_few_times_the_jitter_make_nothing_silently_late`.
 
 [The manual](../../../docs/limits.md#wrong-answers) lists it.

@@ -66,6 +66,10 @@ struct Interval {
     is_closed: bool,
     /// Each path's least upper bound since its start.
     least_upper: [Offset; MAX_PATHS],
+    /// One bit for each path that can show a rise: it has brought a heartbeat after the end, and from no later
+    /// than the stamp of the one with the first echo.
+    witnesses: u16,
+    first_stamp: Option<Time>,
 }
 
 impl Interval {
@@ -83,6 +87,8 @@ impl Interval {
             echoes: 0,
             is_closed: false,
             least_upper,
+            witnesses: 0,
+            first_stamp: None,
         }
     }
 
@@ -171,10 +177,14 @@ impl Recheck {
         self.intervals.retain_mut(|interval| {
             let least = &mut interval.least_upper[path];
             let is_comparable = *least < UNBOUNDED;
+            interval.first_stamp = interval.first_stamp.or(interval.best.map(|_| upper.stamp()));
+            let is_early = interval.first_stamp.is_none_or(|it| upper.stamp() <= it);
+            interval.witnesses |= u16::from(interval.end.is_some() && is_early) << path;
             *least = upper.offset.min(*least);
             let (rise, old) = (upper.offset - *least, interval.candidate);
             if let Some((offset, _)) = interval.best.filter(|it| upper.stamp() >= it.1)
                 && is_comparable
+                && interval.witnesses >> path & 1 != 0
                 && old.is_none_or(|(old, old_rise)| offset - rise > old.offset - old_rise + NOISE)
             {
                 interval.candidate = Some((Bound { offset, at: upper.at }, rise));
