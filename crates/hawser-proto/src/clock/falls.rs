@@ -1,7 +1,6 @@
 //! The sign of a pause of this end that needs no record: a path's heartbeats fall, and then its echoes.
 
 use hawser_wire::format::control::Echo;
-use hawser_wire::{Time, TimeDelta};
 
 use super::offset::{Bound, Offset, TOLERANCE};
 use super::recheck::NOISE;
@@ -10,16 +9,15 @@ use super::recheck::NOISE;
 const JITTER_RANGE: Offset = 4;
 /// That mean is of about so many echoes.
 const JITTER_ECHOES: Offset = 16;
-/// The echoes show a pause within this time of the heartbeats.
-const ECHO_WITHIN: TimeDelta = TimeDelta::from_millis(400);
+/// So many heartbeats reach back over a round trip.
+const HEARTBEATS: usize = 8;
 
 /// How one path's samples change from one to the next.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Falls {
-    last_upper: Option<Offset>,
-    /// The heartbeats' greatest recent fall, and its time.
-    of_upper: (Offset, Time),
-    last_echo: Option<Offset>,
+    /// The last upper bounds, newest first.
+    uppers: [Option<Bound>; HEARTBEATS],
+    last_echo: Option<Bound>,
     /// The mean change of the echoes (RFC 3550, section 6.4.1).
     mean: Offset,
 }
@@ -31,19 +29,20 @@ impl Falls {
     }
 
     pub fn handle_heartbeat(&mut self, upper: Bound) {
-        let fall = self.last_upper.replace(upper.offset).map_or(0, |last| last - upper.offset);
-        if fall > self.of_upper.0 || upper.at - self.of_upper.1 > ECHO_WITHIN {
-            self.of_upper = (fall, upper.at);
-        }
+        self.uppers.rotate_right(1);
+        self.uppers[0] = Some(upper);
     }
 
     /// Returns by how much this echo and the heartbeats have both fallen, if that is well beyond jitter. A busy
     /// host makes smaller falls several times a second.
     pub fn handle_echo(&mut self, echo: Echo) -> Option<Offset> {
-        let offset = Bound::of_echo(echo).offset;
-        let (fall, jitter) = (self.last_echo.replace(offset)? - offset, self.jitter());
+        let (last, jitter) = (self.last_echo.replace(Bound::of_echo(echo))?, self.jitter());
+        let fall = last.offset - Bound::of_echo(echo).offset;
         // Steps are no jitter, so each adds only a little.
         self.mean += (fall.abs().min(2 * self.mean + TOLERANCE) - self.mean) / JITTER_ECHOES;
-        Some(fall.min(self.of_upper.0)).filter(|&both| both > 2 * jitter - NOISE)
+        // The last echo's report left before that pause, and so did the heartbeats that had come by then.
+        let uppers = || self.uppers.iter().flatten();
+        let before = uppers().find(|it| it.at <= last.at).or(uppers().last())?;
+        Some(fall.min(before.offset - self.uppers[0]?.offset)).filter(|&it| it > 2 * jitter - NOISE)
     }
 }
