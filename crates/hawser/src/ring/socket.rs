@@ -83,6 +83,11 @@ pub enum Reply {
     },
     /// Nothing more is to be said.
     Done,
+    /// In place of the welcome: no stream is for this user.
+    Stranger {
+        /// As the service sees it.
+        uid: u32,
+    },
     /// Another application has the stream.
     Taken,
     /// The request has failed, for this reason.

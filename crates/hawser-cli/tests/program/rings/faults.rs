@@ -181,3 +181,52 @@ fn a_message_that_waits_in_a_ring_is_not_confirmed_to_its_sender() {
     let Event::EpochEnded { next: 50, confirmed, .. } = next(&mut told) else { panic!() };
     assert!(confirmed <= 20, "{confirmed} are confirmed");
 }
+
+#[test]
+fn no_command_of_the_old_console_waits_in_any_ring_once_another_has_the_crane() {
+    let fixture = Fixture::in_memory();
+    let stream = |name| {
+        format!(
+            "{{ name = '{name}', from = 'centre', centre_ring = true, crane_ring = true, deadline = '20s' }}"
+        )
+    };
+    let inventory = "tokens_expire = '2100-01-01'
+        take_waiting = true
+        pool = [{ name = 'fibre', rate = '20Mbit/s', relays = [{ numbers = '1', address = '127.0.0.1:7301' }] }]
+        centre.north.hosts.a = '1'
+        centre.south.standby.b = '1'";
+    fixture.write(
+        "inventory.toml",
+        &format!("{inventory}\nstream = [{}, {}]", stream("hoist"), stream("slew")),
+    );
+    fixture.run("fleet inventory.toml --out out");
+    let _relay = fixture.start("relay out/relays/fibre-1.toml");
+    let [(_crane, at_crane), (_first, at_first), (second, _)] =
+        ["cranes/crane-0001", "centres/north/a", "centres/south/b"].map(|file| {
+            let service = fixture.start(&format!("endpoint out/{file}.toml"));
+            let socket = fixture
+                .runtime_directory()
+                .join(file.rsplit('/').next().unwrap())
+                .with_extension("sock");
+            (service, Endpoint::attach(socket).unwrap())
+        });
+    let [(hoist, mut at_hoist), (slew, mut at_slew)] = ["hoist", "slew"].map(|name| {
+        let (sender, mut receiver) = (
+            at_first.peers()[0].sender(name).unwrap(),
+            at_crane.peers()[0].receiver(name).unwrap(),
+        );
+        let epoch = sender.wait_for_epoch(TIMEOUT).unwrap();
+        while next(&mut receiver) != Event::NewEpoch(epoch) {}
+        (sender, receiver)
+    });
+    send(&slew, 0..10, 0);
+    assert_eq!(read(&mut at_slew, 0..1).lost, []);
+    carries(&hoist, &mut at_hoist, 0..10);
+    // A take is refused unless its console knows whom it displaces.
+    second.wait_for(|it| *it == Logged::Controller { console: Some("north.a".into()) });
+    fixture.run(&format!("take crane-0001 --pid {}", second.pid()));
+    while !matches!(next(&mut at_hoist), Event::Controller { console: Some(it), .. } if it == "south.b")
+    {
+    }
+    assert_eq!(read(&mut at_slew, 1..10).delivered, []);
+}

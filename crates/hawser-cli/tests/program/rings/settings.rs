@@ -33,6 +33,15 @@ fn only_the_named_user_can_attach_and_a_reload_takes_the_stream_from_it() {
 }
 
 #[test]
+fn handles_close_if_the_service_comes_back_for_another_user() {
+    let mut pair = Pair::new(&[("video", "")]);
+    let (_crane, mut receiver) = pair.receiver("video");
+    pair.rewrite(CRANE, &[("video", "user = 4242")]);
+    pair.restart(CRANE);
+    while next(&mut receiver) != Event::Closed {}
+}
+
+#[test]
 fn mistakes_are_named_and_a_second_service_cannot_take_the_socket() {
     let mut pair = Pair::new(&[("video", "")]);
     let Pair { fixture, .. } = &pair;

@@ -107,7 +107,9 @@ impl Inflow {
 
     /// The bell has rung for messages that were not waiting at `empty_at`.
     pub fn note_messages(&mut self, empty_at: Time) {
-        self.source.iter_mut().for_each(|it| _ = it.empty_at.get_or_insert(empty_at));
+        if let Some(source) = &mut self.source {
+            source.empty_at.get_or_insert(empty_at);
+        }
     }
 
     /// Returns false if the ring is corrupt.

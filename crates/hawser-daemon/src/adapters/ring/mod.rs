@@ -6,6 +6,7 @@
 //! | `outflow` | a stream's events on their way to the application, and what the next one is told |
 //! | `client` | what one application has been given, and what it has taken |
 //! | `inflow` | a send stream's messages |
+//! | `lines` | which applications have sent something |
 //! | `places` | how a session finds a stream's worker, and what it may ask |
 //! | `server` | the socket, and who may have which stream |
 //! | `session` | the thread that answers one application |
@@ -14,6 +15,7 @@
 
 mod client;
 mod inflow;
+mod lines;
 mod outflow;
 mod places;
 mod server;
@@ -23,7 +25,6 @@ use std::io;
 use std::sync::{Arc, mpsc};
 
 use hawser::config::{PeerSettings, StreamSettings};
-use hawser::ring::{MOST_SLOTS, Sleeper};
 use hawser::runtime::backlog::StreamEvent;
 use hawser::runtime::{Adapter, Luggage, PeerKey, SendStream, StreamKey, Watcher};
 use hawser::stats::Failures;
@@ -31,12 +32,11 @@ use hawser::{Direction, Error};
 use hawser_io::{Poller, Waker};
 use hawser_proto::{ConnectionEvent, Console, Event, Role, Time, Undelivered};
 use rustc_hash::FxHashMap;
-use rustix::event::epoll;
-use slab::Slab;
 
 use self::inflow::Inflow;
+use self::lines::Lines;
 use self::outflow::Outflow;
-use self::places::{Answer, Attachment, Command, Mailbox, Place, Places, Question, WorkerBell};
+use self::places::{Answer, Attachment, Command, Mailbox, Place, Places, Question};
 pub(crate) use self::server::{RingServer, user_id};
 use super::ledger::Ledger;
 use crate::log::{Logger, Losses, StreamLog};
@@ -52,8 +52,7 @@ pub(crate) struct RingAdapter {
     commands: mpsc::Receiver<Command>,
     /// It has the mailbox and the lines' eventfds.
     poller: Poller,
-    /// By the id of their session.
-    lines: FxHashMap<u64, Line>,
+    lines: Lines,
     streams: FxHashMap<StreamKey, Entry>,
     /// At a crane, the controller that its streams were last told of.
     controllers: FxHashMap<PeerKey, Option<Console>>,
@@ -78,13 +77,6 @@ struct Entry {
 
 /// What goes to another worker: a crane's controller, and the streams.
 type Packing = (Option<Option<Console>>, Vec<(StreamKey, Entry)>);
-
-/// One application's bell at this worker.
-struct Line {
-    bell: Arc<WorkerBell>,
-    /// It never shrinks, so that no bit is left set.
-    slots: Slab<StreamKey>,
-}
 
 impl RingAdapter {
     fn new(logger: Logger, places: Places, number: usize) -> io::Result<Self> {
@@ -117,10 +109,7 @@ impl RingAdapter {
     fn obey(&mut self, command: Command, waiting: &mut Vec<StreamKey>) {
         let (place, key, question, answer) = match command {
             Command::Ask { place, key, question, answer } => (place, key, question, answer),
-            Command::Leave(session) => {
-                let line = self.lines.remove(&session);
-                return line.into_iter().for_each(|it| _ = self.poller.remove(&it.bell.waker));
-            }
+            Command::Leave(session) => return self.lines.remove(session, &self.poller),
         };
         let Some(entry) = self.streams.get_mut(&key).filter(|it| Arc::ptr_eq(&it.place, &place))
         else {
@@ -131,7 +120,9 @@ impl RingAdapter {
             (Question::Attach(attachment), None, _) => entry.attach(attachment),
             (Question::Bind(id, bell), Some(holder), Some(_)) if holder.id == id => {
                 waiting.push(key);
-                self.bind(key, id, bell).map_or_else(Answer::Failed, Answer::Bound)
+                let slot = self.lines.add(id, bell, key, &self.poller);
+                slot.inspect(|&it| self.set_slot(key, Some(it)))
+                    .map_or_else(Answer::Failed, Answer::Bound)
             }
             // What it has sent still goes.
             (Question::Detach(id), Some(holder), Some(inflow)) if holder.id == id => {
@@ -146,28 +137,13 @@ impl RingAdapter {
         answer.try_send(outcome).ok();
     }
 
-    /// Gives a send stream a slot in the bell of the session with this id.
-    fn bind(&mut self, key: StreamKey, id: u64, bell: Arc<WorkerBell>) -> io::Result<u32> {
-        if !self.lines.contains_key(&id) {
-            let on_each_write = epoll::EventFlags::IN | epoll::EventFlags::ET;
-            epoll::add(&self.poller, &bell.waker, epoll::EventData::new_u64(id), on_each_write)?;
-            bell.bell.arm(Sleeper::Reader);
-        }
-        let line = self.lines.entry(id).or_insert(Line { bell, slots: Slab::new() });
-        if line.slots.len() >= MOST_SLOTS as usize {
-            return Err(io::Error::other("this program has too many streams"));
-        }
-        let slot = line.slots.insert(key) as u32;
-        self.set_slot(key, Some(slot));
-        Ok(slot)
-    }
-
     fn set_slot(&mut self, key: StreamKey, slot: Option<u32>) {
         let Entry { outflow, inflow, .. } =
             self.streams.get_mut(&key).expect("the stream was added");
-        let line = outflow.holder().and_then(|it| self.lines.get_mut(&it.id));
-        if let Some((old, line)) = inflow.as_mut().and_then(|it| it.set_slot(slot)).zip(line) {
-            line.slots.remove(old as usize);
+        if let Some((old, holder)) =
+            inflow.as_mut().and_then(|it| it.set_slot(slot)).zip(outflow.holder())
+        {
+            self.lines.free(holder.id, old);
         }
     }
 
@@ -281,18 +257,10 @@ impl Adapter for RingAdapter {
         let mut has_mail = false;
         for token in self.poller.wait(Some(0)).unwrap_or_default() {
             has_mail |= *token == MAILBOX;
-            let Some(Line { bell, slots }) = self.lines.get(token) else { continue };
-            bell.bell.arm(Sleeper::Reader);
-            bell.bell.take(slots.capacity(), |slot| {
-                let Some(&key) = slots.get(slot as usize) else { return };
-                let inflow = self.streams.get_mut(&key).and_then(|it| it.inflow.as_mut());
-                inflow.into_iter().for_each(|it| it.note_messages(self.polled_at));
-                waiting.push(key);
-            });
+            self.lines.note_ring(*token, self.polled_at);
         }
         if has_mail {
             self.mailbox.waker.clear();
-            waiting.append(&mut self.unfinished);
             Vec::from_iter(self.commands.try_iter())
                 .into_iter()
                 .for_each(|it| self.obey(it, waiting));
@@ -300,6 +268,12 @@ impl Adapter for RingAdapter {
     }
 
     fn poll(&mut self, now: Time, waiting: &mut Vec<StreamKey>) {
+        self.lines.poll(now, |key| {
+            let inflow = self.streams.get_mut(&key).and_then(|it| it.inflow.as_mut());
+            inflow.into_iter().for_each(|it| it.note_messages(self.polled_at));
+            waiting.push(key);
+        });
+        waiting.append(&mut self.unfinished);
         self.unbound.retain(|key| {
             let has_news = self.streams[key].inflow.as_ref().and_then(|it| it.look_if_unbound());
             waiting.extend(has_news.filter(|&it| it).map(|_| key));
@@ -308,11 +282,14 @@ impl Adapter for RingAdapter {
         self.polled_at = now;
     }
 
+    fn prepare_to_wait(&mut self) -> bool {
+        self.unfinished.is_empty() && self.lines.arm()
+    }
+
     fn feed(&mut self, stream: &mut SendStream<'_>) {
         let reads = !stream.sink.is_paused(self.polled_at);
         if self.take_in(stream, reads) {
             self.unfinished.push(stream.key);
-            self.mailbox.waker.wake();
         }
     }
 

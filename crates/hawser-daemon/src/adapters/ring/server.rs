@@ -206,8 +206,11 @@ impl Directory {
             match rustix::net::accept_with(listener, SocketFlags::CLOEXEC) {
                 Ok(socket) => {
                     let socket = Arc::new(socket);
-                    if let Err(reason) = self.admit(&socket) {
-                        socket::send(socket, &Reply::Refused(reason.to_string()), &[]).ok();
+                    if let Some(reply) = self
+                        .admit(&socket)
+                        .unwrap_or_else(|it| Some(Reply::Refused(it.to_string())))
+                    {
+                        socket::send(socket, &reply, &[]).ok();
                     }
                 }
                 Err(Errno::INVAL) => return,
@@ -216,13 +219,13 @@ impl Directory {
         }
     }
 
-    fn admit(self: &Arc<Self>, socket: &Arc<OwnedFd>) -> io::Result<()> {
+    /// Starts a session, or returns the only answer.
+    fn admit(self: &Arc<Self>, socket: &Arc<OwnedFd>) -> io::Result<Option<Reply>> {
         let uid = rustix::net::sockopt::socket_peercred(socket)?.uid.as_raw();
         let listing = self.listing();
         let streams: usize = listing.users.values().filter(|it| it.0 == uid).map(|it| it.1).sum();
         if streams == 0 {
-            let remedy = "name this user as a stream's `user` in the service's file, and reload it";
-            return Err(io::Error::other(format!("no stream there is for user {uid}; {remedy}")));
+            return Ok(Some(Reply::Stranger { uid }));
         }
         let mut connections = self.connections.lock();
         connections.retain(|it| it.1.strong_count() > 0);
@@ -236,7 +239,7 @@ impl Directory {
         thread::Builder::new()
             .name("session".into())
             .spawn(move || Session::serve(socket, uid, &directory))?;
-        Ok(())
+        Ok(None)
     }
 }
 

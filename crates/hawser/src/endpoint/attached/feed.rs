@@ -260,3 +260,83 @@ impl Doorbell {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::Ordering::SeqCst;
+
+    use hawser_proto::TimeDelta;
+
+    use super::*;
+    use crate::config::Direction;
+    use crate::endpoint::unread::Item;
+
+    const EPOCH: Epoch = Epoch(3);
+
+    fn at(millis: u64) -> Time {
+        Time::default() + TimeDelta::from_millis(millis)
+    }
+
+    fn message(seq: u64, valid_until: u64) -> Label {
+        Label::Message { epoch: EPOCH, seq: Seq(seq), sent_at: at(0), then: at(valid_until) }
+    }
+
+    fn lost(numbers: Range<u64>) -> StreamEvent {
+        StreamEvent::lost(Seq(numbers.start)..Seq(numbers.end))
+    }
+
+    fn fed(labels: &[Label]) -> (Feed, Writer) {
+        let memory = StreamMemory::create(Direction::Receive, TimeDelta::ZERO).unwrap().0;
+        let mut writer = Writer::new(memory.outbound());
+        assert!(labels.iter().all(|label| writer.push(label, &[])) && writer.publish());
+        (Feed::new(memory, 0), writer)
+    }
+
+    /// The next event, or the number of the next message.
+    fn take(feed: &mut Feed, unread: &mut Unread, now: u64) -> Result<u64, StreamEvent> {
+        feed.fill(unread, at(now), false).unwrap();
+        let item = unread.pop(at(now));
+        feed.confirm(unread);
+        match item.unwrap() {
+            Item::Message(header, _) => Ok(header.seq.0),
+            Item::Record(record) => Err(record.event),
+            Item::Closed => unreachable!(),
+        }
+    }
+
+    #[test]
+    fn a_correction_overtakes_the_messages_that_wait_in_the_ring() {
+        let (mut feed, mut writer) =
+            fed(&[Label::NewEpoch(EPOCH, Seq(0)), message(0, 50), message(1, 55), message(2, 90)]);
+        let mut unread = Unread::default();
+        assert!(
+            take(&mut feed, &mut unread, 40).is_err() && take(&mut feed, &mut unread, 40) == Ok(0)
+        );
+        assert_eq!(writer.released(), 2 * 64, "only what has been handed over");
+        let correction =
+            Correction { since: at(0), until: at(100), by: TimeDelta::from_millis(20) };
+        assert!(writer.push_urgent(&Label::Correction(correction)) && writer.publish());
+        feed.memory.word(Word::ReadAheadTo).store(writer.position(), SeqCst);
+        let rest = [(); 3].map(|()| take(&mut feed, &mut unread, 41));
+        assert_eq!(rest, [Err(StreamEvent::Late(only(Seq(0)))), Err(lost(1..2)), Ok(2)]);
+        assert_eq!([Word::Expired, Word::Late].map(|it| feed.memory.word(it).load(SeqCst)), [1, 1]);
+    }
+
+    #[test]
+    fn an_unordered_stream_whose_service_dies_reports_the_gaps_below_its_highest_number() {
+        let mut labels = vec![Label::NewEpoch(EPOCH, Seq(10)), Label::Event(EPOCH, lost(15..17))];
+        labels.extend([12, 10, 20, 17, 13].map(|seq| message(seq, 50)));
+        let (mut feed, _writer) = fed(&labels);
+        feed.fill(&mut Unread::default(), at(0), true).unwrap();
+        let end = ConnectionEvent::EpochEnded {
+            epoch: EPOCH,
+            next: Seq(21),
+            confirmed: Seq(21),
+            clean: false,
+        };
+        assert_eq!(
+            feed.last_events(None),
+            [lost(11..12), lost(14..15), lost(18..20), StreamEvent::Connection(end)]
+        );
+    }
+}

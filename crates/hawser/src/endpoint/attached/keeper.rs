@@ -12,14 +12,14 @@ use hawser_io::Uninherited;
 use rustix::event::{PollFd, PollFlags, Timespec};
 
 use super::Service;
-use super::link::{Link, settings_of};
+use super::link::{Link, Stranger, settings_of};
 use crate::config::Direction;
 use crate::endpoint::{Peer, Registry, Stream};
 use crate::ring::socket::{self, ListedPeer};
 
 /// A restarted end resumes within 500 ms, and this is a small part of that.
 const CONNECT_EVERY: Duration = Duration::from_millis(10);
-/// The service does not say when another application gives a stream up.
+/// The service does not say when another application gives a stream up, or when it would let a stranger in.
 const ASK_AGAIN_EVERY: Duration = Duration::from_millis(200);
 
 impl Service {
@@ -38,6 +38,11 @@ impl Service {
             };
             pause = match outcome {
                 Ok(is_whole) => (!is_whole).then_some(ASK_AGAIN_EVERY),
+                Err(error) if error.get_ref().is_some_and(|it| it.is::<Stranger>()) => {
+                    self.disconnect();
+                    self.follow(self.link.lock().as_mut(), registry, Vec::new());
+                    Some(ASK_AGAIN_EVERY)
+                }
                 Err(_) => {
                     self.disconnect();
                     Some(CONNECT_EVERY)
@@ -81,7 +86,7 @@ impl Service {
                 link.bind(slot).map(|it| stream.outgoing().map(|to| to.set_doorbell(it))).is_ok();
         }
         let peers = link.list()?;
-        self.follow(link, registry, peers);
+        self.follow(Some(link), registry, peers);
         for (slot, stream) in self.wanted().into_iter().filter(|(_, it)| !it.has_rings()) {
             is_whole &= self.attach(link, slot, &stream).is_ok() && stream.has_rings();
         }
@@ -101,7 +106,12 @@ impl Service {
         Ok(link)
     }
 
-    fn follow(&self, link: &mut Link, registry: &Arc<Registry>, peers: Vec<ListedPeer>) {
+    fn follow(
+        &self,
+        mut link: Option<&mut Link>,
+        registry: &Arc<Registry>,
+        peers: Vec<ListedPeer>,
+    ) {
         let mut listing: HashMap<_, _> =
             peers.into_iter().map(|it| (it.name.clone(), it)).collect();
         for peer in registry.peers() {
@@ -113,7 +123,7 @@ impl Service {
                     }
                     _ => {
                         stream.end_rings();
-                        self.remove(Some(link), &stream, false);
+                        self.remove(link.as_deref_mut(), &stream, false);
                     }
                 }
             }

@@ -34,6 +34,12 @@ pub(super) struct Link {
     is_broken: bool,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "no stream there is for user {0}; name this user as a stream's `user` in the service's file, and reload it"
+)]
+pub(super) struct Stranger(u32);
+
 impl Link {
     pub fn open(socket: Arc<Uninherited>, path: &Path, bell: &OwnedFd) -> io::Result<Self> {
         let set_patience = |it| socket.set_read_timeout(it).and(socket.set_write_timeout(it));
@@ -162,6 +168,7 @@ pub(super) fn settings_of(entry: &ListedStream) -> StreamSettings {
 fn unexpected(reply: Reply) -> io::Error {
     match reply {
         Reply::Refused(reason) => io::Error::other(reason),
+        Reply::Stranger { uid } => io::Error::other(Stranger(uid)),
         other => io::Error::new(ErrorKind::InvalidData, format!("it has answered {other:?}")),
     }
 }

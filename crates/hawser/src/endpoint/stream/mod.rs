@@ -19,6 +19,7 @@ use super::unread::Unread;
 use super::{Event, Peer, Receiver, Sender, StreamStats};
 use crate::config::{Direction, StreamSettings};
 use crate::runtime::backlog::StreamEvent;
+use crate::runtime::clock::quick_now;
 use crate::runtime::process::Process;
 use crate::stats::Failures;
 use crate::{Error, now};
@@ -194,7 +195,8 @@ impl Stream {
         if !is_same(&state.queue, queue) {
             return None;
         }
-        let (now, State { unread, feed, .. }) = (now(), &mut *state);
+        // The last check, which is the one that counts, has the whole clock.
+        let (now, State { unread, feed, .. }) = (quick_now(), &mut *state);
         if feed
             .as_mut()
             .is_some_and(|it| self.outgoing().is_none() && it.fill(unread, now, false).is_err())
