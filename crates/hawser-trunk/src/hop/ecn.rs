@@ -33,6 +33,7 @@ impl EcnSender {
 
     /// A test has no symbols, so its loss costs no message. Afterwards only datagrams with symbols are ECN-capable,
     /// so the others still bring Acks if the network begins to drop those.
+    #[inline]
     pub fn marks(&mut self, now: Time, number: u64, has_symbols: bool) -> bool {
         let is_test = !self.is_valid && !has_symbols && now >= self.test_at;
         if is_test {

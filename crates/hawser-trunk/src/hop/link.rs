@@ -210,11 +210,14 @@ impl Link {
     /// Makes datagrams of the records, and adds a probe if one is due. The trunk `is_shared` if it carries several
     /// connections.
     pub fn seal(&mut self, socket: usize, is_shared: bool, outbox: &mut Outbox) {
-        let (first, first_number) = (outbox.transmits.len(), self.packet_number);
+        // The longest datagram, and its number. The search for the MTU learns nothing from the others.
+        let (mut longest, mut number) = ((0, 0), self.packet_number);
+        let mut head = TrunkDatagram::head(self.header, 0);
         let mut seal =
             |datagram: &mut [u8], range, has_symbols: Option<bool>, scratch: &mut Vec<u8>| {
                 let (tagged, tag) = datagram.split_at_mut(datagram.len() - SHORT_TAG_LEN);
-                let head = TrunkDatagram::head(self.header, self.packet_number);
+                head[Header::LEN..]
+                    .copy_from_slice(&self.packet_number.to_be_bytes()[Header::LEN..]);
                 tagged[..head.len()].copy_from_slice(&head);
                 let covered =
                     if self.is_client { tagged } else { covered_towards_client(tagged, scratch) };
@@ -235,15 +238,16 @@ impl Link {
             self.is_client,
             outbox,
             |datagram, range, has_symbols, scratch| {
+                if datagram.len() > longest.0 {
+                    longest = (datagram.len(), number);
+                }
+                number += 1;
                 seal(datagram, range, Some(has_symbols), scratch)
             },
         );
         let Outbox { bytes, transmits, scratch, .. } = outbox;
-        let (mut number, headers) = (first_number, wire_len(self.address, 0));
-        for transmit in &transmits[first..] {
-            self.discovery.handle_sent(self.heard, number, headers + transmit.range.len());
-            number += 1;
-        }
+        let headers = wire_len(self.address, 0);
+        self.discovery.handle_sent(self.heard, longest.1, headers + longest.0);
         let probe =
             self.limits.take().and_then(|it| self.discovery.poll_probe(self.heard, number, it));
         if let Some(size) = probe {

@@ -60,12 +60,14 @@ impl Packer {
     ) -> usize {
         let bytes = &mut outbox.bytes;
         let start = bytes.len() + HEAD_LEN;
-        bytes.extend([0; HEAD_LEN + RecordHead::LEN]);
+        let mut heads = [0; HEAD_LEN + RecordHead::LEN];
+        heads[HEAD_LEN..].copy_from_slice(&head.bytes(0));
+        bytes.extend_from_slice(&heads);
         write(bytes);
         let (end, len) = (bytes.len(), bytes.len() - start - RecordHead::LEN);
         if len > 0 {
-            bytes[start..][..RecordHead::LEN].copy_from_slice(&head.bytes(len));
-            bytes.extend([0; LONE_PADDING + SHORT_TAG_LEN]);
+            bytes[start + 2..start + RecordHead::LEN].copy_from_slice(&(len as u16).to_be_bytes());
+            bytes.extend_from_slice(&[0; LONE_PADDING + SHORT_TAG_LEN]);
             self.room = if self.is_empty() { room } else { self.room.min(room) };
             self.records.push(Waiting { range: start..end, head, next: None });
         }
@@ -162,12 +164,17 @@ impl Packer {
     }
 
     /// Puts a datagram's records together, padded to `size`. Returns the place of the whole datagram.
+    #[inline]
     fn assemble(&mut self, layout: &Layout, size: usize, bytes: &mut Vec<u8>) -> Range<usize> {
         let len = HEAD_LEN + size + SHORT_TAG_LEN;
         if layout.first == layout.last && size - layout.len <= LONE_PADDING {
             let start = self.records[layout.first].range.start - HEAD_LEN;
             return start..start + len;
         }
+        self.copy_together(layout, len, bytes)
+    }
+
+    fn copy_together(&mut self, layout: &Layout, len: usize, bytes: &mut Vec<u8>) -> Range<usize> {
         let (start, mut next) = (bytes.len(), Some(layout.first));
         bytes.extend([0; HEAD_LEN]);
         while let Some(record) = next.map(|index| &self.records[index]) {
@@ -197,23 +204,25 @@ fn arrange(
 ) -> usize {
     // `room` is the least of all the connections, so a record of one with a larger MTU may exceed it.
     let may_pad = |it: &&Layout| !it.alone && it.len <= room;
-    let size = layouts.iter().filter(may_pad).map(|layout| layout.len).max().unwrap_or_default();
+    let size = layouts.iter().filter(may_pad).fold(0, |most, layout| layout.len.max(most));
     let is_in_run = |it: &Layout| may_pad(&it) && (is_shared || it.len + LONE_PADDING >= size);
-    let count = layouts.iter().filter(|layout| is_in_run(layout)).count();
+    let (mut count, mut has_short_source) = (0, false);
+    for layout in layouts.iter_mut() {
+        layout.is_padded = is_in_run(layout);
+        count += usize::from(layout.is_padded);
+        has_short_source |= layout.has_source && !layout.is_padded;
+    }
     // A path that is too thin for a run keeps its order, in which urgent packets come first.
     if count < 2 {
-        return size;
+        layouts.iter_mut().for_each(|layout| layout.is_padded = false);
+    } else if count < layouts.len() {
+        let sources_first = keeps_sources_first && has_short_source;
+        layouts.sort_by_key(|it| {
+            (sources_first && !it.has_source, (!it.is_padded).then_some(Reverse(it.len)))
+        });
     }
-    let sources_first =
-        keeps_sources_first && layouts.iter().any(|it| it.has_source && !is_in_run(it));
-    let key = |it: &Layout| {
-        (sources_first && !it.has_source, (!is_in_run(it)).then_some(Reverse(it.len)))
-    };
-    if count < layouts.len() {
-        layouts.sort_by_key(key);
-    }
-    if let [others @ .., _] = layouts {
-        others.iter_mut().for_each(|it| it.is_padded = is_in_run(it));
+    if let [.., last] = layouts {
+        last.is_padded = false;
     }
     // With one byte more, the last datagram is always shorter and ends the run. The next trunk may go to
     // the same address, but to another thread there, and the kernel steers a run as a whole.

@@ -9,7 +9,7 @@ use hawser_wire::{MAX_STREAMS, Priority, Time, TimeDelta};
 
 use super::Senders;
 use crate::connection::path::{Credit, Hop, Path};
-use crate::connection::stream::send::{SendStream, kind_of};
+use crate::connection::stream::send::kind_of;
 use crate::connection::stream::set::StreamSet;
 use crate::connection::stream::sharing;
 
@@ -173,14 +173,16 @@ impl Senders {
     /// When a path will next have a packet to send. A stream that waits for a report has no such time,
     /// and must not hide that of another stream.
     pub fn next_due(&self, now: Time, path: &Path) -> Option<Time> {
-        let due = |stream: &SendStream| {
-            let due = stream.lane(path.index).due()?;
+        let repair = path.hop_repairs.as_ref().and_then(|repairs| repairs.next_due());
+        let mut next = repair.filter(|&at| at > now).unwrap_or(NEVER);
+        for stream in self.streams(self.live) {
+            let Some(due) = stream.lane(path.index).due().filter(|&due| due < next) else { continue };
             let overtaken = self.fair_queues[path.index].overtaken(now, stream, path.index);
             let priority = overtaken.map_or(stream.priority, |it| it.priority);
             let wakeup = path.pacing.data_wakeup(priority).max(path.data_at_for(priority));
-            Some(due.max(wakeup)).max(stream.gap_until(path))
-        };
-        let repair = path.hop_repairs.as_ref().and_then(|repairs| repairs.next_due());
-        self.streams(self.live).filter_map(due).chain(repair).filter(|&at| at > now).min()
+            let at = due.max(wakeup).max(stream.gap_until(path).unwrap_or_default());
+            next = if at > now { next.min(at) } else { next };
+        }
+        Some(next).filter(|&at| at != NEVER)
     }
 }
