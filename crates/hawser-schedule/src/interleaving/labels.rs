@@ -23,7 +23,7 @@ pub struct Labels {
 }
 
 impl Labels {
-    /// The most symbols in a window. A cursor holds 16 bits of a number, which must reach further.
+    /// The most symbols in a window. It is half of what an equation can span.
     pub const CAPACITY: u64 = 1 << 13;
 
     pub fn new(first: u64) -> Self {

@@ -88,9 +88,9 @@ pub(crate) struct Interleaver {
     /// One past the newest symbol that has a mark, and the first that [`Self::space_out`] has not seen.
     end: u64,
     spaced_until: u64,
-    /// The branches that have a symbol, and for each of those the lowest bits of its oldest one's number.
+    /// The branches that have a symbol, and for each of those its oldest one's number.
     waiting: Branches,
-    cursors: [u16; BRANCHES],
+    cursors: [u64; BRANCHES],
     /// The branches that have got a symbol since `spaced_until`.
     unspaced: Branches,
 }
@@ -119,7 +119,7 @@ impl Interleaver {
     #[inline]
     pub fn push(&mut self, labels: &Labels, number: u64, branches: Branches) {
         self.marks.push(labels.numbers().start..number, Mark { waits_in: branches, lead: 0 });
-        each(branches & !self.waiting).for_each(|branch| self.cursors[branch] = number as u16);
+        each(branches & !self.waiting).for_each(|branch| self.cursors[branch] = number);
         self.waiting |= branches;
         self.unspaced |= branches;
         self.end = number + 1;
@@ -131,7 +131,7 @@ impl Interleaver {
             return false;
         }
         self.marks[number].waits_in |= 1 << branch;
-        self.cursors[branch] = self.oldest(branch).map_or(number, |it| it.min(number)) as u16;
+        self.cursors[branch] = self.oldest(branch).map_or(number, |it| it.min(number));
         self.waiting |= 1 << branch;
         true
     }
@@ -140,9 +140,9 @@ impl Interleaver {
     #[inline(always)]
     pub fn remove(&mut self, branch: usize, number: u64) {
         self.marks[number].waits_in &= !(1 << branch);
-        if number as u16 == self.cursors[branch] {
+        if number == self.cursors[branch] {
             match (number + 1..self.end).find(|&it| self.waits_in(branch, it)) {
-                Some(next) => self.cursors[branch] = next as u16,
+                Some(next) => self.cursors[branch] = next,
                 None => self.waiting &= !(1 << branch),
             }
         }
@@ -156,7 +156,7 @@ impl Interleaver {
     /// The oldest symbol of each of these branches.
     #[inline]
     pub fn next_of(&self, branches: Branches) -> impl Iterator<Item = u64> {
-        each(self.waiting & branches).map(|branch| self.cursor(branch))
+        each(self.waiting & branches).map(|branch| self.cursors[branch])
     }
 
     #[inline]
@@ -166,7 +166,7 @@ impl Interleaver {
 
     #[inline]
     pub fn has_any_before(&self, number: u64) -> bool {
-        each(self.waiting).any(|branch| self.cursor(branch) < number)
+        each(self.waiting).any(|branch| self.cursors[branch] < number)
     }
 
     #[inline]
@@ -175,13 +175,8 @@ impl Interleaver {
     }
 
     #[inline]
-    fn cursor(&self, branch: usize) -> u64 {
-        self.end - u64::from((self.end as u16).wrapping_sub(self.cursors[branch]))
-    }
-
-    #[inline]
     pub fn oldest(&self, branch: usize) -> Option<u64> {
-        self.has_any(1 << branch).then(|| self.cursor(branch))
+        self.has_any(1 << branch).then(|| self.cursors[branch])
     }
 
     /// The symbols of a branch that are numbered below `end`, oldest first.
@@ -207,7 +202,7 @@ impl Interleaver {
         for branch in each(std::mem::take(&mut self.unspaced) & self.waiting & DELAYED) {
             let most = window.spacing * MAX_BROUGHT_FORWARD;
             let (mut latest, mut older) = (NEVER, 0);
-            for number in (self.cursor(branch)..self.end).rev() {
+            for number in (self.cursors[branch]..self.end).rev() {
                 let mark = &mut self.marks[number];
                 if mark.waits_in & 1 << branch == 0 {
                     continue;
@@ -228,7 +223,7 @@ impl Interleaver {
     /// From when the oldest symbol of a branch is ready, to when it cannot wait.
     #[inline(always)]
     fn times(&self, branch: usize, labels: &Labels, window: &EncodingWindow) -> Range<Time> {
-        let (number, ages) = (self.cursor(branch), LAGS[branch].ages(window));
+        let (number, ages) = (self.cursors[branch], LAGS[branch].ages(window));
         let is_delayed = DELAYED & 1 << branch != 0;
         let lead = if is_delayed { self.marks[number].lead() } else { TimeDelta::ZERO };
         let from = labels[number].sent_at - lead;
@@ -267,7 +262,7 @@ impl Interleaver {
     ) -> bool {
         let (mut ready, mut is_forced) = (0, false);
         for branch in each(self.waiting & shape.0) {
-            if labels[self.cursor(branch)].sent_at < times.start {
+            if labels[self.cursors[branch]].sent_at < times.start {
                 self.expire(1 << branch, |number| labels[number].sent_at < times.start);
                 if !self.has_any(1 << branch) {
                     continue;
@@ -287,7 +282,7 @@ impl Interleaver {
         // A later branch mostly has the older symbol.
         while let Some(branch) = ready.checked_ilog2().map(|it| it as usize) {
             ready &= !(1 << branch);
-            let number = self.cursor(branch);
+            let number = self.cursors[branch];
             self.remove(branch, number);
             match symbols.last() {
                 Some(last) if last.start >= number => insert_in_order(symbols, number),
@@ -324,7 +319,7 @@ mod tests {
     /// Every packet of a shape: the millisecond in which it is due, and its symbols. Each symbol is given by when it is
     /// sent, and by its branches.
     fn packets(shape: Shape, sent: &[(u64, Branches)]) -> Vec<(u64, Vec<u64>)> {
-        // The cursors wrap within the test.
+        // The rings wrap within the test.
         const FIRST: u64 = (1 << 16) - 2;
         let (mut interleaver, mut labels) = (Interleaver::default(), Labels::new(FIRST));
         for (number, &(millis, branches)) in (FIRST..).zip(sent) {

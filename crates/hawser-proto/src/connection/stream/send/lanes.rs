@@ -218,3 +218,48 @@ fn has_room(lane: &Lane, age: TimeDelta, competing: usize) -> bool {
     let wait = if plan.newest_first { TimeDelta::ZERO } else { wait(lane, competing) };
     plan.is_used() && age + wait <= plan.window.duration
 }
+
+#[cfg(test)]
+mod tests {
+    use hawser_schedule::allocate::Allocation;
+    use hawser_schedule::interleaving::EncodingWindow;
+    use hawser_wire::Role;
+    use hawser_wire::format::FIRST_NUMBER;
+
+    use super::*;
+    use crate::SendConfig;
+    use crate::connection::path::Path;
+    use crate::handshake::Agreement;
+    use crate::protection::StreamParameters;
+    use crate::testing::example_config;
+
+    #[test]
+    fn a_path_that_takes_over_starts_with_all_that_it_can_still_deliver() {
+        let (ms, zero) = (TimeDelta::from_millis, TimeDelta::ZERO);
+        let at = |millis: u64| Time::default() + ms(1_000 + millis);
+        let path = Path::new(at(0), 0, &Agreement::example(), &example_config(Role::Initiator));
+        let config = SendConfig {
+            name: "video".into(),
+            deadline: ms(60),
+            priority: Default::default(),
+            redundancy: Default::default(),
+        };
+        let mut stream = SendStream::new(at(0), StreamParameters::example(), &config, 1, 0);
+        [0, 20, 45].into_iter().for_each(|time| stream.window.push(at(time), &[0; 1_000]));
+        stream.prepare(at(50));
+        let mut sent_with = |copies| {
+            let window = EncodingWindow::new(ms(40), zero, zero);
+            stream.set_allocation(
+                at(50),
+                &path,
+                Allocation { copies, window, ..Default::default() },
+            );
+            let mut symbols = Symbols::new();
+            let next = || {
+                stream.pop(at(50), 0, (Room::Repairs, zero), &mut symbols).then(|| symbols[0].start)
+            };
+            Vec::from_iter(std::iter::from_fn(next).map(|number| number - FIRST_NUMBER))
+        };
+        assert_eq!([Share::default(), Share::ALL].map(&mut sent_with), [vec![], vec![1, 2]]);
+    }
+}

@@ -176,7 +176,9 @@ impl Senders {
         let repair = path.hop_repairs.as_ref().and_then(|repairs| repairs.next_due());
         let mut next = repair.filter(|&at| at > now).unwrap_or(NEVER);
         for stream in self.streams(self.live) {
-            let Some(due) = stream.lane(path.index).due().filter(|&due| due < next) else { continue };
+            let Some(due) = stream.lane(path.index).due().filter(|&due| due < next) else {
+                continue;
+            };
             let overtaken = self.fair_queues[path.index].overtaken(now, stream, path.index);
             let priority = overtaken.map_or(stream.priority, |it| it.priority);
             let wakeup = path.pacing.data_wakeup(priority).max(path.data_at_for(priority));
