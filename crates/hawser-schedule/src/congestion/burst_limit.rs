@@ -25,6 +25,8 @@ const SLOW_TRAINS: f64 = 0.25;
 #[derive(Debug, Default)]
 pub struct BurstLimit {
     intervals: Recent<Interval, FILTER>,
+    /// One bit for each of them that had heavy loss.
+    lossy: u32,
     limit: Option<f64>,
 }
 
@@ -33,12 +35,16 @@ impl BurstLimit {
     /// the link is seen to carry.
     pub fn handle_interval(&mut self, interval: Interval, ceiling: f64) {
         self.intervals.push(interval);
+        self.lossy = (self.lossy << 1 | u32::from(interval.loss > HEAVY_LOSS)) % (1 << FILTER);
+        let loss_lasts = self.lossy.count_ones() as usize >= LOSSY_INTERVALS;
+        if !loss_lasts && self.limit.is_none() {
+            return;
+        }
         let recent = || self.intervals.newest(FILTER);
         let highest = |rate: fn(Interval) -> f64| recent().map(rate).fold(0.0, f64::max);
         let trains = highest(|it| it.train_rate);
         let needed = highest(|it| it.delivery_rate) * SPARE_CAPACITY;
-        let overflows = recent().filter(|it| it.loss > HEAVY_LOSS).count() >= LOSSY_INTERVALS
-            && highest(|it| it.delivery_rate) > LEAST_BURST;
+        let overflows = loss_lasts && highest(|it| it.delivery_rate) > LEAST_BURST;
         let limit = if overflows && trains > needed {
             Some(trains)
         } else {

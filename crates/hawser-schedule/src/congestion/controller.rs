@@ -145,6 +145,8 @@ pub struct Controller {
     level: Level,
     rtt: TimeDelta,
     intervals: Recent<Interval, LONG_FILTER>,
+    /// Their delivery rates again. Each interval reads all of these, and only the newest of those.
+    rates: Recent<f64, LONG_FILTER>,
     updated_at: Time,
 }
 
@@ -170,6 +172,7 @@ impl Controller {
             level: Level::default(),
             rtt: TimeDelta::ZERO,
             intervals: Recent::default(),
+            rates: Recent::default(),
             updated_at: now,
         }
     }
@@ -184,6 +187,7 @@ impl Controller {
         // A limit grows only on evidence, so a longer time between two intervals counts as a tick.
         let elapsed = (now - std::mem::replace(&mut self.updated_at, now)).min(TICK);
         self.intervals.push(interval);
+        self.rates.push(interval.delivery_rate);
         self.best_rate = self.best_rate.max(interval.delivery_rate);
 
         let tolerant = loss < LOSSY && self.has_room_for(self.mean_rate(0..LONG_FILTER));
@@ -208,8 +212,9 @@ impl Controller {
                 (self.clear_at, self.deepest_queue) = (now, TimeDelta::ZERO);
                 self.grow_capacity(elapsed);
                 let recent = self.mean_rate(0..RECENT_FILTER);
-                let rates = self.intervals.newest(LONG_FILTER).map(|it| it.delivery_rate);
-                self.repair_limit.grow(elapsed, recent, rates.fold(f64::MAX, f64::min), loss);
+                let lower = |least: f64, rate: f64| if rate < least { rate } else { least };
+                let least = self.rates.newest(LONG_FILTER).fold(f64::MAX, lower);
+                self.repair_limit.grow(elapsed, recent, least, loss);
                 if !self.congested_within(FAULT_MEMORY) {
                     self.repair_limit.forget_congestion();
                 }
@@ -281,7 +286,8 @@ impl Controller {
     fn overflows(&self, usual_loss: f64) -> bool {
         let overflowed =
             |it: &Interval| it.loss > usual_loss + OVERFLOW_LOSS && it.peak_queue > MIN_QUEUE;
-        self.intervals.newest(OVERFLOW_INTERVALS).filter(overflowed).count() == OVERFLOW_INTERVALS
+        self.intervals.newest(OVERFLOW_INTERVALS).take_while(overflowed).count()
+            == OVERFLOW_INTERVALS
     }
 
     fn has_room_for(&self, rate: f64) -> bool {
@@ -290,12 +296,11 @@ impl Controller {
 
     /// The mean delivery rate of the intervals with these ages.
     fn mean_rate(&self, ages: Range<usize>) -> f64 {
-        let rates = self.intervals.newest(ages.end).skip(ages.start).map(|it| it.delivery_rate);
-        rates.sum::<f64>() / ages.len() as f64
+        self.rates.newest(ages.end).skip(ages.start).sum::<f64>() / ages.len() as f64
     }
 
     fn present_rate(&self) -> f64 {
-        self.intervals.newest(SHORT_FILTER).map(|it| it.delivery_rate).fold(0.0, f64::max)
+        self.rates.newest(SHORT_FILTER).fold(0.0, f64::max)
     }
 
     fn lower_capacity(&mut self) {
@@ -364,13 +369,14 @@ impl Controller {
     /// Whether every recent packet has arrived, and with the same extra delay. In a queue, the last
     /// packet of a burst would wait longer than the first.
     fn is_flat_step(&self) -> bool {
+        if self.queue != Queue::Congested {
+            return false;
+        }
         let recent = || self.intervals.newest(LEVEL_INTERVALS);
         let least = recent().map(|it| it.queue).min().unwrap_or_default();
         let is_flat =
             |it: &Interval| it.peak_queue - least < DELAY_NOISE && it.loss == 0.0 && !it.is_marked;
-        self.queue == Queue::Congested
-            && least > MIN_QUEUE
-            && recent().filter(is_flat).count() == LEVEL_INTERVALS
+        least > MIN_QUEUE && recent().filter(is_flat).count() == LEVEL_INTERVALS
     }
 
     /// Whether that delay is also the same for all packets, which another sender's queue is not.

@@ -59,6 +59,8 @@ const MEMORY: u32 = 500;
 #[derive(Debug, Default)]
 pub struct ShortQueue {
     intervals: Recent<Interval, FILTER>,
+    /// One bit for each of them that had heavy loss.
+    lossy: u64,
     limit: Option<Limit>,
     /// For how many more intervals a deep queue is remembered.
     deep_for: u32,
@@ -84,6 +86,7 @@ struct Limit {
 impl ShortQueue {
     pub fn handle_interval(&mut self, interval: Interval, ceiling: f64) {
         self.intervals.push(interval);
+        self.lossy = (self.lossy << 1 | u64::from(interval.loss > HEAVY_LOSS)) % (1 << FILTER);
         self.deep_for =
             if interval.queue > DEEP_QUEUE { MEMORY } else { self.deep_for.saturating_sub(1) };
         self.best_rate = self.best_rate.max(self.sustained_rate());
@@ -98,7 +101,7 @@ impl ShortQueue {
         });
         // What was measured under a limit shows the limit, and not the link.
         if self.limit.is_some() && limit.is_none() {
-            self.intervals = Recent::default();
+            (self.intervals, self.lossy) = Default::default();
         }
         self.limit = limit;
     }
@@ -117,7 +120,7 @@ impl ShortQueue {
 
     /// The link's rate, if loss lasts and a queue shows it.
     fn link_rate(&self) -> Option<f64> {
-        let loss_lasts = self.recent().filter(|it| it.loss > HEAVY_LOSS).count() >= LOSSY_INTERVALS;
+        let loss_lasts = self.lossy.count_ones() as usize >= LOSSY_INTERVALS;
         loss_lasts.then(|| self.rate_of_full_link().or_else(|| self.rate_of_trains()))?
     }
 

@@ -2,7 +2,6 @@
 
 use hawser_wire::Time;
 
-use super::recent::Recent;
 use super::sent::SentPacket;
 use crate::congestion::MIN_QUEUE;
 
@@ -36,7 +35,8 @@ pub struct CoveredByStream {
     /// Those that left behind their own stream's packets, or took long to leave. A short queue may drop just these.
     pub queued: CountsByStream,
     /// The streams and departures of the last few.
-    last: Recent<(u8, Time), BURST_REACH>,
+    last: [(u8, Time); BURST_REACH],
+    oldest: usize,
 }
 
 impl CoveredByStream {
@@ -45,11 +45,11 @@ impl CoveredByStream {
         let Some(stream) = packet.stream else { return };
         let sent_at = packet.departure - packet.queued();
         self.all.add(stream);
-        let is_in_burst =
-            self.last.newest(BURST_REACH).any(|(its, left)| its == stream && left > sent_at);
+        let is_in_burst = self.last.iter().any(|&(its, left)| its == stream && left > sent_at);
         if is_in_burst || packet.queued() > MIN_QUEUE {
             self.queued.add(stream);
         }
-        self.last.push((stream, packet.departure));
+        self.last[self.oldest] = (stream, packet.departure);
+        self.oldest = (self.oldest + 1) % BURST_REACH;
     }
 }

@@ -61,9 +61,12 @@ pub struct DelayEstimator {
     base: Option<(i64, Time)>,
     /// One-way delays by the receiver's clock bound: each interval's mean, and its least.
     means: Recent<TimeDelta>,
-    minimums: Recent<TimeDelta>,
-    /// The means of a longer time, and their own mean.
+    minimums: Recent<TimeDelta, 3>,
+    /// See [`Self::standing`].
+    standing: Option<TimeDelta>,
+    /// The means of a longer time, their sum and their number, and their own mean.
     history: Recent<TimeDelta, LONG_FILTER>,
+    total: (u128, u64),
     usual: Option<TimeDelta>,
     /// The one-way delay with no queue, by the same bound.
     pub floor: Option<TimeDelta>,
@@ -123,11 +126,16 @@ impl DelayEstimator {
         if let Some(offset) = offset {
             let mean = above((sum / i128::from(count)) as i64, offset);
             self.means.push(mean);
+            let (total, count) = &mut self.total;
+            match self.history.get(LONG_FILTER - 1) {
+                Some(oldest) => *total -= u128::from(oldest.as_nanos()),
+                None => *count += 1,
+            }
+            *total += u128::from(mean.as_nanos());
             self.history.push(mean);
-            let history = || self.history.newest(LONG_FILTER);
-            let total = history().fold(TimeDelta::ZERO, |total, mean| total + mean);
-            self.usual = Some(total / history().count() as u64);
+            self.usual = Some(TimeDelta::from_nanos((*total / u128::from(*count)) as u64));
             self.minimums.push(above(least, offset));
+            self.standing = self.minimums.min();
             self.floor = Some(above(base, offset));
         }
 
@@ -164,6 +172,6 @@ impl DelayEstimator {
 
     /// The least one-way delay in the last three intervals.
     pub fn standing(&self) -> Option<TimeDelta> {
-        self.minimums.newest(3).min()
+        self.standing
     }
 }

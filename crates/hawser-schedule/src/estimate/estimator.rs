@@ -48,6 +48,7 @@ pub struct Estimator {
     pub covered_by_stream: CoveredByStream,
     /// From sending a packet to reading the first report that covers it.
     rtts: Recent<TimeDelta>,
+    min_rtt: Option<TimeDelta>,
     rtt_sampled_at: Time,
     pub delay: DelayEstimator,
     pub loss: LossEstimator,
@@ -99,6 +100,7 @@ impl Estimator {
             sent: SentPackets::new(max_delay + REPORT_WAIT),
             covered_by_stream: CoveredByStream::default(),
             rtts: Recent::default(),
+            min_rtt: None,
             rtt_sampled_at: Time::default(),
             delay: DelayEstimator::default(),
             loss: LossEstimator::new(now),
@@ -203,6 +205,7 @@ impl Estimator {
             if let Some(rtt) = rtt.filter(|_| now - self.rtt_sampled_at >= FAST_REPORT_INTERVAL) {
                 self.rtt_sampled_at = now;
                 self.rtts.push(rtt);
+                self.min_rtt = self.rtts.min();
             }
         }
         let delivered =
@@ -323,7 +326,7 @@ impl Estimator {
 
     /// The least of the last few RTTs. A report may come back over any path.
     pub fn min_rtt(&self) -> Option<TimeDelta> {
-        self.rtts.min()
+        self.min_rtt
     }
 
     /// The counters of the last report.

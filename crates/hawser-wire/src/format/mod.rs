@@ -184,10 +184,14 @@ impl<'a> Reader<'a> {
     }
 
     /// The counterpart of [`write_varint`].
+    #[inline]
     pub fn varint(&mut self) -> Result<u64, DropReason> {
-        let first = self.u8()?;
-        let rest = self.take((1 << (first >> 6)) - 1)?;
-        Ok(rest.iter().fold(u64::from(first & 0x3f), |value, &byte| value << 8 | u64::from(byte)))
+        Ok(match self.0.first().ok_or(DropReason::Malformed)? >> 6 {
+            0 => self.u8()?.into(),
+            1 => (self.u16()? & u16::MAX >> 2).into(),
+            2 => (self.u32()? & u32::MAX >> 2).into(),
+            _ => self.u64()? & u64::MAX >> 2,
+        })
     }
 
     /// The counterpart of [`flags`].
@@ -240,23 +244,34 @@ pub fn split_tag<const N: usize>(bytes: &[u8]) -> Result<(&[u8], &[u8; N]), Drop
 }
 
 /// Appends a variable-length integer (RFC 9000, section 16). A value above 2^62 - 1 is cut to that.
+#[inline]
 pub fn write_varint(value: u64, out: &mut Vec<u8>) {
-    let value = value.min((1 << 62) - 1);
-    let prefix = [6, 14, 30].into_iter().filter(|bits| value >> bits != 0).count();
-    let (start, len) = (out.len(), 1 << prefix);
-    out.extend(&value.to_be_bytes()[8 - len..]);
-    out[start] |= (prefix as u8) << 6;
+    match value {
+        ..0x40 => out.push(value as u8),
+        0x40..0x4000 => out.extend_from_slice(&(value as u16 | 1 << 14).to_be_bytes()),
+        0x4000..0x4000_0000 => out.extend_from_slice(&(value as u32 | 2 << 30).to_be_bytes()),
+        _ => out.extend_from_slice(&(value.min((1 << 62) - 1) | 3 << 62).to_be_bytes()),
+    }
 }
 
 /// Appends what `write` appends, after its length as a varint. A reader can then skip the bytes that a
 /// later version has added at its end.
 pub fn write_with_length(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
     let start = out.len();
+    // Most lengths take one byte.
+    out.push(0);
     write(out);
     let end = out.len();
-    write_varint((end - start) as u64, out);
-    let length_bytes = out.len() - end;
-    out[start..].rotate_right(length_bytes);
+    write_varint((end - start - 1) as u64, out);
+    let (mut length, count) = ([0; 8], out.len() - end);
+    if count == 1 {
+        out[start] = out[end];
+    } else {
+        length[..count].copy_from_slice(&out[end..]);
+        out.copy_within(start + 1..end, start + count);
+        out[start..][..count].copy_from_slice(&length[..count]);
+    }
+    out.pop();
 }
 
 /// Appends a type, a length and the value that `write` appends. A reader skips a type that it does not know.

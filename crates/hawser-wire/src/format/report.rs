@@ -89,7 +89,7 @@ impl PathReport {
         let LossCounters { next, arrived, missing, bursts, squares } = counters;
         let totals =
             [next - FIRST_NUMBER, arrived, missing, bursts, squares, recoded, bytes, congested];
-        totals.into_iter().for_each(|total| write_varint(total, out));
+        totals.iter().for_each(|&total| write_varint(total, out));
         for Arrival { number, at } in arrivals {
             write_varint(next - 1 - number, out);
             write_varint((now - *at).as_nanos() / AGE_UNIT.as_nanos(), out);
