@@ -1,5 +1,6 @@
 //! How full the socket of another process on this host is. See sock_diag(7).
 
+use std::cell::RefCell;
 use std::net::{IpAddr, SocketAddr};
 
 use crate::Socket;
@@ -8,6 +9,11 @@ use crate::netlink::{Body, Netlink, SOCK_DIAG_BY_FAMILY, u32_at};
 const INET_DIAG_SKMEMINFO: u16 = 7;
 /// The size of `inet_diag_msg`.
 const FIXED_PART: usize = 72;
+
+thread_local! {
+    /// To open and close one costs several times as much as a question. These questions wait for no driver's lock.
+    static NETLINK: RefCell<Option<Netlink>> = const { RefCell::new(None) };
+}
 
 /// A socket's receive buffer, in bytes as the kernel counts them.
 #[derive(Clone, Copy, Debug, Default)]
@@ -55,8 +61,11 @@ impl Socket {
                 socket.attribute_after(FIXED_PART, INET_DIAG_SKMEMINFO).unwrap_or_default();
             queue = u32_at(memory, 0).zip(u32_at(memory, 4));
         };
-        let mut netlink = Netlink::open_for(libc::NETLINK_SOCK_DIAG).ok()?;
+        // After an error it is closed, since it may still hold an answer.
+        let kept = NETLINK.take();
+        let mut netlink = kept.or_else(|| Netlink::open_for(libc::NETLINK_SOCK_DIAG).ok())?;
         netlink.ask(SOCK_DIAG_BY_FAMILY, 0, &request, read).ok()?;
+        NETLINK.set(Some(netlink));
         queue.map(|(used, size)| ReceiveQueue { used: used as usize, size: size as usize })
     }
 }
