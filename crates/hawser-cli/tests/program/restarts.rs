@@ -90,7 +90,8 @@ fn a_sender_that_stops_in_a_blackout_logs_what_was_never_confirmed() {
     let relay = quickstart.start_relay("fibre");
     let [mut sender, mut receiver] = ["sender", "receiver"].map(|end| quickstart.start_end(end));
     let messages = |end| endpoint_status(&quickstart.target(end)).messages;
-    let _traffic = quickstart.source(200, |_| 100);
+    let source = quickstart.source(200, |_| 100);
+    let _sink = quickstart.sink("receiver", RECEIVER, &source);
     eventually("some are confirmed", || messages(SENDER).peer_received > 0);
     drop(relay);
     sender.wait_for(|event| *event == Event::LinkDown);
