@@ -8,6 +8,9 @@ use crate::TimeDelta;
 /// idle, the timer has the keep-alive interval instead.
 pub const TICK: TimeDelta = TimeDelta::from_millis(20);
 
+/// A path that rests leaves out the control packets of up to so many ticks in a row.
+pub const REST_TICKS: u8 = 2;
+
 /// Silence after which the peer is reported as down: five control packets.
 pub const LINK_DOWN_AFTER: TimeDelta = TimeDelta::from_millis(100);
 

@@ -56,6 +56,7 @@ impl Fixture {
             report: None,
             report_every: TICK,
             rush: false,
+            rests: false,
             echo: Some(Echo { path: self.route[0], left, arrived }),
             wall: Some(WallOffset(AHEAD.as_nanos() as i64)),
         };

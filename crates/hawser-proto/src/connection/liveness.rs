@@ -236,6 +236,7 @@ mod tests {
             interval,
             report_every: TICK,
             rush: false,
+            rests: false,
             echo,
             wall,
             report,

@@ -433,6 +433,7 @@ fn control(at: Time, echo: Option<Echo>, report: Option<Report>) -> Vec<u8> {
     let (report_every, mut content) = (TimeDelta::from_millis(1), Vec::new());
     Control {
         rush: false,
+        rests: false,
         at,
         busy: true,
         load: Default::default(),

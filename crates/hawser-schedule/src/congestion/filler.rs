@@ -4,13 +4,14 @@
 //! message and all its repairs. The allocation says when that matters, and how close the packets should be.
 //! This file adds what the path's other packets leave, as far as there is room for it.
 //!
+//! Only the number of packets between a symbol and its last repair counts, and not when they leave. So filler leaves in
+//! batches, each of which is one send at every hop.
+//!
 //! Filler can be twenty times a slow stream's own packets, and a cut starts it on all the connections that share a thread,
 //! a relay or a radio. So it has a congestion control of its own: it rises slowly, and comes back at half after a shortage.
 
 use hawser_wire::{TICK, Time, TimeDelta};
 
-/// Filler for this much time leaves together, which saves wake-ups and system calls.
-const BATCH: TimeDelta = TimeDelta::from_millis(4);
 /// Filler takes this long to reach its rate, so that a shortage is seen while its queue is still short.
 const RAMP: TimeDelta = TimeDelta::from_secs(2);
 /// What a shortage has withheld comes back over this time. A share that is not used fades as slowly, so it is ready if the
@@ -19,16 +20,25 @@ const MEMORY: TimeDelta = TimeDelta::from_secs(30);
 /// One shortage leaves at least this part of the limit. One that comes while the filler is starting may have another cause.
 const LEAST_KEPT: f64 = 0.1;
 
+/// What a stream asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Spacing {
+    /// The mean time between two of the path's packets.
+    pub gap: TimeDelta,
+    /// The longest time from one batch to the next.
+    pub period: TimeDelta,
+    /// The last chance of its newest symbol.
+    pub until: Time,
+}
+
 #[derive(Debug, Default)]
 pub struct Filler {
-    /// The path's packets since [`Self::is_due`] last counted them.
-    uncounted: u64,
-    /// The packets so far are close enough until this time.
-    enough_until: Time,
-    /// When the last batch began.
-    batch_at: Time,
-    /// The time between packets that was last kept to.
-    gap: Option<TimeDelta>,
+    /// The path's other packets since the last batch began, and in the period before that.
+    others: [u64; 2],
+    /// What is left of that batch, in packets.
+    owed: f64,
+    /// When the next batch begins, while filler is wanted.
+    next_batch: Option<Time>,
     /// The share of the wanted packets that it sends.
     share: f64,
     /// The share stays this far below one, because of shortages.
@@ -52,27 +62,37 @@ impl Filler {
         self.share = (self.share + change).clamp(0.0, 1.0 - self.withheld);
     }
 
-    /// Counts packets of any kind.
+    /// Counts packets that are not filler.
     pub fn handle_sent(&mut self, packets: u64) {
-        self.uncounted += packets;
+        self.others[0] += packets;
     }
 
-    /// Whether filler must leave now, for the path to send a packet in each `gap`. Call it when nothing else is due.
+    pub fn handle_filler(&mut self, packets: u64) {
+        self.owed -= packets as f64;
+    }
+
+    /// How many packets of filler must leave now. Call it when nothing else is due.
     #[inline]
-    pub fn is_due(&mut self, now: Time, gap: Option<TimeDelta>) -> bool {
-        let sent = std::mem::take(&mut self.uncounted);
-        self.gap = gap.filter(|_| self.share > 0.0).map(|gap| gap.scaled(1.0 / self.share));
-        let Some(gap) = self.gap else { return false };
-        if self.enough_until <= now {
-            (self.enough_until, self.batch_at) = (now, now);
+    pub fn due(&mut self, now: Time, wanted: Option<Spacing>) -> u64 {
+        let Some(Spacing { gap, period, until }) = wanted.filter(|_| self.share > 0.0) else {
+            (self.next_batch, self.others, self.owed) = Default::default();
+            return 0;
+        };
+        if self.next_batch.is_none_or(|at| at <= now) {
+            let next = (now + period).min(until.max(now + gap));
+            // A timer that was late must not thin the packets out.
+            let began = self.next_batch.replace(next).unwrap_or(now).max(now - period / 4);
+            let packets = (next - began).as_secs_f64() * self.share / gap.as_secs_f64();
+            // The packets of one large frame do nothing for a message that comes long after it.
+            let expected = self.others[0].min(self.others[1]);
+            self.owed = self.owed.fract() + (packets - expected as f64).max(0.0);
+            self.others = [0, self.others[0]];
         }
-        // The packets of a large frame do nothing for a message that comes long after it.
-        self.enough_until = (self.enough_until + gap * sent).min(now + BATCH + gap);
-        self.batch_at == now && self.enough_until < now + BATCH
+        self.owed as u64
     }
 
     pub fn next_due(&self) -> Option<Time> {
-        self.gap.map(|_| self.enough_until)
+        self.next_batch
     }
 }
 
@@ -80,26 +100,26 @@ impl Filler {
 mod tests {
     use super::*;
 
-    /// The filler in one second, for a packet in each millisecond, beside so many others in each 4 ms.
-    fn filler_beside(filler: &mut Filler, others: u64) -> u64 {
-        let (gap, mut count) = (Some(TimeDelta::from_millis(1)), 0);
-        filler.enough_until = Time::default();
-        for millis in 0..1_000 {
-            let now = Time::default() + TimeDelta::from_millis(1 + millis);
-            filler.handle_sent(others * u64::from(millis % 4 == 0));
-            while filler.is_due(now, gap) {
-                filler.handle_sent(1);
-                count += 1;
-            }
-        }
-        count
+    /// The filler and its batches in one second, for a packet in each millisecond, beside so many `others` at each of those.
+    fn filler_beside(share: f64, others: impl Fn(u64) -> u64) -> (u64, usize) {
+        let (mut filler, millis) = (Filler { share, ..Filler::default() }, TimeDelta::from_millis);
+        let at = |time| Time::default() + millis(1_000 + time);
+        let spacing = Spacing { gap: millis(1), period: millis(20), until: at(1_050) };
+        let due = Vec::from_iter((0..1_100).map(|time| {
+            filler.handle_sent(others(time));
+            let count = filler.due(at(time), Some(spacing).filter(|_| time < 1_050));
+            filler.handle_filler(count);
+            count
+        }));
+        (due[50..].iter().sum(), due[50..].iter().filter(|&&count| count > 0).count())
     }
 
     #[test]
     fn filler_adds_only_what_the_other_packets_leave() {
-        let mut filler = Filler { share: 1.0, ..Filler::default() };
-        assert_eq!([0, 1, 4].map(|others| filler_beside(&mut filler, others)), [1_000, 750, 0]);
-        assert_eq!(filler_beside(&mut Filler { share: 0.5, ..Filler::default() }, 0), 500);
+        let beside = |others| filler_beside(1.0, |time| others * u64::from(time % 2 == 0));
+        assert_eq!([0, 1, 2].map(beside), [(990, 50), (490, 49), (0, 0)]);
+        assert_eq!(filler_beside(0.5, |_| 0), (495, 50));
+        assert_eq!(filler_beside(1.0, |time| 100 * u64::from(time % 100 == 5)), (990, 50));
     }
 
     #[test]

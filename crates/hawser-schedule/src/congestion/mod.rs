@@ -12,7 +12,7 @@ mod trains;
 
 pub use controller::{Conditions, Controller, LEAST_SHARE, UNHINDERED_SHARE, UntriedWindow};
 pub(crate) use controller::{DELAY_NOISE, LONG_FILTER, MIN_QUEUE};
-pub use filler::Filler;
+pub use filler::{Filler, Spacing};
 pub use lower_effort::LowerEffort;
 pub(crate) use pacing::BURST;
 pub use pacing::{Headroom, MAX_SLACK, Pacing, RESUME_AT, Restraint};

@@ -34,6 +34,8 @@ const BASE_PACKET_BITS: f64 = 3_200.0;
 
 /// Below this rate the control packets take a good part of a link.
 const THIN: f64 = 300_000.0;
+/// From this rate on, one takes under half a millisecond.
+const WIDE: f64 = 4_000_000.0;
 /// Behind a queue of over this length, the control packets are so many times their own time apart, but no
 /// further than the last. That leaves the queue room to drain.
 const CONTROL_QUEUE: TimeDelta = TimeDelta::from_millis(10);
@@ -188,6 +190,11 @@ impl Bottleneck {
         (self.control_sent_at + gap).min(self.empty_at - CONTROL_QUEUE)
     }
 
+    /// Whether data would hardly notice a control packet in front of it.
+    pub fn is_control_negligible(&self) -> bool {
+        self.known_rate() >= WIDE
+    }
+
     /// Whether marks between the ticks would not hold up those of the ticks.
     pub fn has_room_for_extra_marks(&self, now: Time) -> bool {
         self.time_for(self.control_size) < CHEAP_CONTROL || self.empty_at <= now
@@ -203,7 +210,11 @@ impl Bottleneck {
     }
 
     pub fn is_thin(&self) -> bool {
-        (if self.full_at.is_some() { self.rate } else { self.ceiling }) < THIN
+        self.known_rate() < THIN
+    }
+
+    fn known_rate(&self) -> f64 {
+        if self.full_at.is_some() { self.rate } else { self.ceiling }
     }
 }
 

@@ -7,17 +7,18 @@ use hawser_wire::format::FIRST_NUMBER;
 use hawser_wire::format::control::Control;
 use hawser_wire::format::report::{AGE_UNIT, Arrival, MAX_ARRIVALS, PathReport, Report};
 use hawser_wire::replay::LossCounters;
-use hawser_wire::{LINK_DOWN_AFTER, Rate, TICK, Time, TimeDelta};
+use hawser_wire::{LINK_DOWN_AFTER, MTU_RANGE, Rate, TICK, Time, TimeDelta};
 
 use super::bottleneck::{Bottleneck, Passage};
 use super::by_stream::CoveredByStream;
-use super::control::CONTROL_EARLY;
+use super::control::TICK_JITTER;
 use super::delay::{DelayEstimator, Delivered, Interval};
 use super::loss::LossEstimator;
 use super::probation::Probation;
 use super::recent::Recent;
 use super::sent::{SentPacket, SentPackets};
 use super::state::DOWN_AFTER;
+use crate::allocate::COVER_FAILURE;
 use crate::congestion::{BURST, MIN_QUEUE};
 
 /// The time between reports on a path that has fast reports. See [`Estimator::set_fast_reports`].
@@ -45,6 +46,7 @@ pub struct Estimator {
     /// The longest one-way delay that is of any use to the most urgent stream.
     max_delay: TimeDelta,
     sent: SentPackets,
+    data_sent: DataSent,
     pub covered_by_stream: CoveredByStream,
     /// From sending a packet to reading the first report that covers it.
     rtts: Recent<TimeDelta>,
@@ -76,6 +78,14 @@ pub struct Estimator {
     backlog: TimeDelta,
 }
 
+/// A path's sources and repairs of some time.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DataSent {
+    pub packets: u64,
+    /// One of them would pass any hop's MTU.
+    pub has_short: bool,
+}
+
 /// What one report adds to what was known.
 #[derive(Clone, Debug, Default)]
 pub struct Feedback {
@@ -98,6 +108,7 @@ impl Estimator {
             link_rate,
             max_delay,
             sent: SentPackets::new(max_delay + REPORT_WAIT),
+            data_sent: DataSent::default(),
             covered_by_stream: CoveredByStream::default(),
             rtts: Recent::default(),
             min_rtt: None,
@@ -137,6 +148,10 @@ impl Estimator {
     #[inline]
     pub fn handle_sent(&mut self, packet: SentPacket) {
         self.bottleneck.handle_sent(packet);
+        if packet.stream.is_some() {
+            self.data_sent.packets += 1;
+            self.data_sent.has_short |= packet.size <= usize::from(*MTU_RANGE.start());
+        }
         self.sent.push(packet);
     }
 
@@ -280,6 +295,11 @@ impl Estimator {
         self.backlog = backlog.min(self.max_delay);
     }
 
+    /// What it has sent since the last call.
+    pub fn take_data_sent(&mut self) -> DataSent {
+        std::mem::take(&mut self.data_sent)
+    }
+
     /// Whether one of the last few reports covered a source or a repair.
     pub fn has_recent_data(&self, now: Time) -> bool {
         now - self.lost_data.1 <= LINK_DOWN_AFTER
@@ -298,6 +318,11 @@ impl Estimator {
         }
     }
 
+    /// Whether its last packets have lost more than a path may that covers another.
+    pub fn is_lossy_now(&self) -> bool {
+        self.short_term_loss >= COVER_FAILURE
+    }
+
     /// Whether it loses more than repairs can make up for.
     pub fn loses_too_much(&self, now: Time) -> bool {
         self.short_term_loss >= FAILING_LOSS
@@ -311,7 +336,7 @@ impl Estimator {
         let fast = self.fast_reports_since.is_some_and(|since| sent > since + TICK * 2);
         // One lost keep-alive is allowed for.
         let idle = (self.peer_interval - TICK) * 3;
-        let usual = TICK + (rtt / 2).max(MIN_QUEUE + CONTROL_EARLY);
+        let usual = TICK + (rtt / 2).max(MIN_QUEUE + TICK_JITTER);
         Some(sent + rtt + self.backlog + idle + if fast { FAST_REPORT_INTERVAL * 2 } else { usual })
     }
 

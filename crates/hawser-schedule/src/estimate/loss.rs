@@ -34,6 +34,8 @@ const GAPS_RECUR_WITHIN: TimeDelta = TimeDelta::from_secs(60);
 const DROPPING_LOSS: f64 = 0.2;
 const DROPPING_BURSTS: u64 = 12;
 const DROPPING_SQUARE: u64 = 16;
+/// A hop sends short records after long ones, so a control packet and a short source may seem to be missing.
+const MAX_SWAPPED: u64 = 2;
 /// The weight of a new sample in the mean of what the relay adds.
 const RECODED_GAIN: f64 = 0.25;
 
@@ -75,14 +77,20 @@ impl LossEstimator {
     }
 
     pub fn update(&mut self, now: Time, report: &PathReport) {
-        let ((then, before, recoded_before), after) = (self.updated, report.counters);
+        let ((then, before, recoded_before), mut after) = (self.updated, report.counters);
         if now < self.outage_until {
             return self.skip(now, report);
         }
         if now - then < UPDATE_INTERVAL || after == before {
             return;
         }
-        self.skip(now, report);
+        // The report may have been written between packets that the hops have swapped. A true loss soon counts as a burst.
+        let may_be_swapped = after.bursts == before.bursts
+            && after.missing.wrapping_sub(before.missing) <= MAX_SWAPPED;
+        if may_be_swapped && self.recent.loss() < CLEAN_LOSS {
+            after.missing = before.missing;
+        }
+        self.updated = (now, after, report.recoded);
         self.previous = Some((self.recent.clone(), self.long_term.clone(), self.drops_until));
         self.recent.update(before, after, now - then);
         self.long_term.update(before, after, now - then);
@@ -184,6 +192,19 @@ impl LossEstimator {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_clean_path_stays_clean_until_a_single_gap_has_settled() {
+        let mut estimator = LossEstimator::new(Time::default());
+        let losses = [(1, 0), (2, 0), (3, 1)].map(|(step, bursts)| {
+            let (next, arrived) = (step * 100, step * 100 - 1);
+            let counters = LossCounters { next, arrived, missing: 1, bursts, squares: bursts };
+            let now = Time::default() + UPDATE_INTERVAL * step;
+            estimator.update(now, &PathReport { counters, ..Default::default() });
+            estimator.recent.loss() > 0.0
+        });
+        assert_eq!(losses, [false, false, true]);
+    }
 
     #[test]
     fn only_a_gap_that_is_unlike_the_paths_bursts_and_fades_is_an_outage() {

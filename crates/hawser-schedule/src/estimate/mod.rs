@@ -14,7 +14,7 @@ mod sent;
 mod state;
 
 pub use by_stream::CountsByStream;
-pub use control::{CONTROL_EARLY, ControlTimer};
+pub use control::{ControlTimer, TICK_JITTER};
 pub use deadlines::{
     DeadlineState, LIGHT_SHARE, STALLS_RECUR_WITHIN, StreamSummary, more_urgent, most_urgent,
 };

@@ -74,6 +74,11 @@ impl StateMachine {
         self.state
     }
 
+    /// For how long the path has been active.
+    pub fn active_for(&self, now: Time) -> TimeDelta {
+        if self.state == PathState::Active { now - self.entered_at } else { TimeDelta::ZERO }
+    }
+
     /// For how long the path has not been healthy.
     pub fn failing_for(&self, now: Time) -> TimeDelta {
         if self.healthy { TimeDelta::ZERO } else { now - self.health_since }

@@ -289,16 +289,16 @@ impl EndHost {
     ) -> Nanos {
         let (true_time, now) = (now, self.host.clock.read(now));
         let Some(process) = self.host.running() else { return NEVER };
-        let connection = process.connection();
+        // To touch the connection gives it a visit, and in every turn that would hide one that is missing.
         if self.is_to_take {
-            match connection.poll_outcome() {
+            match process.connection().poll_outcome() {
                 Some(Ok(())) => self.is_to_take = false,
                 Some(Err(_)) => self.failed_take = Some(self.take_at..true_time),
                 None => {}
             }
         }
         // It is refused while the last one is in progress.
-        if self.is_to_take && connection.take(now).is_ok() {
+        if self.is_to_take && process.connection().take(now).is_ok() {
             self.take_at = true_time;
         }
         let (streams, send, handle) = (&mut self.streams[..], &mut send, &mut handle);

@@ -75,7 +75,8 @@ fn a_starved_receiver_with_one_peer_raises_the_alarm_within_a_second() {
     };
     let shares = [(28.0, 32.0), (30.0, 32.0), (60.0, 64.0), (85.0, 100.0), (97.0, 100.0)];
     assert_eq!(Vec::from_iter(shares.into_iter().filter(is_silent)), []);
-    let is_silent = is_silent(&(70.0, 100.0));
+    // Whether one share shows it depends on the phase of the ticks.
+    let is_silent = [70.0, 66.0, 68.0, 72.0, 74.0].iter().any(|&share| is_silent(&(share, 100.0)));
     known_bug("T32", "no alarm", || assert!(!is_silent, "no alarm"));
 }
 

@@ -71,6 +71,8 @@ pub struct HopClient {
     asked_for_repairs: bool,
     /// Arrival time of the last authentic record from the server.
     pub heard: Option<Time>,
+    /// The peer rests on this path, so silence counts only from this time.
+    pub excused_until: Time,
     pub status: RelayStatus,
     /// When the statuses so far would have ended, at one in each [`STATUS_INTERVAL`].
     statuses_until: Time,
@@ -107,6 +109,7 @@ impl HopClient {
             may_ask: true,
             asked_for_repairs: false,
             heard: None,
+            excused_until: Time::default(),
             status: RelayStatus::default(),
             statuses_until: now,
             taken: false,
@@ -268,7 +271,8 @@ impl HopClient {
         self.wrong_version = now < trunk.wrong_version_until;
         self.reduced_mtu = trunk.current.as_ref().and_then(|link| link.discovery.limit());
         self.uses_ecn = trunk.current.as_ref().is_some_and(|link| link.ecn.is_valid());
-        let is_silent = self.heard.or(self.joined_at).is_none_or(|at| now - at > silence_limit);
+        let since = self.heard.or(self.joined_at).map(|at| at.max(self.excused_until));
+        let is_silent = since.is_none_or(|at| now - at > silence_limit);
         // A refused client hears only answers, and may seldom ask. If it opened a new trunk each time, the
         // server would take a rival's cookie for a replay, since that is older.
         let trunk_is_heard = self.refused_ticks_ago == 0 || trunk.heard_within(now, silence_limit);

@@ -410,6 +410,33 @@ impl FirstHop {
         }
     }
 
+    /// Says that the peer may send nothing for this much longer than usual, so the relay is not to blame for that silence.
+    pub fn excuse_silence(&mut self, now: Time, rest: TimeDelta) {
+        if let Side::Client(pool) = &mut self.side
+            && let Some(client) = pool.active_mut()
+        {
+            client.excused_until = now + rest;
+        }
+    }
+
+    /// Whether the other side of the hop waits for the Ack that its next control packet would carry.
+    pub fn owes_ack(&self, trunks: &Trunks) -> bool {
+        match &self.side {
+            Side::Client(pool) => pool.active().is_some_and(|client| {
+                trunks.get(client.trunk).current.as_ref().is_some_and(|link| link.owes_ack())
+            }),
+            Side::Server(listener) => listener
+                .attachment(self.controller)
+                .is_some_and(|it| listener.server.owes_ack(it.trunk)),
+        }
+    }
+
+    /// Whether other connections use the trunk that it sends in.
+    pub fn is_shared(&self, trunks: &Trunks) -> bool {
+        let Side::Client(pool) = &self.side else { return false };
+        pool.active().is_some_and(|client| trunks.get(client.trunk).is_shared())
+    }
+
     /// Call it after a time with no ticks. `idle` is that time less one tick.
     pub fn skip_idle_time(&mut self, now: Time, idle: TimeDelta, waking: bool) {
         if let Side::Client(pool) = &mut self.side {

@@ -82,6 +82,8 @@ struct Unacked {
     /// A datagram was long, showed a gap, or was a test of ECN. Short ones with no loss say nothing new.
     is_news: bool,
     ack_at: Time,
+    /// A datagram was lost, or a probe has come.
+    is_awaited: bool,
 }
 
 /// The records of an authentic datagram, after those whose last part it has brought.
@@ -193,7 +195,7 @@ impl Link {
             return count * (overhead + len);
         };
         // With a symbol it would lengthen one datagram of a run, and be lost in the same black holes.
-        let Unacked { longest, has_seen_ecn, is_news, ack_at } = self.unacked;
+        let Unacked { longest, has_seen_ecn, is_news, ack_at, .. } = self.unacked;
         if !head.kind.has_symbols() && is_news && self.heard >= ack_at && spare >= Ack::LEN {
             let newest = self.counters().next - 1;
             self.packer.attach(Ack { newest, longest: longest as u16, has_seen_ecn }, outbox);
@@ -205,6 +207,11 @@ impl Link {
 
     pub fn has_unsealed_records(&self) -> bool {
         !self.packer.is_empty()
+    }
+
+    /// Whether the other side needs an Ack to find its MTU. One goes only with a control packet or a hop's own record.
+    pub fn owes_ack(&self) -> bool {
+        self.unacked.is_awaited
     }
 
     /// Makes datagrams of the records, and adds a probe if one is due. The trunk `is_shared` if it carries several
@@ -287,6 +294,7 @@ impl Link {
                 || wire_len(self.address, len) > BASE_MTU
                 || (envelope.ecn_capable && !self.marks.is_trusted(now))
                 || now - self.unacked.ack_at > REFRESH_ACK_AFTER;
+            self.unacked.is_awaited |= number > expected || content.bytes.is_empty();
             // Until a probe has its Ack, the other side may be splitting every record.
             if content.bytes.is_empty() {
                 self.unacked.ack_at = now;

@@ -11,6 +11,7 @@ use std::ops::Range;
 
 use hawser_wire::crypto::SHORT_TAG_LEN;
 use hawser_wire::format::Kind;
+use hawser_wire::format::packet::DATA_OVERHEAD;
 use hawser_wire::format::trunk::{Ack, HEAD_LEN, Part, RecordHead};
 use hawser_wire::{Layout, Outbox, Transmit};
 
@@ -22,6 +23,7 @@ const SAFE_ROOM: usize = 1_232 - HEAD_LEN - SHORT_TAG_LEN;
 const JUMBO_ROOM: usize = 2_500;
 /// A short record looks for room in so many of the last datagrams.
 const SEARCHED_DATAGRAMS: usize = 16;
+const FILLER_LEN: usize = RecordHead::LEN + DATA_OVERHEAD;
 
 /// The records that wait for their datagrams. Each lies in the outbox with space before and after it, so
 /// that most need not be copied again.
@@ -125,7 +127,12 @@ impl Packer {
 
     /// Gives each record the first datagram that has room for it.
     fn fill(&mut self, is_shared: bool, layouts: &mut Vec<Layout>) {
-        let may_share = self.records.iter().filter(|record| !record.head.alone);
+        // Filler is for the radio behind the relay. Here the other connections' packets end a burst.
+        let is_alone = |it: &Waiting| {
+            it.head.alone
+                && !(is_shared && it.head.kind == Kind::Repair && it.range.len() == FILLER_LEN)
+        };
+        let may_share = self.records.iter().filter(|record| !is_alone(record));
         let longest = may_share.fold(0, |most, record| record.range.len().max(most));
         // No datagram has fewer bytes than this, so most records need not look for room.
         let mut shortest = usize::MAX / 2;
@@ -136,7 +143,8 @@ impl Packer {
         let data_may_share = is_shared || longest >= room;
         for index in 0..self.records.len() {
             let Waiting { ref range, head, .. } = self.records[index];
-            let (len, has_data, alone) = (range.len(), head.kind.has_symbols(), head.alone);
+            let (len, has_data) = (range.len(), head.kind.has_symbols());
+            let alone = is_alone(&self.records[index]);
             let has_source = head.kind == Kind::Source;
             let fits = |it: &&mut Layout| {
                 !it.alone && it.len + len <= room && (data_may_share || !(has_data && it.has_data))

@@ -512,6 +512,10 @@ impl Pool {
         obstacles.try_fold(Obstacle::NoAddress, |furthest, obstacle| Some(furthest.max(obstacle?)))
     }
 
+    pub fn active_mut(&mut self) -> Option<&mut HopClient> {
+        self.members.get_mut(self.active)?.client.as_deref_mut()
+    }
+
     pub fn active(&self) -> Option<&HopClient> {
         self.members.get(self.active)?.client.as_deref()
     }

@@ -394,6 +394,10 @@ impl TrunkServer {
         self.link(id).is_some_and(|link| link.ecn.is_valid())
     }
 
+    pub fn owes_ack(&self, id: TrunkId) -> bool {
+        self.link(id).is_some_and(Link::owes_ack)
+    }
+
     /// How many of the trunks in use have not validated ECN.
     pub fn trunks_without_ecn(&self) -> usize {
         self.trunks.iter().filter(|(_, it)| it.members != 0 && !it.link.ecn.is_valid()).count()

@@ -112,7 +112,7 @@ impl Trunk {
         }
     }
 
-    fn is_shared(&self) -> bool {
+    pub(super) fn is_shared(&self) -> bool {
         !self.members.is_power_of_two()
     }
 

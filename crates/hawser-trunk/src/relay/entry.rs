@@ -753,8 +753,7 @@ impl ForwardingEntry {
                 only_urgent,
                 dropped: service == Service::Nothing || admission.overload.has_just_dropped(now),
             };
-            let saves_sends = occasion == Occasion::Report && admission.overload.is_busy();
-            if !(saves_sends && attachment.may_leave_out(now, status)) {
+            if !(occasion == Occasion::Report && attachment.may_leave_out(now, status)) {
                 attachment.send_status(now, status, out.server, out.outbox);
             }
         }

@@ -50,9 +50,6 @@ const RESUMED_COST: f64 = 1.35;
 /// its room, and the share grows by at least this much if that fits.
 const LEAST_GROWTH: f64 = 1.04;
 
-/// From this load on, a thread saves the sends that it can do without.
-const BUSY_LOAD: f64 = 0.2;
-
 /// A number from 0 to 1. The connections with the highest are refused first.
 #[derive(Clone, Copy, Debug)]
 pub struct Rank(pub f32);
@@ -214,11 +211,6 @@ impl Overload {
     /// Whether it has dropped packets of the connections that it carries, in a stall or an overload that is over.
     pub fn has_just_dropped(&self, now: Time) -> bool {
         self.dropped_at.is_some_and(|at| now - at < STOPS_WITHIN)
-    }
-
-    /// Whether its load is high enough for a send to be worth saving.
-    pub fn is_busy(&self) -> bool {
-        self.load >= BUSY_LOAD
     }
 
     /// Call it for each batch.

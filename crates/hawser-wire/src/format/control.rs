@@ -13,7 +13,7 @@ use super::hop::ControlProof;
 use super::packet::StreamNumber;
 use super::report::Report;
 use super::{FIRST_NUMBER, Reader, flags, write_field, write_varint};
-use crate::{DropReason, MAX_PATHS, Priority, Seq, Time, TimeDelta, WallOffset};
+use crate::{DropReason, MAX_PATHS, Priority, REST_TICKS, Seq, TICK, Time, TimeDelta, WallOffset};
 
 /// The most earlier marks in one [`StreamFrame::Mark`].
 pub const MAX_EARLIER_MARKS: usize = 4;
@@ -54,6 +54,8 @@ pub struct Control {
     pub load: ThreadLoad,
     /// At the writer's thread or at one of its relays, many connections look for their peers at once.
     pub rush: bool,
+    /// The next control packet on this path may be [`REST_TICKS`] later than `interval` says.
+    pub rests: bool,
     /// The longest time until the writer's next control packet.
     pub interval: TimeDelta,
     /// How often the writer wants control packets on this path, if that is more often than a tick.
@@ -189,6 +191,11 @@ pub struct HighWaterMark {
 }
 
 impl Control {
+    /// For how long the silence after it says nothing about its path.
+    pub fn rest(&self) -> TimeDelta {
+        TICK * if self.rests { REST_TICKS.into() } else { 0 }
+    }
+
     pub fn write(&self, out: &mut Vec<u8>) {
         out.extend(self.at.as_nanos().to_be_bytes());
         out.push(flags([
@@ -196,6 +203,7 @@ impl Control {
             matches!(self.load, ThreadLoad::Moderate | ThreadLoad::Full),
             self.load >= ThreadLoad::High,
             self.rush,
+            self.rests,
         ]));
         write_varint(self.interval.as_micros().div_ceil(1_000), out);
         out.push((self.report_every.as_micros() / 1_000) as u8);
@@ -249,7 +257,7 @@ impl Control {
     /// Parses a whole payload. The stream frames replace what was in `streams`.
     pub fn parse(text: &[u8], streams: &mut Vec<StreamFrame>) -> Result<Self, DropReason> {
         let mut reader = Reader::new(text);
-        let (at, [busy, low_bit, high_bit, rush]) = (reader.time()?, reader.flags()?);
+        let (at, [busy, low_bit, high_bit, rush, rests]) = (reader.time()?, reader.flags()?);
         let load = match (high_bit, low_bit) {
             (false, false) => ThreadLoad::Light,
             (false, true) => ThreadLoad::Moderate,
@@ -263,6 +271,7 @@ impl Control {
             busy,
             load,
             rush,
+            rests,
             interval,
             report_every,
             echo: None,

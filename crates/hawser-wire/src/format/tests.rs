@@ -26,6 +26,7 @@ fn bare_control() -> Control {
         interval: TICK,
         report_every: TICK,
         rush: false,
+        rests: true,
         echo,
         wall,
         report,

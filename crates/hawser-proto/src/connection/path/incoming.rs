@@ -23,7 +23,7 @@ pub struct Incoming {
     pub by_stream: CountsByStream,
     /// The best clock sample for the peer.
     pub echo: BestEcho,
-    /// The last control packet's arrival time, and the upper bound on its one-way delay.
+    /// The last control packet's arrival time with the rest that it announced, and the upper bound on its one-way delay.
     heard_at: Option<Time>,
     pub delay: TimeDelta,
     /// The last few delays, without the wait at this end.
@@ -49,7 +49,7 @@ impl Incoming {
         earliest: Option<Time>,
     ) {
         self.echo.offer(Echo { path, left: control.at, arrived: now });
-        (self.heard_at, self.report_every) = (Some(now), control.report_every);
+        (self.heard_at, self.report_every) = (Some(now + control.rest()), control.report_every);
         self.delay = earliest.map_or(TimeDelta::ZERO, |sent| now - sent);
     }
 
@@ -78,6 +78,11 @@ impl Incoming {
             self.recoded += 1;
             self.arrivals.count(packet);
         }
+    }
+
+    /// When the last packet of any kind arrived.
+    pub fn last_arrived(&self) -> Time {
+        self.last_arrived
     }
 
     /// Whether control packets arrive. `peer_interval` is the time between two of them.

@@ -4,7 +4,7 @@
 //! turned into a [`Credit`] of bytes before a run, and its pacers are charged after it.
 
 use hawser_schedule::PathState;
-use hawser_schedule::congestion::{Headroom, UntriedWindow};
+use hawser_schedule::congestion::{Headroom, Spacing, UntriedWindow};
 use hawser_schedule::estimate::SentPacket;
 use hawser_schedule::lane::Room;
 use hawser_trunk::hop::{FirstHop, Trunks};
@@ -18,6 +18,8 @@ use super::Path;
 const BYTES_PER_FILLER: usize = 150;
 /// If that time is longer than this, filler would end no burst in time, and only be in the way of control packets.
 const SLOWEST_FILLER: TimeDelta = TimeDelta::from_micros(1_500);
+/// A batch of filler has at most as many packets as the path may send in this time. It then fits in the pacer's burst.
+const FILLER_BATCH: TimeDelta = TimeDelta::from_millis(4);
 
 /// All that a run needs of its path's estimator, state and congestion controller. The control plane writes it.
 #[derive(Default)]
@@ -41,7 +43,7 @@ pub struct Credit {
     repairs: usize,
     /// The bytes and the number of the run's records, and the size of the last.
     pub bytes: usize,
-    records: u64,
+    pub records: u64,
     last: usize,
     /// The path may be failing because it drops what the hops have packed.
     is_failing: bool,
@@ -125,13 +127,18 @@ impl Path {
         is_answered.then(|| self.controller.untried_window(feedback, self.estimator.max_delay()))
     }
 
-    /// The credit for filler, if some must leave now for the path to send a packet in each `gap`.
-    pub fn filler_credit(&mut self, now: Time, gap: Option<TimeDelta>) -> Option<Credit> {
-        let least =
-            || Some(self.pacing.time_for(BYTES_PER_FILLER)).filter(|&it| it <= SLOWEST_FILLER);
-        let gap = gap.and_then(|gap| Some(gap.max(least()?)));
-        let credit = self.filler.is_due(now, gap).then(|| self.credit(now, None))?;
-        (credit.room() == Some(Room::Repairs)).then_some(credit)
+    /// The credit for filler and the number of its packets, if some must leave now.
+    pub fn filler_credit(&mut self, now: Time, wanted: Option<Spacing>) -> Option<(Credit, u64)> {
+        let wanted = wanted.and_then(|Spacing { gap, period, until }| {
+            let least =
+                Some(self.pacing.time_for(BYTES_PER_FILLER)).filter(|&it| it <= SLOWEST_FILLER)?;
+            let gap = gap.max(least);
+            let period = period.min(gap * (FILLER_BATCH.as_nanos() / least.as_nanos().max(1)));
+            Some(Spacing { gap, period, until })
+        });
+        let count = self.filler.due(now, wanted);
+        let credit = (count > 0).then(|| self.credit(now, None))?;
+        (credit.room() == Some(Room::Repairs)).then_some((credit, count))
     }
 
     /// Whether a control packet may share a datagram. It may not on a path that is failing:
@@ -193,9 +200,12 @@ impl Path {
     }
 
     /// Call it after a run that had any records.
-    pub fn end_run(&mut self, now: Time, credit: &Credit) {
+    pub fn end_run(&mut self, now: Time, credit: &Credit, is_filler: bool) {
         self.pacing.sent_data(now, credit.bytes, credit.last);
-        self.filler.handle_sent(credit.records);
+        match is_filler {
+            true => self.filler.handle_filler(credit.records),
+            false => self.filler.handle_sent(credit.records),
+        }
         self.note_queue_limit(now);
     }
 }

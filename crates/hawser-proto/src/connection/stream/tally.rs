@@ -8,6 +8,8 @@ use crate::{Epoch, Undelivered};
 
 /// The usual time between two tallies of a stream.
 const INTERVAL: TimeDelta = TimeDelta::from_millis(250);
+/// The least time between two, after a loss.
+const HASTENED: TimeDelta = TimeDelta::from_millis(50);
 /// A message is missing after this long. A mark on the quickest path is less far ahead of the slowest.
 const MISSING_AFTER: TimeDelta = TimeDelta::from_millis(40);
 
@@ -41,11 +43,22 @@ impl Account {
 #[derive(Default)]
 pub struct TallyTimer {
     next_at: Time,
+    /// The losses when it was last hastened.
+    lost: u64,
     /// The next message, and since when the sender is known to have sent it.
     awaited: Option<(Seq, Time)>,
 }
 
 impl TallyTimer {
+    /// Brings the next tally forward if more have been `lost`. Its counts may show that a path drops just this stream.
+    pub fn hasten(&mut self, now: Time, lost: u64) {
+        if now + INTERVAL >= self.next_at + HASTENED
+            && std::mem::replace(&mut self.lost, lost) < lost
+        {
+            self.next_at = now;
+        }
+    }
+
     /// Whether to answer a mark that has `sent` messages before it. While the `next` one is missing, each mark is
     /// answered, if the `deadline` leaves the sender time to repair that gap.
     pub fn is_due(&mut self, now: Time, next: Seq, sent: Seq, deadline: TimeDelta) -> bool {

@@ -35,8 +35,12 @@ impl Receivers {
         match (frame, live) {
             (StreamFrame::Mark { mark, closing, idle, earlier, .. }, Some(index)) => {
                 self.ready.insert(index);
+                let counts_arrivals = self.receivers.len() > 1 && session.paths.len() > 1;
                 let receiver = &mut self.receivers[index];
                 receiver.confirmed = true;
+                if counts_arrivals {
+                    receiver.tally_timer.hasten(now, receiver.account.lost);
+                }
                 let Some(stream) = &mut receiver.stream else { return false };
                 stream.handle_marks(mark, closing, &earlier);
                 if let Some(wait) = receiver.closing.as_mut().filter(|_| closing) {

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use hawser_schedule::PathState;
 use hawser_schedule::allocate::Share;
+use hawser_schedule::congestion::Spacing;
 use hawser_schedule::hop_repair::Source;
 use hawser_schedule::interleaving::Symbols;
 use hawser_schedule::lane::{Lane, Room};
@@ -116,10 +117,12 @@ impl SendStream {
     }
 
     /// How close a path's packets should be, while that can still repair one of its symbols.
-    pub fn packet_gap(&self, now: Time, index: usize) -> Option<TimeDelta> {
+    pub fn spacing(&self, now: Time, index: usize) -> Option<Spacing> {
         let plan = self.lanes[index].plan();
-        plan.packet_gap
-            .filter(|_| self.window.labels.newest() >= Some(now - plan.window.last_chance))
+        let (gap, window) = (plan.packet_gap?, plan.window.last_chance);
+        let until = self.window.labels.newest()? + window;
+        // With one batch in a window, a burst takes neighbouring symbols together, and half as many more are missed.
+        (until > now).then_some(Spacing { gap, period: window / 2, until })
     }
 
     /// Call it after a run on a path, and in place of one that the path has no room for. See [`Lane::expire`].

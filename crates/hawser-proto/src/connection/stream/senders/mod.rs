@@ -21,6 +21,7 @@ use super::send::{Competing, SendStream};
 use super::set::StreamSet;
 use super::sharing;
 use crate::connection::MessageCounts;
+use crate::connection::basis::Basis;
 use crate::connection::path::Path;
 use crate::connection::pause::Demand;
 use crate::connection::session::Session;
@@ -44,6 +45,7 @@ pub struct Senders {
     /// Oldest first. Beyond [`MAX_STREAMS`], the oldest is forgotten.
     closed: Vec<Closed>,
     next_number: u64,
+    basis: Basis,
     fair_queues: [FairQueue; MAX_PATHS],
     /// This end has paused the fast streams of this priority and below.
     paused_from: Option<Priority>,
@@ -303,6 +305,14 @@ impl Senders {
         self.streams(self.awake).any(|stream| stream.allocation(index).packet_gap.is_some())
     }
 
+    /// Whether some packet waits for room on this path, or will have to.
+    pub fn is_held_back(&self, now: Time, path: &Path) -> bool {
+        let due = self.streams(self.live).filter_map(|it| it.lane(path.index).due()).min();
+        due.is_some_and(|due| {
+            due <= now || path.is_congested() || path.data_at_for(Priority::Low) > due
+        })
+    }
+
     /// Whether any stream may not be idle.
     pub fn any_awake(&self) -> bool {
         self.awake.iter().next().is_some()
@@ -433,6 +443,16 @@ impl Senders {
                 self.streams(self.live).any(|stream| stream.wants_fast_reports(now, index));
             path.estimator.set_fast_reports(now, wanted);
         }
+        let mut basis = std::mem::take(&mut self.basis);
+        let streams = self.streams(self.awake).map(|stream| stream.basis(now));
+        basis.set(now, session.paths.iter().map(|path| path.basis(now)), streams);
+        self.basis = basis;
+    }
+
+    /// Whether the last allocation would come out much the same.
+    pub fn is_allocated(&self, now: Time, session: &Session) -> bool {
+        let streams = self.streams(self.awake).map(|stream| stream.basis(now));
+        self.basis.holds(now, session.paths.iter().map(|path| path.basis(now)), streams)
     }
 
     /// The least time that a stream's symbols can spare on one path.

@@ -23,6 +23,8 @@ pub struct Run {
     sender: usize,
     /// Those of its next record. Filler has none.
     symbols: Symbols,
+    /// How many packets of filler it is to have.
+    fillers: u64,
     pub credit: Credit,
     /// It must make way soon: for another stream, or for a control packet.
     pub is_contended: bool,
@@ -58,14 +60,15 @@ impl Senders {
             if stream.lane(index).is_due(now, backlog) {
                 due.insert(sender);
             }
-            if let Some(gap) = stream.packet_gap(now, index) {
-                filler = Some(filler.map_or((gap, sender), |it: (_, _)| it.min((gap, sender))));
+            if let Some(spacing) = stream.spacing(now, index) {
+                filler = filler.into_iter().chain([(spacing, sender)]).min();
             }
         }
         self.pop_symbols(now, due, path).or_else(|| {
-            let (gap, sender) = filler.unzip();
-            let credit = path.filler_credit(now, gap)?;
-            Some(Run { sender: sender?, symbols: Symbols::new(), credit, is_contended: true })
+            let (spacing, sender) = filler.unzip();
+            let (credit, fillers) = path.filler_credit(now, spacing)?;
+            let symbols = Symbols::new();
+            Some(Run { sender: sender?, symbols, fillers, credit, is_contended: true })
         })
     }
 
@@ -105,7 +108,7 @@ impl Senders {
             let room = credit.room().filter(|_| !gap_is_open && !gives_way);
             if room.is_some_and(|room| stream.pop(now, index, (room, backlog), &mut symbols)) {
                 let is_contended = turns.len() > 1 || rank.overtakes();
-                return Some(Run { sender, symbols, credit, is_contended });
+                return Some(Run { sender, symbols, fillers: 0, credit, is_contended });
             }
             stream.expire(now, index, backlog);
             if room == Some(Room::Repairs) && stream.lane(index).waits_for_idle(now, backlog) {
@@ -125,7 +128,7 @@ impl Senders {
     pub fn transmit(
         &mut self,
         now: Time,
-        Run { sender, mut symbols, mut credit, is_contended }: Run,
+        Run { sender, mut symbols, fillers, mut credit, is_contended }: Run,
         path: &mut Path,
         hop: &mut Hop,
         trunks: &mut Trunks,
@@ -148,6 +151,9 @@ impl Senders {
                 repairs.note_source(stream.source(index, symbols[0].start), packet_time);
             }
             *(if kind == Kind::Source { &mut stats.sources } else { &mut stats.repairs }) += 1;
+            if is_filler && credit.records < fillers && credit.room() == Some(Room::Repairs) {
+                continue;
+            }
             let time = path.pacing.time_for(credit.bytes);
             // The other streams' sources go before this one's redundancy.
             let makes_way = is_contended && (is_filler || time >= FAIR_TURN || !had_sources);
@@ -159,7 +165,7 @@ impl Senders {
             }
         };
         if credit.bytes > 0 {
-            path.end_run(now, &credit);
+            path.end_run(now, &credit, is_filler);
             stats.bytes += credit.bytes as u64;
             // What the relay adds is on the wire too.
             stream.budget.add_wire(credit.bytes as f64 * (1.0 + path.recoded_share()));
