@@ -194,6 +194,20 @@ tests:
               peers: "Among them: crane-7"
       - { eval_time: 11m, alertname: HawserStreamDropped }
 
+  - name: A relay that was left as sick is reported
+    interval: 15s
+    input_series:
+      - series: 'hawser_path_sick_relays_total{instance="north", path="5g"}'
+        values: 0 0 1x60
+    alert_rule_test:
+      - { eval_time: 15s, alertname: HawserRelaySick }
+      - eval_time: 30s
+        alertname: HawserRelaySick
+        exp_alerts:
+          - exp_labels: { instance: north, path: 5g, severity: warning }
+            exp_annotations:
+              summary: north has left a slow or lossy relay of 5g
+
   - name: Overload lasts, unlike a hiccup, and is not a flood of junk
     interval: 15s
     input_series:

@@ -87,6 +87,12 @@ groups:
           summary: "{{ $labels.path }} drops one stream of {{ $labels.instance }}, and passes the others"
           peers: 'Among them:{{ range printf `hawser_peer_path_dropped_streams_total{instance="%s"} > 0` $labels.instance | query | sortByLabel "peer" }} {{ .Labels.peer }}{{ end }}'
 
+      - alert: HawserRelaySick
+        expr: increase(hawser_path_sick_relays_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has left a slow or lossy relay of {{ $labels.path }}"
+
       # A count must have risen in each minute. A rate over the whole range would join two short stalls into an
       # overload. `irate` is for a minute that holds no new scrape.
       - alert: HawserOverloaded

@@ -129,6 +129,8 @@ pub struct SendPathStats {
     pub repairs: u64,
     /// How often it has raised [`Alarm::StreamDropped`](crate::Alarm).
     pub dropped_streams: u64,
+    /// How often it has raised [`Alarm::RelaySick`](crate::Alarm).
+    pub sick_relays: u64,
     /// The recent packet loss rate, before FEC.
     pub loss: f64,
     /// The recent mean length of a loss burst, in packets.

@@ -126,6 +126,8 @@ faults! {
     RelayQuarantined = "relay_quarantined",
     /// See [`Alarm::StreamDropped`].
     StreamDropped = "stream_dropped",
+    /// See [`Alarm::RelaySick`].
+    RelaySick = "relay_sick",
     /// See [`Alarm::PeerTaken`].
     PeerTaken = "peer_taken",
     /// See [`Alarm::Overloaded`]. A relay also says it of itself.
@@ -162,6 +164,7 @@ impl Fault {
             Alarm::RelayQuarantined { .. } => Self::RelayQuarantined,
             Alarm::StreamDropped { .. } => Self::StreamDropped,
             Alarm::DeadlineTooShort => Self::DeadlineTooShort,
+            Alarm::RelaySick { .. } => Self::RelaySick,
             Alarm::PeerTaken => Self::PeerTaken,
             Alarm::Overloaded => Self::Overloaded,
             Alarm::PeerOverloaded => Self::PeerOverloaded,

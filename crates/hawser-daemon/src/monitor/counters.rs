@@ -162,6 +162,8 @@ counters! {
     quarantines as "path_quarantines_total" { Receiver: path.quarantines }
     /// The alarms that the path drops one stream and passes the others.
     dropped_streams as "path_dropped_streams_total" { Sender: path.dropped_streams }
+    /// The alarms that a relay of the path was slow or lost much, and was left.
+    sick_relays as "path_sick_relays_total" { Sender: path.sick_relays }
 }
 
 counters! {

@@ -41,6 +41,8 @@ const REPORT_WAIT: TimeDelta = TimeDelta::from_secs(2);
 
 #[derive(Debug)]
 pub struct Estimator {
+    /// The newest reported arrival time less its departure time, in nanoseconds.
+    pub raw_delay: Option<i64>,
     /// The configured rate.
     pub link_rate: Rate,
     /// The longest one-way delay that is of any use to the most urgent stream.
@@ -105,6 +107,7 @@ pub struct Feedback {
 impl Estimator {
     pub fn new(now: Time, link_rate: Rate, max_delay: TimeDelta) -> Self {
         Self {
+            raw_delay: None,
             link_rate,
             max_delay,
             sent: SentPackets::new(max_delay + REPORT_WAIT),
@@ -227,6 +230,7 @@ impl Estimator {
             Delivered { at: control.at, bytes: path.bytes, counters, marked: path.congested };
         feedback.interval = self.delay.end_interval(delivered, report.clock_offset);
         if let Some(newest) = newest {
+            self.raw_delay = Some(newest.2);
             self.predict_queue(now, newest, counters);
         }
 

@@ -89,6 +89,16 @@ impl World {
         }
     }
 
+    /// Makes a relay delay or drop what it sends from now on.
+    pub fn make_sick(&mut self, relay: usize, sickness: super::Sickness) {
+        self.network.sick.set(relay, sickness, self.scenario.seed);
+    }
+
+    /// Where the ends reach a relay.
+    pub fn relay_address(&self, relay: usize) -> SocketAddr {
+        self.network.relay_addresses[relay]
+    }
+
     /// Kills, starts, pauses or wakes an end.
     pub fn change_end(&mut self, end: usize, change: Change) {
         let host = &mut self.ends[end];

@@ -10,6 +10,7 @@ use std::ops::Range;
 use hawser_proto::{Envelope, Outbox, Received, Time};
 
 use super::history::{Datagram, Tap, wire_len};
+use super::sick_relays::SickRelays;
 use super::timers::{NEVER, Timers};
 use crate::link::{Bottlenecks, Link, LinkId, Wire};
 use crate::scenario::{Direction, End, Hop, Scenario};
@@ -70,7 +71,8 @@ pub(super) struct Network {
     hops: Vec<EndHop>,
     /// When each link next has work. Link `2n` is the uplink of hop `n`, and `2n + 1` its downlink.
     due: Timers,
-    relay_addresses: Vec<SocketAddr>,
+    pub(super) relay_addresses: Vec<SocketAddr>,
+    pub(super) sick: SickRelays,
     pub(super) tap: Option<Tap>,
 }
 
@@ -97,8 +99,8 @@ const DOWN: usize = 1;
 impl Network {
     /// A network with the scenario's relays, and no end yet.
     pub(super) fn new(scenario: &Scenario) -> Self {
-        let (paths, hops, due, relay_addresses) = Default::default();
-        let mut network = Self { paths, hops, due, relay_addresses, tap: None };
+        let (paths, hops, due, relay_addresses, sick) = Default::default();
+        let mut network = Self { paths, hops, due, relay_addresses, sick, tap: None };
         for (path, keys) in scenario.paths.iter().enumerate() {
             let first = network.relay_addresses.len();
             network.paths.push(PathLayout { ipv6: keys.ipv6, relays: first..first + keys.relays });
@@ -228,7 +230,13 @@ impl Network {
     ) {
         let route = Route::new(self.relay_addresses[relay], to);
         self.tap.iter_mut().for_each(|tap| tap.sent(now, Some(relay), route.from, to, datagram));
-        match self.locate(to) {
+        if !self.sick.take(now, relay, route, datagram) {
+            self.leave_relay(now, route, datagram);
+        }
+    }
+
+    fn leave_relay(&mut self, now: Nanos, route: Route, datagram: &[u8]) {
+        match self.locate(route.to) {
             Some((Node::End(end), path)) => {
                 self.offer(2 * self.hop(end, path) + DOWN, now, route, datagram)
             }
@@ -255,7 +263,7 @@ impl Network {
     }
 
     pub(super) fn next_due(&self) -> Nanos {
-        self.due.first().0
+        self.due.first().0.min(self.sick.next_due())
     }
 
     /// Replaces `arrivals` with what the earliest link delivers by `now`.
@@ -263,6 +271,11 @@ impl Network {
         let number = self.due.first().1;
         arrivals.list.clear();
         arrivals.bytes.clear();
+        if self.sick.next_due() <= now
+            && let Some((route, datagram)) = self.sick.pop()
+        {
+            return self.leave_relay(now, route, &datagram);
+        }
         let mut carried = 0;
         self.with_link(number, |link| {
             link.poll_carried(now, |_, route, datagram| arrivals.push(route, datagram));

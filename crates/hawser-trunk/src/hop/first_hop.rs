@@ -393,11 +393,16 @@ impl FirstHop {
         }
     }
 
-    /// Initiator only, at each tick: tries another relay if the path fails although its relay answers.
-    pub fn handle_path_health(&mut self, now: Time, health: PathHealth) {
-        if let Side::Client(pool) = &mut self.side {
-            pool.handle_path_health(now, health);
-        }
+    /// Initiator only, at each tick: tries another relay if the path fails or is sick although its relay answers.
+    /// Returns a relay that has just proved to be sick.
+    pub fn handle_path_health(
+        &mut self,
+        now: Time,
+        health: PathHealth,
+        trunks: &mut Trunks,
+    ) -> Option<SocketAddr> {
+        let Side::Client(pool) = &mut self.side else { return None };
+        pool.handle_path_health(now, health, trunks)
     }
 
     /// Notes that the peer's packets come too late for every stream. Whoever passes for this end's NAT may be

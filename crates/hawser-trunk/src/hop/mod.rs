@@ -43,6 +43,7 @@ mod pool;
 mod replays;
 mod scout;
 mod server;
+mod sickness;
 mod trunk;
 mod trunks;
 
@@ -56,6 +57,7 @@ pub use link::Content;
 pub(crate) use mtu::HopLimits;
 pub use pool::PathHealth;
 pub use server::{Answer, TrunkId, TrunkServer};
+pub use sickness::PathReading;
 pub use trunks::{TrunkIndex, Trunks};
 #[cfg(test)]
 pub(crate) use {link::Link, link::Opening, order::sort as sort_relays};

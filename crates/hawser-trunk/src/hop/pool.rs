@@ -17,6 +17,7 @@ use hawser_wire::{DropReason, Role, TICK, Time, TimeDelta};
 use super::client::{ClientContext, HopClient};
 use super::order;
 use super::scout::Scout;
+use super::sickness::{Finding, PathReading, Sickness};
 use super::trunks::{TrunkIndex, Trunks, unscoped};
 use crate::{Obstacle, RelayAddress};
 
@@ -24,6 +25,9 @@ use crate::{Obstacle, RelayAddress};
 const WANTED_RELAYS: usize = 2;
 /// An end that misses its peer waits at this many live relays. Its [`Scout`] visits the others.
 const MAX_SEARCHED_RELAYS: usize = 4;
+/// The relays that are called in each [`FAILOVER_AFTER`] of silence. With half of 32 dead, all of the first ten are
+/// for one group in 8,000.
+const CALLED_IN_SILENCE: [usize; 4] = [0, 6, 10, 10];
 /// A silent relay further down the order is called only this often. While an end's own link is down, the
 /// whole pool is silent.
 const DISTANT_RETRY: TimeDelta = TimeDelta::from_millis(400);
@@ -44,6 +48,8 @@ const LINGER: TimeDelta = TimeDelta::from_secs(1);
 /// each failure, up to [`LONGEST_BACK_OFF`].
 const FIRST_BACK_OFF: TimeDelta = TimeDelta::from_secs(30);
 const LONGEST_BACK_OFF: TimeDelta = TimeDelta::from_secs(1_000);
+/// The least for one that has proved to be sick. Each return to it costs a second or more on a bad path.
+const SICK_BACK_OFF: TimeDelta = TimeDelta::from_secs(300);
 /// For this long after a migration, the responder's reports may still describe the previous relay.
 const MIGRATION_SETTLES_AFTER: TimeDelta = TimeDelta::from_millis(250);
 /// A relay that answers is blamed once its path has failed for this long while another path works.
@@ -69,6 +75,8 @@ pub struct PathHealth {
     pub another_works: bool,
     /// The relay has sent false recoded packets.
     pub polluted: bool,
+    /// There is none while the connection is idle, or a thread on the path is full.
+    pub reading: Option<PathReading>,
 }
 
 /// One end's view of the relays that a path can use.
@@ -87,6 +95,7 @@ pub struct Pool {
     migrating_to: Option<usize>,
     /// When the active relay will be blamed, if the path goes on failing.
     blame_at: Option<Time>,
+    sickness: Sickness,
     /// Neither this path nor any other delivers.
     nothing_works: bool,
     /// The relay that sent the last record.
@@ -114,6 +123,7 @@ struct Member {
     listed: bool,
     back_off_until: Time,
     back_off_for: TimeDelta,
+    sick_until: Time,
     /// Until when it carries no Initiation, because the peer fell silent when the initiator moved to it.
     doubted_until: Time,
 }
@@ -141,6 +151,7 @@ impl Pool {
             left_a_working_relay: false,
             migrating_to: None,
             blame_at: None,
+            sickness: Sickness::default(),
             nothing_works: false,
             last: 0,
             has_pending_packets: false,
@@ -221,6 +232,7 @@ impl Pool {
                     listed: true,
                     back_off_until: Time::default(),
                     back_off_for: TimeDelta::ZERO,
+                    sick_until: Time::default(),
                     doubted_until: Time::default(),
                 },
             };
@@ -337,20 +349,29 @@ impl Pool {
     /// Connects to relays in order of preference until enough of them are usable. The client keeps
     /// trying the unusable ones before those, so that the connection returns to them when they recover.
     fn update_wanted(&mut self, now: Time, trunks: &mut Trunks) {
-        let (mut good, mut live, mut searched) = (0, 0, 0);
+        let (mut good, mut live, mut searched, least) = (0, 0, 0, self.least_called(now));
+        // The responder knows nothing of back-offs. It attaches to another standby only once this end has gone.
+        let may_shun = self.members.len() > WANTED_RELAYS
+            && self.members.get(self.active).is_some_and(|it| it.is_trusted(now));
+        let is_shunned = |it: &Member| may_shun && now < it.sick_until;
         for member in self.members.iter_mut().take_while(|member| member.listed) {
-            if good >= WANTED_RELAYS || live >= MAX_SEARCHED_RELAYS {
+            if searched >= least && (good >= WANTED_RELAYS || live >= MAX_SEARCHED_RELAYS) {
                 break;
+            }
+            searched += 1;
+            if is_shunned(member) {
+                continue;
             }
             member.want(now, &self.context, trunks);
             live += usize::from(member.is_new(now) || member.is_open(now));
             let usable = member.is_new(now) || member.has_peer(now);
             good += usize::from(usable && member.back_off_until <= now);
-            searched += 1;
         }
         let visited = self.visit(now, searched);
-        for (index, member) in self.members.iter_mut().enumerate().skip(searched) {
-            if visited == Some(index) {
+        for (index, member) in self.members.iter_mut().enumerate() {
+            if index < searched && !is_shunned(member) {
+                continue;
+            } else if visited == Some(index) {
                 member.want(now, &self.context, trunks);
                 continue;
             }
@@ -362,13 +383,20 @@ impl Pool {
         }
     }
 
+    /// How many relays to call at least. Many may have died together, so if all that had the peer have just fallen silent,
+    /// it calls the next few at once, and does not wait for each to fail.
+    fn least_called(&self, now: Time) -> usize {
+        let clients = self.members.iter().filter_map(|member| member.client.as_deref());
+        let heard = clients.filter(|it| it.status.peer_present).filter_map(|it| it.heard).max();
+        let rounds = heard.map_or(0, |at| (now - at).as_nanos() / FAILOVER_AFTER.as_nanos());
+        CALLED_IN_SILENCE.get(rounds as usize).copied().unwrap_or(0)
+    }
+
     /// The relay to visit, if neither the active one nor any of the first `searched` leads to the peer.
     fn visit(&mut self, now: Time, searched: usize) -> Option<usize> {
         let mut held = self.members[..searched].iter().chain(self.members.get(self.active));
         let listed = self.members.iter().filter(|member| member.listed).count();
-        if listed <= MAX_SEARCHED_RELAYS
-            || held.any(|it| it.has_peer(now) && it.back_off_until <= now)
-        {
+        if listed <= MAX_SEARCHED_RELAYS || held.any(|it| it.is_trusted(now)) {
             self.scout = None;
             return None;
         }
@@ -402,8 +430,22 @@ impl Pool {
             let RelayStatus { peer_present, refusing, carrying, .. } = client.status;
             client.heard_within(now, FAILOVER_AFTER) && peer_present && (carrying || !refusing)
         });
+        let is_silent = self
+            .active()
+            .is_some_and(|it| it.heard.is_some() && !it.heard_within(now, FAILOVER_AFTER));
         let Some(next) = &mut self.members[best].client else { return };
         if !serving || (asked == Some(best) && next.status.carrying) {
+            let left = self.members.get_mut(self.active);
+            let blamed = left.and_then(|left| {
+                // One that comes and goes must not get the connection back each time.
+                if is_silent {
+                    left.back_off(now);
+                }
+                (left.back_off_until > now).then_some(left.relay.address)
+            });
+            // A move away from a sick relay is not undone by the first loss at the next.
+            let serving = !self.sickness.handle_move(now, blamed, is_silent) && serving;
+            tracing::debug!(path = self.context.path, from = self.active, to = best, serving, "relay changed");
             (self.active, self.migrated_at) = (best, now);
             self.left_a_working_relay = serving && self.is_reported;
             self.probation_until =
@@ -462,16 +504,35 @@ impl Pool {
     }
 
     /// Initiator only, at each tick: makes the active relay the last choice for a while, if it has lied
-    /// or if it is to blame for the path's failure.
-    pub fn handle_path_health(&mut self, now: Time, health: PathHealth) {
+    /// or if it is to blame for the path's failure or sickness. Returns a relay that has just proved to be sick.
+    pub fn handle_path_health(
+        &mut self,
+        now: Time,
+        health: PathHealth,
+        trunks: &mut Trunks,
+    ) -> Option<SocketAddr> {
         self.nothing_works = health.failing && !health.another_works;
         self.is_reported = !health.unreported;
-        let Some(member) = self.members.get_mut(self.active) else { return };
+        let others = self.members.iter().enumerate().filter(|&(index, it)| {
+            index != self.active && it.has_peer(now) && it.sick_until <= now
+        });
+        let next_is_free_at = others.map(|(_, it)| it.back_off_until).min();
+        let member = self.members.get_mut(self.active)?;
         // A silent relay is replaced anyway, and the fault may be in the link to it.
         let faults = member.faults(now).filter(|faults| !faults.silent);
         let withholds = health.unheard && faults.as_ref().is_some_and(|it| !it.peer_absent);
         let health = PathHealth { failing: health.failing || withholds, ..health };
         let has_settled = now - self.migrated_at >= MIGRATION_SETTLES_AFTER;
+        let finding = member.client.as_ref().filter(|_| has_settled).and_then(|client| {
+            let witnesses = &mut trunks.get_mut(client.trunk).witnesses;
+            self.sickness.update(now, health.reading, (client.address, witnesses))
+        });
+        if let (Some(Finding::Suspect), Some(free_at)) = (&finding, next_is_free_at) {
+            member.back_off(now);
+            member.back_off_until = member.back_off_until.max(free_at + TICK);
+        }
+        let is_slow =
+            !health.unreported && health.reading.is_some_and(|it| self.sickness.is_slow(it));
         let patience = match faults {
             // The responder that is present at the new relay may be a rival, who has no session. It would
             // answer an Initiation before the true one is heard again through the relay that was left.
@@ -481,6 +542,8 @@ impl Pool {
             }
             _ if !has_settled => None,
             Some(_) if health.polluted => Some(TimeDelta::ZERO),
+            // `Sickness` judges a path that is only slow.
+Some(_) if is_slow => None,
             Some(_) if health.failing && now < self.probation_until => {
                 Some(BLAME_ON_PROBATION_AFTER)
             }
@@ -493,6 +556,12 @@ impl Pool {
         if self.blame_at.take_if(|at| *at <= now).is_some() {
             member.back_off(now);
         }
+        let Some(Finding::Sick(address)) = finding else { return None };
+        let sick = self.members.iter_mut().find(|it| it.relay.address == address)?;
+        sick.back_off_for = sick.back_off_for.max(SICK_BACK_OFF);
+        sick.back_off_until = now + sick.back_off_for;
+        sick.sick_until = sick.back_off_until;
+        Some(address)
     }
 
     /// Why no relay leads to the other end, if none does.
@@ -550,9 +619,9 @@ impl Pool {
         body: &[u8],
         trunks: &mut Trunks,
     ) -> usize {
-        let is_trusted = |member: &Member| member.doubted_until <= now;
-        let has_choice = self.members.iter().any(|it| is_trusted(it) && it.has_peer(now));
-        let trusted = self.members.iter_mut().filter(|member| is_trusted(member) || !has_choice);
+        let is_sure = |member: &Member| member.doubted_until <= now;
+        let has_choice = self.members.iter().any(|it| is_sure(it) && it.has_peer(now));
+        let trusted = self.members.iter_mut().filter(|member| is_sure(member) || !has_choice);
         let send =
             |it: &mut HopClient| it.send(&self.context, head, trunks, |out| out.extend(body));
         trusted.filter_map(|member| member.client.as_deref_mut()).map(send).sum()
@@ -583,6 +652,10 @@ impl Member {
 
     fn has_peer(&self, now: Time) -> bool {
         self.is_open(now) && self.client.as_ref().is_some_and(|it| it.status.peer_present)
+    }
+
+    fn is_trusted(&self, now: Time) -> bool {
+        self.has_peer(now) && self.back_off_until <= now
     }
 
     fn back_off(&mut self, now: Time) {

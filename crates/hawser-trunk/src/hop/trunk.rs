@@ -65,6 +65,7 @@ pub struct Trunk {
     /// Arrival time of the last authentic datagram from the server.
     heard: Option<Time>,
     loss: HopLoss,
+    pub witnesses: super::sickness::Witnesses,
 }
 
 /// An opening that the server has not confirmed yet.
@@ -109,6 +110,7 @@ impl Trunk {
             renew_at: Time::default(),
             heard: None,
             loss: HopLoss::default(),
+            witnesses: Default::default(),
         }
     }
 

@@ -1,5 +1,6 @@
 //! What a record says: five words, of which the first has its kind and the length of its bytes.
 
+use std::net::{IpAddr, Ipv6Addr};
 use std::ops::Range;
 
 use hawser_proto::{
@@ -26,6 +27,8 @@ const REFUSED: u32 = 11;
 const ALARM: u32 = 12;
 const SKIPPED: u32 = 13;
 const CORRECTION: u32 = 14;
+/// The one alarm that has an address.
+const RELAY_SICK: u32 = 15;
 
 /// All of a record but a message's bytes. Times are on the service's clock.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -116,6 +119,16 @@ fn encode_event(event: &StreamEvent) -> (u32, [u64; 3]) {
                 CONTROLLER,
                 [console.unwrap_or_default().number().into(), console.is_some().into(), 0],
             ),
+            ConnectionEvent::Alarm(Alarm::RelaySick { path, relay }) => {
+                let ip = match relay.ip() {
+                    IpAddr::V4(ip) => ip.to_ipv6_mapped().to_bits(),
+                    IpAddr::V6(ip) => ip.to_bits(),
+                };
+                (
+                    RELAY_SICK,
+                    [(path as u64) << 16 | u64::from(relay.port()), (ip >> 64) as u64, ip as u64],
+                )
+            }
             ConnectionEvent::Alarm(alarm) => {
                 (ALARM, [code_of(alarm), alarm.path().unwrap_or(0) as u64, 0])
             }
@@ -147,6 +160,11 @@ fn decode_event(kind: u32, epoch: Epoch, [first, second, third]: [u64; 3]) -> Op
         }),
         CONTROLLER if second == 0 => ConnectionEvent::Controller(None),
         CONTROLLER => ConnectionEvent::Controller(Some(Console::new(first.try_into().ok()?)?)),
+        RELAY_SICK if first >> 16 < MAX_PATHS as u64 => {
+            let ip = Ipv6Addr::from_bits(u128::from(second) << 64 | u128::from(third));
+            let (path, relay) = ((first >> 16) as usize, (ip.to_canonical(), first as u16).into());
+            ConnectionEvent::Alarm(Alarm::RelaySick { path, relay })
+        }
         ALARM if second < MAX_PATHS as u64 => {
             ConnectionEvent::Alarm(alarm_of(first, second as usize)?)
         }
@@ -160,6 +178,7 @@ macro_rules! alarms {
         fn code_of(alarm: Alarm) -> u64 {
             match alarm {
                 $(Alarm::$name { .. } => $code,)*
+                Alarm::RelaySick { .. } => unreachable!("it has a kind of its own"),
             }
         }
 
@@ -192,7 +211,7 @@ mod tests {
 
     #[test]
     fn every_kind_reads_back_and_writes_the_same_words_again() {
-        let used: [[u64; 3]; 14] = [
+        let used: [[u64; 3]; 15] = [
             [3, 4, 5],
             [3, 9, 2],
             [3, 9, 0],
@@ -207,6 +226,7 @@ mod tests {
             [4, 2, 0],
             [5, 0, 0],
             [3, 4, 5],
+            [2 << 16 | 7_300, 0, 0xffff_c000_0201],
         ];
         for (kind, [first, second, third]) in (1..).zip(used) {
             let epoch = if kind == u64::from(CORRECTION) { 0 } else { 77 };
@@ -214,6 +234,6 @@ mod tests {
             let (label, len) = Label::decode(words).unwrap();
             assert_eq!(label.encode(len), words, "{label:?}");
         }
-        assert_eq!([0, 15].map(|kind| Label::decode([kind, 0, 0, 0, 0])), [None, None]);
+        assert_eq!([0, 16].map(|kind| Label::decode([kind, 0, 0, 0, 0])), [None, None]);
     }
 }

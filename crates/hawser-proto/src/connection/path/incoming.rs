@@ -26,6 +26,8 @@ pub struct Incoming {
     /// The last control packet's arrival time with the rest that it announced, and the upper bound on its one-way delay.
     heard_at: Option<Time>,
     pub delay: TimeDelta,
+    /// Its arrival time less its timestamp, in nanoseconds.
+    pub raw_delay: Option<i64>,
     /// The last few delays, without the wait at this end.
     path_delays: Recent<TimeDelta>,
     /// How often the peer wants a report on this path.
@@ -50,6 +52,7 @@ impl Incoming {
     ) {
         self.echo.offer(Echo { path, left: control.at, arrived: now });
         (self.heard_at, self.report_every) = (Some(now + control.rest()), control.report_every);
+        self.raw_delay = Some(now.nanos_after(control.at));
         self.delay = earliest.map_or(TimeDelta::ZERO, |sent| now - sent);
     }
 
