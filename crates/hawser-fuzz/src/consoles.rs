@@ -73,7 +73,7 @@ impl World {
             (config.key, config.peers[0].console) =
                 (PrivateKey::from_bytes([10 + number; 32]), console);
             config.handover =
-                Some(Handover { standby: number > 0, take_waiting: true, takeover_after: None });
+                Some(Handover { standby: number > 0, take_waiting: true, ..Handover::default() });
             crane.peers.push(PeerKey { console, key: config.key.public() });
             config
         }));

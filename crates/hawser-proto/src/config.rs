@@ -59,10 +59,12 @@ pub struct Handover {
     /// At a console that is no standby: it takes a crane that has booted, with no command.
     // Off by default: `PeerEntry::take_waiting` says why, and when to turn it on.
     pub take_waiting: bool,
-    /// At the responder: a standby gets control by itself once the controller has been silent for this long.
+    /// At the responder: a standby gets control by itself once the controller has been silent, or has missed its deadlines, for this long.
     // Off by default: `PeerEntry::takeover_after` says why, and when to turn it on. See
     // journal/decisions/handover.md.
     pub takeover_after: Option<TimeDelta>,
+    /// At a console: it gets the crane with no command only while its [`Desk`](crate::Desk) has fewer.
+    pub capacity: Option<u32>,
 }
 
 impl ConnectionConfig {

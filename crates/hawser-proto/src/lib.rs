@@ -38,7 +38,7 @@ pub use config::*;
 pub use connection::{Connection, DELIVERY_MARGIN};
 pub use delays::Delays;
 pub use event::*;
-pub use handover::{ControlRecord, CraneControl, HandoverError, Standing, TAKE_ENDS_WITHIN};
+pub use handover::{ControlRecord, CraneControl, Desk, HandoverError, Standing, TAKE_ENDS_WITHIN};
 pub use hawser_codec::Work;
 pub use hawser_schedule::{PathState, Policy, Redundancy, UnknownPolicy};
 pub use hawser_trunk::{

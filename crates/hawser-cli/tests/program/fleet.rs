@@ -17,7 +17,7 @@ fn fleet_with(centres: &str) -> Fixture {
     let fixture = Fixture::new();
     let (common, _) = KESTREL.split_once("[centre.").unwrap();
     // The example's date will come, and the tests must outlast it.
-    let common = common.replace("2036-01-01", "2100-01-01");
+    let common = common.replace("2036-01-01", "2100-01-01").replace("\ntakeover_after", "\n#");
     fixture.write("inventory.toml", &format!("{common}{centres}\n"));
     fixture.run(RUN);
     fixture
@@ -51,7 +51,8 @@ fn hosts(fixture: &Fixture) -> BTreeMap<String, String> {
 
 #[test]
 fn the_whole_port_has_two_matching_ends_for_every_connection() {
-    let fixture = fleet_with(&KESTREL[KESTREL.find("[centre.").unwrap()..]);
+    let [first, spares] = ["[centre.", "[centre.reserve"].map(|it| KESTREL.find(it).unwrap());
+    let fixture = fleet_with(&KESTREL[first..spares]);
     let hosts = hosts(&fixture);
     assert_eq!(hosts.len(), 4_000 + 16 + 3 * 32);
     let mut ends = BTreeMap::<_, Vec<_>>::new();
@@ -75,6 +76,25 @@ fn the_whole_port_has_two_matching_ends_for_every_connection() {
     for (id, ends) in ends {
         let [(role, key, peer, sent, received), other] = <[_; 2]>::try_from(ends).unwrap();
         assert_eq!((role.peer(), peer, key, received, sent), other, "connection {id}");
+    }
+}
+
+#[test]
+fn the_examples_spares_have_room_for_any_one_centre() {
+    let fixture = Fixture::new();
+    fixture.write("inventory.toml", &KESTREL.replace("2036-01-01", "2100-01-01"));
+    fixture.run(RUN);
+    let peers = |spare| {
+        let text = fixture.read(&format!("out/centres/reserve/spare-{spare}.toml"));
+        config::from_toml::<EndpointFile>(&text).unwrap().peers
+    };
+    let spares = Vec::from_iter((1..=6).map(peers));
+    for centre in [1..=1_500, 1_501..=2_750, 2_751..=4_000] {
+        let covered = spares.iter().map(|peers| {
+            let count = peers.iter().filter(|it| centre.contains(&it.id)).count();
+            count.min(peers[0].capacity.unwrap() as usize)
+        });
+        assert_eq!(covered.sum::<usize>(), centre.clone().count());
     }
 }
 

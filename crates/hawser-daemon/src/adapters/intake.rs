@@ -110,7 +110,10 @@ impl Intake {
         match event {
             ConnectionEvent::NewEpoch(_) => self.has_epoch = true,
             ConnectionEvent::EpochEnded { .. } => self.has_epoch = false,
-            ConnectionEvent::Controller(_) => self.control_changed_at = hawser::now(),
+            // Within an epoch it is no change: a crane that gets its first list names the controller that it has.
+            ConnectionEvent::Controller(_) if !self.has_epoch => {
+                self.control_changed_at = hawser::now()
+            }
             _ => {}
         }
         self.log_shed();

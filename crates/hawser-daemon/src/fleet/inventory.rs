@@ -233,6 +233,8 @@ pub struct Centre {
     /// Its machines, and the cranes that each stands by for.
     #[serde(default)]
     pub standby: BTreeMap<String, Numbers>,
+    /// A takeover or a drain gives none of its machines more cranes than this, with its own.
+    pub capacity: Option<u32>,
     pub threads: Option<NonZeroUsize>,
 }
 

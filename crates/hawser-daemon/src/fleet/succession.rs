@@ -111,11 +111,13 @@ fn check_cranes(old: &Peers<'_>, new: &Peers<'_>) -> Result<Option<ConfigError>,
 
     // Between two reloads the controller may be unheard, while a standby is heard.
     if let Some(ids) = those(&|old, new| {
-        old.takeover_after.is_some()
-            && (key(old) != key(new) || old.consoles.iter().any(|it| has_left(it, new)))
+        let is_replaced = old.consoles.first().is_some_and(|it| has_left(it, new))
+            || (old.consoles.iter().any(|it| has_left(it, new))
+                && new.consoles.iter().any(|it| has_left(it, old)));
+        old.takeover_after.is_some() && (key(old) != key(new) || is_replaced)
     }) {
         let message = format!(
-            "a standby could take cranes {ids} over while a new `key_version`, or the removal of a console, is rolled \
+            "a standby could take cranes {ids} over while a new `key_version`, or the replacement of a console, is rolled \
              out; undo this change, give them `takeover = false` in an [[exception]] and deploy that, then make the \
              change and deploy it, and then remove `takeover = false`"
         );

@@ -32,6 +32,11 @@ impl Saving {
         Self { is_listed, ..Self::default() }
     }
 
+    /// The driver has other places for the record now, so it is given it again.
+    pub fn relist(&mut self, is_listed: bool) {
+        (self.is_listed, self.given) = (is_listed, None);
+    }
+
     /// Returns the record if the driver has not had it yet.
     pub fn poll(
         &mut self,

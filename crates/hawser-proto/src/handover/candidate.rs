@@ -29,6 +29,8 @@ pub struct Candidate {
     crane_waits: bool,
     /// It then asks for the crane with no command.
     takes_waiting: bool,
+    /// Its endpoint has no room for a takeover.
+    pub is_full: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -60,7 +62,12 @@ impl Candidate {
             needs_session: false,
             crane_waits: false,
             takes_waiting: take_waiting && !standby,
+            is_full: false,
         }
+    }
+
+    pub fn reconfigure(&mut self, Handover { standby, take_waiting, .. }: Handover) {
+        self.takes_waiting = take_waiting && !standby;
     }
 
     /// Its last term, with itself as the controller if it asks to resume.
@@ -88,6 +95,9 @@ impl Candidate {
             }
             None if self.crane_waits && self.takes_waiting && !self.has_released() => {
                 Request { intent: Intent::TakeWaiting, ..self.usual }
+            }
+            None if self.is_full && self.usual.intent == Intent::StandBy => {
+                Request { intent: Intent::Full, ..self.usual }
             }
             None | Some(Command::AwaitDisk) => self.usual,
             Some(_) => Request { intent: Intent::Watch, ..self.usual },

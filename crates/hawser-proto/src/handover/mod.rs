@@ -6,6 +6,7 @@
 //! | --- | --- | --- |
 //! | [`Arbiter`] | the crane | whether a console may start a session, and in which term |
 //! | [`ControlRecord`] | a crane that starts | what it may believe of its memory and its disk |
+//! | [`Desk`] | an endpoint | whether it has room for one more crane, and when each leaves in a drain |
 //! | [`Candidate`] | a console | what it asks for, and what a refusal means |
 //!
 //! None has a clock or a key, so that the model checker in `model.rs` can run them through every order of
@@ -13,6 +14,7 @@
 
 mod arbiter;
 mod candidate;
+mod desk;
 #[cfg(test)]
 mod model;
 mod record;
@@ -21,6 +23,7 @@ mod tests;
 
 pub use arbiter::{Arbiter, Grounds};
 pub use candidate::Candidate;
+pub use desk::{Desk, Seat};
 use hawser_wire::{Console, TimeDelta};
 pub use record::{ControlRecord, Standing};
 

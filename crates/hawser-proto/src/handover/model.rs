@@ -201,7 +201,7 @@ impl Process {
         let standby = console != Console::FIRST;
         let candidate = Candidate::new(
             console,
-            crate::Handover { standby, take_waiting, takeover_after: None },
+            crate::Handover { standby, take_waiting, ..Default::default() },
         );
         let (attempt, session, is_confirmed, knew, command) = Default::default();
         Self { candidate, attempt, session, is_confirmed, knew, command }
@@ -366,7 +366,7 @@ impl Handover {
                 let is_due = state.crane.controller_is_silent && rightful.is_some();
                 state.check(is_due, Breach::NeedlessTakeover);
             }
-            Intent::Resume | Intent::Watch => state.check(false, Breach::TakenBack),
+            Intent::Resume | Intent::Watch | Intent::Full => state.check(false, Breach::TakenBack),
         }
         state.truth = Truth { rightful: Some(console), is_released: false };
         let is_new = state.started.insert(keys);

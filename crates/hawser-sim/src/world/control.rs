@@ -193,7 +193,7 @@ impl World {
         self.ends[crane].config.peers.push(PeerKey { console, key: key.public() });
         for (end, standby) in [(first, false), (crane, false), (rival, true)] {
             self.ends[end].config.handover =
-                Some(Handover { standby, take_waiting: true, takeover_after: None });
+                Some(Handover { standby, take_waiting: true, ..Handover::default() });
         }
         let EndHost { config, is_to_take, .. } = &mut self.ends[rival];
         (config.key, config.peers[0].console, *is_to_take) = (key, console, true);

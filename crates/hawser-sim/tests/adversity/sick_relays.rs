@@ -70,7 +70,6 @@ fn a_sick_relay_is_left_within_two_seconds_and_an_alarm_names_it() {
                 });
                 rig.run(seconds * SECOND);
             }
-let mut all=Vec::new(); for r in 1..5 {for it in &rig.tap().forwarded[r] {all.push((it.at,r));}} all.sort(); all.dedup_by_key(|it| it.1); println!("DBG {} {sickness:?} {direction:?} {sick} {:?}", run.seed, Vec::from_iter(all.iter().map(|it| ((it.0/MS) as i64 - (struck/MS) as i64,it.1)).filter(|it| it.0>-2000).take(40)));
             // One that was left on too little evidence for an alarm is tried once more, after 30 s.
             let times =
                 rig.tap().forwarded[sick].iter().map(|it| it.at.saturating_sub(struck) / SECOND);

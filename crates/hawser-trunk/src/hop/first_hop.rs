@@ -235,6 +235,14 @@ impl FirstHop {
         Ok((!matches!(record.head.kind, Kind::Attach | Kind::Status)).then_some(console))
     }
 
+    /// At a responder whose list of consoles has changed: their secrets, as for [`all`](Self::all).
+    pub fn set_peers(&mut self, direct: &[(Console, PoolSecret)]) {
+        self.direct = direct.to_vec();
+        if let Side::Server(listener) = &mut self.side {
+            listener.set_clients(direct);
+        }
+    }
+
     /// At a responder: what it [sends](Self::send) is for this console from now on.
     pub fn set_controller(&mut self, console: Console) {
         self.controller = console;

@@ -48,15 +48,21 @@ impl Listener {
     /// `direct` has the secret of each client's tokens, and `limits` are the path's.
     pub fn new(direct: &[(Console, PoolSecret)], limits: HopLimits, cookie_key: Secret) -> Self {
         let cookie_rate = limits.rate.scaled(COOKIE_REPLY_SHARE).min(COOKIE_REPLY_RATE);
-        let (consoles, secrets): (Vec<_>, _) = direct.iter().cloned().unzip();
-        let last = consoles.iter().max().map_or(0, |console| console.number());
-        let mut server = TrunkServer::new(secrets, cookie_key, Some(cookie_rate));
-        (server.consoles, server.ceiling) = (consoles, limits);
-        Self {
-            server,
-            attachments: (0..=last).map(|_| None).collect(),
-            wake_requested: false,
-            wrong_version_until: Time::default(),
+        let mut server = TrunkServer::new(Vec::new(), cookie_key, Some(cookie_rate));
+        server.ceiling = limits;
+        let (attachments, wake_requested, wrong_version_until) = Default::default();
+        let mut listener = Self { server, attachments, wake_requested, wrong_version_until };
+        listener.set_clients(direct);
+        listener
+    }
+
+    /// A client that stays keeps its attachment.
+    pub fn set_clients(&mut self, direct: &[(Console, PoolSecret)]) {
+        (self.server.consoles, self.server.secrets) = direct.iter().cloned().unzip();
+        let last = self.server.consoles.iter().max().map_or(0, |console| console.number());
+        self.attachments.resize_with(usize::from(last) + 1, || None);
+        for attachment in &mut self.attachments {
+            attachment.take_if(|it| !self.server.consoles.contains(&it.claims.console));
         }
     }
 

@@ -445,7 +445,13 @@ impl Pool {
             });
             // A move away from a sick relay is not undone by the first loss at the next.
             let serving = !self.sickness.handle_move(now, blamed, is_silent) && serving;
-            tracing::debug!(path = self.context.path, from = self.active, to = best, serving, "relay changed");
+            tracing::debug!(
+                path = self.context.path,
+                from = self.active,
+                to = best,
+                serving,
+                "relay changed"
+            );
             (self.active, self.migrated_at) = (best, now);
             self.left_a_working_relay = serving && self.is_reported;
             self.probation_until =
@@ -543,7 +549,7 @@ impl Pool {
             _ if !has_settled => None,
             Some(_) if health.polluted => Some(TimeDelta::ZERO),
             // `Sickness` judges a path that is only slow.
-Some(_) if is_slow => None,
+            Some(_) if is_slow => None,
             Some(_) if health.failing && now < self.probation_until => {
                 Some(BLAME_ON_PROBATION_AFTER)
             }

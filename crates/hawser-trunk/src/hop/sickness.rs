@@ -124,6 +124,7 @@ impl Sickness {
         reading: Option<PathReading>,
         (relay, witnesses): (SocketAddr, &mut Witnesses),
     ) -> Option<Finding> {
+        self.left.take_if(|it| it.0 == relay);
         let mut finding = self.relapsed.take().map(Finding::Sick);
         for (figure, (gauge, witness)) in self.gauges.iter_mut().zip(&mut witnesses.0).enumerate() {
             let Some((from, value)) = gauge.measure(now, figure, reading) else { continue };
@@ -135,9 +136,7 @@ impl Sickness {
             }
             let is_cleared = (witness.well_since..=witness.window_from).contains(&gauge.since)
                 && now <= witness.until;
-            let is_due = |&mut (left, bad): &mut _| {
-                left != relay && bad == figure && gauge.windows >= VERDICT_WINDOWS
-            };
+            let is_due = |&mut (_, bad): &mut _| bad == figure && gauge.windows >= VERDICT_WINDOWS;
             match self.left.take_if(is_due) {
                 Some((left, _)) if Some(gauge.level - WELL_WITHIN) <= gauge.usual => {
                     finding = Some(Finding::Sick(left));
@@ -163,7 +162,8 @@ impl Sickness {
     pub fn handle_move(&mut self, now: Time, blamed: Option<SocketAddr>, is_silent: bool) -> bool {
         let came_at = std::mem::replace(&mut self.moved_at, now);
         let suspicions = self.gauges.iter().map(|it| it.suspicion).enumerate();
-        let (figure, suspicion) = suspicions.max_by(|one, other| one.1.total_cmp(&other.1)).unwrap_or_default();
+        let (figure, suspicion) =
+            suspicions.max_by(|one, other| one.1.total_cmp(&other.1)).unwrap_or_default();
         if let Some(relay) = blamed {
             let is_relapse = |&(last, at): &(SocketAddr, Time)| {
                 last == relay && came_at - at >= WELL_FOR && now - came_at <= RELAPSE_WITHIN
@@ -172,9 +172,10 @@ impl Sickness {
             self.doubted = (is_silent || suspicion > 0.0).then_some((relay, now));
         }
         let is_judged = suspicion >= JUDGE_FROM && self.relapsed.is_none();
-        self.left = blamed.filter(|_| is_judged).map(|relay| (relay, figure));
+        let left = blamed.filter(|_| is_judged).map(|relay| (relay, figure));
+        self.left = left.or(self.left);
         self.gauges.iter_mut().for_each(|it| *it = Gauge { usual: it.usual, ..Gauge::default() });
-        self.left.is_some()
+        left.is_some()
     }
 }
 

@@ -40,6 +40,7 @@ const CLOSE: u8 = 13;
 const UNSAVED: u8 = 14;
 const INVITE: u8 = 15;
 const CONTROL_PROOF: u8 = 16;
+const YIELD: u8 = 17;
 
 /// The reason in a Refuse. It has none if the name is unknown.
 const DEADLINE_TOO_SHORT: u8 = 1;
@@ -91,6 +92,17 @@ pub struct HandoverFrames {
     pub unsaved: bool,
     /// From the responder: for the relay of the path with this index.
     pub proof: Option<(usize, ControlProof)>,
+    /// From the initiator.
+    pub yields: Option<Yield>,
+}
+
+/// A controller's word that a standby may be better for the crane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Yield {
+    /// Its host is being drained.
+    Now,
+    /// It has lately missed its deadlines for so long, by its own fault.
+    Lost(TimeDelta),
 }
 
 /// The departure and arrival times of one of the reader's control packets, as a clock sample.
@@ -226,6 +238,13 @@ impl Control {
         if self.handover.release {
             write_field(RELEASE, out, |_| {});
         }
+        match self.handover.yields {
+            Some(Yield::Now) => write_field(YIELD, out, |_| {}),
+            Some(Yield::Lost(time)) => {
+                write_field(YIELD, out, |out| out.extend(super::duration_bytes(time)))
+            }
+            None => {}
+        }
         if self.handover.unsaved {
             write_field(UNSAVED, out, |_| {});
         }
@@ -292,6 +311,9 @@ impl Control {
                 REPORT => control.report = Some(Report::parse(at, value)?),
                 TERM => control.handover.term = Some(Term::wrapping(value.varint()?)),
                 RELEASE => control.handover.release = true,
+                YIELD => {
+                    control.handover.yields = Some(value.duration().map_or(Yield::Now, Yield::Lost))
+                }
                 UNSAVED => control.handover.unsaved = true,
                 CONTROL_PROOF => {
                     control.handover.proof =

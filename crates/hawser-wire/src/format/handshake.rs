@@ -63,6 +63,8 @@ pub enum Intent {
     Watch = 3,
     /// It takes the crane with no command, but only if no console has had or released it since its boot.
     TakeWaiting = 4,
+    /// It stands by, but has no room for the crane.
+    Full = 5,
 }
 
 /// What a console asks for. The term is the one in which it had control, or else the last that it was told.
@@ -131,6 +133,7 @@ impl<'a> Initiation<'a> {
             1 => Intent::StandBy,
             2 => Intent::Take,
             4 => Intent::TakeWaiting,
+            5 => Intent::Full,
             _ => Intent::Watch,
         };
         let request = Request { intent, term: Term(reader.u32()?) };

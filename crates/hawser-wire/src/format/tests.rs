@@ -57,6 +57,7 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
             release: true,
             unsaved: true,
             proof: None,
+            yields: None,
         },
         report: Some(Report {
             clock_offset: Some(-1),

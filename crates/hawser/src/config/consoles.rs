@@ -1,6 +1,9 @@
 //! The consoles that may control one crane: from a peer's `consoles` list to the protocol's keys.
 
+use std::sync::Arc;
+
 use hawser_proto::{Console, Handover, PeerKey, PublicKey, Role, Route, TimeDelta};
+use parking_lot::Mutex;
 
 use super::error::{ConfigError, Table};
 use super::file::{ConsoleEntry, PeerEntry};
@@ -11,15 +14,41 @@ use super::text::Text;
 const SHORTEST_TAKEOVER: TimeDelta = TimeDelta::from_millis(500);
 
 /// The names of a connection's consoles. It is empty if the connection lists none.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct ConsoleNames(pub Vec<(Console, String)>);
+#[derive(Clone, Debug, Default)]
+pub struct ConsoleNames(
+    pub(crate) Vec<(Console, String)>,
+    pub(crate) Arc<Mutex<Vec<(Console, String)>>>,
+);
 
 impl ConsoleNames {
     /// The listed name, or else one that is made from the number.
     pub fn of(&self, console: Console) -> String {
-        let listed = self.0.iter().find(|(number, _)| *number == console);
-        listed.map_or_else(|| format!("console-{}", console.number()), |(_, name)| name.clone())
+        name_in(&self.0, console).unwrap_or_else(|| format!("console-{}", console.number()))
     }
+
+    /// The same by the list that the running connection has now, which a reload may have changed.
+    #[doc(hidden)]
+    pub fn latest_of(&self, console: Console) -> String {
+        name_in(&self.1.lock(), console).unwrap_or_else(|| self.of(console))
+    }
+
+    /// Becomes the latest list for `earlier` and its clones.
+    pub(crate) fn succeed(&mut self, earlier: &Self) {
+        self.1 = earlier.1.clone();
+        self.1.lock().clone_from(&self.0);
+    }
+}
+
+impl PartialEq for ConsoleNames {
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0
+    }
+}
+
+impl Eq for ConsoleNames {}
+
+fn name_in(names: &[(Console, String)], console: Console) -> Option<String> {
+    names.iter().find(|(number, _)| *number == console).map(|(_, name)| name.clone())
 }
 
 /// What a peer's entry says about who is at the other end.
@@ -41,7 +70,8 @@ impl Consoles {
             _ => Ok(()),
         };
         misplaced("standby", entry.standby.is_some(), Role::Initiator, "set this at the console")?;
-        let PeerEntry { take_waiting, takeover_after, .. } = *entry;
+        let PeerEntry { take_waiting, takeover_after, capacity, .. } = *entry;
+        misplaced("capacity", capacity.is_some(), Role::Initiator, "set this at the console")?;
         misplaced("take_waiting", take_waiting, Role::Initiator, "set this at the console")?;
         misplaced(
             "takeover_after",
@@ -78,8 +108,12 @@ impl Consoles {
             (None, ..) => return Err(table.error("public_key", "missing; give the other end's")),
         };
         let standby = entry.standby.unwrap_or(own_entry.is_some_and(|it| *it != listed[0]));
-        let handover =
-            (!listed.is_empty()).then_some(Handover { standby, take_waiting, takeover_after });
+        let handover = (!listed.is_empty()).then_some(Handover {
+            standby,
+            take_waiting,
+            takeover_after,
+            capacity,
+        });
         Ok(Self { peers, handover, names })
     }
 }

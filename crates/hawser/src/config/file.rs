@@ -105,6 +105,8 @@ pub struct PeerEntry {
     // journal/bugs/fixed/T28-restart-races-the-takeover.md.
     #[serde(default, with = "text::optional")]
     pub takeover_after: Option<TimeDelta>,
+    /// At a console: a takeover or a drain gives it this crane only while its endpoint controls fewer cranes than this.
+    pub capacity: Option<u32>,
     /// Where a responder saves a release, and each end its peer's generation. By default systemd's `StateDirectory`, or else
     /// `NAME.state` beside the file `NAME.toml`.
     pub state_directory: Option<PathBuf>,
@@ -159,6 +161,7 @@ impl PeerEntry {
             standby: None,
             take_waiting: false,
             takeover_after: None,
+            capacity: None,
             state_directory: None,
             keep_alive: None,
             generation: None,

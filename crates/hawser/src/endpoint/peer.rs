@@ -165,7 +165,7 @@ impl Peer {
             .iter()
             .filter_map(|(number, name)| Some((Console::new(*number)?, name.clone())));
         Event::Controller {
-            console: controller.map(|it| ConsoleNames(named.collect()).of(it)),
+            console: controller.map(|it| ConsoleNames(named.collect(), Default::default()).of(it)),
             is_this_end: own.is_some() && controller.map(Console::number) == *own,
         }
     }

@@ -23,6 +23,7 @@ mod outputs;
 mod peer;
 mod placement;
 mod poll_key;
+mod relist;
 mod removal;
 mod reroute;
 mod sockets;

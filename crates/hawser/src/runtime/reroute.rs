@@ -74,7 +74,7 @@ impl PeerSettings {
     }
 
     /// Whether a running connection can be changed into `new` with no new handshake.
-    fn can_become(&self, new: &Self) -> bool {
+    pub(super) fn can_become(&self, new: &Self) -> bool {
         let mut rerouted = self.clone();
         for (path, new) in rerouted.config.paths.iter_mut().zip(&new.config.paths) {
             path.route = new.route.clone();

@@ -15,34 +15,84 @@ use crate::outln;
 /// A process may serve the same status for a quarter of a second.
 const ASK_EVERY: Duration = Duration::from_millis(300);
 
-/// Move a relay's connections to the rest of its pool, so that it can be stopped unnoticed
+/// Move a relay's connections to the rest of its pool, or a console's cranes to their standbys, so that it can be stopped
 ///
-/// Run it on the relay's machine, as root or as the relay's user, or give --host. The relay goes on forwarding until
-/// each connection has moved, and takes no new ones until --undo or a restart.
+/// Run it on that machine, as root or as the service's user, or give --host. The service goes on working until
+/// all have moved, and takes no new ones until --undo or a restart.
 #[derive(clap::Args)]
 pub struct Args {
     /// Where the relay listens; needed only if this machine runs several
     #[arg(conflicts_with = "hosts")]
     relay: Option<SocketAddr>,
+    /// The console's process; needed only if this machine runs a relay, or several endpoints
+    #[arg(long, conflicts_with_all = ["hosts", "relay"])]
+    pid: Option<u32>,
     /// Have it take connections again
     #[arg(long)]
     undo: bool,
-    /// How long to wait for the last connection to leave
+    /// How long to wait for the last one to leave
     #[arg(long, default_value = "30s", value_parser = crate::commands::values::duration, conflicts_with = "undo")]
     wait: Duration,
     #[command(flatten)]
     remote: Remote,
 }
 
-pub fn run(Args { relay, undo, wait, remote }: Args) -> anyhow::Result<ExitCode> {
+pub fn run(Args { relay, pid, undo, wait, remote }: Args) -> anyhow::Result<ExitCode> {
     let (target, listen) = match remote.target()? {
         Some(host) => {
             let status = host.status(0).with_context(|| host.to_string())?;
-            let listen = as_relay(status).with_context(|| format!("{host} is no relay"))?.listen;
-            (host, listen)
+            (host, as_relay(status).map(|it| it.listen))
         }
+        None if pid.is_some() => (find_console(pid)?, None),
         None => find(relay)?,
     };
+    match listen {
+        Some(listen) => drain_relay(&target, listen, undo, wait),
+        None => drain_console(&target, undo, wait).with_context(|| target.to_string()),
+    }
+}
+
+fn drain_console(target: &Target, undo: bool, wait: Duration) -> anyhow::Result<ExitCode> {
+    target.set_draining(!undo)?;
+    if undo {
+        outln!("{target} keeps its cranes, and takes others over again")?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let started = Instant::now();
+    while let [first, rest @ ..] = &target.cranes()?.controlled[..] {
+        if started.elapsed() >= wait {
+            bail!(
+                "it is draining, but still controls {} of its cranes, such as `{first}`; see that each has a \
+                 standby that is up and has room, or run this again with --undo",
+                rest.len() + 1
+            );
+        }
+        thread::sleep(ASK_EVERY);
+    }
+    outln!("{target} controls no crane, and can be stopped")?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn find_console(pid: Option<u32>) -> anyhow::Result<Target> {
+    let mut targets = Target::local_to_trust(pid).context("cannot list this machine's sockets")?;
+    targets.retain(|it| {
+        it.is_trusted(pid).unwrap_or(false) && it.cranes().is_ok_and(|it| !it.names.is_empty())
+    });
+    match <[_; 1]>::try_from(targets) {
+        Ok([only]) => Ok(only),
+        Err(all) if all.is_empty() => {
+            bail!("no relay answers on this machine, and no console; run this on the one to drain")
+        }
+        Err(_) => bail!("this machine runs several consoles; choose one with --pid"),
+    }
+}
+
+fn drain_relay(
+    target: &Target,
+    listen: SocketAddr,
+    undo: bool,
+    wait: Duration,
+) -> anyhow::Result<ExitCode> {
     let about = || format!("the relay on {listen}");
     target.set_draining(!undo).with_context(about)?;
     if undo {
@@ -67,13 +117,15 @@ pub fn run(Args { relay, undo, wait, remote }: Args) -> anyhow::Result<ExitCode>
     Ok(ExitCode::SUCCESS)
 }
 
-fn find(wanted: Option<SocketAddr>) -> anyhow::Result<(Target, SocketAddr)> {
+/// A relay with its address, or on a machine that has none a console.
+fn find(wanted: Option<SocketAddr>) -> anyhow::Result<(Target, Option<SocketAddr>)> {
     let relay = |(target, status): super::Answer| Some((target, as_relay(status.ok()?)?.listen));
     let mut relays: Vec<_> = ask(local()?, 0).into_iter().filter_map(relay).collect();
     relays.retain(|(target, listen)| target.has_bound(*listen).unwrap_or(false));
     let mut fitting = relays.iter().filter(|(_, listen)| wanted.is_none_or(|it| it == *listen));
     match (fitting.next(), fitting.next()) {
-        (Some(only), None) => Ok(only.clone()),
+        (Some((target, listen)), None) => Ok((target.clone(), Some(*listen))),
+        _ if relays.is_empty() && wanted.is_none() => Ok((find_console(None)?, None)),
         _ if relays.is_empty() => {
             bail!("no relay answers on this machine; run this on the relay's")
         }

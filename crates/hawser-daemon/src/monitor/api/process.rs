@@ -39,9 +39,7 @@ pub(super) async fn drain(
     command(api, by, action, &body, move |api| {
         match &api.subject {
             Subject::Relay(control, _) => control.set_draining(draining)?,
-            Subject::Endpoint(_) => {
-                return Err(Problem::new(Code::NotFound, "only a relay can be drained"));
-            }
+            Subject::Endpoint(control) => control.set_draining(draining),
         }
         Ok(json(&Drain { draining }))
     })

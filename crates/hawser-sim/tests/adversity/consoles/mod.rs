@@ -4,6 +4,7 @@ mod disks;
 mod invitations;
 mod port;
 mod share_of_the_hop;
+mod spares;
 mod swarm;
 mod takeovers;
 

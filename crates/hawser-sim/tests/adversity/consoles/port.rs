@@ -30,6 +30,8 @@ pub struct Port {
     events_at_restarts: Vec<usize>,
     /// How often a console's later term may stop the crane, because the test has set its clock back or has cloned it.
     pub allowed_stops: usize,
+    /// The test drains or stalls a controller, and judges itself who gets the crane.
+    pub allows_yielding: bool,
 }
 
 impl Deref for Port {
@@ -71,9 +73,8 @@ impl Port {
         let crane = &mut rig.ends[CRANE].config;
         crane.peers = listed;
         crane.handover = Some(Handover {
-            standby: false,
-            take_waiting: false,
             takeover_after: takeover_after.map(TimeDelta::from_nanos),
+            ..Handover::default()
         });
         rig.ends[CONSOLE].is_to_take = true;
         let (takes, releases, starts, boots, events_at_restarts, allowed_stops) =
@@ -89,6 +90,7 @@ impl Port {
             boots,
             events_at_restarts,
             allowed_stops,
+            allows_yielding: false,
         }
     }
 
@@ -270,7 +272,7 @@ impl Port {
                 .max();
             let silence = at - last_heard.unwrap_or(0).max(started);
             let is_silent = self.takeover_after.is_some_and(|limit| silence >= limit);
-            let taken_over = old.is_some() && new.is_some() && is_silent;
+            let taken_over = old.is_some() && new.is_some() && (is_silent || self.allows_yielding);
             let is_boot =
                 |boot: &Nanos| self.started_at(CRANE, before + 1) < *boot && *boot <= started;
             let booted = self.boots.iter().any(is_boot);

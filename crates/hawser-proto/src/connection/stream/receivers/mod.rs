@@ -258,6 +258,10 @@ impl Receivers {
         self.open().map(|stream| stream.parameters.deadline).max()
     }
 
+    pub fn least_deadline(&self) -> Option<TimeDelta> {
+        self.open().map(|stream| stream.parameters.deadline).min()
+    }
+
     /// Pauses the fast streams of this priority and below, and resumes the others.
     pub fn pause_from(&mut self, now: Time, from: Option<Priority>) {
         self.paused_from = from;

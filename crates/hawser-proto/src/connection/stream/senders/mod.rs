@@ -292,6 +292,10 @@ impl Senders {
         self.open().map(|stream| stream.parameters.deadline).max()
     }
 
+    pub fn least_deadline(&self) -> Option<TimeDelta> {
+        self.open().map(|stream| stream.parameters.deadline).min()
+    }
+
     /// Whether some path is known to deliver some stream's symbols in time. If none is, the marks are
     /// repeated, since only they reveal the losses. A paused stream has no symbols.
     pub fn has_active_path(&self) -> bool {

@@ -1,0 +1,75 @@
+//! Spares on real processes: a list that changes under running streams, a capacity, and a drain.
+
+use hawser_daemon::log::Event;
+use hawser_daemon::monitor::Target;
+use hawser_testkit::eventually;
+
+use crate::fixture::{Fixture, Service};
+use crate::namespace::in_own_network;
+
+const INVENTORY: &str = r#"
+tokens_expire = "2100-01-01"
+clock_error = "1ms"
+pool = [{ name = "fibre", rate = "20Mbit/s", relays = [{ numbers = "1", address = "127.0.0.1:7301" }] }]
+stream = [{ name = "video", from = "crane", port_step = 1, centre_gateway_base = "127.0.0.1:8100", crane_gateway = "127.0.0.1:7311" }]
+centre.north.hosts.a = "1-3"
+"#;
+const SPARES: &str = "centre.south = { capacity = 2, standby = { b = '1-3', c = '1-3' } }";
+
+/// The cranes share this host, so each gets a gateway of its own.
+fn write_fleet(fixture: &Fixture, more: &str) {
+    fixture.write("inventory.toml", &format!("{INVENTORY}{more}"));
+    fixture.run("fleet inventory.toml --out out");
+    for crane in 1..=3 {
+        let text = fixture.read(&format!("out/cranes/crane-000{crane}.toml"));
+        fixture.write(&format!("{crane}.toml"), &text.replace(":7311", &format!(":731{crane}")));
+    }
+}
+
+fn controlled(console: &Service) -> usize {
+    let target = Target::local().unwrap().into_iter().find(|it| it.pid() == Some(console.pid()));
+    target.unwrap().cranes().unwrap().controlled.len()
+}
+
+#[test]
+fn spares_come_and_go_within_an_epoch_and_a_drain_fills_them_in_order_up_to_their_capacity() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = Fixture::in_memory();
+    write_fleet(&fixture, "");
+    let _relay = fixture.start("relay out/relays/fibre-1.toml");
+    let cranes = [1, 2, 3].map(|it| fixture.start(&format!("endpoint {it}.toml")));
+    let north = fixture.start("endpoint out/centres/north/a.toml");
+    for crane in &cranes {
+        crane.wait_for(|it| matches!(it, Event::NewEpoch { .. }));
+    }
+    for more in [SPARES, "", SPARES] {
+        write_fleet(&fixture, more);
+        for service in [&north].into_iter().chain(&cranes) {
+            fixture.run(&format!("reload {}", service.pid()));
+            let line = service
+                .wait_for(|it| matches!(it, Event::EpochEnded { .. } | Event::Reloaded { .. }));
+            assert!(matches!(line, Event::Reloaded { .. }), "{line:?}");
+        }
+    }
+    let drain = format!("drain --pid {}", north.pid());
+    fixture.refuses(&format!("{drain} --wait 1s"), &["still controls 3", "crane-0001"]);
+    fixture.run(&format!("{drain} --undo"));
+
+    let spares =
+        ["b", "c"].map(|it| fixture.start(&format!("endpoint out/centres/south/{it}.toml")));
+    for spare in &spares {
+        (0..3).for_each(|_| _ = spare.wait_for(|it| matches!(it, Event::Controller { .. })));
+    }
+    assert!(fixture.run(&drain).contains("can be stopped"));
+    eventually("the spares have them", || spares.iter().map(controlled).sum::<usize>() == 3);
+    assert_eq!(spares.each_ref().map(controlled), [2, 1]);
+    for crane in &cranes {
+        let is_spare = |name: &String| name != "north.a";
+        let named = crane.wait_for(
+            |it| matches!(it, Event::Controller { console: Some(name) } if is_spare(name)),
+        );
+        assert!(
+            matches!(named, Event::Controller { console: Some(name) } if name.starts_with("south."))
+        );
+    }
+}

@@ -1,0 +1,115 @@
+//! Standbys that have an order and a capacity, a drain, a controller that limps, and a list that changes.
+
+use hawser_proto::{Desk, Handover, PeerKey};
+
+use super::*;
+
+fn with_spares(seed: u64, takeover_after: Option<Nanos>) -> (Port, [usize; 2]) {
+    let port = Port::open(lossless(seed), 3, takeover_after);
+    let spares = [port.consoles[1], port.consoles[2]];
+    (port, spares)
+}
+
+fn set_capacity(port: &mut Port, end: usize, capacity: u32) {
+    let config = port.ends[end].config.clone();
+    let handover = config.handover.map(|it| Handover { capacity: Some(capacity), ..it });
+    port.command(end, |it, now| it.set_consoles(now, config.peers, handover));
+}
+
+#[test]
+fn the_first_spare_that_has_room_gets_the_crane() {
+    for seed in 0..8 {
+        let (mut port, [first, second]) = with_spares(seed, Some(500 * MS));
+        let is_full = seed % 2 == 1;
+        set_capacity(&mut port, first, u32::from(!is_full));
+        port.run(SECOND + seed * 37 * MS);
+        port.change_end(A, Change::Kill);
+        port.run(1_300 * MS);
+        assert_eq!(port.controllers(CRANE), [Some(A), Some(if is_full { second } else { first })]);
+    }
+}
+
+#[test]
+fn a_first_spare_that_cannot_hear_the_crane_only_delays_the_second() {
+    let (mut port, [first, second]) = with_spares(1, Some(500 * MS));
+    port.partition(first, [false, true]);
+    port.change_end(A, Change::Kill);
+    port.run(2_500 * MS);
+    assert_eq!(port.controllers(CRANE), [Some(A), Some(second)]);
+}
+
+#[test]
+fn a_drain_costs_each_stream_under_50_ms() {
+    for seed in 0..4 {
+        let (mut port, [first, _]) = with_spares(seed, None);
+        let desk = Desk::default();
+        port.connection(A).set_desk(desk.clone());
+        port.run(SECOND + seed * 53 * MS);
+        let since = port.now();
+        desk.set_draining(true);
+        port.allows_yielding = true;
+        port.expect_controller(Some(first));
+        for stream in [MAIN, VIDEO] {
+            let messages =
+                port.history().messages.iter().filter(|it| it.stream == stream && it.at >= since);
+            let mut times = Vec::from_iter(messages.filter_map(|it| it.delivered_at));
+            times.sort_unstable();
+            let gap = times.windows(2).map(|it| it[1] - it[0]).max().unwrap();
+            assert!(gap < 50 * MS, "{gap} ns on stream {stream}");
+        }
+    }
+}
+
+#[test]
+fn a_controller_that_limps_loses_the_crane_and_one_that_stalls_now_and_then_does_not() {
+    for (stopped, running, moves) in
+        [(300, 30, true), (100, 100, true), (400, 2_000, false), (70, 400, false)]
+    {
+        let (mut port, [first, _]) = with_spares(stopped, Some(500 * MS));
+        port.allows_yielding = true;
+        let until = port.now() + if moves { 2_500 * MS } else { 10 * SECOND };
+        while port.now() < until {
+            for (change, millis) in [(Change::Pause, stopped), (Change::Wake, running)] {
+                port.change_end(A, change);
+                port.run(millis * MS);
+            }
+        }
+        assert_eq!(
+            port.controllers(CRANE).pop(),
+            Some(Some(if moves { first } else { A })),
+            "{stopped} ms"
+        );
+    }
+}
+
+#[test]
+fn a_radio_that_comes_and_goes_like_that_moves_nothing() {
+    let (mut port, _) = with_spares(1, Some(500 * MS));
+    for _ in 0..30 {
+        for (cut, millis) in [(CUT, 300), (WHOLE, 30)] {
+            port.partition(CRANE, cut);
+            port.run(millis * MS);
+        }
+    }
+    assert_eq!(port.controllers(CRANE), [Some(A)]);
+}
+
+#[test]
+fn a_spare_that_is_removed_and_added_costs_no_message_and_takes_only_while_it_is_listed() {
+    for via in VIAS {
+        let mut port = Port::open(lossless(1).all_via(via), 2, None);
+        let (config, since) = (port.ends[CRANE].config.clone(), port.now());
+        let list = |port: &mut Port, peers: &[PeerKey]| {
+            port.command(CRANE, |it, now| it.set_consoles(now, peers.into(), config.handover));
+            port.run(2 * SECOND);
+        };
+        list(&mut port, &config.peers[..1]);
+        assert!(port.take(B).is_err());
+        list(&mut port, &config.peers);
+        assert_eq!(
+            (port.missed(since..port.now() - 100 * MS).0, port.epochs_of(MAIN, CRANE).len()),
+            (0, 1)
+        );
+        assert_eq!(port.take(B), Ok(()));
+    }
+}

@@ -1,0 +1,27 @@
+# Spares that are managed
+
+## The problem
+
+In 0.2.0 chance split the cranes of two dead machines 29 to 3 between two spares, and no spare had a limit. Adding or removing one ended every covered crane's epochs twice. A centre that ran for 30 ms in each 330
+delivered no video for 10 s, and its spare took nothing. Emptying a machine needed a `take` on another.
+
+## The decisions
+
+**The controller says when it should lose a crane.** One frame, Yield, serves both a drain and a controller that limps, and the standby that asks every 250 ms anyway gets the crane by the rule of a takeover.
+
+| option | why not |
+| --- | --- |
+| the crane adds up short silences | its own radio looks the same. Only the standby's calls tell them apart, and four a second are too few for 2 s |
+| `drain` tells the spares to take | it would need their addresses and a right to command them, and would have to know their room |
+
+The controller counts ticks that came over a deadline late, and time with paused streams. One stall adds at most 300 ms, or a console that wakes from a long pause would lose its crane just as it has recovered.
+A crane takes no second such word for 30 s, since a load that is too much for one machine may be too much for the spare.
+
+**The crane keeps the order, and the console the capacity.** All of a dead machine's cranes make their offers at once, so a count in the standby's request would overshoot. The console takes a seat when it accepts an offer, from a counter that its threads share.
+With none left it says *full*, and the crane goes on to the next. An earlier spare that is heard but cannot answer delays the next by a second.
+
+**A list changes in the running connection,** if each console that stays keeps its number, key and name. Other edits still start the connection again. To list every crane's consoles from the start would have been simpler, but such a crane needs a take after each boot.
+
+## What was measured
+
+MEASURED
