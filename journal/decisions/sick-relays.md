@@ -25,10 +25,21 @@ The round trip is the sum of both raw one-way delays. The clock bounds would not
 - **A sick relay is left altogether** for five minutes. The responder knows nothing of back-offs, and waits at the first two relays that have its peer, so it never offered a third.
 - **Many deaths.** After 130 ms of silence from all that had the peer, an end calls six relays, and then ten.
 
+## What was measured
+
+On real processes, with the fibre cut, one run each on a busy machine.
+
+| | 0.2.0 | now | by |
+| --- | --- | --- | --- |
+| one of four relays is 30 ms slower | 3 of 3 cranes stay, and miss 0.14 to 0.40% | none stays, 0.025%, and each raises the alarm | the gauge of the round trip |
+| it loses 40% | 2 stay, 0.39 to 0.68% | none stays, none missed, and each raises the alarm | the gauges of loss |
+| 16 of 32 relays die | out for up to 0.55 s | up to 0.30 s | calling further at once |
+
 ## What failed
 
 - A relay that lost 40% towards a lone console was silent for 130 ms at a time. The crane left and came back every second, and each move wiped the suspicion. Now a relay that is left for silence is backed off too.
 - An alarm for any relay that failed again on the return named a healthy one in 1 of 32 runs: a burst of 20 on a slow stream fails a path for 280 ms. It now needs silence, or a bad window, the first time.
+- The guard against a rival at the new relay sent a crane back to the sick one at its first burst. It no longer applies to such a move.
 - The timer for a failing path came before the gauge for a relay that was 45 ms slower, so no alarm followed. A path that is only slow is now left to the gauge, which takes 1.2 s where the timer took 0.4.
 
 ## What is left

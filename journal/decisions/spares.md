@@ -24,4 +24,13 @@ With none left it says *full*, and the crane goes on to the next. An earlier spa
 
 ## What was measured
 
-MEASURED
+On real processes, with 32 busy cranes, one run each on a busy machine.
+
+| | 0.2.0 | now |
+| --- | --- | --- |
+| a spare is added, or removed | two new epochs for each crane, and up to 0.28 s | no new epoch, and no miss |
+| a centre runs for 30 ms in each 330 | no video for 10 s | all move, and lack video for 1.1 s in the median and 1.3 s at worst |
+
+In the simulator a drain costs each stream under 50 ms, and a controller that stalls for 400 ms every 2.4 s, or 70 ms every 470, keeps its crane.
+
+A wrong guess: that naming the controller within an epoch is harmless. A gateway took it for a change of control, and refused a waiting message with no number.

@@ -23,9 +23,13 @@ fn thread(slowness: f64) -> ThreadKeys {
 
 /// Its relays run, and its ends do not yet.
 fn port(seed: u64, relays: f64, centre: f64) -> Rig {
+    port_on(seed, thread(relays), thread(centre))
+}
+
+fn port_on(seed: u64, relays: ThreadKeys, centre: ThreadKeys) -> Rig {
     let mut setup = Setup::kestrel(seed).losing(0.0).all_via(Via::Relays(2)).streams(CRANES, 0);
-    setup.scenario.relay_thread = Some(thread(relays));
-    setup.scenario.sender_thread = Some(thread(centre));
+    setup.scenario.relay_thread = Some(relays);
+    setup.scenario.sender_thread = Some(centre);
     let mut rig = setup.build();
     rig.ends.iter_mut().for_each(|it| it.config.keep_alive = TimeDelta::from_secs(5));
     (0..rig.relays.len()).for_each(|relay| rig.start_relay(relay));
@@ -77,6 +81,26 @@ fn a_port_starts_and_returns_within_15_s_through_slow_relays() {
 #[test]
 fn a_port_starts_and_returns_within_15_s_at_a_slow_centre() {
     on_seeds([1], |run| start_and_return(run, (0.05, 2.0), (5_500 * MS, 15)));
+}
+
+/// Here one packet uses up a connection's slice.
+#[test]
+fn links_that_are_up_stay_up_at_a_centre_whose_cost_is_in_each_connections_step() {
+    on_seeds([1], |run| {
+        let slow = thread(2.0);
+        let centre =
+            ThreadKeys { read_us: slow.read_us / 7.0, packet_us: slow.read_us * 6.0 / 7.0, ..slow };
+        let mut rig = port_on(run.seed, thread(0.05), centre);
+        (0..2 * CRANES).for_each(|end| rig.start(end));
+        rig.run(15 * SECOND);
+        let since = rig.now();
+        rig.run(15 * SECOND);
+        let events = rig.history().events.iter();
+        let downs =
+            events.filter(|it| it.at >= since && it.event == ConnectionEvent::LinkDown).count();
+        assert_eq!(ends_up(&rig), 2 * CRANES);
+        run.at_most("links that go down", downs as f64, 0.0);
+    });
 }
 
 #[test]
