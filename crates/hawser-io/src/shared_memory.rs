@@ -116,25 +116,6 @@ impl SharedMemory {
         unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), to, bytes.len()) };
     }
 
-    /// Experiment.
-    pub fn stream(&self, offset: usize, bytes: &[u8]) {
-        use std::arch::x86_64::*;
-        let lead = offset.next_multiple_of(64) - offset;
-        let whole = (bytes.len() - lead) / 64 * 64;
-        self.write(offset, &bytes[..lead]);
-        let to = self.place(offset + lead, whole);
-        for at in (0..whole).step_by(16) {
-            // SAFETY: within both.
-            unsafe {
-                _mm_stream_si128(
-                    to.add(at).cast(),
-                    _mm_loadu_si128(bytes.as_ptr().add(lead + at).cast()),
-                )
-            };
-        }
-        self.write(offset + lead + whole, &bytes[lead + whole..]);
-    }
-
     /// Appends a copy of the `len` bytes from `offset` on.
     #[inline]
     pub fn read(&self, offset: usize, len: usize, out: &mut Vec<u8>) {

@@ -66,16 +66,9 @@ impl Bell {
     /// Marks a slot of an application's bell, and wakes whom that needs. `is_urgent` is for what its library must
     /// learn of even while nobody reads.
     pub fn ring(&self, slot: u32, is_urgent: bool) {
-        if self.mark(slot) || is_urgent {
-            self.wake_application(is_urgent);
-        }
-    }
-
-    /// The second half of [`ring`](Self::ring), which may serve many marks.
-    pub fn wake_application(&self, is_urgent: bool) {
-        if !self.wake(Sleeper::Reader)
-            && (is_urgent || self.0.half_word(DEPENDANTS).load(SeqCst) > 0)
-        {
+        let is_new = self.mark(slot);
+        let has_dependants = || self.0.half_word(DEPENDANTS).load(SeqCst) > 0;
+        if (is_new || is_urgent) && !self.wake(Sleeper::Reader) && (is_urgent || has_dependants()) {
             self.wake(Sleeper::Watcher);
         }
     }

@@ -132,15 +132,3 @@ fn sizes(direction: Direction, deadline: TimeDelta) -> (usize, usize) {
         Direction::Receive => (messages, HEADER + messages + OVERHANG),
     }
 }
-
-/// Experiment.
-pub fn knob(index: usize) -> usize {
-    static K: std::sync::LazyLock<Vec<usize>> = std::sync::LazyLock::new(|| {
-        std::env::var("RING")
-            .unwrap_or("8,0,0,0".into())
-            .split(',')
-            .map(|it| it.parse().unwrap())
-            .collect()
-    });
-    K[index]
-}

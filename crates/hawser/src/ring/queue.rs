@@ -53,7 +53,6 @@ pub struct Writer {
     base: u64,
     /// The reader's position, when it was last read.
     tail: u64,
-    fetched: u64,
 }
 
 /// The reading side of such a ring.
@@ -117,7 +116,7 @@ fn record_len(payload: usize) -> u64 {
 impl Writer {
     /// The writer of `ring`.
     pub fn new(ring: Ring) -> Self {
-        Self { ring, head: 0, published: 0, base: 0, tail: 0, fetched: 0 }
+        Self { ring, head: 0, published: 0, base: 0, tail: 0 }
     }
 
     /// Adds a record, unless the ring is full. The reader sees it after the next [`publish`](Self::publish).
@@ -136,11 +135,10 @@ impl Writer {
         assert!(payload.len() <= MAX_MESSAGE);
         let len = record_len(payload.len());
         if self.head == self.published
-            && self.head - self.base >= REWIND_AFTER / 8 * super::knob(0) as u64
+            && self.head - self.base >= REWIND_AFTER
             && self.released() == self.head
         {
             self.base = self.head;
-            self.fetched = self.head;
             self.ring.word(BASE).store(self.base, Relaxed);
         }
         if self.head - self.tail >= limit && self.head - self.released() >= limit {
@@ -148,27 +146,12 @@ impl Writer {
         }
         let offset = self.ring.offset(self.head, self.base);
         // The next is often as long.
-        match super::knob(1) as u64 {
-            0 => self.ring.prefetch(offset, (2 * len).min(READ_AHEAD), true),
-            1 => {}
-            kib => {
-                let (from, to) =
-                    (self.fetched.max(self.head), self.head + (kib << 10).min(len * kib));
-                if from < to {
-                    self.ring.prefetch(self.ring.offset(from, self.base), to - from, true);
-                    self.fetched = to;
-                }
-            }
-        }
+        self.ring.prefetch(offset, (2 * len).min(READ_AHEAD), true);
         for (index, word) in label.encode(payload.len()).into_iter().enumerate() {
             self.ring.label_word(offset, index).store(word, Relaxed);
         }
         let [(start, first), (next, rest)] = self.ring.parts(offset + LABEL_LEN, payload.len());
-        if super::knob(2) == 1 && first > 256 {
-            self.ring.memory.stream(start, &payload[..first]);
-        } else {
-            self.ring.memory.write(start, &payload[..first]);
-        }
+        self.ring.memory.write(start, &payload[..first]);
         if rest > 0 {
             self.ring.memory.write(next, &payload[first..]);
         }
@@ -180,9 +163,6 @@ impl Writer {
     pub fn publish(&mut self) -> bool {
         let is_new = std::mem::replace(&mut self.published, self.head) != self.head;
         if is_new {
-            if super::knob(2) == 1 {
-                std::sync::atomic::fence(SeqCst);
-            }
             self.ring.word(HEAD).store(self.head, Release);
         }
         is_new

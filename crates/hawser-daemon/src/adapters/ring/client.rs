@@ -10,7 +10,6 @@ use hawser::runtime::backlog::{Backlog, Record};
 use hawser_proto::{Correction, Epoch, Seq, Time};
 
 use super::places::Attachment;
-use super::wakes::Wakes;
 
 pub(super) struct Client {
     pub attachment: Attachment,
@@ -27,8 +26,6 @@ pub(super) struct Client {
     counted: [u64; 2],
     /// Its own two counts, as they were before it had released those.
     told: [u64; 2],
-    /// When the first of the unpublished messages runs out.
-    earliest: Option<Time>,
     /// The corrections that have found no room, as one.
     correction: Option<Correction>,
 }
@@ -49,7 +46,7 @@ impl Client {
     pub fn new(attachment: Attachment, greeting: impl Iterator<Item = Label>) -> Self {
         let mut writer = Writer::new(attachment.memory.outbound());
         greeting.for_each(|label| assert!(writer.push(&label, &[]), "the ring is new"));
-        let (messages, records, expired, epoch_from, released, counted, told, earliest, correction) =
+        let (messages, records, expired, epoch_from, released, counted, told, correction) =
             Default::default();
         Self {
             attachment,
@@ -61,7 +58,6 @@ impl Client {
             released,
             counted,
             told,
-            earliest,
             correction,
         }
     }
@@ -75,10 +71,7 @@ impl Client {
     ) -> bool {
         let position = self.writer.position();
         let has_room = self.writer.push(&Label::Message { epoch, seq, sent_at, then }, payload);
-        if has_room {
-            self.messages.push_back((position, seq, then));
-            self.earliest = Some(self.earliest.map_or(then, |it| it.min(then)));
-        }
+        self.messages.extend(has_room.then_some((position, seq, then)));
         has_room
     }
 
@@ -127,15 +120,6 @@ impl Client {
     pub fn publish(&mut self, is_urgent: bool) {
         if self.writer.publish() {
             self.attachment.session.bell.ring(self.attachment.slot, is_urgent);
-        }
-    }
-
-    /// The same for a receive stream, but it leaves the wake-up to `wakes`.
-    pub fn publish_later(&mut self, wakes: &mut Wakes) {
-        if self.writer.publish() {
-            let Attachment { session, slot, .. } = &self.attachment;
-            session.bell.mark(*slot);
-            wakes.add(session, self.earliest.take().unwrap_or_default());
         }
     }
 

@@ -7,7 +7,6 @@
 //! | `client` | what one application has been given, and what it has taken |
 //! | `inflow` | a send stream's messages |
 //! | `lines` | which applications have sent something |
-//! | `wakes` | when those that have received something are woken |
 //! | `places` | how a session finds a stream's worker, and what it may ask |
 //! | `server` | the socket, and who may have which stream |
 //! | `session` | the thread that answers one application |
@@ -21,7 +20,6 @@ mod outflow;
 mod places;
 mod server;
 mod session;
-mod wakes;
 
 use std::io;
 use std::sync::{Arc, mpsc};
@@ -40,7 +38,6 @@ use self::lines::Lines;
 use self::outflow::Outflow;
 use self::places::{Answer, Attachment, Command, Mailbox, Place, Places, Question};
 pub(crate) use self::server::{RingServer, user_id};
-use self::wakes::Wakes;
 use super::ledger::Ledger;
 use crate::log::{Logger, Losses, StreamLog};
 
@@ -56,7 +53,6 @@ pub(crate) struct RingAdapter {
     /// It has the mailbox and the lines' eventfds.
     poller: Poller,
     lines: Lines,
-    wakes: Wakes,
     streams: FxHashMap<StreamKey, Entry>,
     /// At a crane, the controller that its streams were last told of.
     controllers: FxHashMap<PeerKey, Option<Console>>,
@@ -96,7 +92,6 @@ impl RingAdapter {
             commands,
             poller,
             lines,
-            wakes: Wakes::default(),
             streams,
             controllers,
             unflushed,
@@ -329,15 +324,8 @@ impl Adapter for RingAdapter {
 
     fn flush(&mut self) {
         for key in self.unflushed.drain(..) {
-            self.streams
-                .get_mut(&key)
-                .into_iter()
-                .for_each(|it| it.outflow.flush_run(&mut self.wakes));
+            self.streams.get_mut(&key).into_iter().for_each(|entry| entry.outflow.flush());
         }
-    }
-
-    fn end_turn(&mut self) {
-        self.wakes.wake_all();
     }
 
     fn undelivered(&self, key: StreamKey) -> Option<Undelivered> {

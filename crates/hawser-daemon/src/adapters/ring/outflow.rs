@@ -17,7 +17,6 @@ use hawser_proto::{
 use super::client::{Client, Listed};
 use super::places::Attachment;
 use super::session::Session;
-use super::wakes::Wakes;
 use crate::adapters::ledger::Ledger;
 
 pub(super) struct Outflow {
@@ -179,15 +178,6 @@ impl Outflow {
 
     pub fn void_messages(&mut self) {
         self.client.iter_mut().for_each(Client::void_messages);
-    }
-
-    /// A flush after a run of the connection's events.
-    pub fn flush_run(&mut self, wakes: &mut Wakes) {
-        if let Some(client) = self.client.as_mut().filter(|_| self.receiving.is_some()) {
-            client.catch_up(&mut self.backlog, true);
-            client.publish_later(wakes);
-        }
-        self.flush();
     }
 
     pub fn flush(&mut self) {
