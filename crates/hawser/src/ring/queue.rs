@@ -22,7 +22,7 @@ const ALIGN: u64 = 64;
 const LABEL_LEN: u64 = 8 * LABEL_WORDS as u64;
 /// An empty ring starts again at its first byte once it has come this far. So only the pages that a backlog has
 /// needed take memory, and they are the same few that stay in the cache.
-const REWIND_AFTER: u64 = 8 << 10;
+const REWIND_AFTER: u64 = 2 << 10;
 
 /// Each side fetches so much ahead. A line from a distant core takes 200 ns, and the next label's place is not known
 /// until the last has been read.
