@@ -9,8 +9,9 @@ use hawser_wire::{Time, TimeDelta};
 
 use crate::Next;
 
-/// A turn lasts one part in this many of the slack. A path's last repairs are planned with a sixteenth to spare.
-const SLACK_PARTS: u64 = 20;
+/// A turn lasts a tenth of the slack up to this length, and beyond it a twentieth. So a timer that waits for the next turn
+/// stays within the margin of a path's last repairs, which is 1.5 ms or a sixteenth of its window.
+const USUAL_TURN: TimeDelta = TimeDelta::from_millis(1);
 /// A shorter wait gathers so little that it costs more than none.
 const SHORTEST_TURN: TimeDelta = TimeDelta::from_micros(250);
 /// A longer one saves little more, and every message would feel it.
@@ -35,7 +36,8 @@ impl Gathering {
         slack: Option<TimeDelta>,
         byte_rate: f64,
     ) {
-        let turn = slack.map_or(LONGEST_TURN, |it| it / SLACK_PARTS).min(LONGEST_TURN);
+        let turn =
+            slack.map_or(LONGEST_TURN, |it| USUAL_TURN.clamp(it / 20, it / 10)).min(LONGEST_TURN);
         let turn = self.within_sockets(turn, byte_rate).max(SHORTEST_TURN);
         // Work came soon after the last turn, so more will. A quiet thread would only wake twice.
         let is_steady = began - self.idle_from < turn;
@@ -80,8 +82,9 @@ mod tests {
     #[test]
     fn a_turn_follows_the_slack_whatever_its_work() {
         for work in [1, 200] {
-            let turns = [Some(0), Some(20), Some(60), None].map(|slack| turn(slack, work, 0.0));
-            assert_eq!(turns, [250, 1_000, 2_000, 2_000]);
+            let turns = [Some(0), Some(5), Some(13), Some(30), Some(60), None]
+                .map(|slack| turn(slack, work, 0.0));
+            assert_eq!(turns, [250, 500, 1_000, 1_500, 2_000, 2_000]);
         }
     }
 

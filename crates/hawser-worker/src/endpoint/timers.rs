@@ -26,7 +26,13 @@ impl Timers {
     }
 
     pub fn earliest(&self) -> Option<Time> {
-        self.nodes.get(1).filter(|&&nanos| nanos != UNSET).map(|&nanos| Time::from_nanos(nanos))
+        self.earliest_with(self)
+    }
+
+    /// The earliest of both sets.
+    pub fn earliest_with(&self, other: &Self) -> Option<Time> {
+        let [own, other] = [self, other].map(|it| it.nodes.get(1).copied().unwrap_or(UNSET));
+        Some(own.min(other)).filter(|&nanos| nanos != UNSET).map(Time::from_nanos)
     }
 
     /// Unsets the earliest timer, if its time has come, and returns its slot.
