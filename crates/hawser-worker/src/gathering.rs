@@ -9,13 +9,12 @@ use hawser_wire::{Time, TimeDelta};
 
 use crate::Next;
 
-/// A turn lasts a tenth of the slack up to this length, and beyond it a twentieth. So a timer that waits for the next turn
-/// stays within the margin of a path's last repairs, which is 1.5 ms or a sixteenth of its window.
-const USUAL_TURN: TimeDelta = TimeDelta::from_millis(1);
+/// A turn lasts one part in this many of the slack. A path's last repairs are planned with a sixteenth to spare.
+const SLACK_PARTS: u64 = 20;
 /// A shorter wait gathers so little that it costs more than none.
 const SHORTEST_TURN: TimeDelta = TimeDelta::from_micros(250);
-/// A longer one saves little more, and every message would feel it.
-const LONGEST_TURN: TimeDelta = TimeDelta::from_millis(2);
+/// A message waits for half a turn at each of three threads. With longer ones its median delay grows by over 1.5 ms.
+const LONGEST_TURN: TimeDelta = TimeDelta::from_micros(1_500);
 
 /// One thread's choice between gathering its input and waking for it.
 #[derive(Default)]
@@ -36,8 +35,7 @@ impl Gathering {
         slack: Option<TimeDelta>,
         byte_rate: f64,
     ) {
-        let turn =
-            slack.map_or(LONGEST_TURN, |it| USUAL_TURN.clamp(it / 20, it / 10)).min(LONGEST_TURN);
+        let turn = slack.map_or(LONGEST_TURN, |it| it / SLACK_PARTS).min(LONGEST_TURN);
         let turn = self.within_sockets(turn, byte_rate).max(SHORTEST_TURN);
         // Work came soon after the last turn, so more will. A quiet thread would only wake twice.
         let is_steady = began - self.idle_from < turn;
@@ -82,9 +80,8 @@ mod tests {
     #[test]
     fn a_turn_follows_the_slack_whatever_its_work() {
         for work in [1, 200] {
-            let turns = [Some(0), Some(5), Some(13), Some(30), Some(60), None]
-                .map(|slack| turn(slack, work, 0.0));
-            assert_eq!(turns, [250, 500, 1_000, 1_500, 2_000, 2_000]);
+            let turns = [Some(0), Some(20), Some(60), None].map(|slack| turn(slack, work, 0.0));
+            assert_eq!(turns, [250, 1_000, 1_500, 1_500]);
         }
     }
 
@@ -96,10 +93,10 @@ mod tests {
     #[test]
     fn a_quiet_thread_takes_its_input_at_once() {
         let mut gathering = Gathering::default();
-        let waits = [0, 5_000, 5_100, 7_100, 12_000].map(|began| {
+        let waits = [0, 5_000, 5_100, 6_600, 12_000].map(|began| {
             gathering.end_turn([at(began), at(began + 50)], None, 0.0);
             (gathering.next(None).earliest - at(began)).as_micros()
         });
-        assert_eq!(waits, [0, 0, 2_000, 2_000, 0]);
+        assert_eq!(waits, [0, 0, 1_500, 1_500, 0]);
     }
 }

@@ -98,7 +98,7 @@ pub struct Endpoint {
     turn_began: Time,
     clock: Time,
     gathering: Gathering,
-    /// When each connection stops waiting for a missing symbol, and its slack as a time from zero.
+    /// When each connection stops waiting for a missing symbol, and its [slack](Connection::slack) as a time from zero.
     holes: Timers,
     slacks: Timers,
     /// The timers of those that [fill a path](Connection::fills_a_path).

@@ -25,9 +25,9 @@ const FLUSH_BYTES: usize = 512 << 10;
 /// When an endpoint that has work left asks for its next turn. It is not zero, so that simulated time
 /// always advances.
 const NEXT_TURN: TimeDelta = TimeDelta::from_micros(1);
-/// A receiver may use so many times as much of its slack, since no other thread waits after it. The time for which it still
-/// waits for a missing symbol is slack too.
-const RECEIVERS_WEIGHT: u64 = 2;
+/// The time for which a stream still waits for a missing symbol counts as so many times as much slack. Only a repair
+/// that comes in the last turn before that end can be lost by the wait, and it is over soon.
+const HOLE_WEIGHT: u64 = 4;
 /// The busy shares of each [`ThreadLoad`]. A thread that is always busy may still take more, in longer turns. So it is
 /// full only if its input waits too, or overflows.
 const MODERATE_FROM: f64 = 0.25;
@@ -149,7 +149,7 @@ impl Endpoint {
 
     /// Decides how long the next input may gather.
     fn end_turn(&mut self) {
-        let hole = self.holes.earliest().map(|at| (at - self.clock) * RECEIVERS_WEIGHT);
+        let hole = self.holes.earliest().map(|at| (at - self.clock) * HOLE_WEIGHT);
         let streams = self.slacks.earliest().map(|it| it - Time::default());
         let slack = hole.into_iter().chain(streams).min();
         self.gathering.end_turn([self.turn_began, self.clock], slack, self.load.byte_rate);
@@ -224,9 +224,7 @@ impl Endpoint {
         // It changes no faster, and takes a look at every stream and path.
         if self.clock >= *slack_until {
             (*slack_until, *fills_a_path) = (self.clock + TICK, connection.fills_a_path());
-            let received = connection.receive_slack().map(|it| it * RECEIVERS_WEIGHT);
-            let slack = received.into_iter().chain(connection.send_slack()).min();
-            self.slacks.set(handle.0, slack.map(|it| Time::default() + it));
+            self.slacks.set(handle.0, connection.slack().map(|it| Time::default() + it));
         }
         let (due, is_finished) = (connection.next_wakeup(), !connection.has_unfinished_poll());
         self.set_timer(handle, due);
