@@ -205,16 +205,6 @@ impl Link {
         size
     }
 
-    /// Starts to fetch all but its replay window.
-    #[inline]
-    pub fn prefetch(&self) {
-        macro_rules! fields {
-            ($($name:ident),*) => { $(hawser_codec::prefetch(&self.$name);)* };
-        }
-        fields!(address, local_ip, header, outgoing, packet_number, incoming, wrong_tags, packer);
-        fields!(heard, discovery, limits, ecn, marks, unacked, confirmation);
-    }
-
     pub fn has_unsealed_records(&self) -> bool {
         !self.packer.is_empty()
     }

@@ -385,15 +385,6 @@ impl TrunkServer {
         self.trunks.get(id.index).filter(|trunk| trunk.serial == id.serial).map(|it| &it.link)
     }
 
-    /// Starts to fetch a trunk into the cache.
-    pub fn prefetch(&self, id: TrunkId) {
-        if let Some(trunk) = self.trunks.get(id.index) {
-            hawser_codec::prefetch(&trunk.serial);
-            hawser_codec::prefetch(&trunk.members);
-            trunk.link.prefetch();
-        }
-    }
-
     /// The MTU towards a trunk's client, if it was found to be below the configured one.
     pub fn reduced_mtu(&self, id: TrunkId) -> Option<u16> {
         self.link(id)?.discovery.limit()

@@ -111,21 +111,6 @@ impl ForwardingEntry {
         Self { rank, ends: Vec::with_capacity(2), reservation: None, timer: None }
     }
 
-    /// Starts to fetch its ends into the cache.
-    pub fn prefetch(&self) {
-        hawser_codec::prefetch(&self.ends[..]);
-    }
-
-    /// Starts to fetch what its ends point to, for a record that came in `trunk`.
-    pub fn prefetch_onward(&self, trunk: TrunkId, server: &TrunkServer) {
-        for End { attachment, recoding, .. } in &self.ends {
-            match attachment {
-                Some(it) if it.trunk != trunk => server.prefetch(it.trunk),
-                _ => recoding.prefetch(),
-            }
-        }
-    }
-
     /// The end that holds the token for this role and console.
     pub fn find(&self, role: Role, console: Console) -> Option<EndIndex> {
         self.ends.iter().position(|end| (end.role, end.console) == (role, console)).map(EndIndex)

@@ -76,11 +76,6 @@ struct Buffer {
 }
 
 impl Recoding {
-    /// Starts to fetch its buffers into the cache, but not their packets.
-    pub fn prefetch(&self) {
-        hawser_codec::prefetch(&self.buffers[..]);
-    }
-
     /// Charges the work since the last call to the budget of its end's token. Returns whether that has room for more.
     pub fn settle(&mut self, now: Time, budget: &mut WorkBudget) -> bool {
         budget.charge(now, std::mem::take(&mut self.unpaid));

@@ -138,16 +138,6 @@ impl Relay {
             if let Some(sameness) = sameness {
                 run.of.get_or_insert((origin, sameness));
                 run.records.push((origin.arrived, record));
-                // The tags of the run's next datagrams take as long as these fetches.
-                let key = (opener.group().connection(head.member), origin.path);
-                if run.records.len() <= 2
-                    && let Some(entry) = self.entries.get(&key)
-                {
-                    match run.records.len() {
-                        1 => entry.prefetch(),
-                        _ => entry.prefetch_onward(origin.trunk, &self.server),
-                    }
-                }
                 continue;
             }
             let payer = self.payer(origin, opener, head.member);
