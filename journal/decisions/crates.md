@@ -25,7 +25,7 @@ would have changed imports in some 200 files, and opened the parsers and the est
 Files were moved, not redesigned. So these are not where their subject suggests:
 
 - **`Path`** holds a session's keys and sends into a trunk. It stays in `hawser-proto`, with what reads or extends it: the queue limit, and the streams' sharing, fair queue and target rate.
-- **`PathQueue`** takes its symbols from the encoding window, which seals them. It stays too.
+- **`PathQueue`** takes its symbols from the encoding window, which seals them. It stays too. It has since become [a lane](lanes.md), which needs only labels.
 - **A connection's budgets, pausing and unread packets** use its private fields. The worker calls them through `Connection` and `hawser_proto::for_worker`.
 - **A relay's turn and overload** are parts of `Relay`, so they are in `hawser-trunk`. The fair queue, which the worker shares, is there with them. The relay's recoding needs interleaving, so that crate depends on `hawser-schedule`.
 
