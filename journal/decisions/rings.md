@@ -63,7 +63,7 @@ A correction of the clock bound that comes after a program has ended names none 
 
 ## What did not gain
 
-These are in the commit "Try spaced wake-ups, deeper prefetching and streaming stores in rings" (@HASH@). Each is one profile of `250-cranes-video-up --streams 64`, as a share of the receiver's other time.
+These are in the commit "Try spaced wake-ups, deeper prefetching and streaming stores in rings" (3ff83021). Each is one profile of `250-cranes-video-up --streams 64`, as a share of the receiver's other time.
 
 | at the receiver | copying | ring | waking | the load, as a share of the proxies |
 | --- | --- | --- | --- | --- |
