@@ -20,7 +20,6 @@ use std::ops::{BitOr, BitOrAssign, Range};
 
 use self::known::Known;
 use self::row::{Buffers, Coefficients, Row};
-use crate::buffer::Buffer;
 use crate::equation::hull;
 use crate::work::WorkMeter;
 use crate::{Equation, MAX_ROWS, Work, field};
@@ -124,6 +123,24 @@ impl Decoder {
         self.known.get(number)
     }
 
+    /// Whether the symbol with this number is known. It reads only a bitmap.
+    #[inline]
+    pub fn knows(&self, number: u64) -> bool {
+        self.known.has(number)
+    }
+
+    /// Starts to fetch the tables that a look at this symbol will read.
+    #[inline]
+    pub fn prefetch_tables(&self, number: u64) {
+        self.known.prefetch_tables(number);
+    }
+
+    /// Starts to fetch the memory for the next symbol that is added, if that has `len` bytes.
+    #[inline]
+    pub fn prefetch_room(&self, len: usize) {
+        self.known.prefetch_room(len);
+    }
+
     /// The number of the first known symbol at or after `from`.
     pub fn next_known(&self, from: u64) -> Option<u64> {
         self.known.next_from(from)
@@ -143,7 +160,6 @@ impl Decoder {
             return false;
         }
         self.begin_call();
-        let symbol = self.spare.symbols.copy_of(symbol);
         self.learn(number, symbol);
         if let Some(index) = self.rows.iter().position(|row| row.pivot == number) {
             let row = self.rows.swap_remove(index);
@@ -210,8 +226,8 @@ impl Decoder {
                 self.discard(origins);
                 return Err(origins);
             };
-            symbol.truncate(len);
-            self.learn(number, symbol);
+            self.learn(number, &symbol[..len]);
+            self.spare.symbols.give(symbol);
         }
         self.may_yield = self.rows.last().is_some_and(|row| row.awaited.is_none());
         Ok(())
@@ -275,7 +291,7 @@ impl Decoder {
         }
         let window = self.window();
         self.meter.add(Work::steps(SLOT_STEPS * (number.min(window.end) - window.start) as usize));
-        self.known.forget_before(number, &mut self.spare.symbols);
+        self.known.forget_before(number);
     }
 
     /// Every call looks at each row once or twice.
@@ -293,7 +309,7 @@ impl Decoder {
         allowed
     }
 
-    fn learn(&mut self, number: u64, symbol: Buffer) {
+    fn learn(&mut self, number: u64, symbol: &[u8]) {
         let skipped = number.saturating_sub(self.window().end) as usize;
         self.meter.add(Work::steps(SLOT_STEPS * skipped) + Work::terms(1, symbol.len()));
         self.known.insert(number, symbol);

@@ -63,11 +63,8 @@ impl Connection {
                 way.incoming.by_stream.add(data.stream);
             }
             Claim::ToCheck => {
-                if self.accept_data(path, (head.kind, &data), packet.arrived).is_ok()
-                    && let Some(session) = &mut self.session
-                {
-                    let way = &mut session.paths[path];
-                    way.incoming.record(&mut way.protection, packet);
+                if let Some(mut to) = self.receivers.addressee(data.stream) {
+                    _ = way.accept_data(&mut to, head.kind, &data, packet);
                 }
             }
             Claim::Ignored => {}

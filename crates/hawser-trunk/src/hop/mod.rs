@@ -80,7 +80,7 @@ pub struct Arrival {
 }
 
 /// The trunk that a datagram came in.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Via {
     /// One that this end has opened. `opening` counts how often, up to the datagram's keys.
     Client { trunk: TrunkIndex, opening: u64 },

@@ -89,6 +89,12 @@ impl<'a> DataPacket<'a> {
         out.extend(self.tag);
     }
 
+    /// The [`stream`](Self::stream) of a body that has not been parsed.
+    #[inline]
+    pub fn peek_stream(body: &[u8]) -> Option<u8> {
+        body.get(size_of::<SessionTag>()).copied()
+    }
+
     /// Whether it is a repair with no equation, which only counts as an arrival.
     pub fn is_filler(&self, kind: Kind) -> bool {
         kind == Kind::Repair && self.content.is_empty()

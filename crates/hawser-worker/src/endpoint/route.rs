@@ -1,12 +1,21 @@
-//! How an endpoint takes in a datagram: its trunk authenticates it, and each record goes to its connection.
+//! How an endpoint takes in datagrams: their trunks authenticate them, and each record goes to its connection.
+//!
+//! The sources and repairs of one connection that follow each other are gathered into a [`Run`]. They share one look-up
+//! and one reading of the clock, and the connection is served only if they bring something new.
 
+use std::net::SocketAddr;
+
+use arrayvec::ArrayVec;
 use hawser_trunk::fair_queue::TinyRecords;
-use hawser_trunk::hop::{Arrival, Via};
-use hawser_wire::format::trunk::{Record, RecordHead};
+use hawser_trunk::hop::{Arrival, TrunkIndex, Via};
+use hawser_wire::format::trunk::{Record, RecordHead, Records};
 use hawser_wire::format::{DatagramType, Header, Kind};
-use hawser_wire::{DropReason, Envelope, Group, Received};
+use hawser_wire::{DropReason, Envelope, Group, Received, Role, Time};
 
 use super::{ConnectionHandle, Driver, Endpoint};
+
+/// The most records in a run. They take a small part of a connection's slice.
+const MAX_RUN: usize = 32;
 
 /// Something for one connection, without its bytes.
 #[derive(Clone, Copy)]
@@ -24,6 +33,46 @@ impl Input {
     }
 }
 
+/// Sources and repairs that wait to be given to their connection.
+#[derive(Default)]
+struct Run<'a> {
+    /// It is set while there are records.
+    owner: Option<Owner>,
+    records: ArrayVec<(Record<'a>, Envelope), MAX_RUN>,
+}
+
+/// What the records of a run have in common.
+#[derive(Clone, Copy)]
+struct Owner {
+    handle: ConnectionHandle,
+    header: Header,
+    arrival: Arrival,
+    head: RecordHead,
+}
+
+impl Owner {
+    /// Its connection, if a record with this `head` may join the run.
+    fn takes(
+        &self,
+        header: Header,
+        arrival: Arrival,
+        head: RecordHead,
+    ) -> Option<ConnectionHandle> {
+        let is_same = (head.member, head.console) == (self.head.member, self.head.console)
+            && (header, arrival.via) == (self.header, self.arrival.via)
+            && arrival.is_duplicate == self.arrival.is_duplicate;
+        (is_same && head.kind.is_data()).then_some(self.handle)
+    }
+}
+
+/// The state of one call of [`Endpoint::handle_datagrams`].
+struct Intake<'d, D> {
+    driver: &'d mut D,
+    /// The last datagram's header, socket and source, and their trunk. Only sources and repairs have come since.
+    last_trunk: Option<((Header, usize, SocketAddr), TrunkIndex)>,
+    outcome: Result<(), DropReason>,
+}
+
 impl Endpoint {
     /// Takes in datagrams, all of which were read from their sockets before this call. If anything is
     /// dropped, returns the first reason. All are counted in [`drops`](Self::drops).
@@ -34,128 +83,225 @@ impl Endpoint {
     ) -> Result<(), DropReason> {
         self.read_clock(driver);
         self.absence.begin_batch(self.clock, self.reads.is_pressed() && !self.load.is_flooded);
-        let outcomes = datagrams.into_iter().map(|received| {
+        let (intake, run) =
+            (&mut Intake { driver, last_trunk: None, outcome: Ok(()) }, &mut Run::default());
+        for received in datagrams {
             self.meter.note_wait(self.clock - received.envelope.arrived);
             self.meter.count_bytes(received.bytes.len());
-            self.route(driver, received).unwrap_or_else(|reason| {
-                self.drops.count(Err(reason));
+            if let Err(reason) = self.route(intake, run, received) {
+                self.refuse(intake, reason);
                 // Anyone can send such a datagram, so no connection is charged for it.
-                self.read_clock(driver);
-                Err(reason)
-            })
-        });
-        outcomes.fold(Ok(()), Result::and)
+                self.read_clock(intake.driver);
+            }
+        }
+        self.end_run(intake, run);
+        intake.outcome
     }
 
-    /// The outer error is for a datagram that reaches no connection. The inner one has been counted.
-    fn route(
+    fn refuse<D>(&mut self, intake: &mut Intake<'_, D>, reason: DropReason) {
+        self.drops.count(Err(reason));
+        intake.outcome = intake.outcome.and(Err(reason));
+    }
+
+    /// An error is for a datagram that reaches no connection.
+    fn route<'a>(
         &mut self,
-        driver: &mut impl Driver,
-        received: Received<'_>,
-    ) -> Result<Result<(), DropReason>, DropReason> {
+        intake: &mut Intake<'_, impl Driver>,
+        run: &mut Run<'a>,
+        received: Received<'a>,
+    ) -> Result<(), DropReason> {
         let (Received { envelope, bytes }, header) = (received, Header::parse(received.bytes)?);
-        let (group, role) = (header.connection.group(), header.towards);
-        let opener =
-            |it: &Self| it.find(header.connection, role).ok_or(DropReason::UnknownConnection);
+        let opener = |it: &Self| {
+            it.find(header.connection, header.towards).ok_or(DropReason::UnknownConnection)
+        };
         if header.kind != DatagramType::Trunk {
-            return Ok(self.offer(driver, opener(self)?, Input::Opening(header, envelope), bytes));
+            let handle = opener(self)?;
+            self.end_run(intake, run);
+            self.offer(intake, handle, Input::Opening(header, envelope), bytes);
+            return Ok(());
         }
-        let (arrival, content) = match self.trunks.find(header, &envelope) {
+        let way = (header, envelope.socket, envelope.from);
+        let last = intake.last_trunk.filter(|(last, _)| *last == way).map(|(_, trunk)| trunk);
+        let found = last.or_else(|| self.trunks.find(header, &envelope));
+        let (arrival, content) = match found {
             Some(trunk) => self.trunks.open(self.clock, trunk, received)?,
             None => {
                 let handle = opener(self)?;
-                self.slots[handle.0].connection.open(
-                    self.clock,
-                    header,
-                    received,
-                    &mut self.trunks,
-                )?
+                let connection = &mut self.slots[handle.0].connection;
+                connection.open(self.clock, header, received, &mut self.trunks)?
             }
         };
-        let envelope = Envelope { congested: content.congested, ..envelope };
         if let Via::Client { trunk, .. } = arrival.via
             && !arrival.is_duplicate
         {
-            driver.note_answer(envelope.socket, self.trunks.get(trunk).address);
+            if last.is_none() {
+                intake.driver.note_answer(envelope.socket, self.trunks.get(trunk).address);
+                intake.last_trunk = found.map(|trunk| (way, trunk));
+            }
             if self.absence.overflow_before(envelope.arrived).is_some() {
                 self.trunks.forget_loss(trunk);
             }
         }
-        let member = |it: &Self, member: u8| {
-            (arrival.members >> member & 1 != 0).then(|| it.find(group.connection(member), role))?
-        };
-        for number in (0..Group::SIZE as u8).take_while(|_| arrival.has_opened) {
-            if let Some(handle) = member(self, number) {
+        for member in (0..Group::SIZE as u8).take_while(|_| arrival.has_opened) {
+            intake.last_trunk = None;
+            if let Some(handle) =
+                self.member((header.connection.group(), header.towards), arrival, member)
+            {
                 self.connection_mut(handle).handle_opened_trunk(header.path);
             }
         }
-        let mut tiny = TinyRecords::default();
-        let mut flooder = None;
-        let outcomes = content.records().map(|Record { head, body }| {
+        let origin = (header, arrival, Envelope { congested: content.congested, ..envelope });
+        if let Some(records) = content.records_in_place() {
+            self.route_records(intake, run, origin, records);
+        } else {
+            self.end_run(intake, run);
+            let run = &mut Run::default();
+            self.route_records(intake, run, origin, content.records());
+            self.end_run(intake, run);
+        }
+        Ok(())
+    }
+
+    fn member(
+        &self,
+        (group, role): (Group, Role),
+        arrival: Arrival,
+        member: u8,
+    ) -> Option<ConnectionHandle> {
+        (arrival.members >> member & 1 != 0).then(|| self.find(group.connection(member), role))?
+    }
+
+    fn route_records<'a>(
+        &mut self,
+        intake: &mut Intake<'_, impl Driver>,
+        run: &mut Run<'a>,
+        (header, arrival, envelope): (Header, Arrival, Envelope),
+        records: Records<'a>,
+    ) {
+        let (mut tiny, mut flooder) = (TinyRecords::default(), None);
+        for record @ Record { head, body } in records {
             if tiny.drops(head.member, body) {
                 self.drops.overflowed += 1;
-                return Ok(());
+                continue;
             }
-            let Some(handle) = member(self, head.member) else {
-                self.drops.count(Err(DropReason::UnknownConnection));
-                return Err(DropReason::UnknownConnection);
+            let owner = run.owner.as_ref().filter(|_| !run.records.is_full());
+            let in_run = owner.and_then(|it| it.takes(header, arrival, head));
+            let group = (header.connection.group(), header.towards);
+            let Some(handle) = in_run.or_else(|| self.member(group, arrival, head.member)) else {
+                self.refuse(intake, DropReason::UnknownConnection);
+                continue;
             };
-            if head.kind == Kind::Source {
-                self.slots[handle.0].connection.count_source(body);
+            if in_run.is_none() {
+                self.end_run(intake, run);
             }
-            let input = Input::Record((header.path, arrival, envelope), head);
-            let was_deferred = self.fair_queue.is_deferred(handle);
-            if was_deferred {
+            let is_deferred = in_run.is_none() && self.fair_queue.is_deferred(handle);
+            if head.kind.is_data() {
+                let is_first = in_run.is_none() && !is_deferred;
+                self.slots[handle.0].connection.expect_data(header.path, record, is_first);
+            }
+            if is_deferred {
                 if head.kind == Kind::Repair && !self.fair_queue.admits_repair(handle, header.path)
                 {
                     self.drops.overflowed += 1;
                     flooder = Some(handle);
-                    return Ok(());
+                    continue;
                 }
                 tiny.note_queued(head.member, body);
             }
-            let began = self.clock;
-            let outcome = if self.sheds(handle, input, body) {
-                driver.count_shed();
-                self.read_clock(driver);
-                Ok(())
-            } else {
-                self.offer(driver, handle, input, body)
-            };
-            if was_deferred {
-                self.fair_queue.charge_intake(handle, self.clock - began);
-            } else if head.kind.has_symbols() && !self.fair_queue.is_deferred(handle) {
-                self.reads.spend(self.clock - began);
+            let input = || Input::Record((header.path, arrival, envelope), head);
+            let is_shed = (is_deferred || self.is_short()) && self.sheds(handle, input(), body);
+            if head.kind.is_data() && !is_deferred && !is_shed {
+                run.owner.get_or_insert(Owner { handle, header, arrival, head });
+                run.records.push((record, envelope));
+                continue;
             }
-            outcome
-        });
-        let outcome = outcomes.fold(Ok(()), Result::and);
+            self.end_run(intake, run);
+            let began = self.clock;
+            if is_shed {
+                self.count_unread(handle, input(), body);
+                intake.driver.count_shed();
+                self.read_clock(intake.driver);
+            } else {
+                self.offer(intake, handle, input(), body);
+            }
+            if is_deferred {
+                self.fair_queue.charge_intake(handle, self.clock - began);
+            } else if head.kind.has_symbols() {
+                self.spend_reading(handle, began);
+            }
+        }
         // To read the clock for each dropped repair would cost more than to drop it.
         if let Some(handle) = flooder {
-            let began = self.read_clock(driver);
+            let began = self.read_clock(intake.driver);
             self.fair_queue.charge_intake(handle, self.clock - began);
         }
-        Ok(outcome)
+    }
+
+    /// Gives a run to its connection. If that uses up the connection's slice, the rest is queued.
+    fn end_run(&mut self, intake: &mut Intake<'_, impl Driver>, run: &mut Run<'_>) {
+        let Some(Owner { handle, header, arrival, .. }) = run.owner.take() else { return };
+        let mut records = &run.records[..];
+        while let [(Record { head, body }, envelope), rest @ ..] = records {
+            let began = self.clock;
+            if records.len() < run.records.len() && self.fair_queue.is_deferred(handle) {
+                let input = Input::Record((header.path, arrival, *envelope), *head);
+                self.offer(intake, handle, input, body);
+                self.fair_queue.charge_intake(handle, self.clock - began);
+                records = rest;
+                continue;
+            }
+            let _span = intake.driver.span(handle).entered();
+            let connection = &mut self.slots[handle.0].connection;
+            let taken = connection.handle_run(
+                self.clock,
+                (header.path, arrival),
+                self.absence.overflow_before(envelope.arrived),
+                records,
+                &mut self.trunks,
+                |reason| {
+                    self.drops.count(Err(reason));
+                    intake.outcome = intake.outcome.and(Err(reason));
+                },
+            );
+            for _ in 1..taken.count {
+                self.meter.count_step();
+                intake.driver.count_step(handle, connection.work());
+            }
+            if taken.has_news {
+                self.list(handle);
+            }
+            self.charge(intake.driver, handle);
+            self.spend_reading(handle, began);
+            records = &records[taken.count..];
+        }
+        run.records.clear();
+    }
+
+    /// Counts the time since `began` against the turn's time for reading, unless it has deferred the connection.
+    fn spend_reading(&mut self, handle: ConnectionHandle, began: Time) {
+        if !self.fair_queue.is_deferred(handle) {
+            self.reads.spend(self.clock - began);
+        }
     }
 
     /// Gives a connection its input, or queues that if the connection is deferred.
     fn offer(
         &mut self,
-        driver: &mut impl Driver,
+        intake: &mut Intake<'_, impl Driver>,
         handle: ConnectionHandle,
         input: Input,
         bytes: &[u8],
-    ) -> Result<(), DropReason> {
+    ) {
+        intake.last_trunk = None;
         if self.fair_queue.is_deferred(handle) {
             let socket = input.envelope().socket;
             self.drops.overflowed += self.fair_queue.push(handle, socket, input, bytes);
-            self.read_clock(driver);
-            return Ok(());
+            self.read_clock(intake.driver);
+            return;
         }
         self.list(handle);
-        let outcome = self.handle_input(driver, handle, input, bytes);
-        self.charge(driver, handle);
-        outcome
+        intake.outcome = intake.outcome.and(self.handle_input(intake.driver, handle, input, bytes));
+        self.charge(intake.driver, handle);
     }
 
     pub(super) fn handle_input(

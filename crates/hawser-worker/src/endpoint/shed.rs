@@ -52,22 +52,25 @@ impl Endpoint {
         self.absence.has_overflowed |= datagrams > 0;
     }
 
-    /// Whether to drop a record unread, which is then counted.
+    /// Whether the thread may shed the records of a connection that is not deferred.
+    pub(super) fn is_short(&self) -> bool {
+        self.load.is_losing || self.reads.is_pressed() || self.load.behind_for > 0
+    }
+
+    /// Whether to drop a record unread. If so, [`count_unread`](Self::count_unread) must follow.
     pub(super) fn sheds(&mut self, handle: ConnectionHandle, input: Input, body: &[u8]) -> bool {
-        let Input::Record((path, arrival, envelope), head) = input else { return false };
+        let Input::Record((path, _, envelope), head) = input else { return false };
+        let is_deferred = self.fair_queue.is_deferred(handle);
+        if !(is_deferred || self.is_short()) || !head.kind.has_symbols() {
+            return false;
+        }
         let is_kept = self.keeps(handle);
         let Slot { connection, load, .. } = &mut self.slots[handle.0];
-        let is_deferred = self.fair_queue.is_deferred(handle);
         // A deferred connection may catch up slowly, and its marks wait behind its data.
         let is_slowed = self.overload.is_full()
             || load.is_starved()
             || self.clock - envelope.arrived.max(self.absence.back_at) > LONGEST_WAIT;
         let is_losing = self.load.is_losing || (is_deferred && is_slowed);
-        let is_short =
-            is_losing || is_deferred || self.reads.is_pressed() || self.load.behind_for > 0;
-        if !is_short || !head.kind.has_symbols() {
-            return false;
-        }
         let (record, waited) = (Record { head, body }, self.clock - envelope.arrived);
         let Some(worth) = connection.worth(self.clock, path, record) else { return false };
         // A sparse stream's sources are too few to be the cause of a queue, and its deadline may be long.
@@ -84,14 +87,21 @@ impl Endpoint {
         if worth.is_needed && waited <= worth.may_wait && !is_in_the_way && !adds_to_overflow {
             return false;
         }
-        if !arrival.is_duplicate {
-            let overflowed_at = self.absence.overflow_before(envelope.arrived);
-            connection.count_unread((path, envelope), overflowed_at, record);
-        }
         self.drops.overflowed += u64::from(worth.is_needed);
         // One costly connection's own queue says nothing about the thread.
         self.meter.count_shed(worth.is_needed, is_in_the_way && !is_deferred);
         true
+    }
+
+    /// Tells a connection of a record that has been shed. It must have had all the earlier ones.
+    pub(super) fn count_unread(&mut self, handle: ConnectionHandle, input: Input, body: &[u8]) {
+        if let Input::Record((path, arrival, envelope), head) = input
+            && !arrival.is_duplicate
+        {
+            let overflowed_at = self.absence.overflow_before(envelope.arrived);
+            let connection = &mut self.slots[handle.0].connection;
+            connection.count_unread((path, envelope), overflowed_at, Record { head, body });
+        }
     }
 }
 

@@ -292,6 +292,7 @@ impl Endpoint {
         if !std::mem::take(&mut self.slots[handle.0].needs_serving) {
             while let Some((input, bytes)) = self.fair_queue.pop(handle) {
                 if self.sheds(handle, input, &bytes) {
+                    self.count_unread(handle, input, &bytes);
                     self.fair_queue.recycle(bytes);
                     driver.count_shed();
                     continue;

@@ -2,10 +2,12 @@
 
 use std::net::SocketAddr;
 
+use hawser_codec::prefetch;
 use hawser_schedule::estimate::{CountsByStream, Recent};
+use hawser_trunk::hop::Via;
 use hawser_wire::format::control::{Control, Echo};
 use hawser_wire::format::packet::RecodedPacket;
-use hawser_wire::{DropReason, LINK_DOWN_AFTER, TICK, Time, TimeDelta};
+use hawser_wire::{Console, DropReason, LINK_DOWN_AFTER, TICK, Time, TimeDelta};
 
 use super::arrivals::{Arrivals, Packet};
 use super::pollution::PollutionCheck;
@@ -13,11 +15,16 @@ use super::shed::ShedPackets;
 use crate::clock::BestEcho;
 use crate::protection::PacketProtection;
 
+/// The hop learns only this often that data still comes the same way. Its shortest limit of silence is several ticks.
+const SHOW_HOP_EVERY: TimeDelta = TICK;
+
 #[derive(Debug, Default)]
 pub struct Incoming {
     pub arrivals: Arrivals,
     /// When the last packet arrived that was read.
     pub last_arrived: Time,
+    /// The trunk and the console of the peer's last run that its hop has seen, and when the hop must see another.
+    origin: Option<((Via, Console), Time)>,
     pub shed: ShedPackets,
     /// The sender's data packets that have arrived.
     pub by_stream: CountsByStream,
@@ -66,6 +73,25 @@ impl Incoming {
         self.path_delays.min().unwrap_or_default()
     }
 
+    /// Starts to fetch what a run of this `stream` will write.
+    pub fn prefetch(&self, stream: u8) {
+        prefetch(&self.origin);
+        prefetch(&self.last_arrived);
+        prefetch(&self.arrivals);
+        prefetch(&self.shed);
+        prefetch(self.by_stream.counter(stream));
+    }
+
+    /// Whether a run from this `origin` would tell the hop nothing new.
+    pub fn is_known_origin(&self, now: Time, origin: (Via, Console)) -> bool {
+        self.origin.is_some_and(|(known, until)| known == origin && now < until)
+    }
+
+    /// Call it when the hop has seen an authentic run.
+    pub fn note_origin(&mut self, now: Time, origin: (Via, Console)) {
+        self.origin = Some((origin, now + SHOW_HOP_EVERY));
+    }
+
     /// Notes the packet that `protection` has just accepted. The gap before it is no loss of the path's, as far as
     /// this end has dropped those packets itself.
     pub fn record(&mut self, protection: &mut PacketProtection, packet: Packet) {
@@ -104,7 +130,7 @@ impl Incoming {
     pub fn set_relay(&mut self, relay: Option<SocketAddr>) -> bool {
         let is_new = std::mem::replace(&mut self.relay, relay) != relay;
         if is_new {
-            (self.pollution, self.shed) = Default::default();
+            (self.pollution, self.shed, self.origin) = Default::default();
         }
         is_new
     }

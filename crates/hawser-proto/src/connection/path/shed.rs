@@ -59,7 +59,11 @@ impl ShedPackets {
 
     /// Counts those as arrived that the window's last packet has skipped. If a socket `has_overflowed` there by
     /// this end's fault, so does the rest of the gap, but for one. The path may have lost some of it.
+    #[inline]
     pub fn excuse_gap(&mut self, arrived: Time, window: &mut ReplayWindow, has_overflowed: bool) {
+        if self.believed.is_empty() && !has_overflowed {
+            return;
+        }
         self.expire(arrived);
         let dropped = if has_overflowed && self.is_trusted(arrived) {
             window.gap().saturating_sub(1)

@@ -5,8 +5,10 @@ mod frames;
 
 use std::collections::VecDeque;
 
+use hawser_codec::prefetch;
+use hawser_wire::format::Kind;
 use hawser_wire::format::control::{NameHash, StreamFrame};
-use hawser_wire::format::packet::StreamNumber;
+use hawser_wire::format::packet::{DataPacket, StreamNumber};
 use hawser_wire::replay::ReplayWindow;
 use hawser_wire::{GUARD, MAX_STREAMS, Priority, Seq, StreamId, Time, TimeDelta};
 
@@ -90,6 +92,15 @@ struct Receiver {
     /// An epoch that has ended, but whose last deliveries still wait for the clock's check, and until when.
     checking: Option<(StreamNumber, Time)>,
     stats: RecvStats,
+}
+
+/// One epoch of a stream, as a run of its packets needs it.
+pub struct Addressee<'a> {
+    pub number: StreamNumber,
+    /// There is none once the epoch has ended.
+    pub stream: Option<&'a mut RecvStream>,
+    pub depth: Depth,
+    pub is_paused: bool,
 }
 
 impl Default for Receivers {
@@ -240,13 +251,25 @@ impl Receivers {
         }
     }
 
-    /// The number of the open stream with this byte, or else the last number that can have had it.
-    pub fn number_of(&self, tag: u8) -> Option<StreamNumber> {
-        let open = self.receivers.iter().filter_map(Receiver::number).find(|it| it.tag() == tag);
-        open.or_else(|| {
+    /// Whom the data packets with this byte are for. The last packets of a stream that has just ended are still
+    /// arrivals on their path, so they get the last number that can have had the byte.
+    #[inline]
+    pub fn addressee(&mut self, tag: u8) -> Option<Addressee<'_>> {
+        let has_tag = |it: &&mut Receiver| it.number().is_some_and(|number| number.tag() == tag);
+        let Some(receiver) = self.receivers.iter_mut().find(has_tag) else {
             let highest = self.used_numbers.counters().next.checked_sub(1)?;
-            highest.checked_sub((highest as u8).wrapping_sub(tag).into()).map(StreamNumber)
-        })
+            let number =
+                StreamNumber(highest.checked_sub((highest as u8).wrapping_sub(tag).into())?);
+            return Some(Addressee {
+                number,
+                stream: None,
+                depth: Depth::default(),
+                is_paused: false,
+            });
+        };
+        let is_paused = self.paused_from.is_some() && receiver.pace.is_paused();
+        let (number, depth) = (receiver.number()?, receiver.depth);
+        Some(Addressee { number, stream: receiver.stream.as_deref_mut(), depth, is_paused })
     }
 
     /// Whether the peer may still wait for some stream's Accept.
@@ -293,12 +316,25 @@ impl Receivers {
         )
     }
 
-    /// Counts a source packet that carries this stream byte.
-    pub fn count_source(&mut self, tag: u8) {
-        let has_tag = |it: &&mut Receiver| it.number().is_some_and(|number| number.tag() == tag);
-        if let Some(receiver) = self.receivers.iter_mut().find(has_tag) {
+    /// Takes note of a source or a repair before it is read. The `first` of a run finds its stream outside the cache.
+    #[inline]
+    pub fn expect(&mut self, kind: Kind, packet: &DataPacket<'_>, is_first: bool) {
+        let has_tag = |it: &&mut Receiver| {
+            if is_first {
+                it.stream.as_deref().into_iter().for_each(prefetch);
+            }
+            it.number().is_some_and(|number| number.tag() == packet.stream)
+        };
+        let Some(receiver) = self.receivers.iter_mut().find(has_tag) else { return };
+        if let (Kind::Source, Some(stream)) = (kind, &receiver.stream) {
             receiver.sources += 1;
+            stream.expect_source(packet.content, is_first);
         }
+    }
+
+    /// Starts to fetch the most urgent stream's counters.
+    pub fn prefetch(&self) {
+        self.receivers.first().into_iter().for_each(prefetch);
     }
 
     pub fn tick(

@@ -1,0 +1,238 @@
+//! The path of sources and repairs at their receiver.
+//!
+//! They come in *runs*: records of one connection that have followed each other in one trunk. The hop, the stream and
+//! the budget are looked at once for a run. Each record is then authenticated, and only one with news goes further.
+
+use hawser_codec::{Work, prefetch};
+use hawser_trunk::hop::{Arrival, Trunks};
+use hawser_wire::format::Kind;
+use hawser_wire::format::packet::DataPacket;
+use hawser_wire::format::trunk::Record;
+use hawser_wire::{DropReason, Envelope, Time};
+
+use super::Connection;
+use super::path::{Packet, Path};
+use super::stream::{Addressee, Source};
+
+/// A run is left unfinished after this much work, so that its driver can serve other connections.
+const WORK_PER_RUN: Work = Work::from_micros(25);
+
+/// What has become of a run's first records.
+#[derive(Clone, Copy, Default)]
+pub struct Taken {
+    /// How many they are.
+    pub count: usize,
+    /// The connection must be served. If not, it has nothing new to deliver or to send, and its timers stand.
+    pub has_news: bool,
+    /// One of them was the peer's.
+    is_authentic: bool,
+}
+
+impl Connection {
+    /// Call it for each source and repair, before the endpoint decides whether to read it. A source counts as load.
+    ///
+    /// All that a run needs has left the cache since the last one. So its first record asks for that at once, and not
+    /// piece by piece.
+    #[inline]
+    pub fn expect_data(&mut self, path: usize, Record { head, body }: Record<'_>, is_first: bool) {
+        if is_first && let Some(session) = &self.session {
+            self.receivers.prefetch();
+            prefetch(&self.budgets);
+            prefetch(&session.liveness);
+            if let (Some(hop), Some(way)) = (self.hops.get(path), session.paths.get(path)) {
+                prefetch(&hop.stats.recv);
+                way.protection.prefetch_incoming();
+                way.incoming.prefetch(DataPacket::peek_stream(body).unwrap_or_default());
+            }
+        }
+        if (is_first || head.kind == Kind::Source)
+            && let Ok(packet) = DataPacket::parse(body)
+        {
+            self.receivers.expect(head.kind, &packet, is_first);
+        }
+    }
+
+    /// Handles the first of a run's `records`, and as many more as are cheap and of the same stream. `refuse` is told why
+    /// any was dropped. See `Packet::overflowed_at`.
+    pub fn handle_run(
+        &mut self,
+        now: Time,
+        (path, arrival): (usize, Arrival),
+        overflowed_at: Option<Time>,
+        records: &[(Record<'_>, Envelope)],
+        trunks: &mut Trunks,
+        mut refuse: impl FnMut(DropReason),
+    ) -> Taken {
+        let (first, _) = records[0];
+        let origin = (arrival.via, first.head.console);
+        let way = self.session.as_ref().and_then(|session| session.paths.get(path));
+        let is_known = way.is_some_and(|it| it.incoming.is_known_origin(now, origin));
+        if !is_known
+            && let Err(reason) = self.check_origin(now, (path, arrival), records[0], trunks)
+        {
+            refuse(reason);
+            return Taken { count: 1, has_news: true, is_authentic: false };
+        }
+        let mut bytes = 0;
+        let packets = records.iter().map(|&(record, envelope)| {
+            let packet = Packet::new(envelope, record.head, record.body);
+            (record, Packet { arrived: packet.arrived.min(now), overflowed_at, ..packet })
+        });
+        let of_stream = |(record, _): &(Record<'_>, _)| {
+            DataPacket::peek_stream(record.body) == DataPacket::peek_stream(first.body)
+        };
+        let packets = packets.take_while(of_stream).inspect(|(_, it)| bytes += it.size as u64);
+        let mut taken = self.take_packets(now, path, first.body, packets, refuse);
+        self.hops[path].stats.recv.bytes += if arrival.is_duplicate { 0 } else { bytes };
+        if !is_known && taken.is_authentic && !arrival.is_duplicate {
+            self.follow_relay(path);
+            let way = self.session.iter_mut().map(|session| &mut session.paths[path]);
+            way.for_each(|way| way.incoming.note_origin(now, origin));
+        }
+        let receipts_due = self.receipts.due();
+        self.receipts.note_data(records[0].1.arrived.min(now));
+        taken.has_news |= self.receipts.due() != receipts_due;
+        taken.has_news |= self.has_changed || !self.events.is_empty();
+        taken
+    }
+
+    /// Shows a record to its hop, and checks that it is from the session's console.
+    fn check_origin(
+        &mut self,
+        now: Time,
+        (path, arrival): (usize, Arrival),
+        (record, envelope): (Record<'_>, Envelope),
+        trunks: &mut Trunks,
+    ) -> Result<(), DropReason> {
+        let hop = self.hops.get_mut(path).ok_or(DropReason::UnknownConnection)?;
+        let console = hop.link.handle_record(now, arrival, record, trunks)?;
+        if console.is_some_and(|it| self.is_peer(it)) {
+            return Ok(());
+        }
+        let size = Packet::new(envelope, record.head, record.body).size as u64;
+        self.hops[path].stats.recv.bytes += if arrival.is_duplicate { 0 } else { size };
+        Err(DropReason::WrongEpoch)
+    }
+
+    /// Handles one source or repair that its hop has seen.
+    pub(super) fn handle_data(
+        &mut self,
+        now: Time,
+        path: usize,
+        record: Record<'_>,
+        counted: Packet,
+    ) -> Result<(), DropReason> {
+        let (mut outcome, packets) = (Ok(()), [(record, counted)].into_iter());
+        if self.take_packets(now, path, record.body, packets, |it| outcome = Err(it)).is_authentic {
+            self.follow_relay(path);
+        }
+        outcome
+    }
+
+    /// Takes in packets for the stream that the `first` one names.
+    fn take_packets<'a>(
+        &mut self,
+        now: Time,
+        path: usize,
+        first: &[u8],
+        mut packets: impl Iterator<Item = (Record<'a>, Packet)>,
+        mut refuse: impl FnMut(DropReason),
+    ) -> Taken {
+        let tag = DataPacket::peek_stream(first);
+        let to = tag.and_then(|tag| self.receivers.addressee(tag));
+        let (Some(session), Some(mut to)) = (self.session.as_deref_mut(), to) else {
+            refuse(DataPacket::parse(first).err().unwrap_or(DropReason::WrongEpoch));
+            return Taken { count: packets.next().into_iter().count(), ..Taken::default() };
+        };
+        let (way, stats) = (&mut session.paths[path], &mut self.hops[path].stats.recv);
+        let (mut taken, mut work, mut newest) = (Taken::default(), Work(0), None);
+        let admits =
+            [Kind::Source, Kind::Repair].map(|it| self.budgets.admits_data(now, it, to.depth));
+        let mut take = |to: &mut Addressee<'_>, Record { head, body }: Record<'_>, counted| {
+            let packet = DataPacket::parse(body)?;
+            let source = way.accept_data(to, head.kind, &packet, counted)?;
+            taken.is_authentic = true;
+            // A pause has its effect at once, and whether the peer obeys it or not.
+            if to.is_paused || packet.is_filler(head.kind) {
+                return Ok(());
+            }
+            let stream = to.stream.as_deref_mut().ok_or(DropReason::WrongEpoch)?;
+            // The arrival counts even so. The sender would otherwise take the drop for loss on the path, and
+            // answer it with more repairs.
+            if !admits[usize::from(source.is_none())] {
+                return Err(DropReason::OverBudget);
+            }
+            if let Some(source) = source {
+                newest = newest.max(stream.handle_source(source));
+            } else if !way.protection.doubts_last_repair() {
+                stream.handle_repair(now, packet.content, &session.clock, stats)?;
+            } else if way.incoming.pollution.is_quarantined(now) {
+                return Err(DropReason::Tampered);
+            } else {
+                // To drop it would let the guesser stop the path's repairs. So it gets the trust of a recoded packet.
+                way.incoming.pollution.sample(now, packet.stream, packet.content);
+                let equation = stream.parse_recoded(path, packet.content)?;
+                stream.handle_recoded(now, path, &equation, &session.clock, stats)?;
+            }
+            Ok(())
+        };
+        while work < WORK_PER_RUN
+            && let Some((record, counted)) = packets.next()
+        {
+            taken.count += 1;
+            if let Err(reason) = take(&mut to, record, counted) {
+                self.budgets.dropped_packets += u64::from(reason == DropReason::OverBudget);
+                refuse(reason);
+            }
+            to.stream.iter_mut().for_each(|stream| work += stream.take_work());
+        }
+        let Some(stream) = to.stream else { return taken };
+        self.budgets.charge_data(now, work);
+        if stream.take_news() {
+            taken.has_news = true;
+            stream.take_verdict().apply(now, &mut session.paths, &mut self.events);
+            tag.into_iter().for_each(|tag| _ = self.receivers.by_tag(tag));
+        }
+        if let Some(sent_at) = newest {
+            let was_up = session.liveness.link_is_up(now);
+            session.liveness.handle_packet(now, sent_at);
+            if !was_up {
+                self.report_link(now);
+            }
+        }
+        taken
+    }
+}
+
+impl Path {
+    /// Authenticates a source or a repair, and notes its arrival. Returns a source's symbol, if its stream is open.
+    #[inline]
+    pub(super) fn accept_data<'a>(
+        &mut self,
+        to: &mut Addressee<'_>,
+        kind: Kind,
+        packet: &DataPacket<'a>,
+        counted: Packet,
+    ) -> Result<Option<Source<'a>>, DropReason> {
+        let Self { protection, incoming, .. } = self;
+        let (before, mut source) = (protection.replay_window.counters().arrived, None);
+        let outcome = protection.check_data(kind, to.number, packet, || {
+            to.stream.as_deref_mut().filter(|_| kind == Kind::Source).is_none_or(|stream| {
+                source = stream.check_source(packet.content);
+                source.is_some()
+            })
+        });
+        if outcome == Err(DropReason::Tampered) {
+            incoming.shed.distrust(counted.arrived);
+        }
+        outcome?;
+        // A packet that is too late to count for its path does not count for its stream.
+        if protection.replay_window.counters().arrived > before
+            && !incoming.shed.has_believed(protection.last_accepted)
+        {
+            incoming.by_stream.add(packet.stream);
+        }
+        incoming.record(protection, counted);
+        Ok(source)
+    }
+}
