@@ -124,6 +124,8 @@ impl ClockBound {
 
     /// Whether that conflict is between two paths, and the path to blame.
     pub(super) fn conflict(&self, now: Time) -> Option<(bool, usize)> {
+        let highest = self.lower_bounds(now).map(|it| it.claimed).max()?;
+        self.upper_bounds(now).find(|it| it.claimed < highest)?;
         let conflicts = self.lower_bounds(now).flat_map(|lower| {
             let below = self.upper_bounds(now).filter(move |upper| lower.claimed > upper.claimed);
             below.map(move |upper| {

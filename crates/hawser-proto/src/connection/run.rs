@@ -91,8 +91,7 @@ impl Connection {
         }
         let receipts_due = self.receipts.due();
         self.receipts.note_data(records[0].1.arrived.min(now));
-        taken.has_news |= self.receipts.due() != receipts_due;
-        taken.has_news |= self.has_changed || !self.events.is_empty();
+        taken.has_news |= self.receipts.due() != receipts_due || self.needs_visit();
         taken
     }
 

@@ -299,8 +299,14 @@ impl Endpoint {
             self.read_clock(intake.driver);
             return;
         }
-        self.list(handle);
         intake.outcome = intake.outcome.and(self.handle_input(intake.driver, handle, input, bytes));
+        let connection = &self.slots[handle.0].connection;
+        let is_control = matches!(input, Input::Record(_, head) if head.kind == Kind::Control);
+        if is_control && !connection.needs_visit() {
+            self.set_timer(handle, connection.next_wakeup());
+        } else {
+            self.list(handle);
+        }
         self.charge(intake.driver, handle);
     }
 

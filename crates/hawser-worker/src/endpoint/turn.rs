@@ -169,7 +169,7 @@ impl Endpoint {
         self.timers.earliest_with(&self.searches)
     }
 
-    fn set_timer(&mut self, handle: ConnectionHandle, due: Time) {
+    pub(super) fn set_timer(&mut self, handle: ConnectionHandle, due: Time) {
         let Slot { connection, fills_a_path, .. } = &self.slots[handle.0];
         let has_peer = connection.has_peer(self.turn_began);
         self.pacers.set(handle.0, fills_a_path.then_some(due));

@@ -34,7 +34,6 @@ impl Receivers {
         let live = self.receivers.iter().position(|receiver| receiver.number() == Some(number));
         match (frame, live) {
             (StreamFrame::Mark { mark, closing, idle, earlier, .. }, Some(index)) => {
-                self.ready.insert(index);
                 let counts_arrivals = self.receivers.len() > 1 && session.paths.len() > 1;
                 let receiver = &mut self.receivers[index];
                 receiver.confirmed = true;
@@ -42,7 +41,9 @@ impl Receivers {
                     receiver.tally_timer.hasten(now, receiver.account.lost);
                 }
                 let Some(stream) = &mut receiver.stream else { return false };
-                stream.handle_marks(mark, closing, &earlier);
+                if stream.handle_marks(mark, closing, &earlier) || receiver.closing.is_some() {
+                    self.ready.insert(index);
+                }
                 if let Some(wait) = receiver.closing.as_mut().filter(|_| closing) {
                     wait.handle_last_mark(now);
                 }

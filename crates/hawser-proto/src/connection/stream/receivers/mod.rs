@@ -500,6 +500,11 @@ impl Receivers {
         None
     }
 
+    /// Whether a poll may have a step to take now.
+    pub fn is_ready(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
     /// When some stream will stop waiting for a missing symbol, or for the work budget.
     pub fn next_poll(&self) -> Option<Time> {
         self.next_poll
