@@ -43,7 +43,7 @@ The file's own seed now misses 203, against 179, and its eight test seeds 176 on
 ## Pauses in turn
 
 A second pause of the receiver took back the rise that a pause of the sender had left, and the next pause of the sender gave the echo that had to agree. It looked like one day in 2,000.
-But of 1,500 days with three to seven hidden pauses in quick succession, 45 broke the test's rule. The aim was a simpler check, and that failed: it has three more conditions, and one less.
+But of 1,500 days with three to seven hidden pauses in quick succession, 45 broke the test's rule. The aim was a simpler check, and that failed: it has four more conditions.
 
 | on 1,500 days each, from seed 5,000 | pauses in turn: days that break the rule; silently late | no hidden pause: named needlessly | a busy sender: the same |
 | --- | --- | --- | --- |
@@ -54,10 +54,13 @@ But of 1,500 days with three to seven hidden pauses in quick succession, 45 brok
 | alone: an echo above the bound ends the wait | 3; 4,708 | 47,181 | |
 | a rise that lasts for a round trip is kept for good, with the second row | 16; 4,343 | 46,300 | |
 | rows 2, 4 and 5, where both bounds must fall by four times the mean change | 0; 84 | 45,586 | 0.40% |
-| **chosen:** by eight times, and a path that was silent at an interval's end is no witness | 0; 928 | 45,995 | 0.25% |
+| by eight times, and a path that was silent at an interval's end is no witness | 0; 928 | 45,995 | 0.25% |
+| **chosen:** the same, with the heartbeats' fall counted from the last echo's report | 0; 904 | not run | not run |
+| the same without the rule for falls | 1; 4,627 | | |
 
-The test's rule excuses those 928. On 3,000 fresh days, one message broke it: [N18](../bugs/open/N18-four-hidden-pauses-in-turn.md).
-On days with at most four pauses of any kind, needless reports rose by 4%. Two wrong guesses: to cap such an echo at the bound, and not end the wait, left 7 bad days.
+The test's rule excuses those 904. Of 1,500 other days one breaks it ([N18](../bugs/open/N18-four-hidden-pauses-in-turn.md)), and three without the rule for falls.
+The row before the chosen one was landed, and named 0.9% of `congestion/busy-host` needlessly: there a queue lasts less than a round trip, so the heartbeats fall back just as the slow echoes come.
+With that row, on days with at most four pauses of any kind, needless reports rose by 4%. Two wrong guesses: to cap such an echo at the bound, and not end the wait, left 7 bad days.
 And a path that returns from a cut beats its own drifted bound, so the record is taken with the drift upwards.
 
 ## What failed

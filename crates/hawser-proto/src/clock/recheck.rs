@@ -193,7 +193,7 @@ impl Recheck {
         });
     }
 
-    /// Both bounds of a path have fallen by this much. So may the offset, and the earlier echoes with it.
+    /// The offset may have fallen by this much, and the earlier echoes with it.
     pub fn lower_echoes(&mut self, by: Offset) {
         for interval in &mut self.intervals {
             interval.best.iter_mut().for_each(|(best, _)| *best -= by);
