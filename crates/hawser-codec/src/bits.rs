@@ -18,10 +18,6 @@ impl<const WORDS: usize> Bits<WORDS> {
         self.0[Self::index(number)] >> (number % 64) & 1 == 1
     }
 
-    pub fn prefetch(&self, number: u64) {
-        crate::prefetch(&self.0[Self::index(number)]);
-    }
-
     pub fn insert(&mut self, number: u64) {
         self.0[Self::index(number)] |= 1 << (number % 64);
     }

@@ -167,14 +167,6 @@ impl PacketProtection {
         outcome
     }
 
-    /// Starts to fetch what [`check_data`](Self::check_data) reads.
-    pub fn prefetch_incoming(&self) {
-        hawser_codec::prefetch(&self.incoming);
-        hawser_codec::prefetch(&self.replay_window);
-        hawser_codec::prefetch(&self.session);
-        hawser_codec::prefetch(&self.wrong_repairs);
-    }
-
     /// The packet number that a source or a repair claims. After a gap of over 2^15 packets it is wrong, until a
     /// control packet brings the full number.
     pub fn number_of(&self, data: &DataPacket<'_>) -> u64 {

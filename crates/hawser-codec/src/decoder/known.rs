@@ -5,9 +5,9 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use crate::MAX_SPAN;
 use crate::bits::Bits;
 use crate::buffer::{Buffer, LINE};
-use crate::{MAX_SPAN, prefetch};
 
 /// A new block has room for so many symbols as long as the longest so far.
 const SYMBOLS_PER_BLOCK: usize = 8;
@@ -143,26 +143,6 @@ impl Known {
         bytes.pad_to(len);
         self.blocks.push_back(Block { bytes, newest: number });
         self.used = 0;
-    }
-
-    /// Starts to fetch what the next [`insert`](Self::insert) of `len` bytes will write.
-    #[inline]
-    pub fn prefetch_room(&self, len: usize) {
-        let in_last = self.blocks.back().and_then(|it| it.bytes.get(self.used..self.used + len));
-        let room = in_last.or_else(|| self.spare_blocks.last()?.get(..len));
-        room.into_iter().for_each(prefetch);
-    }
-
-    /// The same for the tables that say where `number` is, or will be.
-    #[inline]
-    pub fn prefetch_tables(&self, number: u64) {
-        let index = number.saturating_sub(self.first) as usize;
-        self.places.get(index).or(self.places.back()).into_iter().for_each(prefetch);
-        self.present.prefetch(number);
-        let (older, newer) = self.blocks.as_slices();
-        let newest = if newer.is_empty() { older } else { newer };
-        prefetch(&newest[newest.len().saturating_sub(SYMBOLS_PER_BLOCK)..]);
-        self.spare_blocks.last().into_iter().for_each(prefetch);
     }
 
     /// Moves the window's start forward to `number`.

@@ -129,18 +129,6 @@ impl Decoder {
         self.known.has(number)
     }
 
-    /// Starts to fetch the tables that a look at this symbol will read.
-    #[inline]
-    pub fn prefetch_tables(&self, number: u64) {
-        self.known.prefetch_tables(number);
-    }
-
-    /// Starts to fetch the memory for the next symbol that is added, if that has `len` bytes.
-    #[inline]
-    pub fn prefetch_room(&self, len: usize) {
-        self.known.prefetch_room(len);
-    }
-
     /// The number of the first known symbol at or after `from`.
     pub fn next_known(&self, from: u64) -> Option<u64> {
         self.known.next_from(from)

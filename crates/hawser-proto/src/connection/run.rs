@@ -3,7 +3,7 @@
 //! They come in *runs*: records of one connection that have followed each other in one trunk. The hop, the stream and
 //! the budget are looked at once for a run. Each record is then authenticated, and only one with news goes further.
 
-use hawser_codec::{Work, prefetch};
+use hawser_codec::Work;
 use hawser_trunk::hop::{Arrival, Trunks};
 use hawser_wire::format::Kind;
 use hawser_wire::format::packet::DataPacket;
@@ -29,29 +29,6 @@ pub struct Taken {
 }
 
 impl Connection {
-    /// Call it for each source and repair, before the endpoint decides whether to read it. A source counts as load.
-    ///
-    /// All that a run needs has left the cache since the last one. So its first record asks for that at once, and not
-    /// piece by piece.
-    #[inline]
-    pub fn expect_data(&mut self, path: usize, Record { head, body }: Record<'_>, is_first: bool) {
-        if is_first && let Some(session) = &self.session {
-            self.receivers.prefetch();
-            prefetch(&self.budgets);
-            prefetch(&session.liveness);
-            if let (Some(hop), Some(way)) = (self.hops.get(path), session.paths.get(path)) {
-                prefetch(&hop.stats.recv);
-                way.protection.prefetch_incoming();
-                way.incoming.prefetch(DataPacket::peek_stream(body).unwrap_or_default());
-            }
-        }
-        if (is_first || head.kind == Kind::Source)
-            && let Ok(packet) = DataPacket::parse(body)
-        {
-            self.receivers.expect(head.kind, &packet, is_first);
-        }
-    }
-
     /// Handles the first of a run's `records`, and as many more as are cheap and of the same stream. `refuse` is told why
     /// any was dropped. See `Packet::overflowed_at`.
     pub fn handle_run(

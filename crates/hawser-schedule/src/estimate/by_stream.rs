@@ -21,11 +21,7 @@ impl CountsByStream {
     }
 
     pub fn get(&self, stream: u8) -> u16 {
-        *self.counter(stream)
-    }
-
-    pub fn counter(&self, stream: u8) -> &u16 {
-        &self.0[usize::from(stream)]
+        self.0[usize::from(stream)]
     }
 }
 

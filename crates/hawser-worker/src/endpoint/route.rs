@@ -195,9 +195,8 @@ impl Endpoint {
                 self.end_run(intake, run);
             }
             let is_deferred = in_run.is_none() && self.fair_queue.is_deferred(handle);
-            if head.kind.is_data() {
-                let is_first = in_run.is_none() && !is_deferred;
-                self.slots[handle.0].connection.expect_data(header.path, record, is_first);
+            if head.kind == Kind::Source {
+                self.slots[handle.0].connection.count_source(body);
             }
             if is_deferred {
                 if head.kind == Kind::Repair && !self.fair_queue.admits_repair(handle, header.path)

@@ -5,10 +5,8 @@ mod frames;
 
 use std::collections::VecDeque;
 
-use hawser_codec::prefetch;
-use hawser_wire::format::Kind;
 use hawser_wire::format::control::{NameHash, StreamFrame};
-use hawser_wire::format::packet::{DataPacket, StreamNumber};
+use hawser_wire::format::packet::StreamNumber;
 use hawser_wire::replay::ReplayWindow;
 use hawser_wire::{GUARD, MAX_STREAMS, Priority, Seq, StreamId, Time, TimeDelta};
 
@@ -316,25 +314,12 @@ impl Receivers {
         )
     }
 
-    /// Takes note of a source or a repair before it is read. The `first` of a run finds its stream outside the cache.
-    #[inline]
-    pub fn expect(&mut self, kind: Kind, packet: &DataPacket<'_>, is_first: bool) {
-        let has_tag = |it: &&mut Receiver| {
-            if is_first {
-                it.stream.as_deref().into_iter().for_each(prefetch);
-            }
-            it.number().is_some_and(|number| number.tag() == packet.stream)
-        };
-        let Some(receiver) = self.receivers.iter_mut().find(has_tag) else { return };
-        if let (Kind::Source, Some(stream)) = (kind, &receiver.stream) {
+    /// Counts a source packet that carries this stream byte.
+    pub fn count_source(&mut self, tag: u8) {
+        let has_tag = |it: &&mut Receiver| it.number().is_some_and(|number| number.tag() == tag);
+        if let Some(receiver) = self.receivers.iter_mut().find(has_tag) {
             receiver.sources += 1;
-            stream.expect_source(packet.content, is_first);
         }
-    }
-
-    /// Starts to fetch the most urgent stream's counters.
-    pub fn prefetch(&self) {
-        self.receivers.first().into_iter().for_each(prefetch);
     }
 
     pub fn tick(
