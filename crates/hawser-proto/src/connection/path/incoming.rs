@@ -14,8 +14,8 @@ use super::shed::ShedPackets;
 use crate::clock::BestEcho;
 use crate::protection::PacketProtection;
 
-/// The hop learns only this often that data still comes the same way. Its shortest limit of silence is several ticks.
-const SHOW_HOP_EVERY: TimeDelta = TICK;
+/// The hop learns only this often that data still comes the same way. Its shortest limit of silence is nine times as long.
+const SHOW_HOP_EVERY: TimeDelta = TimeDelta::from_millis(5);
 
 #[derive(Debug, Default)]
 pub struct Incoming {
