@@ -25,3 +25,15 @@ On real processes, with 2,000 messages a second and three outages, each of 28,00
 
 **A wrong guess:** that errors go on while messages fail, so that five quiet seconds may end the alarm. A Linux router with an `unreachable` route answered 2 of 500 datagrams in five seconds, and the stream
 was shown as `ok` again. Such an alarm now lasts for a minute.
+
+## What a gateway costs
+
+Little of it is the gateway's own code. In a profile of 32 cranes with video, reading datagrams took 11% of the sender, and sending them 18% of the receiver. The 0.4 `getsockopt` calls for each message went with 0.2.0's guesses.
+
+| change | gain |
+| --- | --- |
+| a frame's `valid_until` is converted once for each batch | five readings of a clock for each batch, in place of each message |
+| an unframed gateway keeps one netlink socket for each thread | two of a question's four system calls, and a buffer of 32 KB |
+
+Neither was timed. That question stays on the worker, since a message must not leave before its room is known. It takes no lock that a driver holds.
+Not built: to read a loopback socket's errors only when it is ready, which would save 1.4% of a receiver, but could blame the wrong run. GRO at a sender's gateway counts a dropped run as one datagram, so its messages would get no numbers.

@@ -10,4 +10,6 @@ It takes at most one deadline's messages. By reading, `hawser_sent_outcomes_tota
 **Fix.** After each round of polling, the adapter tells the connection the lowest number that it still holds, and how many it has lost (`Undelivered`). A tally has both, so it confirms only what a crash cannot take.
 `next` itself does not wait for the gateway: the sender would take that for a gap, and send repairs for it. The tunnel counts its losses too. The library's queue is in the application's own process, and counts as handed over.
 
+A message for a closed port is now `lost` at its sender, so `a_sender_that_stops_in_a_blackout_logs_what_was_never_confirmed` needed a listener.
+
 **Tests.** `a_message_that_waits_in_a_gateway_which_is_killed_is_not_confirmed`, which was an expected failure. `messages_that_have_waited_are_confirmed_once_they_have_left_or_are_lost`.

@@ -18,7 +18,7 @@ Expected to fail: `open/S9-*`.
 
 **Tried.** No least window and no extra marks, alone, mended none of 16 seeds. A gap behind the hop's own packets doubled the failures on thin paths. A report in only every second packet gained little, and broke `reported/swarm/seed-30580155.toml`.
 
-**Lead.** A shorter control packet for thin paths. That changes the wire format.
+**Lead.** A shorter control packet for thin paths. That changes the wire format, and would save about 25 of 145 bytes, since 78 are headers.
 
 The first figures are of 2b92335. Source files are under `crates/hawser-proto/src/`. `found/` and `open/` are in `crates/hawser-sim/tests/`.
 

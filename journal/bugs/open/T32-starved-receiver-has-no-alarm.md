@@ -14,6 +14,7 @@ One interval counts for at most 150 ms, so one stall is not enough.
 **Test,** which failed before in all its six cases: `a_starved_receiver_with_one_peer_raises_the_alarm_within_a_second`.
 
 **What is left.** Stopped for 70 ms of each 100, a receiver misses 23% and has no alarm within a second. That case of the test is expected to fail. The first rule, below, passed it.
+Which share shows it depends on the phase of the ticks, so the test tries five, from 66 to 74 ms.
 
 **Tried first.** To count every interval that is behind failed two tests: `the_last_stream_is_never_paused` and `frequent_stalls_pause_nothing_on_a_thread_that_is_all_but_full`. So the rule was narrowed.
 
