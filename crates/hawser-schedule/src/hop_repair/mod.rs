@@ -3,7 +3,7 @@
 //! Each source is remembered until a receipt names it or its deadline passes. Nothing waits for a receipt. It is repaired:
 //!
 //! 1. at once, if a later packet has arrived without it;
-//! 2. at its last chance, if its receipt is overdue;
+//! 2. at its last chance, if its receipt is overdue or the newest one showed a fade;
 //! 3. as a *probe*, while its receipt is overdue and the hop has nothing else to send. A slow stream has no later packet
 //!    to end a burst of loss, or to show that it has ended.
 //!
@@ -16,7 +16,7 @@ mod tests;
 use std::collections::VecDeque;
 
 use hawser_wire::format::hop::RecodingRequest;
-use hawser_wire::format::hop_receipt::{HopReceipt, ReceiptRequest};
+use hawser_wire::format::hop_receipt::{HopReceipt, LEAST_DELAY_MS, ReceiptRequest};
 use hawser_wire::{GUARD, LINK_DOWN_AFTER, Rate, TICK, Time, TimeDelta};
 
 use self::round_trip::RoundTrip;
@@ -24,10 +24,13 @@ use crate::interleaving::EncodingWindow;
 
 /// A hop that loses less than this has no receipts.
 pub const CLEAN_HOP: f64 = 0.002;
-/// A receipt leaves at most this long after the first packet that no receipt has covered.
-pub const RECEIPT_DELAY: TimeDelta = TimeDelta::from_millis(3);
+/// A receipt may wait for half of the time that the hop's round trip leaves, but for no longer than this. Each is a
+/// send of its own, and fades of 10 ms cost only a tenth more misses than with 3 ms.
+const LONGEST_DELAY_MS: u8 = 6;
 /// A receipt is overdue this long after it was expected.
 const TOLERANCE: TimeDelta = TimeDelta::from_micros(300);
+/// A fast stream's hop is in a fade after this long with no packet. Frames are a little closer.
+const FADE: TimeDelta = TimeDelta::from_micros(4_500);
 /// A symbol's last chance leaves time for so many packets, each of which counts as at most this long. The repairs for
 /// a frame then all leave in time.
 const LEAD_PACKETS: u64 = 12;
@@ -122,23 +125,19 @@ impl HopRepairs {
     pub fn request<'a>(
         &self,
         rate: Rate,
-        streams: impl Iterator<Item = &'a RecodingRequest>,
+        streams: impl Iterator<Item = &'a RecodingRequest> + Clone,
     ) -> ReceiptRequest {
-        let least =
-            self.round_trip.filter(|_| rate >= LEAST_RATE).map(|it| it.least + RECEIPT_DELAY);
-        streams
-            .filter(|it| least.is_some_and(|least| least < it.horizon))
-            .map(|it| it.stream)
-            .collect()
+        let least = self.round_trip.filter(|_| rate >= LEAST_RATE).map(|it| it.least);
+        let served = streams.filter_map(|it| Some((delay_ms(it.horizon - least?)?, it.stream)));
+        let delay = served.clone().map(|(delay, _)| delay).min().unwrap_or_default();
+        ReceiptRequest::new(delay, served.map(|(_, stream)| stream))
     }
 
-    /// How long after a source it is known whether that needs a repair, if receipts are coming.
-    pub fn timeout(&self, now: Time) -> Option<TimeDelta> {
-        self.receipt_within(now, SILENT_AFTER).map(|_| self.usual_timeout())
-    }
-
-    fn usual_timeout(&self) -> TimeDelta {
-        self.round_trip.map_or(SILENT_AFTER, |it| it.high + RECEIPT_DELAY) + TOLERANCE
+    /// How long after a source it is nearly always known whether that needs a repair, if receipts are coming for a stream
+    /// with this last chance.
+    pub fn timeout(&self, now: Time, last_chance: TimeDelta) -> Option<TimeDelta> {
+        let round_trip = self.receipt_within(now, SILENT_AFTER).and(self.round_trip)?;
+        Some(round_trip.high + receipt_wait(last_chance - round_trip.least))
     }
 
     /// The newest receipt that names streams, unless they have stopped.
@@ -172,7 +171,7 @@ impl HopRepairs {
     /// Call it after [`note_packet`](Self::note_packet) for a source. A full packet takes `packet_time` on the hop.
     pub fn note_source(&mut self, source: Source, packet_time: TimeDelta) {
         let Source { stream, number, size, sent_at, window } = source;
-        let departure = self.last_departure;
+        let (departure, Some(round_trip)) = (self.last_departure, self.round_trip) else { return };
         // A source that is sent again is one of the last few, or much older than the newest.
         let is_newest = self.open.back().is_some_and(|newest| {
             newest.stream == stream && (number.wrapping_sub(newest.number) as i32) > 0
@@ -195,7 +194,9 @@ impl HopRepairs {
             size: size as u16,
             departure,
             is_lost: false,
-            overdue: departure + self.usual_timeout(),
+            overdue: departure
+                + round_trip.likely()
+                + receipt_wait(window.last_chance - round_trip.least),
             last_chance: expires - lead,
             expires,
         };
@@ -239,7 +240,7 @@ impl HopRepairs {
     }
 
     fn take(&mut self, index: usize, departure: Time) -> Option<(u8, u32)> {
-        let is_slow = self.probe_at().is_some();
+        let is_slow = self.is_slow();
         let open = &mut self.open[index];
         let cost = if is_slow { (f32::from(open.size) / FULL_PACKET).min(1.0) } else { 1.0 };
         if self.credit < cost {
@@ -265,13 +266,31 @@ impl HopRepairs {
         if open.is_lost {
             return Some(open.departure);
         }
-        let last = (open.departure < open.last_chance).then(|| open.overdue.max(open.last_chance));
+        // A hop that was silent when the last receipt left may well be so still.
+        let doubted =
+            if self.receipt.held > FADE && !self.is_slow() { open.departure } else { open.overdue };
+        let last = (open.departure < open.last_chance).then(|| doubted.max(open.last_chance));
         let probe = self.probe_at().map(|at| at.max(open.overdue));
         last.into_iter().chain(probe).min().filter(|&due| due <= open.expires)
     }
 
     /// When the next probe may leave. Beside a fast stream, probes would only fill the hop.
     fn probe_at(&self) -> Option<Time> {
-        (self.source_gap > SLOW_GAP).then(|| self.last_departure + PROBE_GAP)
+        self.is_slow().then(|| self.last_departure + PROBE_GAP)
     }
+
+    fn is_slow(&self) -> bool {
+        self.source_gap > SLOW_GAP
+    }
+}
+
+/// The delay to ask for on a hop whose round trip leaves this much time, if that is enough for any.
+fn delay_ms(spare: TimeDelta) -> Option<u8> {
+    let half = (spare.as_micros() / 2_000).min(LONGEST_DELAY_MS.into()) as u8;
+    (half >= LEAST_DELAY_MS).then_some(half)
+}
+
+/// How long a receipt may then take beside the round trip.
+fn receipt_wait(spare: TimeDelta) -> TimeDelta {
+    TimeDelta::from_millis(delay_ms(spare).unwrap_or(LEAST_DELAY_MS).into()) + TOLERANCE
 }

@@ -7,6 +7,8 @@ const LEAST_RISE: u64 = 500;
 /// The high one follows its samples, up and down, by one part in so many of the time that passes.
 const HIGH_RISE: u64 = 10;
 const HIGH_FALL: u64 = 200;
+/// The weight of a new sample in the mean, as one part in this many.
+const MEAN_PARTS: u64 = 32;
 /// A sample counts for the time since the last one, but for no more than this.
 const LONGEST_STEP: TimeDelta = TimeDelta::from_millis(100);
 
@@ -15,17 +17,34 @@ pub struct RoundTrip {
     pub least: TimeDelta,
     /// It is longer than this for about a twentieth of the time. So it shows a spell of jitter until the next one.
     pub high: TimeDelta,
+    /// The mean of the last few dozen samples, and their mean deviation (RFC 6298).
+    mean: TimeDelta,
+    deviation: TimeDelta,
     sampled_at: Time,
 }
 
 impl RoundTrip {
     pub fn new(now: Time, sample: TimeDelta) -> Self {
-        Self { least: sample, high: sample, sampled_at: now }
+        Self {
+            least: sample,
+            high: sample,
+            mean: sample,
+            deviation: TimeDelta::ZERO,
+            sampled_at: now,
+        }
     }
 
     pub fn add_sample(&mut self, now: Time, sample: TimeDelta) {
         let step = (now - std::mem::replace(&mut self.sampled_at, now)).min(LONGEST_STEP);
         self.least = sample.min(self.least + step / LEAST_RISE);
         self.high = sample.clamp(self.high - step / HIGH_FALL, self.high + step / HIGH_RISE);
+        let error = (sample - self.mean).max(self.mean - sample);
+        self.deviation = self.deviation + error / MEAN_PARTS - self.deviation / MEAN_PARTS;
+        self.mean = self.mean + sample / MEAN_PARTS - self.mean / MEAN_PARTS;
+    }
+
+    /// What the next one will seldom exceed. It follows a spell of jitter, and forgets it as quickly.
+    pub fn likely(&self) -> TimeDelta {
+        (self.mean + self.deviation * 2).min(self.high)
     }
 }
