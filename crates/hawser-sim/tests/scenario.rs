@@ -17,7 +17,7 @@ fn shipped(name: &str) -> Scenario {
 #[test]
 fn every_shipped_scenario_is_written_as_it_was_read() {
     let mut count = 0;
-    for folder in ["promises", "faults", "frontier", "scale", "congestion", "crane"] {
+    for folder in ["promises", "faults", "frontier", "edge", "scale", "congestion", "crane"] {
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(folder);
         for file in folder.read_dir().unwrap() {
             let scenario = Scenario::load(&file.unwrap().path()).unwrap();

@@ -3,7 +3,7 @@
 //! Each source is remembered until a receipt names it or its deadline passes. Nothing waits for a receipt. It is repaired:
 //!
 //! 1. at once, if a later packet has arrived without it;
-//! 2. at its last chance, if its receipt is overdue or the newest one showed a fade;
+//! 2. at its last chance, if its receipt is overdue;
 //! 3. as a *probe*, while its receipt is overdue and the hop has nothing else to send. A slow stream has no later packet
 //!    to end a burst of loss, or to show that it has ended.
 //!
@@ -25,12 +25,10 @@ use crate::interleaving::EncodingWindow;
 /// A hop that loses less than this has no receipts.
 pub const CLEAN_HOP: f64 = 0.002;
 /// A receipt may wait for half of the time that the hop's round trip leaves, but for no longer than this. Each is a
-/// send of its own, and fades of 10 ms cost only a tenth more misses than with 3 ms.
+/// send of its own, and one twice as often saves only about a fifth of the misses.
 const LONGEST_DELAY_MS: u8 = 6;
 /// A receipt is overdue this long after it was expected.
 const TOLERANCE: TimeDelta = TimeDelta::from_micros(300);
-/// A fast stream's hop is in a fade after this long with no packet. Frames are a little closer.
-const FADE: TimeDelta = TimeDelta::from_micros(4_500);
 /// A symbol's last chance leaves time for so many packets, each of which counts as at most this long. The repairs for
 /// a frame then all leave in time.
 const LEAD_PACKETS: u64 = 12;
@@ -266,10 +264,7 @@ impl HopRepairs {
         if open.is_lost {
             return Some(open.departure);
         }
-        // A hop that was silent when the last receipt left may well be so still.
-        let doubted =
-            if self.receipt.held > FADE && !self.is_slow() { open.departure } else { open.overdue };
-        let last = (open.departure < open.last_chance).then(|| doubted.max(open.last_chance));
+        let last = (open.departure < open.last_chance).then(|| open.overdue.max(open.last_chance));
         let probe = self.probe_at().map(|at| at.max(open.overdue));
         last.into_iter().chain(probe).min().filter(|&due| due <= open.expires)
     }
