@@ -14,9 +14,10 @@ mod round_trip;
 mod tests;
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use hawser_wire::format::hop::RecodingRequest;
-use hawser_wire::format::hop_receipt::{HopReceipt, LEAST_DELAY_MS, ReceiptRequest};
+use hawser_wire::format::hop_receipt::{HopReceipt, ReceiptRequest};
 use hawser_wire::{GUARD, LINK_DOWN_AFTER, Rate, TICK, Time, TimeDelta};
 
 use self::round_trip::RoundTrip;
@@ -24,9 +25,12 @@ use crate::interleaving::EncodingWindow;
 
 /// A hop that loses less than this has no receipts.
 pub const CLEAN_HOP: f64 = 0.002;
-/// A receipt may wait for half of the time that the hop's round trip leaves, but for no longer than this. Each is a
-/// send of its own, and one twice as often saves only about a fifth of the misses.
-const LONGEST_DELAY_MS: u8 = 6;
+/// A receipt may wait for a third of the time that the hop's round trip leaves, within this range of milliseconds. Each is
+/// a send of its own.
+const DELAYS_MS: RangeInclusive<u64> = 3..=6;
+/// Up to this round trip a hop has receipts even with no time for a repair. They let its relay skip, which may end the
+/// queue that has taken that time.
+const SURELY_SHORT: TimeDelta = TimeDelta::from_millis(10);
 /// A receipt is overdue this long after it was expected.
 const TOLERANCE: TimeDelta = TimeDelta::from_micros(300);
 /// A symbol's last chance leaves time for so many packets, each of which counts as at most this long. The repairs for
@@ -126,9 +130,12 @@ impl HopRepairs {
         streams: impl Iterator<Item = &'a RecodingRequest> + Clone,
     ) -> ReceiptRequest {
         let least = self.round_trip.filter(|_| rate >= LEAST_RATE).map(|it| it.least);
-        let served = streams.filter_map(|it| Some((delay_ms(it.horizon - least?)?, it.stream)));
-        let delay = served.clone().map(|(delay, _)| delay).min().unwrap_or_default();
-        ReceiptRequest::new(delay, served.map(|(_, stream)| stream))
+        let Some(least) = least else { return ReceiptRequest::default() };
+        let served = streams.filter(|it| {
+            least <= SURELY_SHORT || least + receipt_wait(TimeDelta::ZERO) < it.horizon
+        });
+        let delay = served.clone().map(|it| delay_ms(it.horizon - least)).min().unwrap_or_default();
+        ReceiptRequest::new(delay, served.map(|it| it.stream))
     }
 
     /// How long after a source it is nearly always known whether that needs a repair, if receipts are coming for a stream
@@ -279,13 +286,12 @@ impl HopRepairs {
     }
 }
 
-/// The delay to ask for on a hop whose round trip leaves this much time, if that is enough for any.
-fn delay_ms(spare: TimeDelta) -> Option<u8> {
-    let half = (spare.as_micros() / 2_000).min(LONGEST_DELAY_MS.into()) as u8;
-    (half >= LEAST_DELAY_MS).then_some(half)
+/// The delay to ask for on a hop whose round trip leaves this much time.
+fn delay_ms(spare: TimeDelta) -> u8 {
+    (spare.as_micros() / 3_000).clamp(*DELAYS_MS.start(), *DELAYS_MS.end()) as u8
 }
 
 /// How long a receipt may then take beside the round trip.
 fn receipt_wait(spare: TimeDelta) -> TimeDelta {
-    TimeDelta::from_millis(delay_ms(spare).unwrap_or(LEAST_DELAY_MS).into()) + TOLERANCE
+    TimeDelta::from_millis(delay_ms(spare).into()) + TOLERANCE
 }

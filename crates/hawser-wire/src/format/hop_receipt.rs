@@ -19,7 +19,7 @@ use crate::{DropReason, TimeDelta};
 /// The longest bitmap.
 const BITMAP_BYTES: usize = 64;
 /// The least [`ReceiptRequest::delay`].
-pub const LEAST_DELAY_MS: u8 = 2;
+const LEAST_DELAY_MS: u8 = 2;
 /// The unit of [`HopReceipt::held`]. Two bytes then hold a second.
 const HELD_UNIT_MICROS: u64 = 16;
 
