@@ -20,14 +20,19 @@ pub fn receipts(input: &[u8]) {
 
 /// The hop report of an end whose hop loses packets. It asks for all that receipts can do, and for no other recoding.
 pub fn hop_report(tape: &mut Tape<'_>) -> Vec<u8> {
+    // Only values vary. A damaged length could turn the rest into a request for blind repairs.
     let report = [(4, 0), (1, 1), (8, 40_000_000), (2, 1_400), (4, 35_000), (2, 6_000), (2, 20)];
-    let mut bytes = forge::fields(tape, &report);
+    let mut bytes = Vec::new();
+    for (size, value) in report {
+        bytes.extend(&tape.number(value).to_be_bytes()[8 - size..]);
+    }
     for stream in 0..2 {
         bytes.extend([1, 8, stream, 0]);
         bytes.extend((tape.number(30_000) as u32).to_be_bytes());
         bytes.extend([0, tape.number(3) as u8]);
     }
-    [bytes, forge::fields(tape, &[(1, 6), (1, 3), (1, 3), (1, 0), (1, 1)])].concat()
+    bytes.extend([6, 3, tape.byte(), 0, tape.byte()]);
+    bytes
 }
 
 /// The status of a relay that asks for receipts, and says that it has them from its next hop.

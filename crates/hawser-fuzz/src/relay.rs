@@ -32,8 +32,7 @@ pub fn relay(input: &[u8]) {
     run(input, forge::hop_report, World::play);
 }
 
-/// The same, with two clients that use hop receipts. Those get them at most one repair for two packets, beside what
-/// a relay may save up.
+/// The same, with two clients that use hop receipts. Those get them at most one repair for two packets.
 pub fn with_receipts(input: &[u8]) {
     run(input, receipts::hop_report, World::play_receipts);
 }
@@ -149,6 +148,8 @@ impl World {
 
     fn play_receipts(&mut self, tape: &mut Tape<'_>) {
         let client = tape.pick(&[0, 0, 0, 1]);
+        // `Recode::All` would replace every packet.
+        self.relay.reconfigure(config(&mut Tape(&[])));
         let head = |number: u64| [0, 0, 0, (number >> 8) as u8, number as u8];
         match tape.below(16) {
             0..6 => {
@@ -173,7 +174,7 @@ impl World {
         }
         self.catch_up();
         let RelayStats { recoded, forwarded, skipped, .. } = self.relay.stats();
-        assert!(recoded <= (forwarded + skipped) / 2 + 2 * 128, "the repairs exceed their cap");
+        assert!(recoded <= (forwarded + skipped) / 2, "the repairs exceed their cap");
     }
 
     /// Makes the relay late or lets it catch up, and may make it refuse connections or take them back.

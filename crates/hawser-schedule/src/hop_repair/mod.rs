@@ -110,7 +110,8 @@ impl Default for HopRepairs {
             round_trip: None,
             receipt: HopReceipt::default(),
             unanswered_since: None,
-            credit: MAX_CREDIT,
+            // To end the receipts and start them again must not refill it.
+            credit: 0.0,
             due: None,
         }
     }

@@ -11,7 +11,7 @@ struct Hop(HopRepairs);
 
 impl Hop {
     fn new() -> Self {
-        let mut hop = Self(HopRepairs::default());
+        let mut hop = Self(HopRepairs { credit: MAX_CREDIT, ..HopRepairs::default() });
         hop.send(0, 0, 1_200);
         hop.hear(6_000, 0, 1);
         hop
@@ -73,7 +73,7 @@ fn a_slow_stream_is_probed_from_its_timeout_to_its_deadline() {
     }
     hop.send(1_000_000, 100, 150);
     let times = Vec::from_iter(hop.repairs(1_000_000, 2_000_000).into_iter().map(|it| it.0));
-    assert_eq!((times[0], times[1], times[times.len() - 1]), (1_012_300, 1_013_000, 1_030_500));
+    assert_eq!((times[0], times[1], times[times.len() - 1]), (1_012_300, 1_013_000, 1_030_800));
 }
 
 #[test]
