@@ -92,7 +92,6 @@ number("recode.horizon", 4, "Recode: horizon, µs")
 number("recode.sparse", 1, "Recode: sparse repairs for 100 sources")
 flag("recode.repair", 1, "Recode: repair by hop receipts")
 flag("recode.skip", 2, "Recode: skip what they name")
-number("receipt.delay", 1, "Hop receipts wanted: delay, ms")
 number("receipt.wanted", 1, "Hop receipts wanted: stream byte")
 number("receipt.held", 2, "Held, in units of 16 µs")
 number("receipt.first", 4, "First symbol that may be wanted, low bits")
@@ -233,7 +232,6 @@ local function initial(r)
 end
 
 local function receipt_request(r)
-    r:field("receipt.delay")
     while r:left() > 0 do r:field("receipt.wanted") end
 end
 

@@ -31,13 +31,13 @@ pub fn hop_report(tape: &mut Tape<'_>) -> Vec<u8> {
         bytes.extend((tape.number(30_000) as u32).to_be_bytes());
         bytes.extend([0, tape.number(3) as u8]);
     }
-    bytes.extend([6, 3, tape.byte(), 0, tape.byte()]);
+    bytes.extend([6, 2, 0, tape.byte()]);
     bytes
 }
 
 /// The status of a relay that asks for receipts, and says that it has them from its next hop.
 pub fn status(tape: &mut Tape<'_>) -> Vec<u8> {
-    forge::fields(tape, &[(1, 5), (1, 12), (1, 9), (1, 3), (1, 3), (1, 0), (1, 1)])
+    forge::fields(tape, &[(1, 5), (1, 12), (1, 9), (1, 2), (1, 0), (1, 1)])
 }
 
 /// A receipt for the packet that starts with `head`, which names the symbols up to about `next`.

@@ -9,7 +9,7 @@ use hawser_wire::crypto::{KeyPair, Secret, Tagger, key_exchange};
 use hawser_wire::format::hop::{
     Attach, ControlProof, Cookie, HopReport, RecodingRequest, RelayStatus,
 };
-use hawser_wire::format::hop_receipt::{HopReceipt, KnownSymbols, ReceiptRequest, SkippedPacket};
+use hawser_wire::format::hop_receipt::{HopReceipt, KnownSymbols, SkippedPacket};
 use hawser_wire::format::packet::{DataPacket, SessionTag, StreamNumber};
 use hawser_wire::format::trunk::{Ack, RecordHead};
 use hawser_wire::format::{Header, Kind, Reader};
@@ -162,7 +162,7 @@ fn statuses_and_an_attach() {
 
 #[test]
 fn hop_receipts() {
-    let (receipts, onward_timeout_ms) = (Some(ReceiptRequest::new(4, [2])), Some(9));
+    let (receipts, onward_timeout_ms) = (Some([2].into_iter().collect()), Some(9));
     let status = RelayStatus { carrying: true, receipts, onward_timeout_ms, ..Default::default() };
     assert_eq!(written(|out| status.write(out)), vector("receipt-status"));
 

@@ -2,11 +2,12 @@
 //! then skips. A sender reads those of its first hop, for [`hawser_schedule::hop_repair`].
 
 use hawser_codec::Work;
+use hawser_schedule::hop_repair::RECEIPT_DELAY;
 use hawser_trunk::hop::Trunks;
-use hawser_wire::format::hop_receipt::{HopReceipt, ReceiptRequest, SkippedPacket};
+use hawser_wire::format::hop_receipt::{HopReceipt, SkippedPacket};
 use hawser_wire::format::trunk::{Record, RecordHead};
 use hawser_wire::format::{Kind, Reader};
-use hawser_wire::{DropReason, Envelope, MAX_PATHS, Time, TimeDelta};
+use hawser_wire::{DropReason, Envelope, Time, TimeDelta};
 
 use super::Connection;
 use super::path::Packet;
@@ -18,41 +19,29 @@ const REFUSAL: Work = Work::from_micros(1);
 /// Receipts leave up to this early if their connection is being served anyway, which saves a visit.
 const EARLY: TimeDelta = TimeDelta::from_millis(1);
 
-/// When the next receipts leave.
+/// When the next receipts leave. Those for all paths go together.
 #[derive(Default)]
 pub struct ReceiptTimer {
-    /// For each path: the delay that its relay asks for, if it wants streams named, and when its next receipt is due.
-    paths: [(Option<TimeDelta>, Option<Time>); MAX_PATHS],
-    /// The earliest of those times.
+    /// Some relay asks for receipts that name streams.
+    is_wanted: bool,
     due: Option<Time>,
-    /// Some path has a delay, and no receipt due.
-    awaits_data: bool,
     /// The buffer in which a skipped packet is made whole.
     whole: Vec<u8>,
 }
 
 impl ReceiptTimer {
     /// Call it when a source, a repair or a recoded packet has `arrived` on any path.
-    #[inline]
     pub fn note_data(&mut self, arrived: Time) {
-        if self.awaits_data {
-            for (delay, due) in &mut self.paths {
-                *due = due.or(delay.map(|delay| arrived + delay));
-            }
-            self.update();
+        if self.is_wanted {
+            self.due.get_or_insert(arrived + RECEIPT_DELAY);
         }
-    }
-
-    fn update(&mut self) {
-        self.due = self.paths.iter().filter_map(|&(_, due)| due).min();
-        self.awaits_data = self.paths.iter().any(|(delay, due)| delay.is_some() && due.is_none());
     }
 
     pub fn due(&self) -> Option<Time> {
         self.due
     }
 
-    /// Whether a receipt may leave.
+    /// Whether the receipts may leave.
     pub fn is_ready(&self, now: Time) -> bool {
         self.due.is_some_and(|due| due <= now + EARLY)
     }
@@ -64,20 +53,21 @@ impl Connection {
         if !self.receipts.is_ready(now) {
             return;
         }
+        self.receipts.due = None;
         for index in 0..self.hops.len() {
-            if self.receipts.paths[index].1.take_if(|due| *due <= now + EARLY).is_some() {
+            if self.hops[index].link.wanted_receipts().is_some_and(|it| it.names_a_stream()) {
                 self.send_receipt(now, index, trunks);
             }
         }
-        self.receipts.update();
     }
 
     /// Call it when a hop report has left. A receipt that only measures the hop shares that datagram.
     pub(super) fn add_receipt_to_report(&mut self, now: Time, index: usize, trunks: &mut Trunks) {
-        let request = self.hops[index].link.wanted_receipts();
-        self.receipts.paths[index].0 = request.and_then(ReceiptRequest::delay);
-        self.receipts.update();
-        if request.is_some_and(|it| it.delay().is_none()) && !self.activity.is_idle() {
+        let mut requests = self.hops.iter().filter_map(|hop| hop.link.wanted_receipts());
+        self.receipts.is_wanted = requests.any(|it| it.names_a_stream());
+        if self.hops[index].link.wanted_receipts().is_some_and(|it| !it.names_a_stream())
+            && !self.activity.is_idle()
+        {
             self.send_receipt(now, index, trunks);
         }
     }

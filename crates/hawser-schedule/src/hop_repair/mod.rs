@@ -14,7 +14,6 @@ mod round_trip;
 mod tests;
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 
 use hawser_wire::format::hop::RecodingRequest;
 use hawser_wire::format::hop_receipt::{HopReceipt, ReceiptRequest};
@@ -25,12 +24,8 @@ use crate::interleaving::EncodingWindow;
 
 /// A hop that loses less than this has no receipts.
 pub const CLEAN_HOP: f64 = 0.002;
-/// A receipt may wait for a third of the time that the hop's round trip leaves, within this range of milliseconds. Each is
-/// a send of its own.
-const DELAYS_MS: RangeInclusive<u64> = 3..=6;
-/// Up to this round trip a hop has receipts even with no time for a repair. They let its relay skip, which may end the
-/// queue that has taken that time.
-const SURELY_SHORT: TimeDelta = TimeDelta::from_millis(10);
+/// A receipt leaves at most this long after the first packet that no receipt has covered.
+pub const RECEIPT_DELAY: TimeDelta = TimeDelta::from_millis(3);
 /// A receipt is overdue this long after it was expected.
 const TOLERANCE: TimeDelta = TimeDelta::from_micros(300);
 /// A symbol's last chance leaves time for so many packets, each of which counts as at most this long. The repairs for
@@ -40,6 +35,9 @@ const LONGEST_PACKET_TIME: TimeDelta = TimeDelta::from_micros(400);
 /// A stream is slow with more than this time between its packets. Its probes are this far apart.
 const SLOW_GAP: TimeDelta = TimeDelta::from_millis(1);
 const PROBE_GAP: TimeDelta = TimeDelta::from_micros(700);
+/// Up to this round trip a hop has receipts even with no time for a repair. They let its relay skip, which may end the
+/// queue that has taken that time.
+const SURELY_SHORT: TimeDelta = TimeDelta::from_millis(10);
 /// On a thinner hop, receipts could take over a tenth of the rate.
 const LEAST_RATE: Rate = Rate(2_000_000);
 /// With no receipt for this long, the sender is told to repair blindly. The hop's own repairs go on for as long again.
@@ -128,22 +126,18 @@ impl HopRepairs {
     pub fn request<'a>(
         &self,
         rate: Rate,
-        streams: impl Iterator<Item = &'a RecodingRequest> + Clone,
+        streams: impl Iterator<Item = &'a RecodingRequest>,
     ) -> ReceiptRequest {
         let least = self.round_trip.filter(|_| rate >= LEAST_RATE).map(|it| it.least);
-        let Some(least) = least else { return ReceiptRequest::default() };
-        let served = streams.filter(|it| {
-            least <= SURELY_SHORT || least + receipt_wait(TimeDelta::ZERO) < it.horizon
-        });
-        let delay = served.clone().map(|it| delay_ms(it.horizon - least)).min().unwrap_or_default();
-        ReceiptRequest::new(delay, served.map(|it| it.stream))
+        let is_short =
+            |horizon| least.is_some_and(|it| it <= SURELY_SHORT || it + RECEIPT_DELAY < horizon);
+        streams.filter(|it| is_short(it.horizon)).map(|it| it.stream).collect()
     }
 
-    /// How long after a source it is nearly always known whether that needs a repair, if receipts are coming for a stream
-    /// with this last chance.
-    pub fn timeout(&self, now: Time, last_chance: TimeDelta) -> Option<TimeDelta> {
+    /// How long after a source it is nearly always known whether that needs a repair, if receipts are coming.
+    pub fn timeout(&self, now: Time) -> Option<TimeDelta> {
         let round_trip = self.receipt_within(now, SILENT_AFTER).and(self.round_trip)?;
-        Some(round_trip.high + receipt_wait(last_chance - round_trip.least))
+        Some(round_trip.high + RECEIPT_DELAY + TOLERANCE)
     }
 
     /// The newest receipt that names streams, unless they have stopped.
@@ -200,9 +194,7 @@ impl HopRepairs {
             size: size as u16,
             departure,
             is_lost: false,
-            overdue: departure
-                + round_trip.likely()
-                + receipt_wait(window.last_chance - round_trip.least),
+            overdue: departure + round_trip.likely() + RECEIPT_DELAY + TOLERANCE,
             last_chance: expires - lead,
             expires,
         };
@@ -246,7 +238,7 @@ impl HopRepairs {
     }
 
     fn take(&mut self, index: usize, departure: Time) -> Option<(u8, u32)> {
-        let is_slow = self.is_slow();
+        let is_slow = self.probe_at().is_some();
         let open = &mut self.open[index];
         let cost = if is_slow { (f32::from(open.size) / FULL_PACKET).min(1.0) } else { 1.0 };
         if self.credit < cost {
@@ -279,20 +271,6 @@ impl HopRepairs {
 
     /// When the next probe may leave. Beside a fast stream, probes would only fill the hop.
     fn probe_at(&self) -> Option<Time> {
-        self.is_slow().then(|| self.last_departure + PROBE_GAP)
+        (self.source_gap > SLOW_GAP).then(|| self.last_departure + PROBE_GAP)
     }
-
-    fn is_slow(&self) -> bool {
-        self.source_gap > SLOW_GAP
-    }
-}
-
-/// The delay to ask for on a hop whose round trip leaves this much time.
-fn delay_ms(spare: TimeDelta) -> u8 {
-    (spare.as_micros() / 3_000).clamp(*DELAYS_MS.start(), *DELAYS_MS.end()) as u8
-}
-
-/// How long a receipt may then take beside the round trip.
-fn receipt_wait(spare: TimeDelta) -> TimeDelta {
-    TimeDelta::from_millis(delay_ms(spare).into()) + TOLERANCE
 }

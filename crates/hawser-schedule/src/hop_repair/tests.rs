@@ -73,7 +73,7 @@ fn a_slow_stream_is_probed_from_its_timeout_to_its_deadline() {
     }
     hop.send(1_000_000, 100, 150);
     let times = Vec::from_iter(hop.repairs(1_000_000, 2_000_000).into_iter().map(|it| it.0));
-    assert_eq!((times[0], times[1], times[times.len() - 1]), (1_012_300, 1_013_000, 1_030_800));
+    assert_eq!((times[0], times[1], times[times.len() - 1]), (1_009_300, 1_010_000, 1_030_800));
 }
 
 #[test]
@@ -94,9 +94,7 @@ fn receipts_that_ask_for_everything_get_half_as_many_repairs_as_there_are_source
 fn a_silent_hop_has_no_timeout_and_then_no_repairs() {
     let mut hop = Hop::new();
     hop.send(10_000, 1, 1_200);
-    let state = |micros| {
-        (hop.0.timeout(at(micros), TimeDelta::ZERO).is_some(), hop.0.serves(at(micros), 0))
-    };
+    let state = |micros| (hop.0.timeout(at(micros)).is_some(), hop.0.serves(at(micros), 0));
     assert_eq!(
         [100_000, 150_000, 250_000].map(state),
         [(true, true), (false, true), (false, false)]

@@ -59,7 +59,7 @@ fn receipts_replace_the_blind_repairs_on_a_short_lossy_hop_in_either_direction()
         let second = Second::on(&mut with_the_fibre_cut(Setup::edge(1, hop)), FIVE_G);
         let (ratio, receipts) = (second.senders_ratio().max(second.air_ratio()), second.receipts());
         assert!(ratio < 1.3, "{ratio} with the losses on the {hop:?} hop");
-        assert!((100..=250).contains(&receipts.len()), "{} receipts", receipts.len());
+        assert!((150..=500).contains(&receipts.len()), "{} receipts", receipts.len());
     }
 }
 

@@ -567,7 +567,7 @@ impl ForwardingEntry {
     /// Call it after the answer to a hop report. A receipt that only measures the hop shares that datagram.
     pub fn add_receipt_to_status(&mut self, end: EndIndex, out: &mut Sending<'_>) {
         if let End { attachment: Some(to), last_hop: Some(hop), .. } = &mut self.ends[end.0]
-            && to.report.receipts.is_some_and(|request| request.delay().is_none())
+            && to.report.receipts.is_some_and(|request| !request.names_a_stream())
         {
             hop.send(to, out);
         }
@@ -617,10 +617,7 @@ impl ForwardingEntry {
         });
         let End { role, attachment, next_hop, .. } = &self.ends[end.0];
         let timeout = match next_hop {
-            Some(hop) => {
-                let streams = attachment.iter().flat_map(|it| it.report.receipt_streams());
-                streams.map(|it| it.horizon).min().and_then(|it| hop.repairs.timeout(now, it))
-            }
+            Some(hop) => hop.repairs.timeout(now),
             None => {
                 let peers = self.attachments().filter(|it| it.claims.role != *role);
                 let onward = peers.max_by_key(|it| it.forwarded_at);

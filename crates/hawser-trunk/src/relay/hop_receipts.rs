@@ -2,7 +2,7 @@
 //! receiver has. And it writes them for an end whose own hop is lossy.
 
 use hawser_codec::Equation;
-use hawser_schedule::hop_repair::{CLEAN_HOP, HopRepairs, Source};
+use hawser_schedule::hop_repair::{CLEAN_HOP, HopRepairs, RECEIPT_DELAY, Source};
 use hawser_schedule::interleaving::EncodingWindow;
 use hawser_wire::format::hop_receipt::{HopReceipt, KnownSymbols, ReceiptRequest, SkippedPacket};
 use hawser_wire::format::packet::{ControlPacket, DataPacket, SessionTag, split_source};
@@ -120,7 +120,7 @@ impl NextHop {
 
     /// Whether receipts have begun or stopped since this was last called.
     pub fn take_news(&mut self, now: Time) -> bool {
-        let is_answered = self.repairs.timeout(now, TimeDelta::ZERO).is_some();
+        let is_answered = self.repairs.timeout(now).is_some();
         std::mem::replace(&mut self.was_answered, is_answered) != is_answered
     }
 }
@@ -168,9 +168,10 @@ impl LastHop {
         }
         (receipt.packet_number, self.arrived) = (packet.packet_number, arrived);
         receipt.streams.retain(|known| request.streams().any(|it| it == known.stream));
-        let is_named = request.streams().any(|it| it == packet.stream);
-        let Some(delay) = request.delay().filter(|_| is_named) else { return };
-        self.due.get_or_insert(arrived + delay);
+        if !request.streams().any(|it| it == packet.stream) {
+            return;
+        }
+        self.due.get_or_insert(arrived + RECEIPT_DELAY);
         if let (Kind::Source, Ok((number, _))) = (kind, split_source(packet.content, FIRST_NUMBER))
         {
             if receipt.of_stream(packet.stream).is_none() {

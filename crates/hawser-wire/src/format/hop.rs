@@ -306,7 +306,7 @@ impl HopReport {
     }
 
     /// The requests of the streams that want hop receipts.
-    pub fn receipt_streams(&self) -> impl Iterator<Item = &RecodingRequest> + Clone {
+    pub fn receipt_streams(&self) -> impl Iterator<Item = &RecodingRequest> {
         self.recoding.iter().flatten().filter(|request| request.hop_receipts)
     }
 
@@ -344,7 +344,7 @@ impl HopReport {
             write_field(CONTROL_PROOF, out, |out| proof.write(out));
         }
         if let Some(request) = self.receipts {
-            write_field(RECEIPT_REQUEST, out, |out| request.write(out));
+            write_field(RECEIPT_REQUEST, out, |out| out.extend(request.streams()));
         }
         if let Some(slack) = self.slack {
             write_field(SLACK, out, |out| out.extend(duration_bytes(slack)));
@@ -397,7 +397,7 @@ impl HopReport {
             } else if kind == CONTROL_PROOF {
                 report.control_proof = Some(ControlProof::read(&mut value)?);
             } else if kind == RECEIPT_REQUEST {
-                report.receipts = Some(ReceiptRequest::read(value)?);
+                report.receipts = Some(value.rest().iter().copied().collect());
             } else if kind == SLACK {
                 report.slack = Some(value.duration()?);
             }
@@ -474,7 +474,7 @@ impl RelayStatus {
         out.extend((more != 0 || onward_mtu.is_some()).then_some(more));
         out.extend(onward_timeout_ms);
         if let Some(request) = receipts {
-            write_with_length(out, |out| request.write(out));
+            write_with_length(out, |out| out.extend(request.streams()));
         }
         out.extend(onward_mtu.into_iter().flat_map(u16::to_be_bytes));
     }
@@ -497,7 +497,7 @@ impl RelayStatus {
             renew,
             onward_mtu: reader.u16().ok(),
             rush,
-            receipts: request.map(ReceiptRequest::read).transpose()?,
+            receipts: request.map(|streams| streams.rest().iter().copied().collect()),
             onward_timeout_ms,
         })
     }

@@ -18,8 +18,6 @@ use crate::{DropReason, TimeDelta};
 
 /// The longest bitmap.
 const BITMAP_BYTES: usize = 64;
-/// The least [`ReceiptRequest::delay`].
-const LEAST_DELAY_MS: u8 = 2;
 /// The unit of [`HopReceipt::held`]. Two bytes then hold a second.
 const HELD_UNIT_MICROS: u64 = 16;
 
@@ -125,35 +123,23 @@ impl KnownSymbols {
 
 /// Asks the far side of a hop for receipts. If it names no stream, one with each Status is enough.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ReceiptRequest {
-    delay_ms: u8,
-    streams: [Option<u8>; MAX_RECODED_STREAMS],
-}
+pub struct ReceiptRequest([Option<u8>; MAX_RECODED_STREAMS]);
 
 impl ReceiptRequest {
-    /// For the streams with these bytes.
-    pub fn new(delay_ms: u8, streams: impl IntoIterator<Item = u8>) -> Self {
-        let mut streams = streams.into_iter().fuse();
-        Self { delay_ms, streams: std::array::from_fn(|_| streams.next()) }
-    }
-
+    /// The bytes of the streams.
     pub fn streams(self) -> impl Iterator<Item = u8> + Clone {
-        self.streams.into_iter().flatten()
+        self.0.into_iter().flatten()
     }
 
-    /// How long after a packet its receipt may leave, if the request names a stream. A shorter delay than the least
-    /// would only make the far side work.
-    pub fn delay(self) -> Option<TimeDelta> {
-        self.streams[0].map(|_| TimeDelta::from_millis(self.delay_ms.max(LEAST_DELAY_MS).into()))
+    pub fn names_a_stream(self) -> bool {
+        self.0[0].is_some()
     }
+}
 
-    pub fn write(self, out: &mut Vec<u8>) {
-        out.push(self.delay_ms);
-        out.extend(self.streams());
-    }
-
-    pub fn read(mut reader: Reader<'_>) -> Result<Self, DropReason> {
-        Ok(Self::new(reader.u8()?, reader.rest().iter().copied()))
+impl FromIterator<u8> for ReceiptRequest {
+    fn from_iter<I: IntoIterator<Item = u8>>(streams: I) -> Self {
+        let mut streams = streams.into_iter().fuse();
+        Self(std::array::from_fn(|_| streams.next()))
     }
 }
 
