@@ -1,9 +1,10 @@
 //! Peers that move between an endpoint's threads while their streams run.
 
 use std::thread;
+use std::time::Duration;
 
 use hawser::config::EndpointSettings;
-use hawser::{Direction, Endpoint, Event};
+use hawser::{Direction, Endpoint, Error, Event};
 use hawser_daemon::gateway::Gateway;
 use hawser_proto::Role::{Initiator, Responder};
 
@@ -59,6 +60,23 @@ fn a_peer_that_listens_stays_where_its_datagrams_come() {
     let paths = [Path::Direct(reserve_address_on(V4))];
     let crane = Endpoint::with_settings(settings(2, [peer(1, Responder, &paths)])).unwrap();
     assert!(!crane.control().move_peer(&name(1), 1).unwrap());
+    exercise(&mut [Line::new(1, &open(Initiator, &paths), &crane)]);
+}
+
+#[test]
+fn a_peer_that_is_replaced_by_one_that_listens_while_it_moves_stays() {
+    let (relay, paths) = (start_relay(V4, 1), [Path::Direct(reserve_address_on(V4))]);
+    let moving = peer(1, Responder, &[Path::through(&relay)]);
+    let crane = Endpoint::with_settings(settings(2, [moving])).unwrap();
+    thread::scope(|scope| {
+        let mover = scope.spawn(|| crane.control().move_peer(&name(1), 1));
+        // A move takes over 100 ms.
+        thread::sleep(Duration::from_millis(30));
+        crane.control().remove_peer(&name(1)).unwrap();
+        crane.control().add_peer(peer(1, Responder, &paths)).unwrap();
+        let outcome = mover.join().unwrap();
+        assert!(matches!(outcome, Ok(_) | Err(Error::NoPeer(_))), "{outcome:?}");
+    });
     exercise(&mut [Line::new(1, &open(Initiator, &paths), &crane)]);
 }
 
