@@ -251,6 +251,31 @@ fn a_service_keeps_no_connection_from_before_a_trial_by_hand() {
     [served, client].into_iter().for_each(expect_reset);
 }
 
+/// Both ends run with no tunnel, so no guard sees the release or the take.
+#[test]
+fn a_tunnel_keeps_no_connection_from_before_a_run_of_its_file_without_it() {
+    let Some(()) = may_make_devices() else { return };
+    let mut port = Port::with_no_list();
+    let [mut client, served] = connect(["desk", "plc"], PLC);
+    run("ip -n north route add blackhole 10.50.0.1");
+    let files = ["crane.toml", "north.toml"].map(|name| (name, port.fixture.read(name)));
+    for (name, text) in &files {
+        let text = text.replace("[tunnel]\naddresses", "#");
+        let stream = "send = [{ name = 'spare', gateway = '127.0.0.1:0' }] #";
+        port.fixture.write(name, &text.replace("allowed", stream));
+    }
+    port.restart();
+    port.command("take", "north");
+    port.command("release", "north");
+    client.write_all(b"stale").unwrap();
+    port.command("take", "north");
+    files.iter().for_each(|(name, text)| port.fixture.write(name, text));
+    port.restart();
+    reaches("north", "10.88.0.2");
+    run("ip -n north route delete blackhole 10.50.0.1");
+    [served, client].into_iter().for_each(expect_reset);
+}
+
 #[test]
 fn while_control_stays_a_connection_outlasts_restarts_but_not_a_boot() {
     let Some(()) = may_make_devices() else { return };

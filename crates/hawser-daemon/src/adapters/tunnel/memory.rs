@@ -30,12 +30,14 @@ pub(super) struct Memory {
 
 impl Memories {
     /// Call it once for a run, when that has the device.
-    pub fn of(device: &str) -> Self {
+    pub fn of(device: &str, peers: &[PeerSettings]) -> Self {
         let network = fs::metadata("/proc/thread-self/ns/net").map_or(0, |it| it.ino());
         let hash = |boot| blake3::hash(format!("{boot} {network} {device}").as_bytes()).to_hex();
         let prefix = boot_id().map(|boot| format!("hawser-tcp-{}-", &hash(boot)[..16]));
+        let marks = prefix.iter().map(|it| format!("{it}last-run")).chain(mark_of_file(peers));
+        let other_runs = marks.filter(|name| !follows_itself(name, Some(device))).count();
         let memories = Self { prefix };
-        if !memories.prefix.as_ref().is_some_and(|it| follows_itself(&format!("{it}last-run"))) {
+        if other_runs > 0 {
             memories.keep_only(&[]);
         }
         memories
@@ -54,10 +56,22 @@ impl Memories {
     }
 }
 
-/// Whether the device's last run had the same memory as this one, which a service and a run by hand do not. Any user
-/// can write the file that tells, but it can only take connections away.
-fn follows_itself(name: &str) -> bool {
-    let own = format!("{:?} {:?}", geteuid(), env::var_os("RUNTIME_DIRECTORY"));
+/// A run with no tunnel sees changes of control that no guard does, so it tells the next one that has a tunnel.
+pub(crate) fn note_run_with_no_tunnel(peers: &[PeerSettings]) {
+    if let Some(name) = mark_of_file(peers).filter(|it| open_host_file(it, false).is_ok()) {
+        follows_itself(&name, None);
+    }
+}
+
+fn mark_of_file(peers: &[PeerSettings]) -> Option<String> {
+    let file = peers.first()?.file.as_ref()?.as_os_str().as_encoded_bytes();
+    Some(format!("hawser-tcp-{}-last-run", &blake3::hash(file).to_hex()[..16]))
+}
+
+/// Whether the last run of a device, or of a file, had the same memory as this one. A service and a run by hand do not.
+/// Any user can write the mark that tells, but it can only take connections away.
+fn follows_itself(name: &str, device: Option<&str>) -> bool {
+    let own = format!("{:?} {:?} {device:?}", geteuid(), env::var_os("RUNTIME_DIRECTORY"));
     let (own, mut last) = (blake3::hash(own.as_bytes()), [0; blake3::OUT_LEN]);
     let swap = |file: fs::File| {
         file.read_at(&mut last, 0)?;

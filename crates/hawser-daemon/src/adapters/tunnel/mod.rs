@@ -27,6 +27,7 @@ use parking_lot::RwLock;
 
 pub(crate) use self::adapter::TunnelAdapter;
 use self::memory::Memories;
+pub(crate) use self::memory::note_run_with_no_tunnel;
 use self::packet::Headers;
 use self::refusals::DeviceDrops;
 use crate::log::Logger;
@@ -112,7 +113,7 @@ impl Tunnel {
             table: Arc::new(Table::new(settings)).into(),
             passed: RwLock::default(),
             device_drops: DeviceDrops::new(device).into(),
-            memories: Memories::of(device),
+            memories: Memories::of(device, peers),
         };
         let mut tunnel = Self {
             settings: settings.clone(),
