@@ -29,8 +29,12 @@ On real processes, with 32 busy cranes, one run each on a busy machine.
 | | 0.2.0 | now |
 | --- | --- | --- |
 | a spare is added, or removed | two new epochs for each crane, and up to 0.28 s | no new epoch, and no miss |
+| a machine is drained, restarted and given its cranes back | a `take` on each spare | 0.6 s for the drain; each crane is out twice for at most 30 ms |
+| 1,500 mostly idle cranes lose their centre, with a `keep_alive` of 5 s | the busy ones lack video for 3.9 s | 0.9 s. The idle ones move within 6.0 s, since each notices only at its next keep-alive |
 | a centre runs for 30 ms in each 330 | no video for 10 s | all move, and lack video for 1.1 s in the median and 1.3 s at worst |
 
 In the simulator a drain costs each stream under 50 ms, and a controller that stalls for 400 ms every 2.4 s, or 70 ms every 470, keeps its crane.
 
 A wrong guess: that naming the controller within an epoch is harmless. A gateway took it for a change of control, and refused a waiting message with no number.
+
+The crane does not ask whether the spare is any better. On cores so full that all processes stalled for up to 111 ms, every busy crane of 20 went to a spare that was as starved as its controller.

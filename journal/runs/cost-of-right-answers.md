@@ -24,6 +24,6 @@ In `takeovers-`, 8 of 24 restarts began too slowly to count. The other 94 cases 
 A second reading found these changed checks weaker:
 
 - The ceilings of T33 and O9, each for a measured reason. **That of S9 accepts a real regression, against the rule on fault tests.**
-- `rush.rs`, whose cost moved from packets to reads. The flapping that the first model showed is neither fixed nor tested.
+- `rush.rs`, whose cost moved from packets to reads. The flapping that the first model showed was not kept. A test with six sevenths of that cost in each connection's step shows none on eight seeds.
 - The fuzzer's bound on amplification, which does not fully check that a replay earns no probe, and its rule for a pending take across a boot.
 - P40 and P42 now promise less: for a take of over 16 cranes, and for a takeover after an outage.
