@@ -40,7 +40,7 @@ AEGIS itself gives its state away if a nonce is repeated, so the 6% of the revie
 and the nonce of a key stream. AEGISMAC may repeat a nonce, but its authors do not claim that its result looks random. So SipHash follows it, which makes a pseudorandom function of any MAC whose collisions cannot be found.
 **The composition is ours, where GCM-SIV was an RFC.** That is the price of about 0.7 µs. To go back, change only `Cipher`.
 
-A short tag is still forgeable after a repeated nonce, as with GMAC, and still has keys of its own.
+A short tag may still be forgeable after a repeated nonce, as with GMAC, and still has keys of its own.
 
 ## Small things
 

@@ -40,7 +40,7 @@ The two together are small: 3.5 µs to 3.1 with 250 streams. On the EPYC, 5.7–
 | 500 µs | 4.6, 4.3, 4.2 | 8.7, 7.7, 8.9 | 0.42, 0.73 |
 | 750 µs | | 8.3, 8.1, 8.1 | 0.46, 0.90 |
 
-A relay's turn now stretches with its load, as an endpoint's does, up to 600 µs. At 700 the p99 reached a millisecond.
+A relay's turn then stretched with its load, up to 600 µs. At 700 the p99 reached a millisecond. It now [follows the slack](wake-ups.md#turns-follow-the-slack), and that millisecond no longer holds.
 
 **A batch is sorted by destination.** With packets 250 µs apart in each stream that took 5.1–5.2 µs to 4.8. Gathering a whole
 turn before sorting was no cheaper (4.9) and added 0.1 ms, so it was never committed. The lab shows no gain from either, because
@@ -101,6 +101,38 @@ With 4,000 streams on the Xeon, 43% of the relay's time is in `sendmmsg`. That i
 | Four threads in place of eight | A fifth less, but the p99 passes a millisecond, and recoding everything needs the eight. The default stays |
 
 A relay process has about 3 MiB of its own when idle. The 1.1 GB that 96 of them seemed to take was mostly the program's file, counted 96 times. The lab now also gives `private_mib`.
+
+## Runs, and one send in a turn
+
+The aim was 0.60 to 0.70 of a4f87b33's time in `250-cranes-trunked`. **It was missed: the relays take about 0.85.** These are from 64 cranes on ten cores of a busy Zen 5, with the fibre cut after 2 of 5 s, each divided by the proxies' time.
+
+| by itself | the relays' time |
+| --- | --- |
+| [turns that follow the slack](wake-ups.md#turns-follow-the-slack) | 0.90; without trunks they and the rest gave 0.76 |
+| [AEGIS](cipher.md) | 0.96 |
+| **a run is admitted at once** (`relay/run.rs`), and a turn sends only at its end | 0.98 |
+| prefetching a run's entry and its onward trunk, while its next tags are checked (9eed2852, "Prefetch a run's entry and its onward trunk while its tags are checked"; removed in 5a9c0d3e) | 0.98, within the noise |
+
+The wrong guess was that the look-ups were the cost. Only a run's first record misses the cache, and that one still does. Prefetching has now failed three times, although the keys no longer lie behind a pointer.
+
+| where a message's 7.9 µs go, under a profiler | µs | the floor |
+| --- | --- | --- |
+| the kernel: 0.48 runs sent, with their delivery on loopback | 3.3 | 2.0, for one run for each frame and path |
+| the kernel: reading; sleeping and waking | 0.5; 0.5 | 0.5; 0.2 |
+| keeping packets, and recoding them | 0.9 | |
+| tags; copying | 0.4; 0.3 | 0.3; 0.1 |
+| the rest of our code, mostly misses of the cache | 2.0 | 0.3 |
+
+No function has over 5%. A crane gets about 1,055 runs a second from its three relays, of which 600 are frames. About 130 come from a second short datagram in one turn, which only padding on the radio could join to the first.
+The rest are commands, control packets and repairs that leave between two frames. **So the next gain is in what the ends send, and when.** The kernel's allocations for control messages and for long lists of pieces are 0.05 µs together.
+
+`hawser bench relay` at 500,000 packets a second, in cores, as single runs by turns with a4f87b33. The turns still went up to 2 ms.
+
+| | a4f87b33 | now | added delay p99, ms |
+| --- | --- | --- | --- |
+| 250 streams | 1.90 | 1.50 | 0.6; 2.2 |
+| recoding everything, window 64; 256 | 2.75; 3.21 | 1.61; 2.62 | 1.6; 2.6, and 1.5; 3.3 |
+| 4,000 streams, twice. Both builds dropped 1 to 5% on the busy machine | 4.30, 4.79 | 4.77, 4.53 | |
 
 ## What is left
 
