@@ -60,7 +60,8 @@ But of 1,500 days with three to seven hidden pauses in quick succession, 45 brok
 
 The test's rule excuses those 904. Of 1,500 other days one breaks it ([N18](../bugs/open/N18-four-hidden-pauses-in-turn.md)), and three without the rule for falls.
 The row before the chosen one was landed, and named 0.9% of `congestion/busy-host` needlessly: there a queue lasts less than a round trip, so the heartbeats fall back just as the slow echoes come.
-With that row, on days with at most four pauses of any kind, needless reports rose by 4%. Two wrong guesses: to cap such an echo at the bound, and not end the wait, left 7 bad days.
+A fibre whose route flaps then still named 0.3% (`congestion/flapping-route`), so a fall now counts only as far as every path that is heard shows it. The sweeps were not run again after that.
+With the row before the chosen one, on days with at most four pauses of any kind, needless reports rose by 4%. Two wrong guesses: to cap such an echo at the bound, and not end the wait, left 7 bad days.
 And a path that returns from a cut beats its own drifted bound, so the record is taken with the drift upwards.
 
 ## What failed

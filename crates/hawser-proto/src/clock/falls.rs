@@ -1,5 +1,6 @@
 //! The sign of a pause of this end that needs no record: a path's heartbeats fall, and then its echoes.
 
+use hawser_wire::Time;
 use hawser_wire::format::control::Echo;
 
 use super::offset::{Bound, Offset, TOLERANCE};
@@ -33,16 +34,21 @@ impl Falls {
         self.uppers[0] = Some(upper);
     }
 
-    /// Returns by how much this echo and the heartbeats have both fallen, if that is well beyond jitter. A busy
-    /// host makes smaller falls several times a second.
-    pub fn handle_echo(&mut self, echo: Echo) -> Option<Offset> {
+    /// Returns by how much this echo and the heartbeats have both fallen, if that is well beyond jitter, and when the last
+    /// echo's report left. A busy host makes smaller falls several times a second.
+    pub fn handle_echo(&mut self, echo: Echo) -> Option<(Offset, Time)> {
         let (last, jitter) = (self.last_echo.replace(Bound::of_echo(echo))?, self.jitter());
         let fall = last.offset - Bound::of_echo(echo).offset;
         // Steps are no jitter, so each adds only a little.
         self.mean += (fall.abs().min(2 * self.mean + TOLERANCE) - self.mean) / JITTER_ECHOES;
-        // The last echo's report left before that pause, and so did the heartbeats that had come by then.
+        let both = fall.min(self.of_heartbeats(last.at, last.at)?);
+        (both > 2 * jitter - NOISE).then_some((both, last.at))
+    }
+
+    /// By how much the heartbeats have fallen since the time `before`, if one has come `after` that time.
+    pub fn of_heartbeats(&self, before: Time, after: Time) -> Option<Offset> {
         let uppers = || self.uppers.iter().flatten();
-        let before = uppers().find(|it| it.at <= last.at).or(uppers().last())?;
-        Some(fall.min(before.offset - self.uppers[0]?.offset)).filter(|&it| it > 2 * jitter - NOISE)
+        let before = uppers().find(|it| it.at <= before).or(uppers().last())?;
+        Some(before.offset - self.uppers[0].filter(|it| it.at >= after)?.offset)
     }
 }
