@@ -1,6 +1,7 @@
 //! An end restarts, while one hop that has no key keeps delivering datagrams of the old epoch.
 
 use std::collections::VecDeque;
+use std::net::UdpSocket;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -90,8 +91,9 @@ fn a_sender_that_stops_in_a_blackout_logs_what_was_never_confirmed() {
     let relay = quickstart.start_relay("fibre");
     let [mut sender, mut receiver] = ["sender", "receiver"].map(|end| quickstart.start_end(end));
     let messages = |end| endpoint_status(&quickstart.target(end)).messages;
-    let source = quickstart.source(200, |_| 100);
-    let _sink = quickstart.sink("receiver", RECEIVER, &source);
+    // A message to a closed port is not confirmed.
+    let _application = UdpSocket::bind(quickstart.address(RECEIVER)).unwrap();
+    let _source = quickstart.source(200, |_| 100);
     eventually("some are confirmed", || messages(SENDER).peer_received > 0);
     drop(relay);
     sender.wait_for(|event| *event == Event::LinkDown);
