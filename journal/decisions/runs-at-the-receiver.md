@@ -51,6 +51,7 @@ From the profile of the third row, in ns a message. The roofline is 1,800 in all
 | idea | what happened |
 | --- | --- |
 | Fetching ahead hides the misses | The comparison fell from 220 to 70 ns, but the fetches themselves took 180, and the sum stayed. Walks of the page tables may be why. It is in "Take sources and repairs in runs, and decrypt each once" (1682c154), and was then removed |
+| A connection whose timer is due can wait for the timers, if its report had no news | A full sender then fed its paths too seldom, and 8 to 19 of 57 streams were whole, against 27. It is now served with those that had input |
 | Blocks as long as eight of their first symbol | With mixed lengths a warm stream went on allocating. They now follow the longest symbol |
 | A keyed hash of each symbol, so that a copy needs no cold read | Not built. With the tag's cipher it would cost as much as it saves (calculated), and a cheaper one saves 2% for one more primitive |
 | Flat lanes for each thread, apart from `Session` and `Path` | Not built, for want of time. It is the next step: it would remove three of the five pointers |

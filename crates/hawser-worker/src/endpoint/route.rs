@@ -301,10 +301,11 @@ impl Endpoint {
         intake.outcome = intake.outcome.and(self.handle_input(intake.driver, handle, input, bytes));
         let connection = &self.slots[handle.0].connection;
         let is_control = matches!(input, Input::Record(_, head) if head.kind == Kind::Control);
-        if is_control && !connection.needs_visit() {
-            self.set_timer(handle, connection.next_wakeup());
-        } else {
-            self.list(handle);
+        // A turn has only so much time for timers, so on a full thread one that is due must not be left to that.
+        let due = (is_control && !connection.needs_visit()).then(|| connection.next_wakeup());
+        match due.filter(|&due| due > self.clock) {
+            Some(due) => self.set_timer(handle, due),
+            None => self.list(handle),
         }
         self.charge(intake.driver, handle);
     }
