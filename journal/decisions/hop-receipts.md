@@ -24,6 +24,7 @@ receipts, when to probe and when to keep the blind repairs, and no one setting p
 | When is a stream probed? | When the hop's packets are over 1 ms apart on average. | The hop sees that by itself, so video is never probed. |
 
 A lone lossy path keeps its blind repairs, and so does a stream with a `target_miss`. A hop has time for one or two repairs, which is enough only beside another copy.
+While a lone path has a queue it has no receipts at all: its relay's repairs kept a short queue overflowing, in spite of ECN.
 A stream with a `budget`, a window of over 200 ms, or more than 256 symbols in its window has no receipts. Nor has a path with no relay.
 
 ## What each part gains by itself

@@ -35,6 +35,10 @@ pub fn use_hop_receipts(goal: Goal, paths: &[PathEstimate], allocations: &mut [A
                 && other.failure() < HEAVY_FAILURE
                 && allocations[other.index].copies == Share::ALL
         });
+        // A relay knows nothing of congestion. With no other copy it could skip nothing, and would only add to the queue.
+        if !has_partner && (path.congested || path.has_queued) {
+            continue;
+        }
         let allocation = &mut allocations[path.index];
         (allocation.hop_receipts, allocation.may_skip) = (true, !is_tested);
         // A hop has time for only a repair or two. That is enough if another path must have lost the symbol too.
