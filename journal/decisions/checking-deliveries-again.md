@@ -55,13 +55,14 @@ But of 1,500 days with three to seven hidden pauses in quick succession, 45 brok
 | a rise that lasts for a round trip is kept for good, with the second row | 16; 4,343 | 46,300 | |
 | rows 2, 4 and 5, where both bounds must fall by four times the mean change | 0; 84 | 45,586 | 0.40% |
 | by eight times, and a path that was silent at an interval's end is no witness | 0; 928 | 45,995 | 0.25% |
-| **chosen:** the same, with the heartbeats' fall counted from the last echo's report | 0; 904 | not run | not run |
+| the same, with the heartbeats' fall counted from the last echo's report | 0; 904 | | |
 | the same without the rule for falls | 1; 4,627 | | |
+| **chosen:** with it, as far as every path shows the fall. The ticks and turns had changed by then | 0; 174 | 47,332 | 0.13% |
 
-The test's rule excuses those 904. Of 1,500 other days one breaks it ([N18](../bugs/open/N18-four-hidden-pauses-in-turn.md)), and three without the rule for falls.
-The row before the chosen one was landed, and named 0.9% of `congestion/busy-host` needlessly: there a queue lasts less than a round trip, so the heartbeats fall back just as the slow echoes come.
-A fibre whose route flaps then still named 0.3% (`congestion/flapping-route`), so a fall now counts only as far as every path that is heard shows it. The sweeps were not run again after that.
-With the row before the chosen one, on days with at most four pauses of any kind, needless reports rose by 4%. Two wrong guesses: to cap such an echo at the bound, and not end the wait, left 7 bad days.
+The test's rule excuses those 174. Of 3,000 other days one breaks it: [N18](../bugs/open/N18-four-hidden-pauses-in-turn.md). Without the rule for falls, three of 1,500 did.
+The limit of eight times was landed, and named 0.9% of `congestion/busy-host` needlessly: there a queue lasts less than a round trip, so the heartbeats fall back just as the slow echoes come.
+A fibre whose route flaps then still named 0.3% (`congestion/flapping-route`), so a fall now counts only as far as every path that is heard shows it.
+On days with at most four pauses of any kind, needless reports stayed as they were (278,000 against 280,000). Two wrong guesses: to cap such an echo at the bound, and not end the wait, left 7 bad days.
 And a path that returns from a cut beats its own drifted bound, so the record is taken with the drift upwards.
 
 ## What failed

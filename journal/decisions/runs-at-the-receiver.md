@@ -29,6 +29,7 @@ a4f87b33 gave 8.0 in another run. The profiles' shares are steadier, and give ea
 | and no visit for a control packet with no news | 5.5 | not told from the noise |
 
 With hop receipts and the sender's lanes, and by turns with a4f87b33 and its UDP gateways, one pair each: 6.2 against 9.6 µs (0.64) when the cranes send, and 7.6 against 11.1 (0.69) when the centre sends.
+At the full 250 cranes on a quiet machine, when the centre sends, the receivers of dd0ef602 took 11.3 µs with rings and 12.5 with UDP gateways, against 13.8: 0.82 and 0.91.
 **The bars of 0.35 and 0.45 are not met.** With UDP gateways, single pairs gave 0.85 and 0.93. A message takes 2.3 readings of the clock at a crane, and the memory is the same or less.
 The receiver's instructions of logic are about 8,000 in the simulator, whose runs are of one or two records, against a bar of 4,000. The code grew by about 400 lines.
 At 100 messages of 64 bytes a second, a message took 65 µs: a third each for the kernel, for the control plane, and for the rest. Runs do nothing for that.
