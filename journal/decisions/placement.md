@@ -37,6 +37,12 @@ Ten cranes of 100 Mbit/s and eight light ones, all in one group, on four threads
 The misses did not fall. The rig plays five heavy cranes in one process with `threads = 1`, and that one raised `overloaded` in the second run.
 Four threads take half as much time again as one full one, since their batches are smaller.
 
+## The lab's NAT
+
+With moves, 250 cranes of small messages missed 0.3 to 0.5%, where a4f87b33 missed 0.02%. Longer turns were suspected first, but the simulator showed no change. The misses were in a few streams, and those were exactly
+the ones that had moved at the cranes' end. The lab gave a crane's hop one mapping, so its two sockets took each other's replies. No real NAT does that. With a mapping for each socket, two runs on a busy machine missed 0.03 and 0.04%,
+and no moved stream was among the worst.
+
 ## Not done
 
 - Relays, and their threads, still follow the group.

@@ -1,8 +1,8 @@
 //! One hop of one path, in both directions, with no I/O: the links, and a NAT in front of the end.
 //!
 //! A hop is one link whichever relay of the pool is used. It belongs to one stream, or, if it is
-//! `shared`, to all the streams of a process. Each thread of that process has a socket of its own,
-//! so the NAT gives each of those a *mapping*, which the relays see as a separate address.
+//! `shared`, to all the streams of a process. The NAT gives each socket a *mapping*, which the relays see as a
+//! separate address. Each thread has a socket of its own, and a connection uses two at once while it moves to another thread.
 
 use std::net::SocketAddr;
 
@@ -52,9 +52,9 @@ pub struct Way {
 }
 
 /// The end's addresses, by mapping. When it is full, the oldest mapping goes to the new address.
+#[derive(Default)]
 pub struct Nat {
     addresses: Vec<SocketAddr>,
-    capacity: usize,
     oldest: usize,
 }
 
@@ -76,8 +76,7 @@ impl EmulatedHop {
         });
         let (to_relay, to_end) = if hop == Hop::Near { (forward, back) } else { (back, forward) };
         let shared = scenario.paths[path].is_shared(hop);
-        let capacity = if shared { MOST_ADDRESSES } else { 1 };
-        let nat = Nat { addresses: Vec::new(), capacity, oldest: 0 };
+        let nat = Nat::default();
         Self { path, to_relay, to_end, nat, stream: (!shared).then_some(stream), bytes: Vec::new() }
     }
 
@@ -122,15 +121,39 @@ impl Nat {
     fn map(&mut self, address: SocketAddr) -> u16 {
         let known = self.addresses.iter().rposition(|&other| other == address);
         let mapping = known.unwrap_or_else(|| {
-            if self.addresses.len() < self.capacity {
+            if self.addresses.len() < MOST_ADDRESSES {
                 self.addresses.push(address);
                 return self.addresses.len() - 1;
             }
             let mapping = self.oldest;
             self.addresses[mapping] = address;
-            self.oldest = (mapping + 1) % self.capacity;
+            self.oldest = (mapping + 1) % MOST_ADDRESSES;
             mapping
         });
         mapping as u16
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_sockets_on_a_cranes_own_hop_each_get_their_own_replies() {
+        let scenario: Scenario = r#"
+            about = "A test."
+            seed = 1
+            seconds = 1
+            deadline_ms = 60
+            streams = [{ count = 1, traffic = "steady", pps = 1, bytes = 100 }]
+            paths = [{ name = "only", rate_mbit = 1, near = { delay_ms = 1 }, far = { delay_ms = 1 } }]
+        "#
+        .parse()
+        .unwrap();
+        let mut nat =
+            EmulatedHop::new(&scenario, &[0], 0, Hop::Far, &mut Bottlenecks::default()).nat;
+        let sockets = [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        let mappings = sockets.map(|socket| nat.map(socket));
+        assert_eq!(mappings.map(|it| nat.address(it)), sockets.map(Some));
     }
 }
