@@ -304,6 +304,21 @@ fn a_thread_takes_the_time_that_its_work_costs() {
     assert!(full.breaches == 0 && full.on_time < 0.55, "{full}");
 }
 
+/// The main stream has 60 ms in both runs, and shows how long each thread's turns are.
+#[test]
+fn each_threads_turns_follow_its_most_urgent_stream() {
+    for thread in ["sender_thread", "relay_thread", "receiver_thread"] {
+        let [relaxed, urgent] = [60, 11].map(|deadline| {
+            let text = common::with_also_text(&format!("deadline_ms = {deadline}"));
+            let scenario = format!("{text}\n[{thread}]").parse().unwrap();
+            hawser_sim::run(&Scenario { seconds: 2.0, ..scenario }).report
+        });
+        assert_eq!((urgent.missed, urgent.also["x"].missed), (0, 0), "{thread}: {urgent}");
+        let (most, least) = (relaxed.p50_ms, urgent.p50_ms);
+        assert!((0.3..=1.0).contains(&(most - least)), "{thread}: {most} ms, and {least} ms");
+    }
+}
+
 #[test]
 fn a_stream_that_cannot_come_up_fails() {
     let mut scenario = shipped("promises/everyday");

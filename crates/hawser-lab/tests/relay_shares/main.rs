@@ -1,6 +1,7 @@
 //! What one token, or one recorded Initial, can take of a relay. The ends here are bare hops, in virtual time.
 
 mod replays;
+mod runs;
 mod standby;
 mod tokens;
 
