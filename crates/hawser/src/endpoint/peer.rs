@@ -22,8 +22,9 @@ use crate::runtime::EndpointControl;
 pub struct Peer(Arc<Shared>);
 
 struct Shared {
-    /// With no streams.
-    listed: ListedPeer,
+    name: String,
+    /// With no streams. A service can change it without closing the handle. No other lock is taken under this one.
+    listed: Mutex<ListedPeer>,
     registry: Arc<Registry>,
     state: Mutex<State>,
 }
@@ -40,12 +41,12 @@ struct State {
 impl Peer {
     /// What this endpoint calls the peer.
     pub fn name(&self) -> &str {
-        &self.0.listed.name
+        &self.0.name
     }
 
     /// The connection id, which is the same at both ends.
     pub fn id(&self) -> u32 {
-        self.0.listed.id
+        self.0.listed.lock().id
     }
 
     /// A handle that sends on the stream of this name. Any number may be taken.
@@ -144,23 +145,23 @@ impl Peer {
 
     /// Whether this end is a responder.
     pub(super) fn is_a_console(&self) -> bool {
-        self.0.listed.console.is_none()
+        self.0.listed.lock().console.is_none()
     }
 
-    pub(super) fn is_listed_as(&self, listed: &ListedPeer) -> bool {
-        self.0.listed == ListedPeer { streams: Vec::new(), ..listed.clone() }
+    pub(super) fn set_listed(&self, listed: &ListedPeer) {
+        *self.0.listed.lock() = ListedPeer { streams: Vec::new(), ..listed.clone() };
     }
 
     pub(super) fn begin_change(&self, stream: &str) -> Change<'_> {
         self.0.registry.changing.begin(&[self.name(), stream])
     }
 
-    pub(super) fn path_name(&self, index: usize) -> &str {
-        self.0.listed.paths.get(index).map_or("", String::as_str)
+    pub(super) fn path_name(&self, index: usize) -> Option<String> {
+        self.0.listed.lock().paths.get(index).cloned()
     }
 
     pub(super) fn controller_event(&self, controller: Option<Console>) -> Event {
-        let ListedPeer { consoles, console: own, .. } = &self.0.listed;
+        let ListedPeer { consoles, console: own, .. } = &*self.0.listed.lock();
         let named = consoles
             .iter()
             .filter_map(|(number, name)| Some((Console::new(*number)?, name.clone())));
@@ -213,9 +214,14 @@ impl Peer {
     }
 
     pub(super) fn register_listed(registry: &Arc<Registry>, listed: &ListedPeer) -> Self {
-        let listed = ListedPeer { streams: Vec::new(), ..listed.clone() };
-        let peer =
-            Self(Arc::new(Shared { listed, registry: registry.clone(), state: Mutex::default() }));
+        let name = listed.name.clone();
+        let listed = ListedPeer { streams: Vec::new(), ..listed.clone() }.into();
+        let peer = Self(Arc::new(Shared {
+            name,
+            listed,
+            registry: registry.clone(),
+            state: Mutex::default(),
+        }));
         registry.peers.lock().insert(peer.name().into(), peer.clone());
         peer
     }

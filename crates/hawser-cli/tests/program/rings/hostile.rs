@@ -127,3 +127,20 @@ fn memory_that_an_application_keeps_after_it_has_detached_is_freed() {
     assert!(matches!(socket::recv(&raw.socket).unwrap().0, Reply::Done));
     assert_eq!(kib(), 0);
 }
+
+/// An honest application may still be copying a message then, and must not get zeros.
+#[test]
+fn a_session_that_the_service_ends_keeps_its_memory_until_the_application_hangs_up() {
+    let pair = Pair::new(&[("video", "")]);
+    let ((_console, sender, _), (Raw { socket, files }, _)) =
+        (pair.sender("video"), Raw::attach(&pair, CRANE, "video"));
+    let kib = || std::os::unix::fs::MetadataExt::blocks(&files[1].metadata().unwrap()) / 2;
+    send(&sender, 0..10, 50_000);
+    eventually("the ring fills", || kib() > 400);
+    socket::send(&socket, &"no request", &[]).unwrap();
+    assert!(socket::recv::<Reply>(&socket).is_err());
+    thread::sleep(std::time::Duration::from_millis(100));
+    assert!(kib() > 400);
+    drop(socket);
+    eventually("it is freed", || kib() == 0);
+}

@@ -150,3 +150,20 @@ fn handles_follow_a_reload() {
     let (stream, event) = others.recv_timeout(TIMEOUT).unwrap();
     assert!(stream.name() == "added" && matches!(event, Event::NewEpoch(_)), "{stream}: {event:?}");
 }
+
+#[test]
+fn handles_outlast_a_reload_that_changes_their_peer() {
+    let pair = Pair::new(&[("video", "")]);
+    let ((_console, sender, epoch), (crane, mut receiver)) =
+        (pair.sender("video"), pair.receiver("video"));
+    assert_eq!(next(&mut receiver), Event::NewEpoch(epoch));
+    for (role, service) in [(CRANE, &pair.crane), (CONSOLE, &pair.console)] {
+        pair.fixture.edit(&file(role), "id = 1", "id = 2");
+        service.reload().unwrap();
+    }
+    assert!(matches!(next(&mut receiver), Event::EpochEnded { .. }));
+    let Event::NewEpoch(epoch) = next(&mut receiver) else { panic!() };
+    eventually("the sender has it too", || sender.wait_for_epoch(TIMEOUT) == Ok(epoch));
+    carries(&sender, &mut receiver, 0..10);
+    eventually("the change is known", || crane.peer("peer").unwrap().id() == 2);
+}

@@ -16,6 +16,7 @@ use hawser::ring::socket::{self, CHANGES_SLOT, ListedPeer, ListedStream, Reply, 
 use hawser::ring::{Bell, MOST_SLOTS, StreamMemory};
 use hawser_proto::TimeDelta;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec};
+use rustix::net::Shutdown;
 
 use super::MAILBOX;
 use super::places::{
@@ -63,6 +64,9 @@ impl Session {
         let mut server =
             Server { session, uid, directory, held: HashMap::new(), bells: HashMap::new() };
         while socket::recv(&socket).and_then(|(request, _)| server.answer(request)).is_ok() {}
+        // If it is this side that has failed, the application still reads its rings, so they must not be wiped yet.
+        rustix::net::shutdown(&socket, Shutdown::Write).ok();
+        while !server.session.has_hung_up(None) {}
         let Server { session, mut held, bells, .. } = server;
         // The workers have gone then, and the application may still be reading their last records.
         held.retain(|_, _| !directory.is_stopping.load(SeqCst));
@@ -88,9 +92,9 @@ impl Session {
         Ok(Self { id: IDS.fetch_add(1, Relaxed), socket: socket.clone(), bell })
     }
 
-    fn has_hung_up(&self) -> bool {
+    fn has_hung_up(&self, within: Option<&Timespec>) -> bool {
         let mut watched = [PollFd::new(&self.socket, PollFlags::RDHUP)];
-        rustix::event::poll(&mut watched, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
+        rustix::event::poll(&mut watched, within).is_ok_and(|ready| ready > 0)
     }
 }
 
@@ -212,7 +216,11 @@ fn ask(
     loop {
         match place.ask(&mut question)?.recv().map_err(|_| has_closed())? {
             Answer::Elsewhere => {}
-            Answer::Taken(holder) if looks > 0 && holder.has_hung_up() => looks -= 1,
+            Answer::Taken(holder)
+                if looks > 0 && holder.has_hung_up(Some(&Timespec::default())) =>
+            {
+                looks -= 1
+            }
             Answer::Failed(error) => return Err(error),
             answer => return Ok(answer),
         }

@@ -115,7 +115,7 @@ impl Service {
         let mut listing: HashMap<_, _> =
             peers.into_iter().map(|it| (it.name.clone(), it)).collect();
         for peer in registry.peers() {
-            let kept = listing.get(peer.name()).filter(|it| peer.is_listed_as(it));
+            let kept = listing.get(peer.name()).inspect(|it| peer.set_listed(it));
             for stream in peer.streams() {
                 match kept.and_then(|it| it.streams.iter().find(|it| it.name == stream.name())) {
                     Some(entry) if entry.sends == (stream.direction() == Direction::Send) => {
