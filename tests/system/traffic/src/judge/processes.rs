@@ -3,6 +3,7 @@
 use super::{Finding, Judge, Verdict};
 use crate::limits::{EXIT, EXIT_RELAY, RATE_PERCENT};
 use crate::plan::{Node, Way};
+use crate::record::{Line, Source};
 use crate::site::name;
 use crate::sys::{MS, SIGKILL};
 
@@ -139,7 +140,46 @@ impl Judge<'_> {
                     (least..=most).contains(&(numbered + refused)),
                     example,
                 );
+                // A slow stop numbers sends beyond `least`, and those could hide missing refusals.
+                let owed = self.passed_over(source, &lines);
+                self.check(
+                    19,
+                    "senders refused fewer than they were sent between epochs",
+                    refused >= owed,
+                    example,
+                );
             }
         }
+    }
+
+    /// The sends that came after a sender's start or an epoch's end, but before the number 0 of the next epoch.
+    fn passed_over(&self, source: &Source, lines: &[&Line]) -> u64 {
+        let (mut since, mut count) = (None, 0);
+        for line in lines {
+            match line.text("event") {
+                "ready" | "epoch_ended" => {
+                    since =
+                        Some(source.sends.partition_point(|it| it.before <= line.number("time_ns"))
+                            as i64)
+                }
+                "new_epoch" => {
+                    let origins = self
+                        .seen
+                        .iter()
+                        .filter(|it| it.id == line.epoch())
+                        .filter_map(|it| it.origin);
+                    let zero = origins
+                        .filter(|it| std::ptr::eq(&self.record.sources[it.0], source))
+                        .map(|it| it.1)
+                        .min();
+                    count += since
+                        .take()
+                        .zip(zero)
+                        .map_or(0, |(since, zero)| (zero - since).max(0) as u64);
+                }
+                _ => {}
+            }
+        }
+        count
     }
 }
