@@ -61,6 +61,9 @@ The library's own send queue is now the same ring, and the same code feeds a str
 
 A correction of the clock bound that comes after a program has ended names none of that program's messages, as with the library.
 
+Two weaknesses are known from reading alone, and were not tried. An allowed user can keep the service's sessions busy with requests, which nothing paces. And one that never reads its answers can
+keep descriptors in flight up to the service's limit on open files, so that other programs cannot attach meanwhile. Neither takes a worker's thread, but the first competes for its core.
+
 ## What did not gain
 
 These are in the commit "Try spaced wake-ups, deeper prefetching and streaming stores in rings" (3ff83021). Each is one profile of `250-cranes-video-up --streams 64`, as a share of the receiver's other time.
