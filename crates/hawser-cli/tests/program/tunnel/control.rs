@@ -292,6 +292,9 @@ fn while_control_stays_a_connection_outlasts_restarts_but_not_a_boot() {
         reaches("desk", "10.50.0.1");
         client.write_all(b"kept").unwrap();
         served.read_exact(&mut [0; 4]).unwrap();
+        // A write whose acknowledgement is lost in the boot would be repeated, and reset before the next.
+        served.write_all(b"done").unwrap();
+        client.read_exact(&mut [0; 4]).unwrap();
     }
     port.fixture.boot();
     port.restart();
