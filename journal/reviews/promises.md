@@ -121,3 +121,26 @@ The brief attaches **no conditions** to these. Where a page of the project does,
 | P65 | A path comes back by itself, and disturbs no other: 50 ms after its interface does, about 2 s after a dead NAT entry, and after a new address. A missing name or an expired token is an outage of that path only | operations.md, Modems and routes; Reload | time until the path carries data | held by its scripts' limits. The last miss came 88 to 165 ms after an interface was back |
 | P66 | A path that is blocked for about 3 s gives an `obstacle` line that names the true cause. `/health` is 200 only if every worker answers within 3 s. received + lost = sent | monitoring.md | lines and pages against the faults | held for obstacles and `/health` |
 | P67 | The same key and inventory give the same files, and a change rewrites only the hosts listed for it | configuration.md, A fleet | files compared | held |
+
+## Rings, moves, receipts, spares and the API
+
+These were listed from `docs/` after those parts had been built. Their verdicts are those of [the check of the data plane](data-plane-check.md).
+
+| | promise | source | checked as | last verdict |
+| --- | --- | --- | --- | --- |
+| P68 | P1, P2, P5, P12, P13 and P41 hold for a program on a ring, up to the return of its call | rings.md, top; the brief | the record of C programs at both ends, under random faults | held |
+| P69 | A program that attaches gets `NewEpoch`, and as `Lost` every number that no earlier program was given or told of. A sender goes on with the next number, and what a killed one had sent still goes | rings.md, What differs | each number once over all the lives of a stream's programs | held |
+| P70 | A program that dies, stalls or writes rubbish harms only its own stream. "The service trusts nothing in their memory" | rings.md, What differs; security.md | a neighbour's record, and the service's life and descriptors, beside a client that misuses memory, bells and requests | held |
+| P71 | Only a stream's `user` can attach, one program at a time. A reload takes the stream from a user who has lost it | rings.md, top | other users' answers; the ring after such a reload | held |
+| P72 | Handles outlast the service's restarts and reloads, with `EpochEnded` and a new epoch | rings.md, What differs | every stream delivers after the faults | held |
+| P73 | A message is confirmed to its sender only once it has left its gateway or ring, or is a loss | rings.md; gateways.md | | not checked, but by its authors' tests |
+| P74 | A seal "reveals no content, and allows no forgery" even with a repeated nonce. Short tags can then be forged, and no message depends on one alone | security.md, How and Snapshots | read; bytes against a third implementation | held by reading. The composition has no outside analysis |
+| P75 | A move to another thread keeps every epoch, and loses nothing | runtime.md, Threads | P68 and P30 under forced moves; misses with no other fault | held. **Broken** by a reload to a `listen` path, which is mended |
+| P76 | P1 to P5 hold with hop receipts and skipping | protocol.md, Hop receipts | P68 on hops of 2 and 3 ms | held for safety; the 99.9% was not checked |
+| P77 | A false receipt counts only for its own path, and a hop's repairs are bounded whatever the receipts say. A skipped packet's tag is checked | protocol.md, Hop receipts | needs a relay or a crane that lies | read, and not played on real processes |
+| P78 | "Nothing can be changed from another host until the file has an `[api]` table", and then only by a listed client within its rights and `cranes`. A reload revokes at once | api.md | each command from ten kinds of caller, against the crane's `controller` lines | held |
+| P79 | With `if_free` a take "displaces nobody: the crane decides, so of two at once only one succeeds". A take that starts over 2 s after its connection has no effect | api.md, Using it and Limits | races of two consoles; a paused console | held |
+| P80 | A malformed or oversized request is refused, and changes nothing | api.md, Limits | answers and `controller` lines | held |
+| P81 | A takeover or a drain goes to the first standby that has room, and never beyond its `capacity`. A controller that keeps its deadlines keeps its cranes | handover.md, Spares | holders after a drain and a death; sparse traffic with no fault | held |
+| P82 | "Nothing that was written while a console had no control reaches the crane after its next take", also across restarts | tunnel.md, A change of control | a TCP write without control, with runs in between | **broken** by runs with no tunnel, which is mended |
+| P83 | A relay that adds 20 ms or loses a fifth is left, and named by `relay_sick` | monitoring.md, HawserRelaySick | | not checked |

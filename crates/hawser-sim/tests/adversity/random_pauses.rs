@@ -192,9 +192,9 @@ fn a_message_is_silently_late_only_by_a_pause_that_no_sample_could_show() {
 #[test]
 fn pauses_in_turn_do_not_cover_each_other() {
     // Each once showed a fault.
-    for seed in
-        [5_040, 5_086, 5_170, 5_242, 5_322, 5_378, 5_581, 5_619, 5_648, 6_170, 20_129, 20_256]
-    {
+    for seed in [
+        5_040, 5_081, 5_086, 5_170, 5_242, 5_322, 5_378, 5_581, 5_619, 5_648, 6_170, 20_129, 20_256,
+    ] {
         Day::draw(seed).with_pauses_in_turn().expect_every_silence_excused();
     }
 }
