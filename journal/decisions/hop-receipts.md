@@ -43,6 +43,10 @@ in clumps: allow a quarter at 0.007%. The last figures are in [the manual](../..
 | probes in place of filler | `commands-alone` | 0.0039 (30.3) | 0.0022 (12.0), all of it in the second after the cut |
 | receipts leave up to 1 ms early, on a visit for data | `fades` | 0.0066 | 0.0061, which is no change |
 
+On 400 fresh port days, whose hops are mostly long, it missed 0.0004% (3.05) against 0.0005% (3.07) before. With 64 cranes of `250-cranes-edge` on real processes and rings,
+a message took 23.6 and 24.4 µs, against 24.1 with receipts off: the receiver pays about 0.7 µs for its sends, and the sender and the relays save that in repairs. In the lab, `fades` misses two to three
+times what the simulator says, with the links' emulator 1.7 ms late (p99). Shorter turns on a lossy hop were not tried.
+
 ## What lost
 
 | tried | result |
