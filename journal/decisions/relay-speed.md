@@ -104,7 +104,7 @@ A relay process has about 3 MiB of its own when idle. The 1.1 GB that 96 of them
 
 ## Runs, and one send in a turn
 
-The aim was 0.60 to 0.70 of a4f87b33's time in `250-cranes-trunked`. **It was missed: the relays take about 0.85.** These are from 64 cranes on ten cores of a busy Zen 5, with the fibre cut after 2 of 5 s, each divided by the proxies' time.
+The aim was 0.60 to 0.70 of a4f87b33's time in `250-cranes-trunked`. **It was missed: the relays take about 0.9,** 0.82 when the cranes send, and 0.75 without trunks. They took 0.85 before hop receipts and the shorter turns. These are from 64 cranes on ten cores of a busy Zen 5, with the fibre cut after 2 of 5 s, each divided by the proxies' time.
 
 | by itself | the relays' time |
 | --- | --- |

@@ -83,7 +83,7 @@ Misses are too rare to count on real processes. These are from the simulator: 16
 - **A twentieth, and not a tenth.** Three threads wait, and a path's last repairs are planned with only a sixteenth of its window to spare. A tenth gives 2 ms nearly everywhere, which breaks the 1.5 ms that the median may grow by.
 - **A failure: a tenth up to 1 ms, and twice as much at a receiver** (76a27cf5, "Let a turn take a tenth of a short slack, and a receiver twice as much"; removed in 9b835039). The slowest path's 13 ms hold its sender and its relay at 0.65 ms.
   With 1 ms they took 1 to 6% less, and the receiver no less. But the misses rose from 1.51 to 1.87, and with a tenth throughout, up to 1.5 ms, from 1.72 to 2.12.
-- **Up to 1.5 ms, and not 2.** With 2 ms and all paths up, the median delay of 64 cranes grew by 0.3, 1.5 and 1.9 ms in three comparisons, and a lone crane's by 0.35. After the cut it did not grow.
+- **Up to 1.5 ms, and not 2.** With 2 ms and all paths up, the median delay of 64 cranes grew by 0.3, 1.5 and 1.9 ms in three comparisons, and a lone crane's by 0.35. After the cut it did not grow. With 1.5 ms it grows by 0.5, as the median of three pairs.
 - **A wrong guess: that a hole needs short turns all along.** The simulator shows no gain from any rule for holes. But the timer that ends a hole has only 2 ms to spare, and without the rule one real run of two lost 0.26%. So the turn is a fifth of what is left.
 - **A failure: a nearly full path as little slack.** Its pacer leaves it idle if a timer is over 500 µs late. But one such crane among 32 then shortened every turn, and the sender took 12.0 µs. Now only that connection's timers end a turn early.
 - **A relay has no deadlines.** Its hop reports had only the *longest* horizon of an end's streams, so a transfer would have hidden a command. They now add the least, where that differs.
