@@ -118,7 +118,8 @@ impl Endpoint {
         }
         let _span = driver.span(handle).entered();
         // What a stall has left takes about as long to send. A thread that is still kept from its core has no excuse.
-        let is_excused = !self.overload.is_full() && self.load.stall.1 > 0;
+        let is_excused =
+            !self.overload.is_full() && self.load.stall.1 > 0 && self.load.stalled_for == 0;
         let excuse = if is_excused { self.load.unrecovered_stall() } else { TimeDelta::ZERO };
         let (began, mut costliest) = (self.feeds.note_clock(driver.now()), None);
         while let Some(mut next) = self.feeds.waiting.pop_if(|it| it.handle == handle) {

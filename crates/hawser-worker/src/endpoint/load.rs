@@ -65,6 +65,8 @@ pub(super) struct Load {
     pub running_for: u32,
     /// The longest time that it has lately been kept from its core in one interval, and how many intervals ago.
     pub stall: (TimeDelta, u32),
+    /// How many intervals in a row it has been kept from its core for long.
+    pub stalled_for: u32,
     /// Whether a stall explains its wait and its busy share.
     pub recovery: Recovery,
     /// Whether it has long been too late for its input.
@@ -235,6 +237,7 @@ impl Endpoint {
                 (longest, age) if longest > stall && age < STALL_LASTS => (longest, age + 1),
                 _ => (stall, 0),
             },
+            stalled_for: count(old.stalled_for, stall > SLOW_WAIT),
             recovery: old.recovery,
             throttled_for,
             strain: old.strain,
@@ -302,10 +305,11 @@ impl Load {
         self.is_losing && self.wait > LONGEST_WAIT && !self.is_flooded
     }
 
-    /// Whether it has lately stalled, and has had its core ever since. On a shared core it has not.
+    /// Whether it has lately stalled, and has had its core ever since. On a shared core it has not, although each
+    /// interval's stall may be the longest so far, and so seem a new one.
     pub fn is_past_a_stall(&self) -> bool {
         let (length, age) = self.stall;
-        length > SLOW_WAIT && self.running_for >= age
+        length > SLOW_WAIT && self.running_for >= age && self.stalled_for.min(self.behind_for) <= 1
     }
 
     /// The length of the last stall, if the thread has not caught up since.
