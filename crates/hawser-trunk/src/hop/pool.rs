@@ -537,8 +537,6 @@ impl Pool {
             member.back_off(now);
             member.back_off_until = member.back_off_until.max(free_at + TICK);
         }
-        let is_slow =
-            !health.unreported && health.reading.is_some_and(|it| self.sickness.is_slow(it));
         let patience = match faults {
             // The responder that is present at the new relay may be a rival, who has no session. It would
             // answer an Initiation before the true one is heard again through the relay that was left.
@@ -548,8 +546,6 @@ impl Pool {
             }
             _ if !has_settled => None,
             Some(_) if health.polluted => Some(TimeDelta::ZERO),
-            // `Sickness` judges a path that is only slow.
-            Some(_) if is_slow => None,
             Some(_) if health.failing && now < self.probation_until => {
                 Some(BLAME_ON_PROBATION_AFTER)
             }

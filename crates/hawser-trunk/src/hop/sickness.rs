@@ -72,9 +72,11 @@ pub struct Sickness {
     gauges: [Gauge; FIGURES],
     /// The relay that awaits its verdict, and the figure that was bad there.
     left: Option<(SocketAddr, usize)>,
-    /// The last relay that was left for its silence or after a bad window, and when.
+    /// The last relay that was left while it was silent or slow, or after a bad window, and when.
     doubted: Option<(SocketAddr, Time)>,
     moved_at: Time,
+    /// The last reading had a bad round trip.
+    is_slow: bool,
     relapsed: Option<SocketAddr>,
 }
 
@@ -111,6 +113,7 @@ impl Default for Sickness {
             left: None,
             doubted: None,
             moved_at: Time::default(),
+            is_slow: false,
             relapsed: None,
         }
     }
@@ -125,6 +128,9 @@ impl Sickness {
         (relay, witnesses): (SocketAddr, &mut Witnesses),
     ) -> Option<Finding> {
         self.left.take_if(|it| it.0 == relay);
+        let excess =
+            reading.zip(self.gauges[0].usual).map(|(it, usual)| in_margins(it.rtt) - usual);
+        self.is_slow = excess >= Some(1.0);
         let mut finding = self.relapsed.take().map(Finding::Sick);
         for (figure, (gauge, witness)) in self.gauges.iter_mut().zip(&mut witnesses.0).enumerate() {
             let Some((from, value)) = gauge.measure(now, figure, reading) else { continue };
@@ -152,11 +158,6 @@ impl Sickness {
         finding
     }
 
-    /// Whether the round trip is bad just now.
-    pub fn is_slow(&self, reading: PathReading) -> bool {
-        self.gauges[0].usual.is_some_and(|usual| in_margins(reading.rtt) - usual >= 1.0)
-    }
-
     /// The path goes through another relay from now on. The last one is given if it was left for a fault. Returns
     /// whether that awaits a verdict.
     pub fn handle_move(&mut self, now: Time, blamed: Option<SocketAddr>, is_silent: bool) -> bool {
@@ -169,7 +170,7 @@ impl Sickness {
                 last == relay && came_at - at >= WELL_FOR && now - came_at <= RELAPSE_WITHIN
             };
             self.relapsed = self.doubted.filter(is_relapse).map(|it| it.0);
-            self.doubted = (is_silent || suspicion > 0.0).then_some((relay, now));
+            self.doubted = (is_silent || self.is_slow || suspicion > 0.0).then_some((relay, now));
         }
         let is_judged = suspicion >= JUDGE_FROM && self.relapsed.is_none();
         let left = blamed.filter(|_| is_judged).map(|relay| (relay, figure));
