@@ -39,7 +39,7 @@ On real processes, with the fibre cut, one run each on a busy machine.
 
 - A relay that lost 40% towards a lone console was silent for 130 ms at a time. The crane left and came back every second, and each move wiped the suspicion. Now a relay that is left for silence is backed off too.
 - An alarm for any relay that failed again on the return named a healthy one in 1 of 32 runs: a burst of 20 on a slow stream fails a path for 280 ms. It now needs silence, or a bad window, the first time.
-- The guard against a rival at the new relay sent a crane back to the sick one at its first burst. It no longer applies to such a move.
+- The guard against a rival at the new relay sent a crane back to the sick one at its first burst. The same sent a stream back to a liar (X8). It no longer applies to a move from a relay that has just been blamed, and a relay whose standbys are all backed off gets 700 ms where it had 280.
 - The timer for a failing path comes before the gauge for a relay that is 45 ms slower, so no alarm follows. Leaving such a path to the gauge kept a stream for 1.2 s on a relay that held its data back on purpose, where one second is the limit. So the timer stays, and that relay is named when it fails again on the return, after 30 s.
 
 ## What is left

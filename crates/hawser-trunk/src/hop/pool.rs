@@ -443,8 +443,12 @@ impl Pool {
                 }
                 (left.back_off_until > now).then_some(left.relay.address)
             });
-            // A move away from a sick relay is not undone by the first loss at the next.
-            let serving = !self.sickness.handle_move(now, blamed, is_silent) && serving;
+            self.sickness.handle_move(now, blamed, is_silent);
+            // A move away from a relay that has just been blamed is not undone by the first loss at the next.
+            let is_just_blamed =
+                |it: &Member| it.back_off_until + PROBATION > now + it.back_off_for;
+            let serving = serving
+                && !(blamed.is_some() && self.members.get(self.active).is_some_and(is_just_blamed));
             tracing::debug!(
                 path = self.context.path,
                 from = self.active,
@@ -548,6 +552,10 @@ impl Pool {
             Some(_) if health.polluted => Some(TimeDelta::ZERO),
             Some(_) if health.failing && now < self.probation_until => {
                 Some(BLAME_ON_PROBATION_AFTER)
+            }
+            // One long fade must not send the connection back to a relay that has failed it.
+            Some(_) if health.failing && health.another_works && next_is_free_at > Some(now) => {
+                Some(BLAME_LAST_PATH_AFTER)
             }
             Some(_) if health.failing && health.another_works => Some(BLAME_AFTER),
             Some(faults) if health.failing && !faults.peer_absent => Some(BLAME_LAST_PATH_AFTER),

@@ -158,9 +158,8 @@ impl Sickness {
         finding
     }
 
-    /// The path goes through another relay from now on. The last one is given if it was left for a fault. Returns
-    /// whether that awaits a verdict.
-    pub fn handle_move(&mut self, now: Time, blamed: Option<SocketAddr>, is_silent: bool) -> bool {
+    /// The path goes through another relay from now on. The last one is given if it was left for a fault.
+    pub fn handle_move(&mut self, now: Time, blamed: Option<SocketAddr>, is_silent: bool) {
         let came_at = std::mem::replace(&mut self.moved_at, now);
         let suspicions = self.gauges.iter().map(|it| it.suspicion).enumerate();
         let (figure, suspicion) =
@@ -176,7 +175,6 @@ impl Sickness {
         let left = blamed.filter(|_| is_judged).map(|relay| (relay, figure));
         self.left = left.or(self.left);
         self.gauges.iter_mut().for_each(|it| *it = Gauge { usual: it.usual, ..Gauge::default() });
-        left.is_some()
     }
 }
 
