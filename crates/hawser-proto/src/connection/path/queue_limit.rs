@@ -17,6 +17,9 @@ use super::Path;
 const UNPROVEN_MARGIN: TimeDelta = TimeDelta::from_millis(35);
 /// A link that has been full may well get slower, and gains nothing from a queue of late packets.
 const FULL_MARGIN: TimeDelta = TimeDelta::from_millis(20);
+/// On a thin link a late packet may also cost a mark its place in the queue. This leaves room only for the errors of the delay,
+/// and for messages that are shorter than usual.
+const THIN_MARGIN: TimeDelta = TimeDelta::from_millis(18);
 /// Lower priorities leave this much of the queue to the highest, or a flood would hold that back too.
 const URGENT_ROOM: TimeDelta = TimeDelta::from_millis(20);
 /// Messages do not need a path while one quicker path has so many times their rate, and the path's.
@@ -25,7 +28,7 @@ const AMPLE_CAPACITY: f64 = 2.5;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Trust {
-    /// Every other path is down, or too long for the marks.
+    /// Every other path is down, or too long for the marks. For a path that messages need, it is enough that they seem cut.
     #[default]
     Sole,
     /// It only adds redundancy.
@@ -45,8 +48,12 @@ pub struct QueueLimit {
 }
 
 /// Decides which paths are trusted. `order` has their indices, quickest first.
-pub fn assign_trust(paths: &mut [Path], order: &[usize]) {
+pub fn assign_trust(now: Time, paths: &mut [Path], order: &[usize], reports_arrive: bool) {
     let is_covered = paths.iter().filter(|path| path.can_carry_marks()).count() > 1;
+    let seems_cut =
+        |it: &Path| reports_arrive && it.estimator.overdue_at().is_some_and(|at| at <= now);
+    let answers = |it: &Path| usize::from(it.can_carry_marks() && !seems_cut(it));
+    let answering: usize = paths.iter().map(answers).sum();
     let (mut quicker_rate, mut first_state) = (0.0, None);
     for &index in order {
         let path = &mut paths[index];
@@ -54,7 +61,7 @@ pub fn assign_trust(paths: &mut [Path], order: &[usize]) {
         path.queue_limit.trust = if !is_covered {
             Trust::Sole
         } else if quicker_rate <= path.queue_limit.demand.max(rate) * AMPLE_CAPACITY {
-            Trust::Needed
+            if answering > answers(path) { Trust::Needed } else { Trust::Sole }
         } else if first_state == Some(PathState::Active) {
             Trust::Spare
         } else {
@@ -121,7 +128,8 @@ impl Path {
     /// hold up the mark behind it.
     pub fn delays_marks(&self, packet_size: usize, max_delay: TimeDelta) -> bool {
         let delay = self.least_delay() + self.estimator.link_rate.time_for(packet_size) * 2;
-        delay > max_delay + UNPROVEN_MARGIN
+        let is_thin = self.estimator.bottleneck.is_thin();
+        delay > max_delay + if is_thin { THIN_MARGIN } else { UNPROVEN_MARGIN }
     }
 
     fn can_carry_marks(&self) -> bool {
