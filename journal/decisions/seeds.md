@@ -107,4 +107,5 @@ With no rush, starting the traffic 0, 10, 50, 150, 400 and 1,000 ms later gives 
 
 **S9's twelve thin paths got worse, and their ceiling was raised.** On a last path of 49 kbit/s, 46 ± 0.7 of about 780 losses are reported late, against 31 ± 0.7 at a4f87b33, over 200 seeds. Fewer Acks, no Acks and no probes, and control packets
 that go alone each changed nothing. The old code has 48 with only its MTU search off, so that search helped by accident: probably it took the path for a black hole, and kept data off it. No fix was found that is not one more rule for this file.
-The ceiling goes from 62 to 80, which is weaker. It is back at 62 since a5f7740f, where eight seeds gave 38 to 48, and once 66.
+The ceiling goes from 62 to 80, which is weaker. a5f7740f put it back at 62 on eight lucky seeds: its mean was still 51.
+The old code's accident is now a rule: a thin path gets no data that would be 18 ms late. The mean is 22 over 40 seeds, and the ceiling 45.

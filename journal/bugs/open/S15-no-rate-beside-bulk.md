@@ -27,6 +27,8 @@ It grows by 5% a second, and is forgotten once the link carries more with no que
 
 **Lead.** A slow start for low priority on a path with no `rate`. The protocol is not told today whether a rate was configured.
 
+`found/S15-upload-with-no-rate-on-a-short-queue.toml` needs no ceiling any more.
+
 ## The second reading
 
 The new draws first included this combination. Seeds 363, 474 and 596 of `a_swarm_passes` then failed, and **it was taken out of the draws after that.** So the swarm passes without showing that S15 is gone, and its counts of failures leave S15 out.

@@ -47,6 +47,7 @@ The first run of each with the fix was of a draft. Only the first pair of `cut-f
 
 - A sudden fall. In `S8-last-radio-slows-down.toml` the radio falls from 33 to 11 Mbit/s at once, and what was already sent takes 200 ms to drain. Only a sender that always leaves the radio half idle could prevent that.
 - A trusted path that is far too slow overflows for one round trip. That shows if the other path fails just then, or is itself too full for the marks.
+  The trust now ends when the other path's report is overdue, and not when that path is down. Over 60 phases of `S8-first-queue-seed-770019683.toml` the mean fell from 245 late reports to 28, and the worst from 622 to 234.
 - With no `rate`, a ninth of the ceiling is still far too much. A first window of a fixed size would mend that, and would hold back every fast stream at its start. It was not tried.
 
 **Tried.** The first window on every path mended three of six files, and cost `busy-host` and `jitter-spells` 7 to 11% more misses. To trust no path cost the networks of K9 up to five times their misses. To trust all mended one file of four.

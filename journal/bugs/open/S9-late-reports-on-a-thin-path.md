@@ -8,6 +8,7 @@ Status: fixed in part
 
 **Fix.** [S8's model of the queue](S8-late-reports-on-a-slow-last-path.md) has no such floor, and holds the data back. Behind a queue on a thin link there are no extra marks and no initiations, and the usual marks take two thirds of the rate.
 Under 300 kbit/s a report has two arrivals for each path. A packet that is far too late at the configured rate is not sent, also under `copies`.
+Under 300 kbit/s that means 18 ms late. The twelve thin paths then have 22 late reports in place of 51, and 1% more misses. 300 random thin last paths miss the same as before. With no margin at all, 13 of them missed far more.
 
 **Tests.** `found/S9-*`, and the model's unit tests. S8's file has the sweeps: 8 of 150 thin paths report late, in place of 18.
 
