@@ -1,7 +1,7 @@
 # The check of the new data plane
 
 A checker that wrote none of the code read the rings, the cipher, moves between threads, hop receipts, spares and the API, and then tried to break them on real processes.
-[P68 to P83](promises.md#rings-moves-receipts-spares-and-the-api) are their promises. The runs were at 4cc7abf8, 7b7550a6, 16c802d0 and f31f5cc4, with assertions on. Its scripts are not in this repository.
+[P68 to P83](promises.md#rings-moves-receipts-spares-and-the-api) are their promises. The runs were at 4cc7abf8, 7b7550a6, 16c802d0, f31f5cc4, 1176039b and 6729767d, with assertions on. Its scripts are not in this repository.
 The machine was saturated, so most runs show only safety.
 
 ## Faults
@@ -25,11 +25,12 @@ About three faults a second overlapped: kills, stops and pauses of programs, end
 A patch that is not in the repository made each end move half of its connections to other threads, without pause.
 
 The record was held to: right bytes; each number once, in order, over all lives of a program; `valid_until`; nothing silently late; no old epoch; only the named controller's commands; no crash or hang; and delivery on every stream afterwards.
-**None was broken, in 16 runs with about 2 million messages, 2,200 faults and 17,000 moves.** Descriptors and threads did not grow. One run took a stream past 65,536 messages.
-The judge cannot see the one send or event that a killed program had not yet written down.
-With moves and no other fault, on quiet cores, none of 50,839 messages missed.
+**None was broken, in 22 runs with about 2.5 million messages, 2,900 faults and 23,000 moves.** Descriptors and threads did not grow. One run took a stream past 65,536 messages.
+Six kinds of lie were planted in a record, and the judge caught each. It cannot see the one send or event that a killed program had not yet written down.
+With moves and no other fault, on quiet cores, none of 50,839 messages missed. Framed UDP gateways were safe too, in one run with 954 moves.
 
-**Rubbish.** A client wrote false positions, labels, times and bells, sent bad requests, restarted its streams and never stopped ringing, in about 1,900 sessions. The service never crashed or hung, and gave every stream back.
+**Rubbish.** A client wrote false positions, labels, times and bells, sent bad requests, restarted its streams and never stopped ringing, in thousands of sessions. The service never crashed or hung, and gave every stream back.
+In 105 s of that its memory stayed at 24 MiB on one thread. With forced moves between three it rose from 46 to 58 MiB, which was not traced.
 On quiet cores its neighbour on the same thread missed none of 6,800 messages. Other users were refused, and a reload closed the ring of a user who had lost the stream.
 
 **Receipts.** `hawser lab --interface ring` played `edge/random-bursts` with 8 cranes, while relays were paused and killed in turn and the fibre was cut. One of 224,127 messages missed, with no breach, and skipping halved the bytes after the relays.
@@ -54,7 +55,7 @@ It also agreed with libaegis's software, AES-NI and AVX2 code on 295 lengths up 
 
 | test | verdict |
 | --- | --- |
-| `known-failures.txt`: S9 from 80 to 62; S15's line removed | stricter |
+| `known-failures.txt`: S9 from 80 to 45; S15's line removed | stricter |
 | H20, H21, H22, H24 and D14, from expected failures to assertions; the fuzz target `consoles`, which no longer excuses a boot; the cap on a relay's repairs | stricter |
 | the log's `an_overload_of_many_streams…`, split in two | **looser** for unframed receivers: they keep every number, but their lines have no ceiling now. That is the price of D14 |
 | `pauses_in_turn_do_not_cover_each_other` | **had lost seed 5,081** with no reason given. It passes, and is back |
@@ -65,9 +66,12 @@ It also agreed with libaegis's software, AES-NI and AVX2 code on 295 lengths up 
 | interleaving, filler and gathering, with new expected values; the simulator's turns | as exact, for the new mechanisms |
 | the simulator no longer visits a connection in every turn | stricter |
 | `a_sender_that_stops_in_a_blackout…`, which now has a listener | as strict. H22 made the old one wrong |
+| the system tests' judge, with one more rule for refusals | stricter |
+| the lab's NAT, with a mapping for each socket | as strict |
+| `while_control_stays_a_connection…`, whose write is now acknowledged before the boot | changed by this checker, so it needs another reader. Its assertions are the same |
 | wire kinds and bits that are no longer unknown; new fields and signatures | as strict |
 
 ## Not tried
 
 Relays and cranes that lie about receipts, on real processes; the code was read, and the simulator plays them. Sick relays. Python and GStreamer on rings. A restored snapshot.
-Time namespaces and suspends under a ring. Two-way streams, UDP gateways and the library's own endpoints under forced moves. The renewal of keys at 2^22 packets, and numbers past 2^32. Any rate at full size.
+Time namespaces and suspends under a ring. The library's own endpoints under forced moves. The renewal of keys at 2^22 packets, and numbers past 2^32. Any rate at full size.
