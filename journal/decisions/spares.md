@@ -31,6 +31,8 @@ On real processes, with 32 busy cranes, one run each on a busy machine.
 | a spare is added, or removed | two new epochs for each crane, and up to 0.28 s | no new epoch, and no miss |
 | a machine is drained, restarted and given its cranes back | a `take` on each spare | 0.6 s for the drain; each crane is out twice for at most 30 ms |
 | 1,500 mostly idle cranes lose their centre, with a `keep_alive` of 5 s | the busy ones lack video for 3.9 s | 0.9 s. The idle ones move within 6.0 s, since each notices only at its next keep-alive |
+| the same with a `keep_alive` of 1 s | | all have moved 2.1 s after the death, and so 1.3 s after the first did |
+| all relays restart, return one by one, or three quarters die | no crane of 60 goes to its spare | the same |
 | a centre runs for 30 ms in each 330 | no video for 10 s | all move, and lack video for 1.1 s in the median and 1.3 s at worst |
 
 In the simulator a drain costs each stream under 50 ms, and a controller that stalls for 400 ms every 2.4 s, or 70 ms every 470, keeps its crane.
