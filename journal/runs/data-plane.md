@@ -1,0 +1,38 @@
+# The new data plane against a4f87b33
+
+**No bar of processor time is met.** At 250 cranes a message takes 0.83 of a4f87b33's time with rings, and 0.90 with UDP gateways. The bars are 0.50 and 0.62.
+
+Each row is three runs of each build, by turns, with fresh seeds, on a 32-core EPYC virtual machine that ran nothing else. Times are medians in µs for each message: sender, relays, receiver.
+a4f87b33 always has UDP gateways. No run had a breach.
+
+| `hawser lab` | commit | a4f87b33 | now | ratio | bar | missed, %: a4f87b33; now |
+| --- | --- | --- | --- | --- | --- | --- |
+| `250-cranes-trunked`, rings | 6978f0dd | 14.6, 9.5, 13.5 = 37.4 | 10.7, 9.4, 11.0 = 31.0 | 0.83 | 0.50 | 6.8, 2.6, 1.4; 0.52, 0.78, 0.65 |
+| the same, UDP gateways | 6978f0dd | the same | 12.0, 9.2, 12.2 = 33.5 | 0.90 | 0.62 | the same; 3.1, 1.5, **7.1** |
+| the same, `--pps 100 --bytes 64` | 6978f0dd | 68, 77, 65 = 208 | 53, 47, 57 = 156 | 0.75 | 0.4 | 0.062, 0.036, 0.027; 0.007, 0.009, 0.010 |
+| the same, 128 cranes, rings | dd0ef602 | 14.2, 10.3, 14.5 = 39.1 | 10.1, 9.5, 11.0 = 30.7 | 0.79 | | 7.7, 4.5, 2.5; 0.13, 0.014, 0.46 |
+| `250-cranes-video-up`, rings | dd0ef602 | 14.5, 8.1, 11.1 = 33.7 | 15.1, 8.6, 9.1 = 32.8 | 0.97 | 0.50 | 29, 23, 21; 7.4, 0.68, 3.9 |
+| `250-cranes --streams 128` | dd0ef602 | 23.3, 23.4, 20.0 = 66.6 | 21.6, 19.8, 18.7 = 60.0 | 0.90 | 0.62 | 0.54, 0.24, 0.058; 0.034, 0.018, 0.037 |
+| `250-cranes-edge`, rings | dd0ef602 | 13.6, 9.0, 13.1 = 35.8 | 11.2, 10.9, 11.8 = 34.2 | 0.96 | 0.58 | 31, 18, 27; 18, 9.3, 18 |
+| `edge/fades --streams 32` | 6978f0dd | 20.9, 22.8, 18.3 = 62.2 | 14.6, 13.2, 14.7 = 42.6 | 0.68 | | 0.092, 0.068, 0.065; 0.039, 0.026, 0.024 |
+
+The runs of 6978f0dd last 14 or 16 s. Those of dd0ef602 last 8 s, with the cut after 4 s (`edge`: 2 s), on a host that stalled more.
+
+- **250 cranes pass with neither build,** so 400 and 500 were not tried. With `--no-proxies`, 250 passed one run of three, and missed 0.27, 0.024 and 0.71%.
+- A build that is overloaded sheds work. So the ratios of `video-up` and `edge` understate the gain.
+- In `fades`, the wire ratio fell from 3.1 to 2.4, and `air_ratio` is 1.49. Its bar of 0.02% missed is not met.
+- The applications take 3.8 µs a message with rings, and 5.7 with UDP. The proxies take 14 to 16.
+- The median delay of short messages rose by 1.2 ms, with turns of at most 1.5 ms. Turns went back to 2 ms afterwards, for `rush.rs`, and that was not timed. An earlier build with such turns added 2.2 ms.
+- Memory at 250 cranes rose by 2 to 7% over all roles, and by a fifth with short messages.
+- 0.10 to 0.21% of the messages were named `late` needlessly at 250 cranes (N20).
+- Until 8d0a5308, the lab's NAT cost a crane that changed its thread many messages. That is in the rows of dd0ef602. It made short messages miss 0.32 to 0.55%.
+
+## Why so little
+
+**A wrong guess, again:** we judged each change with 64 cranes on ten cores, where the total fell to about 0.7. On the quiet machine even 128 cranes gain less, and the relays next to nothing.
+The counts fell much further than the times: clock readings from 30 to 4.6, system calls from 1.22 to 0.38, and runs sent from 1.00 to 0.68. So instructions and calls are not the limit there. Memory's delay probably is, but no profile at full size was taken on a quiet machine.
+
+**The review's design is only partly built.** The sender has lanes and the receiver has runs, but a record still passes through `Connection`, `Session` and `Path`. There is no flat array for each thread, and timers do not wait for a frame.
+The budgets of [the sender](../decisions/lanes.md), [the receiver](../decisions/runs-at-the-receiver.md) and [the relay](../decisions/relay-speed.md) say where each microsecond goes at 64 cranes. The roofline is 7.4 µs.
+
+Moves between threads start at half of a core, and the lab's threads are busier than that. They split trunks, and their cost in these rows was not separated.
