@@ -13,8 +13,8 @@ use crate::Next;
 const SLACK_PARTS: u64 = 20;
 /// A shorter wait gathers so little that it costs more than none.
 const SHORTEST_TURN: TimeDelta = TimeDelta::from_micros(250);
-/// A message waits for half a turn at each of three threads. With longer ones its median delay grows by over 1.5 ms.
-const LONGEST_TURN: TimeDelta = TimeDelta::from_micros(1_500);
+/// A longer one saves little more, and every message would feel it. With 1.5 ms, running streams miss more as a rush begins.
+const LONGEST_TURN: TimeDelta = TimeDelta::from_millis(2);
 
 /// One thread's choice between gathering its input and waking for it.
 #[derive(Default)]
@@ -81,7 +81,7 @@ mod tests {
     fn a_turn_follows_the_slack_whatever_its_work() {
         for work in [1, 200] {
             let turns = [Some(0), Some(20), Some(60), None].map(|slack| turn(slack, work, 0.0));
-            assert_eq!(turns, [250, 1_000, 1_500, 1_500]);
+            assert_eq!(turns, [250, 1_000, 2_000, 2_000]);
         }
     }
 
@@ -93,10 +93,10 @@ mod tests {
     #[test]
     fn a_quiet_thread_takes_its_input_at_once() {
         let mut gathering = Gathering::default();
-        let waits = [0, 5_000, 5_100, 6_600, 12_000].map(|began| {
+        let waits = [0, 5_000, 5_100, 7_100, 12_000].map(|began| {
             gathering.end_turn([at(began), at(began + 50)], None, 0.0);
             (gathering.next(None).earliest - at(began)).as_micros()
         });
-        assert_eq!(waits, [0, 0, 1_500, 1_500, 0]);
+        assert_eq!(waits, [0, 0, 2_000, 2_000, 0]);
     }
 }
