@@ -46,7 +46,7 @@ The ends' own code takes about 30 µs each, with no function over 5%. So the aim
 
 - **One batch of filler for each window** saves one more send, but a burst then takes neighbouring symbols together. Of 480,000 messages, half of them in random bursts, it missed 69. Two batches missed 46, and a batch every 4 ms 42.
 - **Riding on thin paths.** The control packet goes first, and `k1-radios-too-thin-for-filler` missed 1.1%, against 0.3%. So no tick moves while a path in use has under 4 Mbit/s, or none is active.
-- **Riding on an only path.** `commands-wait-behind-a-burst` missed 10.3 ± 1.4 messages against 7.3 ± 1.0, over 60 seeds. So a connection with one path keeps its ticks 20 ms apart. One that has lost all others still rides.
+- **Riding on an only path.** `commands-wait-behind-a-burst` missed 10.3 ± 1.4 messages against 7.3 ± 1.0, over 60 seeds. So a connection whose one path is over a quarter full keeps its ticks 20 ms apart. One that has lost all others still rides.
 - **At least 16 ms between ticks.** A tick that had once waited to the end of its window could never reach a message near the start. They may now be 10 ms apart.
 - **Rests beside long packets.** Short control packets and their Acks are what shows that an MTU has fallen, and that took over 200 ms.
 - **Echoes in turn.** With the others at rest, only every third packet had the best echo, and a sender's pause left more deliveries unchecked.

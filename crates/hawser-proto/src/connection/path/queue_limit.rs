@@ -25,6 +25,8 @@ const URGENT_ROOM: TimeDelta = TimeDelta::from_millis(20);
 /// Messages do not need a path while one quicker path has so many times their rate, and the path's.
 /// A path of like size is there to take over, and the streams' rate is not yet known at their start.
 const AMPLE_CAPACITY: f64 = 2.5;
+/// Streams that take no more of a path than this leave it room for their bursts.
+const AMPLE_ROOM_SHARE: f64 = 0.25;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Trust {
@@ -130,6 +132,11 @@ impl Path {
         let delay = self.least_delay() + self.estimator.link_rate.time_for(packet_size) * 2;
         let is_thin = self.estimator.bottleneck.is_thin();
         delay > max_delay + if is_thin { THIN_MARGIN } else { UNPROVEN_MARGIN }
+    }
+
+    /// Whether one copy of all streams takes only a small part of its configured rate.
+    pub fn is_lightly_used(&self) -> bool {
+        self.queue_limit.demand <= self.estimator.link_rate.0 as f64 * AMPLE_ROOM_SHARE
     }
 
     fn can_carry_marks(&self) -> bool {
