@@ -110,6 +110,7 @@ that go alone each changed nothing. The old code has 48 with only its MTU search
 The ceiling goes from 62 to 80, which is weaker. a5f7740f put it back at 62 on eight lucky seeds: its mean was still 51.
 The old code's accident is now a rule: a thin path gets no data that would be 18 ms late. The mean is 22 over 40 seeds, and the ceiling 45.
 
-**K9's network 900810 is at its ceiling, which stays.** 944c5091 misses 0.159% on the eight seeds, and the ceiling is 0.17%. With lanes and hop receipts they gave 0.171%, which fails. On 160 other seeds
+**K9's network 900810 is judged on 64 seeds.** 944c5091 misses 0.159% on the eight seeds, and the ceiling was 0.17%. With lanes and hop receipts they gave 0.171%, which fails. On 160 other seeds
 (9301 to 9340, and 9400 to 9519) the old build misses 0.246% and the new one 0.229%: a paired difference of −0.017 ± 0.010, so nothing got worse. The mean of eight calm seeds moves by about 0.02 from build to build.
-A ceiling of 0.23% was refused at its second reading, because it would pass a third more misses. A test as strict would play more seeds, against the old build's mean on those.
+A ceiling of 0.23% was refused at its second reading, because it would pass a third more misses. So it now stands only beside a test of 64 seeds: the file's own, and 8801 to 8863.
+Their mean may not be above that of 944c5091, 0.2196%, with no margin, where the old ceiling had 7%. The worst of the first eight keeps its limit. The new build misses 0.195%.

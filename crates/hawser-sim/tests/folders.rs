@@ -46,6 +46,18 @@ fn every_file_keeps_its_limits_or_its_ceilings() {
     assert!(complaints.is_empty(), "{}", complaints.join("\n"));
 }
 
+/// The mean of eight seeds of this network moves by more than its ceiling's margin whenever the random numbers shift.
+/// So that ceiling is loose, and this holds the mean of 64 to that of 944c5091, with no margin.
+#[test]
+fn network_900810_misses_no_more_than_it_did() {
+    let scenario = &files()["open/k9-network-900810.toml"];
+    let seeds = Vec::from_iter([scenario.seed].into_iter().chain(8801..8864));
+    let play = |&seed: &u64| hawser_sim::run(&Scenario { seed, ..scenario.clone() }).report.on_time;
+    let shares: Vec<f64> = seeds.par_iter().map(play).collect();
+    assert!(shares.iter().sum::<f64>() / shares.len() as f64 >= 0.997_804, "{shares:?}");
+    assert!(shares[..8].iter().all(|&share| share >= 0.9949), "{shares:?}");
+}
+
 #[test]
 fn every_known_failure_is_played() {
     let files = files();
