@@ -22,7 +22,7 @@ The runs of 6978f0dd last 14 or 16 s. Those of dd0ef602 last 8 s, with the cut a
 - A build that is overloaded sheds work. So the ratios of `video-up` and `edge` understate the gain.
 - In `fades`, the wire ratio fell from 3.1 to 2.4, and `air_ratio` is 1.49. Its bar of 0.02% missed is not met.
 - The applications take 3.8 µs a message with rings, and 5.7 with UDP. The proxies take 14 to 16.
-- The median delay of short messages rose by 1.2 ms, with turns of at most 1.5 ms. Turns went back to 2 ms afterwards, for `rush.rs`, and that was not timed. An earlier build with such turns added 2.2 ms.
+- The median delay of short messages rose by 1.2 ms, with turns of at most 1.5 ms. The relays' turns went back to 2 ms afterwards, for `rush.rs`, and that was not timed. An earlier build with such turns in all roles added 2.2 ms.
 - Memory at 250 cranes rose by 2 to 7% over all roles, and by a fifth with short messages.
 - 0.10 to 0.21% of the messages were named `late` needlessly at 250 cranes (N20).
 - Until 8d0a5308, the lab's NAT cost a crane that changed its thread many messages. That is in the rows of dd0ef602. It made short messages miss 0.32 to 0.55%.

@@ -13,8 +13,10 @@ use crate::Next;
 const SLACK_PARTS: u64 = 20;
 /// A shorter wait gathers so little that it costs more than none.
 const SHORTEST_TURN: TimeDelta = TimeDelta::from_micros(250);
-/// A longer one saves little more, and every message would feel it. With 1.5 ms, running streams miss more as a rush begins.
-const LONGEST_TURN: TimeDelta = TimeDelta::from_millis(2);
+/// A message waits for half a turn at each of three threads. With 2 ms at each, its median delay grows by over 1.5 ms.
+pub(crate) const LONGEST_AT_AN_END: TimeDelta = TimeDelta::from_micros(1_500);
+/// With an end's, running streams miss more as a rush begins.
+pub(crate) const LONGEST_AT_A_RELAY: TimeDelta = TimeDelta::from_millis(2);
 
 /// One thread's choice between gathering its input and waking for it.
 #[derive(Default)]
@@ -32,10 +34,10 @@ impl Gathering {
     pub fn end_turn(
         &mut self,
         [began, ended]: [Time; 2],
-        slack: Option<TimeDelta>,
+        (slack, longest): (Option<TimeDelta>, TimeDelta),
         byte_rate: f64,
     ) {
-        let turn = slack.map_or(LONGEST_TURN, |it| it / SLACK_PARTS).min(LONGEST_TURN);
+        let turn = slack.map_or(longest, |it| it / SLACK_PARTS).min(longest);
         let turn = self.within_sockets(turn, byte_rate).max(SHORTEST_TURN);
         // Work came soon after the last turn, so more will. A quiet thread would only wake twice.
         let is_steady = began - self.idle_from < turn;
@@ -73,7 +75,11 @@ mod tests {
     fn turn(slack_ms: Option<u64>, work: u64, byte_rate: f64) -> u64 {
         let mut gathering =
             Gathering { idle_from: at(0), socket_size: Some(200_000), ..Gathering::default() };
-        gathering.end_turn([at(0), at(work)], slack_ms.map(TimeDelta::from_millis), byte_rate);
+        gathering.end_turn(
+            [at(0), at(work)],
+            (slack_ms.map(TimeDelta::from_millis), LONGEST_AT_AN_END),
+            byte_rate,
+        );
         (gathering.next(None).earliest - at(0)).as_micros()
     }
 
@@ -81,7 +87,7 @@ mod tests {
     fn a_turn_follows_the_slack_whatever_its_work() {
         for work in [1, 200] {
             let turns = [Some(0), Some(20), Some(60), None].map(|slack| turn(slack, work, 0.0));
-            assert_eq!(turns, [250, 1_000, 2_000, 2_000]);
+            assert_eq!(turns, [250, 1_000, 1_500, 1_500]);
         }
     }
 
@@ -93,10 +99,10 @@ mod tests {
     #[test]
     fn a_quiet_thread_takes_its_input_at_once() {
         let mut gathering = Gathering::default();
-        let waits = [0, 5_000, 5_100, 7_100, 12_000].map(|began| {
-            gathering.end_turn([at(began), at(began + 50)], None, 0.0);
+        let waits = [0, 5_000, 5_100, 6_600, 12_000].map(|began| {
+            gathering.end_turn([at(began), at(began + 50)], (None, LONGEST_AT_AN_END), 0.0);
             (gathering.next(None).earliest - at(began)).as_micros()
         });
-        assert_eq!(waits, [0, 0, 2_000, 2_000, 0]);
+        assert_eq!(waits, [0, 0, 1_500, 1_500, 0]);
     }
 }

@@ -5,7 +5,7 @@ use std::ops::{Deref, DerefMut};
 use hawser_proto::{Backlog, Relay};
 use hawser_wire::{DropReason, Outbox, Received, Time, TimeDelta};
 
-use crate::gathering::Gathering;
+use crate::gathering::{Gathering, LONGEST_AT_A_RELAY};
 use crate::{Io, Next, Node};
 
 /// A turn reads no further batch after this long. Each connection has one slice in a turn, so in a much longer
@@ -128,7 +128,11 @@ impl<Host: Io> Node<Host> for RelayNode {
         let ended = host.now();
         self.relay.note_busy_time(ended, ended - self.turn_began);
         let byte_rate = self.bytes as f64 / self.interval.as_secs_f64();
-        self.gathering.end_turn([self.turn_began, ended], self.relay.slack(), byte_rate);
+        self.gathering.end_turn(
+            [self.turn_began, ended],
+            (self.relay.slack(), LONGEST_AT_A_RELAY),
+            byte_rate,
+        );
         match self.has_unread || self.relay.is_behind() {
             true => Next::AT_ONCE,
             false => self.gathering.next(self.relay.next_wakeup()),

@@ -10,6 +10,7 @@ use hawser_wire::{TICK, Time, TimeDelta};
 
 use super::load::WATCH_FROM;
 use super::{ConnectionHandle, Driver, Endpoint, Slot};
+use crate::gathering::LONGEST_AT_AN_END;
 use crate::{Next, Node};
 
 /// A turn leaves the remaining timers to the next turn after this long, or after as long as its
@@ -152,7 +153,11 @@ impl Endpoint {
         let hole = self.holes.earliest().map(|at| (at - self.clock) * HOLE_WEIGHT);
         let streams = self.slacks.earliest().map(|it| it - Time::default());
         let slack = hole.into_iter().chain(streams).min();
-        self.gathering.end_turn([self.turn_began, self.clock], slack, self.load.byte_rate);
+        self.gathering.end_turn(
+            [self.turn_began, self.clock],
+            (slack, LONGEST_AT_AN_END),
+            self.load.byte_rate,
+        );
         self.pacers.earliest().into_iter().for_each(|at| self.gathering.end_by(at + RESUME_AT));
     }
 
