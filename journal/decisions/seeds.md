@@ -114,3 +114,4 @@ The old code's accident is now a rule: a thin path gets no data that would be 18
 (9301 to 9340, and 9400 to 9519) the old build misses 0.246% and the new one 0.229%: a paired difference of −0.017 ± 0.010, so nothing got worse. The mean of eight calm seeds moves by about 0.02 from build to build.
 A ceiling of 0.23% was refused at its second reading, because it would pass a third more misses. So it now stands only beside a test of 64 seeds: the file's own, and 8801 to 8863.
 Their mean may not be above that of 944c5091, 0.2196%, with no margin, where the old ceiling had 7%. The worst of the first eight keeps its limit. The new build misses 0.195%.
+Its second reader found it acceptable, but weaker in one way: a regression on only the first eight seeds can hide among the 64.

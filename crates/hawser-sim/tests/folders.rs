@@ -52,10 +52,14 @@ fn every_file_keeps_its_limits_or_its_ceilings() {
 fn network_900810_misses_no_more_than_it_did() {
     let scenario = &files()["open/k9-network-900810.toml"];
     let seeds = Vec::from_iter([scenario.seed].into_iter().chain(8801..8864));
-    let play = |&seed: &u64| hawser_sim::run(&Scenario { seed, ..scenario.clone() }).report.on_time;
+    let play = |&seed: &u64| {
+        let report = hawser_sim::run(&Scenario { seed, ..scenario.clone() }).report;
+        assert_eq!(report.breaches, 0, "{report}");
+        report.on_time
+    };
     let shares: Vec<f64> = seeds.par_iter().map(play).collect();
     assert!(shares.iter().sum::<f64>() / shares.len() as f64 >= 0.997_804, "{shares:?}");
-    assert!(shares[..8].iter().all(|&share| share >= 0.9949), "{shares:?}");
+    assert!(shares[..8].iter().all(|&share| share >= 0.994_918), "{shares:?}");
 }
 
 #[test]

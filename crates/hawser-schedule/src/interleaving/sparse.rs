@@ -137,3 +137,16 @@ impl UsualLength {
         self.0 as usize
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn symbols_take_the_branches_of_their_degree_in_turn() {
+        let mut credit = SparseCredit::default();
+        let [first, second, third, fourth] = [(); 4].map(|()| credit.branches(fixed(0.5)));
+        assert_eq!((first.count_ones(), first ^ second), (1, Shape::SPARSE[1].0));
+        assert_eq!((third, fourth), (first, second));
+    }
+}
