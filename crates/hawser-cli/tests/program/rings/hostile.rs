@@ -81,6 +81,8 @@ fn rubbish_in_the_memory_harms_only_its_own_stream_and_only_while_it_lasts() {
                 (0..50).for_each(|_| raw.scribble());
                 carries(&sender, &mut receiver, numbers.next().unwrap());
             }
+            // To close it is not enough: a child that another test is starting has a copy until its `exec`.
+            rustix::net::shutdown(&raw.socket, rustix::net::Shutdown::Both).unwrap();
         }
     }
     pair.console
