@@ -49,6 +49,8 @@ def play_apart(case: Case, options: argparse.Namespace, cores: list[int]) -> str
         verdict = next(
             (it for it, code in VERDICTS.items() if code == done.returncode and text.startswith(it)), "ERROR"
         )
+        if not text.startswith(verdict):
+            text = f"{verdict:7} {case.name} ended with code {done.returncode}: {text}\n"
     except subprocess.TimeoutExpired:
         verdict, text = "ERROR", f"ERROR   {case.name} did not end\n"
     if verdict == "held":
