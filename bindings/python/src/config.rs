@@ -84,6 +84,7 @@ pub enum StreamConfig {
         // Off by default: `SendEntry::budget` says why, and when to turn it on. See
         // journal/decisions/redundancy-that-sets-itself.md.
         budget: Option<f64>,
+        hop_receipts: Option<bool>,
     },
     Receive {
         name: String,
@@ -165,10 +166,11 @@ impl PathConfig {
 impl StreamConfig {
     pub fn builder(self) -> PyResult<StreamBuilder> {
         let (stream, deadline) = match self {
-            Self::Send { name, deadline, priority, policy, target_miss, budget } => {
+            Self::Send { name, deadline, priority, policy, target_miss, budget, hop_receipts } => {
                 let mut stream = StreamBuilder::send(&name).priority(parse(&priority, "priority")?);
                 stream = optional(policy, "policy")?.fold(stream, StreamBuilder::policy);
                 stream = target_miss.into_iter().fold(stream, StreamBuilder::target_miss);
+                stream = hop_receipts.into_iter().fold(stream, StreamBuilder::hop_receipts);
                 (budget.into_iter().fold(stream, StreamBuilder::budget), deadline)
             }
             Self::Receive { unordered: true, steady_latency: Some(_), .. } => {

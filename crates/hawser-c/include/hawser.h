@@ -165,6 +165,8 @@ typedef struct hawser_stream_config {
   double target_miss;
   // The most bytes on the wire for each byte of messages.
   double budget;
+  // -1 to make all repairs blind. By default, and with 1, a short and lossy hop repairs what its far side lacks.
+  int64_t hop_receipts;
 } hawser_stream_config;
 
 // One console that may control a responder.

@@ -153,6 +153,8 @@ pub struct hawser_stream_config {
     // Off by default: `SendEntry::budget` says why, and when to turn it on. See
     // journal/decisions/redundancy-that-sets-itself.md.
     pub budget: f64,
+    /// -1 to make all repairs blind. By default, and with 1, a short and lossy hop repairs what its far side lacks.
+    pub hop_receipts: i64,
 }
 
 // SAFETY: each has only numbers and pointers, and ends with a field of the greatest alignment.
@@ -279,7 +281,8 @@ impl hawser_stream_config {
                 .with(optional(self.priority, "priority")?, StreamBuilder::priority)
                 .with(optional(self.policy, "policy")?, StreamBuilder::policy)
                 .with(nonzero(self.target_miss), StreamBuilder::target_miss)
-                .with(nonzero(self.budget), StreamBuilder::budget))
+                .with(nonzero(self.budget), StreamBuilder::budget)
+                .with(nonzero(self.hop_receipts), |stream, it| stream.hop_receipts(it > 0)))
         }
     }
 }

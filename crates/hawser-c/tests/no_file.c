@@ -75,6 +75,10 @@ int main(int argc, char **argv) {
     REFUSED(stream.priority, "urgent", HAWSER_FAILED, "priority: unknown priority `urgent`; use one of: high");
     REFUSED(stream.budget, 0.5, HAWSER_FAILED, "peer[centre].send[video].budget");
     REFUSED(stream.direction, "receive", HAWSER_FAILED, "peer[centre].receive[video].priority");
+    const hawser_stream_config sent = stream;
+    stream = (hawser_stream_config){.size = sizeof stream, .name = "video", .direction = "receive"};
+    REFUSED(stream.hop_receipts, -1, HAWSER_FAILED, "peer[centre].receive[video].hop_receipts");
+    stream = sent;
     assert(hawser_add_peer(crane, NULL) == HAWSER_INVALID);
     assert(hawser_add_peer(crane, &peer) == HAWSER_OK);
     assert(hawser_add_peer(crane, &peer) == HAWSER_FAILED && says("of another"));

@@ -45,6 +45,8 @@ class Send:
     policy: Literal["proportional", "copies", "lean"] | None = None
     target_miss: float | None = None
     budget: float | None = None
+    hop_receipts: bool | None = None
+    """False makes all repairs blind."""
 
 
 @dataclass(frozen=True)
