@@ -10,7 +10,7 @@
 //! | [`Breach::FalseControl`] | a console is told that it has control only in a session that the crane has started |
 //! | [`Breach::FailedTake`] | a take that was reported as failed never takes effect afterwards |
 //! | [`Breach::TakeTwice`] | a command changes the controller at most once, with all its retries |
-//! | [`Breach::WrongVictim`] | a command displaces only the controller that its console knew of |
+//! | [`Breach::WrongVictim`] | a command displaces only the controller that its console knew of, and one that is only for a free crane displaces none |
 //! | [`Breach::NeedlessTakeover`] | a standby displaces only a controller that is silent, and never follows a release |
 //! | [`Breach::TakenBack`] | a console resumes only if the last change was its own take or takeover, and no boot has followed |
 //! | [`Breach::UndoneRelease`] | no console takes a crane by itself after a release that the disk has, or if one has had it since the boot |
@@ -61,6 +61,8 @@ struct Handover {
     /// At the last restart but one, and at the last.
     disks: [Disk; 2],
     take_waiting: bool,
+    /// A take may also be only for a crane that is free.
+    if_free: bool,
     /// It starts once all have heard that the first console has the crane, which leaves more Initiations for the rest.
     starts_known: bool,
     /// The crane's wall clock after a restart, if it does not go on. It may be the very second of an earlier term.
@@ -83,6 +85,7 @@ enum Bug {
     TermsAreUnique,
     TakeIsNotBound,
     RetryIsNewCommand,
+    ConsoleJudgesWhoIsFree,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -156,6 +159,8 @@ struct Process {
     knew: Option<Console>,
     /// For the checks: the number of its last take, unless that has succeeded.
     command: u8,
+    /// For the checks: that take is only for a crane that is free.
+    if_free: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -184,9 +189,10 @@ enum Action {
     Deliver(Message),
     /// A new Initiation, and the arrival of its first copy.
     Ask(Console),
-    Take(Console),
+    /// With whether it is only for a crane that is free.
+    Take(Console, bool),
     /// The take that has failed, once more.
-    Retry(Console),
+    Retry(Console, bool),
     Release(Console),
     StopAsking(Console),
     GiveUp(Console),
@@ -203,8 +209,8 @@ impl Process {
             console,
             crate::Handover { standby, take_waiting, ..Default::default() },
         );
-        let (attempt, session, is_confirmed, knew, command) = Default::default();
-        Self { candidate, attempt, session, is_confirmed, knew, command }
+        let (attempt, session, is_confirmed, knew, command, if_free) = Default::default();
+        Self { candidate, attempt, session, is_confirmed, knew, command, if_free }
     }
 }
 
@@ -519,9 +525,11 @@ impl Model for Handover {
         use Action::*;
         actions.extend(state.network.iter().copied().map(Deliver));
         for console in (0..self.consoles).filter_map(Console::new) {
+            for if_free in [false].into_iter().chain(self.if_free.then_some(true)) {
+                actions.extend([Take(console, if_free), Retry(console, if_free)]);
+            }
             actions.extend(
-                [Ask, Take, Retry, Release, StopAsking, GiveUp, RestartConsole]
-                    .map(|action| action(console)),
+                [Ask, Release, StopAsking, GiveUp, RestartConsole].map(|action| action(console)),
             );
         }
         actions.extend([RestartCrane, FallSilent]);
@@ -550,7 +558,8 @@ impl Model for Handover {
                 let present = Some(SessionId(state.challenge.into()));
                 let process = state.console(console);
                 process.attempt.replace(id).is_none().then_some(())?;
-                let Process { candidate, session: current, knew, command, .. } = *process;
+                let Process { candidate, session: current, knew, command, if_free, .. } = *process;
+                let knew = knew.filter(|_| !if_free);
                 let (request, has_failed) = (candidate.request(), false);
                 let is_fresh = current.is_none() && candidate.challenge() == present;
                 let initiation = Initiation {
@@ -566,8 +575,8 @@ impl Model for Handover {
                 state.network.insert(Message::Initiation(initiation));
                 self.answer(&mut state, initiation);
             }
-            Action::Take(console) | Action::Retry(console) => {
-                let (is_retry, number) = (action == Action::Retry(console), state.left.commands);
+            Action::Take(console, if_free) | Action::Retry(console, if_free) => {
+                let (is_retry, number) = (matches!(action, Action::Retry(..)), state.left.commands);
                 spend(&mut state.left.commands)?;
                 let process = state.console(console);
                 (!is_retry || process.command > 0).then_some(())?;
@@ -576,7 +585,12 @@ impl Model for Handover {
                     .session
                     .take_if(|_| process.candidate.has_released() || !process.is_confirmed);
                 process.candidate.take(is_retry && !self.has(Bug::RetryIsNewCommand)).ok()?;
-                process.attempt = None;
+                if if_free && self.has(Bug::ConsoleJudgesWhoIsFree) {
+                    process.knew.is_none_or(|it| it == console).then_some(())?;
+                } else if if_free {
+                    process.candidate.expect_nobody();
+                }
+                (process.attempt, process.if_free) = (None, if_free);
             }
             Action::Release(console) => {
                 spend(&mut state.left.commands)?;

@@ -48,6 +48,17 @@ fn a_take_acts_once_at_most() {
     assert_eq!(check(known(Empty, [2, 1, 0, 0, 4])), None);
 }
 
+fn if_free(model: Handover) -> Handover {
+    Handover { if_free: true, ..model }
+}
+
+#[test]
+fn a_take_for_a_free_crane_displaces_nobody() {
+    assert_eq!(check(if_free(known(SameBoot, [2, 0, 0, 0, 4]))), None);
+    assert_eq!(check(if_free(model(SameBoot, [2, 0, 0, 0, 4]))), None);
+    assert_eq!(check(if_free(model(Empty, [2, 1, 0, 0, 3]))), None);
+}
+
 #[test]
 fn no_order_of_events_breaks_a_property() {
     for (consoles, counts) in [(2, [1, 1, 0, 1, 4]), (2, [2, 0, 1, 0, 4]), (3, [2, 0, 0, 0, 4])] {
@@ -107,6 +118,11 @@ fn each_planted_bug_is_found() {
         (Bug::TermsAreUnique, with_a_term_twice(), Breach::WrongVictim),
         (Bug::TakeIsNotBound, known(SameBoot, [2, 0, 0, 0, 5]), Breach::TakeTwice),
         (Bug::TakeIsNotBound, known(Empty, [1, 1, 0, 0, 2]), Breach::TakeTwice),
+        (
+            Bug::ConsoleJudgesWhoIsFree,
+            if_free(model(SameBoot, [1, 0, 0, 0, 2])),
+            Breach::WrongVictim,
+        ),
         (Bug::RetryIsNewCommand, known(Empty, [2, 1, 0, 0, 2]), Breach::TakeTwice),
     ];
     for (bug, model, breach) in bugs {
