@@ -130,3 +130,11 @@ pub fn reserve_heap() {
         libc::mallopt(libc::M_TOP_PAD, 32 << 20);
     }
 }
+
+/// Whether the peer of a Unix socket has yet to read some of what was sent to it.
+pub fn peer_has_unread(socket: std::os::fd::BorrowedFd<'_>) -> io::Result<bool> {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: this request, which is `SIOCOUTQ`, writes one `int`.
+    check(unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &mut bytes) })?;
+    Ok(bytes > 0)
+}

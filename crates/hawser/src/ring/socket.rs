@@ -1,5 +1,5 @@
 //! How an application asks `hawser endpoint` for its streams: one JSON value in each packet of a Unix socket, some
-//! with descriptors. The service speaks only to answer. No message of a stream goes this way.
+//! with descriptors. The service speaks only to answer, and each answer must be read before the next request. No message of a stream goes this way.
 
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;

@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use hawser::ring::Bell;
 use hawser::ring::socket::{self, ListedStream, Reply, Request, VERSION};
 use hawser_daemon::log::Event as Logged;
+use rustix::event::{PollFd, PollFlags, poll};
 
 use super::*;
 use crate::background::Background;
@@ -18,13 +19,27 @@ struct Raw {
 }
 
 impl Raw {
+    fn connect(pair: &Pair, role: Role) -> OwnedFd {
+        let (socket, address) =
+            (socket::open().unwrap(), rustix::net::SocketAddrUnix::new(pair.socket(role)));
+        rustix::net::connect(&socket, &address.unwrap()).unwrap();
+        socket
+    }
+
+    fn request_for(role: Role, name: &str) -> Request {
+        let stream =
+            ListedStream { name: name.into(), sends: role == CONSOLE, deadline_ns: 20_000_000_000 };
+        Request::Attach { peer: "peer".into(), stream, slot: 1 }
+    }
+
+    /// Says that it has no more requests, and waits until the service has no more answers.
+    fn wait_for_the_end(&self) {
+        rustix::net::shutdown(&self.socket, rustix::net::Shutdown::Write).unwrap();
+        poll(&mut [PollFd::new(&self.socket, PollFlags::RDHUP)], None).unwrap();
+    }
+
     fn hello(pair: &Pair, role: Role, version: u32, bell: OwnedFd) -> (Self, Reply) {
-        let socket = socket::open().unwrap();
-        rustix::net::connect(
-            &socket,
-            &rustix::net::SocketAddrUnix::new(pair.socket(role)).unwrap(),
-        )
-        .unwrap();
+        let socket = Self::connect(pair, role);
         socket::send(&socket, &Request::Hello { version }, &[bell.as_fd()]).unwrap();
         let reply = socket::recv(&socket).unwrap().0;
         (Self { socket, files: vec![bell.into()] }, reply)
@@ -32,10 +47,7 @@ impl Raw {
 
     fn attach(pair: &Pair, role: Role, name: &str) -> (Self, Reply) {
         let (mut raw, _) = Self::hello(pair, role, VERSION, Bell::create().unwrap().1);
-        let stream =
-            ListedStream { name: name.into(), sends: role == CONSOLE, deadline_ns: 20_000_000_000 };
-        socket::send(&raw.socket, &Request::Attach { peer: "peer".into(), stream, slot: 1 }, &[])
-            .unwrap();
+        socket::send(&raw.socket, &Self::request_for(role, name), &[]).unwrap();
         let (reply, files) = socket::recv(&raw.socket).unwrap();
         raw.files.extend(files.into_iter().map(File::from));
         socket::send(&raw.socket, &Request::Bind { slot: 1 }, &[]).unwrap();
@@ -145,4 +157,40 @@ fn a_session_that_the_service_ends_keeps_its_memory_until_the_application_hangs_
     assert!(kib() > 400);
     drop(socket);
     eventually("it is freed", || kib() == 0);
+}
+
+/// The kernel counts those against the service's user, and past a limit passes none to any application.
+#[test]
+fn an_application_that_reads_no_answers_keeps_few_descriptors_in_flight() {
+    let pair = Pair::new(&[("video", "")]);
+    let (raw, _) = Raw::attach(&pair, CONSOLE, "video");
+    (0..50).for_each(|_| socket::send(&raw.socket, &Request::Bind { slot: 1 }, &[]).unwrap());
+    raw.wait_for_the_end();
+    let answers = std::iter::from_fn(|| socket::recv::<Reply>(&raw.socket).ok());
+    assert_eq!(answers.map(|it| it.1.len()).sum::<usize>(), 2);
+
+    // Nor can it leave one answer behind in each of ever more sessions.
+    let leave_one = || {
+        let socket = Raw::connect(&pair, CONSOLE);
+        let bell = Bell::create().unwrap().1;
+        socket::send(&socket, &Request::Hello { version: VERSION }, &[bell.as_fd()]).ok()?;
+        socket::recv(&socket).ok().filter(|it| matches!(it.0, Reply::Welcome { .. }))?;
+        socket::send(&socket, &Raw::request_for(CONSOLE, "video"), &[]).unwrap();
+        Some(Raw { socket, files: Vec::new() }).inspect(Raw::wait_for_the_end)
+    };
+    let kept = Vec::from_iter(std::iter::from_fn(leave_one).take(80));
+    assert!(kept.len() < 80);
+    drop(kept);
+    eventually("they are free again", || leave_one().is_some());
+}
+
+#[test]
+fn a_flood_of_requests_is_answered_at_a_steady_pace() {
+    let pair = Pair::new(&[("video", "")]);
+    let ((raw, _), started) = (Raw::attach(&pair, CONSOLE, "video"), std::time::Instant::now());
+    for _ in 0..1_000 {
+        socket::send(&raw.socket, &Request::Bind { slot: 2 }, &[]).unwrap();
+        assert!(matches!(socket::recv(&raw.socket).unwrap().0, Reply::Refused(_)));
+    }
+    assert!(started.elapsed().as_millis() > 700, "{:?}", started.elapsed());
 }

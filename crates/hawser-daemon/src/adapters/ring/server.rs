@@ -12,7 +12,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hawser::Error;
 use hawser::config::{ConfigError, EndpointSettings, PeerSettings};
@@ -29,6 +29,10 @@ use crate::log::{Event, Logger};
 
 /// A user may have one connection for each of its streams, and so many more.
 const SPARE_SESSIONS: usize = 64;
+/// A user's requests are answered at this interval, so that they take only a little of any worker's time.
+const REQUEST_EVERY: Duration = Duration::from_millis(1);
+/// Before that, it may make so many at once for each connection that it may have: all that a sender needs to start.
+const REQUESTS_AT_ONCE: u32 = 4;
 /// The pause after the system has refused a connection its descriptor.
 const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
@@ -57,6 +61,8 @@ pub(super) struct Directory {
     pub control: RwLock<Option<EndpointControl>>,
     listing: Mutex<Arc<Listing>>,
     connections: Mutex<Vec<Connection>>,
+    /// For each user, when its last request would have been answered at the steady pace.
+    turns: Mutex<HashMap<u32, Instant>>,
 }
 
 /// With its user. It has no session until it has said hello.
@@ -194,6 +200,13 @@ impl Directory {
         self.listing.lock().clone()
     }
 
+    pub fn wait_for_turn(&self, uid: u32) {
+        let (now, sessions) = (Instant::now(), self.listing().streams_of(uid) + SPARE_SESSIONS);
+        let next = |last: &mut Instant| *last = now.max(*last + REQUEST_EVERY);
+        let turn = *self.turns.lock().entry(uid).and_modify(next).or_insert(now);
+        thread::sleep(turn - (now + REQUEST_EVERY * REQUESTS_AT_ONCE * sessions as u32));
+    }
+
     /// From now on the session's bell rings at each change.
     pub fn register(&self, session: &Arc<Session>) {
         let mut connections = self.connections.lock();
@@ -222,8 +235,7 @@ impl Directory {
     /// Starts a session, or returns the only answer.
     fn admit(self: &Arc<Self>, socket: &Arc<OwnedFd>) -> io::Result<Option<Reply>> {
         let uid = rustix::net::sockopt::socket_peercred(socket)?.uid.as_raw();
-        let listing = self.listing();
-        let streams: usize = listing.users.values().filter(|it| it.0 == uid).map(|it| it.1).sum();
+        let streams = self.listing().streams_of(uid);
         if streams == 0 {
             return Ok(Some(Reply::Stranger { uid }));
         }
@@ -260,6 +272,10 @@ impl Listing {
             user_id(user.as_deref()).ok().map(|uid| (user, (uid, count)))
         };
         Self { peers, users: counts.into_iter().filter_map(known).collect() }
+    }
+
+    fn streams_of(&self, uid: u32) -> usize {
+        self.users.values().filter(|it| it.0 == uid).map(|it| it.1).sum()
     }
 
     pub fn allows(&self, user: &Option<String>, uid: u32) -> bool {

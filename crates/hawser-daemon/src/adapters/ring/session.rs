@@ -1,4 +1,7 @@
 //! The thread that answers one application. It does all that could wait for that application, or for its memory.
+//!
+//! A user's share of the service is bounded: in sessions, in requests a second, and to one unread answer in each session.
+//! The kernel counts the descriptors in unread answers against the service's user, and past a limit passes no more to anybody.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -28,6 +31,9 @@ use super::server::Directory;
 /// asked for so often, at this interval.
 const LOOKS_FOR_STREAM: (usize, Duration) = (2_000, Duration::from_millis(1));
 
+/// The kernel does not tell when an answer has been read.
+const LOOK_FOR_READ_EVERY: Duration = Duration::from_millis(100);
+
 /// What the workers know of an application.
 pub(super) struct Session {
     pub id: u64,
@@ -54,6 +60,7 @@ struct Held {
 impl Session {
     /// Answers until the application hangs up, or breaks the rules.
     pub fn serve(socket: Arc<OwnedFd>, uid: u32, directory: &Directory) {
+        directory.wait_for_turn(uid);
         let session = match Self::greet(&socket) {
             Ok(session) => Arc::new(session),
             Err(error) => {
@@ -72,6 +79,10 @@ impl Session {
         held.retain(|_, _| !directory.is_stopping.load(SeqCst));
         let_go(&session, held.into_values());
         bells.values().for_each(|it| it.0.send(Command::Leave(session.id)));
+        drop(bells);
+        while session.has_unread() && !directory.is_stopping.load(SeqCst) {
+            thread::sleep(LOOK_FOR_READ_EVERY);
+        }
     }
 
     fn greet(socket: &Arc<OwnedFd>) -> io::Result<Self> {
@@ -92,6 +103,10 @@ impl Session {
         Ok(Self { id: IDS.fetch_add(1, Relaxed), socket: socket.clone(), bell })
     }
 
+    fn has_unread(&self) -> bool {
+        hawser_io::peer_has_unread(self.socket.as_fd()).unwrap_or(false)
+    }
+
     fn has_hung_up(&self, within: Option<&Timespec>) -> bool {
         let mut watched = [PollFd::new(&self.socket, PollFlags::RDHUP)];
         rustix::event::poll(&mut watched, within).is_ok_and(|ready| ready > 0)
@@ -100,7 +115,9 @@ impl Session {
 
 impl Server<'_> {
     fn answer(&mut self, request: Request) -> io::Result<()> {
+        self.directory.wait_for_turn(self.uid);
         match request {
+            _ if self.session.has_unread() => return Err(ErrorKind::InvalidData.into()),
             Request::Hello { .. } => return Err(ErrorKind::InvalidData.into()),
             Request::List => {
                 let listing = self.directory.listing();
