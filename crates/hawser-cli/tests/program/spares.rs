@@ -3,6 +3,7 @@
 use hawser_daemon::log::Event;
 use hawser_daemon::monitor::Target;
 use hawser_testkit::eventually;
+use rustix::process::Signal;
 
 use crate::fixture::{Fixture, Service};
 use crate::namespace::in_own_network;
@@ -72,4 +73,20 @@ fn spares_come_and_go_within_an_epoch_and_a_drain_fills_them_in_order_up_to_thei
             matches!(named, Event::Controller { console: Some(name) } if name.starts_with("south."))
         );
     }
+}
+
+#[test]
+fn a_drain_that_names_nothing_never_chooses_between_a_relay_and_a_console() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = Fixture::in_memory();
+    write_fleet(&fixture, "");
+    let north = fixture.start("endpoint out/centres/north/a.toml");
+    assert!(fixture.run("drain").contains("controls no crane"));
+    fixture.run("drain --undo");
+
+    let relay = fixture.start("relay out/relays/fibre-1.toml");
+    relay.signal(Signal::STOP);
+    fixture.refuses("drain", &[&format!("process {} does not answer", relay.pid())]);
+    relay.signal(Signal::CONT);
+    fixture.refuses("drain", &["127.0.0.1:7301", &format!("--pid {}", north.pid())]);
 }
