@@ -84,9 +84,7 @@ impl Run {
 impl Deliveries {
     /// Takes note of a message that was delivered by `now`, and forgets those of other epochs.
     pub fn note(&mut self, now: Time, epoch: Epoch, seq: Seq, valid_until: Time) {
-        if self.epoch != Some(epoch) {
-            *self = Self { epoch: Some(epoch), ..Self::default() };
-        }
+        self.enter(epoch);
         let (numbers, slack) = (seq..Seq(seq.0 + 1), valid_until - now);
         let new = Run { first: now, last: now, numbers, unnamed: 1, slack };
         self.most_slack = self.most_slack.max(slack);
@@ -100,6 +98,22 @@ impl Deliveries {
         }
         if self.runs.len() > self.join_at {
             self.join_old_runs(now);
+        }
+    }
+
+    /// The same for `count` of these `numbers`, which were delivered `during` this time with no known time left.
+    pub fn note_all(&mut self, during: Range<Time>, epoch: Epoch, numbers: Range<Seq>, count: u64) {
+        self.enter(epoch);
+        let (first, last) = (during.start, during.end);
+        self.runs.push(Run { first, last, numbers, unnamed: count, slack: TimeDelta::ZERO });
+        if self.runs.len() > self.join_at {
+            self.join_old_runs(last);
+        }
+    }
+
+    fn enter(&mut self, epoch: Epoch) {
+        if self.epoch != Some(epoch) {
+            *self = Self { epoch: Some(epoch), ..Self::default() };
         }
     }
 

@@ -28,6 +28,8 @@ pub(super) struct Client {
     told: [u64; 2],
     /// The corrections that have found no room, as one.
     correction: Option<Correction>,
+    /// Those in the ring that it has not released, each with its position.
+    corrections: VecDeque<(u64, Correction)>,
 }
 
 /// A record that leaves the list.
@@ -59,6 +61,7 @@ impl Client {
             counted,
             told,
             correction,
+            corrections: VecDeque::new(),
         }
     }
 
@@ -96,13 +99,20 @@ impl Client {
             let (since, until) = (since.min(correction.since), until.max(correction.until));
             correction = Correction { since, until, by: by + correction.by };
         }
+        let position = self.writer.position();
         if self.writer.push_urgent(&Label::Correction(correction)) {
+            self.corrections.push_back((position, correction));
             self.publish(false);
             self.attachment.memory.word(Word::ReadAheadTo).store(self.writer.position(), SeqCst);
         } else {
             self.correction = Some(correction);
             self.void_messages();
         }
+    }
+
+    /// The corrections whose outcome the application may never have heard.
+    pub fn into_unread_corrections(self) -> impl Iterator<Item = Correction> {
+        self.corrections.into_iter().map(|it| it.1).chain(self.correction)
     }
 
     /// Makes every message in the ring a loss, unless the application has taken it already.
@@ -138,6 +148,7 @@ impl Client {
         self.told =
             [Word::Expired, Word::Late].map(|it| self.attachment.memory.word(it).load(SeqCst));
         let released = self.writer.released();
+        while self.corrections.pop_front_if(|it| it.0 < released).is_some() {}
         while let Some(listed) = self.pop_before(released) {
             if let Listed::Message { has_expired, .. } = listed {
                 self.released += 1;

@@ -5,6 +5,7 @@
 //! | this | a worker's streams, and what the sessions ask of it |
 //! | `outflow` | a stream's events on their way to the application, and what the next one is told |
 //! | `client` | what one application has been given, and what it has taken |
+//! | `taken` | what applications have taken, for the corrections that come after their end |
 //! | `inflow` | a send stream's messages |
 //! | `lines` | which applications have sent something |
 //! | `places` | how a session finds a stream's worker, and what it may ask |
@@ -20,6 +21,7 @@ mod outflow;
 mod places;
 mod server;
 mod session;
+mod taken;
 
 use std::io;
 use std::sync::{Arc, mpsc};
@@ -30,7 +32,7 @@ use hawser::runtime::{Adapter, Luggage, PeerKey, SendStream, StreamKey, Watcher}
 use hawser::stats::Failures;
 use hawser::{Direction, Error};
 use hawser_io::{Poller, Waker};
-use hawser_proto::{ConnectionEvent, Console, Event, Role, Time, Undelivered};
+use hawser_proto::{ConnectionEvent, Console, Delivery, Event, Role, Time, Undelivered};
 use rustc_hash::FxHashMap;
 
 use self::inflow::Inflow;
@@ -225,7 +227,9 @@ impl Adapter for RingAdapter {
         let (outflow, inflow) = match stream.direction {
             Direction::Send => (Outflow::of_send_stream(), Some(Inflow::new(log).into())),
             Direction::Receive => {
-                (Outflow::of_receive_stream(Ledger::new(log, None), stream), None)
+                let (ledger, is_ordered) =
+                    (Ledger::new(log, None), stream.delivery != Delivery::Unordered);
+                (Outflow::of_receive_stream(ledger, stream.deadline, is_ordered), None)
             }
         };
         let (name, location) =

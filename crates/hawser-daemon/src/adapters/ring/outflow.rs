@@ -6,17 +6,15 @@
 
 use std::sync::Arc;
 
-use hawser::config::StreamSettings;
 use hawser::ring::Label;
 use hawser::runtime::backlog::{Backlog, Record, StreamEvent, only};
 use hawser::stats::Failures;
-use hawser_proto::{
-    ConnectionEvent, Correction, Delivery, Epoch, Event, Seq, Time, TimeDelta, Undelivered,
-};
+use hawser_proto::{ConnectionEvent, Correction, Epoch, Event, Seq, Time, TimeDelta, Undelivered};
 
 use super::client::{Client, Listed};
 use super::places::Attachment;
 use super::session::Session;
+use super::taken::Taken;
 use crate::adapters::ledger::Ledger;
 
 pub(super) struct Outflow {
@@ -37,6 +35,7 @@ struct Receiving {
     is_ordered: bool,
     /// The losses of this epoch that only the application has the numbers of.
     unnumbered: u64,
+    taken: Taken,
 }
 
 /// What an application that attaches is told first.
@@ -56,10 +55,15 @@ impl Outflow {
         Self { client, epoch: Epoch(0), is_live: false, backlog, context, receiving }
     }
 
-    pub fn of_receive_stream(ledger: Ledger, stream: &StreamSettings) -> Self {
-        let (deadline, is_ordered) = (stream.deadline, stream.delivery != Delivery::Unordered);
+    pub fn of_receive_stream(ledger: Ledger, deadline: TimeDelta, is_ordered: bool) -> Self {
         Self {
-            receiving: Some(Receiving { ledger, deadline, is_ordered, unnumbered: 0 }),
+            receiving: Some(Receiving {
+                ledger,
+                deadline,
+                is_ordered,
+                unnumbered: 0,
+                taken: Taken::default(),
+            }),
             ..Self::of_send_stream()
         }
     }
@@ -77,6 +81,7 @@ impl Outflow {
         let greeting = [controller.map(of_event), epoch, sending.map(of_event), link.map(of_event)];
         let client = self.client.insert(Client::new(attachment, greeting.into_iter().flatten()));
         client.set_epoch(self.is_live.then_some(self.epoch));
+        self.receiving.iter_mut().for_each(|it| it.taken.begin());
         self.flush();
     }
 
@@ -109,13 +114,17 @@ impl Outflow {
                 self.backlog.push(record);
             }
             std::iter::from_fn(|| later.pop()).for_each(|it| self.backlog.push(it));
+            receiving.taken.end();
+            client
+                .into_unread_corrections()
+                .for_each(|it| receiving.correct(it, &mut self.backlog));
         }
     }
 
     /// Takes an event of a receive stream. The application sees it after the next [`flush`](Self::flush).
     pub fn put(&mut self, event: Event<'_>) {
-        let Receiving { ledger, deadline, .. } =
-            self.receiving.as_mut().expect("it is a receive stream");
+        let receiving = self.receiving.as_mut().expect("it is a receive stream");
+        let Receiving { ledger, deadline, .. } = receiving;
         let event = match event {
             Event::Delivered { seq, payload, sent_at, valid_until } => {
                 match &mut self.client {
@@ -138,6 +147,7 @@ impl Outflow {
             // A message can wait in the ring until its deadline, so the correction reaches that much further.
             Event::Corrected(correction) => {
                 let correction = Correction { until: correction.until + *deadline, ..correction };
+                receiving.correct(correction, &mut self.backlog);
                 return self.client.iter_mut().for_each(|it| it.correct(correction));
             }
             Event::Lost(numbers) => StreamEvent::lost(numbers),
@@ -170,12 +180,12 @@ impl Outflow {
         }
     }
 
-    /// Makes every message in the ring a loss, unless the application has taken it already.
     /// Makes the application's library look at the header.
     pub fn alert(&self) {
         self.client.iter().for_each(Client::alert);
     }
 
+    /// Makes every message in the ring a loss, unless the application has taken it already.
     pub fn void_messages(&mut self) {
         self.client.iter_mut().for_each(Client::void_messages);
     }
@@ -185,7 +195,15 @@ impl Outflow {
         client.catch_up(&mut self.backlog, self.receiving.is_some());
         client.publish(self.receiving.is_none());
         client.take_released(|listed| match listed {
-            Listed::Message { seq, .. } => self.context.account_for(only(seq).end),
+            Listed::Message { seq, has_expired, .. } => {
+                self.context.account_for(only(seq).end);
+                if let Some((receiving, (epoch, _))) =
+                    self.receiving.as_mut().zip(self.context.epoch)
+                    && !has_expired
+                {
+                    receiving.taken.add(epoch, seq);
+                }
+            }
             Listed::Record(record) => self.context.apply(&record.event),
         });
     }
@@ -196,6 +214,7 @@ impl Outflow {
         self.take_counts();
         let Some(receiving) = &mut self.receiving else { return };
         if let Some(client) = &mut self.client {
+            receiving.taken.date(now);
             while let Some((seq, is_of_latest_epoch)) = client.next_expired(now) {
                 receiving.lose(seq, is_of_latest_epoch);
             }
@@ -231,6 +250,19 @@ impl Outflow {
 }
 
 impl Receiving {
+    /// Reports what the applications that have ended may have got late, in the log and to their successor.
+    fn correct(&mut self, correction: Correction, backlog: &mut Backlog) {
+        let (late, count) = self.taken.correct(correction);
+        self.ledger.failures.late += count;
+        for (epoch, numbers) in late {
+            let event = StreamEvent::Late(numbers);
+            if epoch == self.ledger.epoch() {
+                self.ledger.report(event.clone());
+            }
+            backlog.push(Record { at: Time::default(), epoch, event });
+        }
+    }
+
     /// No line of an earlier epoch may follow the start of a new one.
     fn lose(&mut self, seq: Seq, is_of_latest_epoch: bool) {
         match is_of_latest_epoch {
@@ -263,5 +295,93 @@ impl Context {
             },
             _ => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser::ring::{Bell, Reader, StreamMemory, socket};
+    use hawser::{Direction, now};
+
+    use super::*;
+
+    const EPOCH: Epoch = Epoch(5);
+    const DEADLINE: TimeDelta = TimeDelta::from_secs(60);
+
+    fn in_an_epoch() -> Outflow {
+        let mut outflow = Outflow::of_receive_stream(Ledger::for_test(), DEADLINE, true);
+        outflow.put(Event::Connection(ConnectionEvent::NewEpoch(EPOCH)));
+        outflow
+    }
+
+    fn attach(outflow: &mut Outflow) -> Reader {
+        let (socket, bell) = (socket::open().unwrap().into(), Bell::create().unwrap().0);
+        let memory = StreamMemory::create(Direction::Receive, DEADLINE).unwrap().0;
+        let (session, reader) = (Session { id: 1, socket, bell }, Reader::new(memory.outbound()));
+        outflow.attach(Attachment { session: session.into(), slot: 1, memory }, None);
+        reader
+    }
+
+    fn deliver(outflow: &mut Outflow, numbers: std::ops::Range<u64>) {
+        for seq in numbers.map(Seq) {
+            let (sent_at, valid_until) = (now(), now() + DEADLINE);
+            outflow.put(Event::Delivered { seq, payload: b"", sent_at, valid_until });
+        }
+    }
+
+    fn correct(outflow: &mut Outflow, since: Time) {
+        outflow.put(Event::Corrected(Correction { since, until: now(), by: DEADLINE }));
+    }
+
+    /// Takes all that is in the ring, and returns the first and last number of each report of late messages.
+    fn take(outflow: &mut Outflow, reader: &mut Reader) -> Vec<[u64; 2]> {
+        outflow.flush();
+        reader.look().unwrap();
+        let labels = Vec::from_iter(std::iter::from_fn(|| reader.pop().unwrap()));
+        reader.release(reader.position());
+        let late = |label| match label {
+            Label::Event(EPOCH, StreamEvent::Late(it)) => Some([it.start.0, it.end.0 - 1]),
+            _ => None,
+        };
+        labels.into_iter().filter_map(late).collect()
+    }
+
+    #[test]
+    fn a_correction_names_what_a_program_had_taken_that_has_ended_or_ends_before_it_reads() {
+        for ends_first in [true, false] {
+            let mut outflow = in_an_epoch();
+            let mut first = attach(&mut outflow);
+            deliver(&mut outflow, 0..3);
+            take(&mut outflow, &mut first);
+            outflow.maintain(now());
+            let since = now() + TimeDelta::from_nanos(1);
+            deliver(&mut outflow, 3..6);
+            take(&mut outflow, &mut first);
+            if ends_first {
+                outflow.detach();
+            }
+            correct(&mut outflow, since);
+            outflow.detach();
+            let mut second = attach(&mut outflow);
+            assert_eq!(take(&mut outflow, &mut second), [[3, 5]], "{ends_first}");
+            assert_eq!(outflow.failures().late, 3);
+        }
+    }
+
+    #[test]
+    fn a_program_that_reads_a_correction_judges_its_own_messages() {
+        let (mut outflow, since) = (in_an_epoch(), now());
+        let mut first = attach(&mut outflow);
+        deliver(&mut outflow, 0..3);
+        take(&mut outflow, &mut first);
+        outflow.detach();
+        let mut second = attach(&mut outflow);
+        deliver(&mut outflow, 3..6);
+        take(&mut outflow, &mut second);
+        outflow.maintain(now());
+        correct(&mut outflow, since);
+        assert_eq!(take(&mut outflow, &mut second), [[0, 2]]);
+        outflow.detach();
+        assert_eq!(outflow.failures().late, 3);
     }
 }

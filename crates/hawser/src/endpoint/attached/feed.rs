@@ -123,6 +123,9 @@ impl Feed {
                     unread
                         .push_event(now, StreamEvent::Connection(ConnectionEvent::NewEpoch(epoch)));
                 }
+                Some(Label::Event(epoch, late @ StreamEvent::Late(_))) => {
+                    unread.push_event_of(now, epoch, late)
+                }
                 Some(Label::Event(_, event)) => unread.push_event(now, event),
                 Some(Label::Correction(Correction { since, until, by })) => {
                     let [since, until] = [since, until].map(|it| it.minus_nanos(self.ahead));

@@ -1,0 +1,57 @@
+//! Which messages a stream's applications have taken, and roughly when.
+//!
+//! An application applies a correction of the clock to its own messages, since only it knows how much time each had left.
+//! Once it has ended, the service must answer for them. It names all that were taken in the time of the correction.
+
+use std::ops::Range;
+
+use hawser::now;
+use hawser::runtime::backlog::only;
+use hawser_proto::{Correction, Deliveries, Epoch, Seq, Time};
+
+#[derive(Default)]
+pub(super) struct Taken {
+    deliveries: Deliveries,
+    /// Those that have no time yet: their epoch, their span and their count.
+    recent: Option<(Epoch, Range<Seq>, u64)>,
+    /// They were taken after this time.
+    dated_at: Time,
+    /// When the last application ended.
+    left_at: Option<Time>,
+}
+
+impl Taken {
+    /// An application attaches.
+    pub fn begin(&mut self) {
+        self.dated_at = now();
+    }
+
+    pub fn add(&mut self, epoch: Epoch, seq: Seq) {
+        if self.recent.as_ref().is_some_and(|it| it.0 != epoch) {
+            self.date(self.dated_at);
+        }
+        let (_, span, count) = self.recent.get_or_insert((epoch, only(seq), 0));
+        (*span, *count) = (span.start.min(seq)..span.end.max(only(seq).end), *count + 1);
+    }
+
+    /// All that was taken before `looked_at` has been added.
+    pub fn date(&mut self, looked_at: Time) {
+        if let Some((epoch, span, count)) = self.recent.take() {
+            self.deliveries.note_all(self.dated_at..now(), epoch, span, count);
+        }
+        self.dated_at = self.dated_at.max(looked_at);
+    }
+
+    /// The application has ended, and all that it took has been added.
+    pub fn end(&mut self) {
+        self.date(self.dated_at);
+        self.left_at = Some(now());
+    }
+
+    /// What the applications that have ended may have got late, and how many messages that is.
+    pub fn correct(&mut self, correction: Correction) -> (Vec<(Epoch, Range<Seq>)>, u64) {
+        let until = self.left_at.filter(|&it| it >= correction.since).min(Some(correction.until));
+        let late = until.map(|until| self.deliveries.correct(Correction { until, ..correction }));
+        (late.unwrap_or_default(), self.deliveries.take_newly_named())
+    }
+}
