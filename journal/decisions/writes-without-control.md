@@ -31,9 +31,9 @@ Each end appends a line when a connection opens or closes, so a crash keeps it t
 A packet of an open connection costs nothing more.
 
 **It costs** a plain tunnel its connections at a boot of either end, in a new container, and once at the upgrade. A connection that opened by another route is reset.
-A service and a trial by hand have different memories ([H21](../bugs/fixed/H21-service-misses-a-trial-by-hand.md)), and the first version of this missed what happened in a trial. So each run now leaves its mark in a file that all users share,
-and drops its memory if the last mark is another's. The device has such a mark, and so has the endpoint's file: with only the first, a write passed after both ends had run for a while with no tunnel.
-A run of another file with the same key and no tunnel still leaves none. A write could then pass only if the other end missed the change too.
+A service and a trial by hand have different memories ([H21](../bugs/fixed/H21-service-misses-a-trial-by-hand.md)), and the first version of this missed what happened in a trial. Marks for the device and for the endpoint's file mended that,
+and still missed a run of another file with the same key ([H25](../bugs/fixed/H25-tunnel-misses-a-run-of-its-key.md)): they listed the ways in which a run could differ. Now a memory names the process that wrote it,
+every connection that starts signs the marks of its key and its file, and only that process's direct successor uses the memory.
 
 ## The other places where a write can wait
 

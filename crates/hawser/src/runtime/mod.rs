@@ -9,6 +9,7 @@
 pub mod backlog;
 pub mod clock;
 mod handover;
+pub mod last_run;
 pub mod packed;
 pub mod packets;
 pub mod pool;

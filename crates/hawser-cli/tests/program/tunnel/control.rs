@@ -276,6 +276,32 @@ fn a_tunnel_keeps_no_connection_from_before_a_run_of_its_file_without_it() {
     [served, client].into_iter().for_each(expect_reset);
 }
 
+/// The same, but the runs are of other files with the same keys.
+#[test]
+fn a_tunnel_keeps_no_connection_from_before_a_run_of_its_key_from_another_file() {
+    let Some(()) = may_make_devices() else { return };
+    let mut port = Port::with_no_list();
+    let [mut client, served] = connect(["desk", "plc"], PLC);
+    run("ip -n north route add blackhole 10.50.0.1");
+    port.north.stop(Signal::TERM);
+    port.crane = None;
+    let [crane, north] = ["crane", "north"].map(|host| {
+        let text = port.fixture.read(&format!("{host}.toml")).replace("[tunnel]\naddresses", "#");
+        let stream = "send = [{ name = 'spare', gateway = '127.0.0.1:0' }] #";
+        port.fixture.write(&format!("other-{host}.toml"), &text.replace("allowed", stream));
+        within(host, || port.fixture.start(&format!("endpoint other-{host}.toml")))
+    });
+    (port.crane, port.north) = (Some(crane), north);
+    port.command("take", "north");
+    port.command("release", "north");
+    client.write_all(b"stale").unwrap();
+    port.command("take", "north");
+    port.restart();
+    reaches("north", "10.88.0.2");
+    run("ip -n north route delete blackhole 10.50.0.1");
+    [served, client].into_iter().for_each(expect_reset);
+}
+
 #[test]
 fn while_control_stays_a_connection_outlasts_restarts_but_not_a_boot() {
     let Some(()) = may_make_devices() else { return };

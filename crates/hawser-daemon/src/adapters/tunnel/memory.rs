@@ -1,17 +1,20 @@
 //! The TCP connections that may carry data to a crane, in a file in memory, for the next process.
 //!
 //! Only what is in the file is allowed, so a file that is lost or cut short costs connections and nothing else. It is
-//! removed at a change of control, and no boot leaves one.
+//! removed at a change of control, and no boot leaves one. Only the run that [directly follows](last_run) its writer uses it.
 
 use std::collections::HashSet;
+use std::fs;
 use std::io::{self, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::{env, fs};
 
 use hawser::config::PeerSettings;
-use hawser_io::{boot_files, boot_id, open_boot_file, open_host_file, remove_boot_file};
+use hawser::runtime::last_run::{self, Run};
+use hawser_io::{boot_files, boot_id, open_boot_file, remove_boot_file};
 use hawser_proto::ConnectionConfig;
-use rustix::process::geteuid;
+
+/// The end of the name of the file that says which run has written the others.
+const WRITER: &str = "writer";
 
 /// The files of one device.
 #[derive(Clone)]
@@ -34,12 +37,14 @@ impl Memories {
         let network = fs::metadata("/proc/thread-self/ns/net").map_or(0, |it| it.ino());
         let hash = |boot| blake3::hash(format!("{boot} {network} {device}").as_bytes()).to_hex();
         let prefix = boot_id().map(|boot| format!("hawser-tcp-{}-", &hash(boot)[..16]));
-        let marks = prefix.iter().map(|it| format!("{it}last-run")).chain(mark_of_file(peers));
-        let other_runs = marks.filter(|name| !follows_itself(name, Some(device))).count();
         let memories = Self { prefix };
-        if other_runs > 0 {
+        let last_run = last_run::claim(peers);
+        if last_run.is_none() || last_run != memories.writer() {
             memories.keep_only(&[]);
         }
+        memories.keep_only(peers);
+        let (file, own) = (memories.file_of_writer(), last_run::own());
+        file.zip(own).map(|(file, own)| file.write_all_at(&own, 0));
         memories
     }
 
@@ -50,34 +55,21 @@ impl Memories {
     /// Removes the files of all other peers, which would miss the changes of control from now on.
     pub fn keep_only(&self, peers: &[PeerSettings]) {
         let Some(prefix) = &self.prefix else { return };
-        let kept: HashSet<_> = peers.iter().flat_map(|it| self.of_peer(&it.config).name).collect();
+        let kept = peers.iter().flat_map(|it| self.of_peer(&it.config).name);
+        let kept: HashSet<_> = kept.chain([format!("{prefix}{WRITER}")]).collect();
         let others = boot_files().filter(|it| it.starts_with(prefix) && !kept.contains(it));
         others.for_each(|name| remove_boot_file(&name));
     }
-}
 
-/// A run with no tunnel sees changes of control that no guard does, so it tells the next one that has a tunnel.
-pub(crate) fn note_run_with_no_tunnel(peers: &[PeerSettings]) {
-    if let Some(name) = mark_of_file(peers).filter(|it| open_host_file(it, false).is_ok()) {
-        follows_itself(&name, None);
+    /// The run that has written the files.
+    fn writer(&self) -> Option<Run> {
+        let mut run = Run::default();
+        self.file_of_writer()?.read_exact_at(&mut run, 0).ok().map(|()| run)
     }
-}
 
-fn mark_of_file(peers: &[PeerSettings]) -> Option<String> {
-    let file = peers.first()?.file.as_ref()?.as_os_str().as_encoded_bytes();
-    Some(format!("hawser-tcp-{}-last-run", &blake3::hash(file).to_hex()[..16]))
-}
-
-/// Whether the last run of a device, or of a file, had the same memory as this one. A service and a run by hand do not.
-/// Any user can write the mark that tells, but it can only take connections away.
-fn follows_itself(name: &str, device: Option<&str>) -> bool {
-    let own = format!("{:?} {:?} {device:?}", geteuid(), env::var_os("RUNTIME_DIRECTORY"));
-    let (own, mut last) = (blake3::hash(own.as_bytes()), [0; blake3::OUT_LEN]);
-    let swap = |file: fs::File| {
-        file.read_at(&mut last, 0)?;
-        file.write_all_at(own.as_bytes(), 0)
-    };
-    open_host_file(name, true).and_then(swap).is_ok() && own == last
+    fn file_of_writer(&self) -> Option<fs::File> {
+        open_boot_file(&format!("{}{WRITER}", self.prefix.as_ref()?), true).ok()
+    }
 }
 
 impl Memory {

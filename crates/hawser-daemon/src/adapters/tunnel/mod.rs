@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 use hawser::Error;
 use hawser::config::{ClassEntry, PeerSettings, Prefix, PrefixMap, TunnelPeer, TunnelSettings};
+use hawser::runtime::last_run;
 use hawser::runtime::packed::BatchQueue;
 use hawser_io::{Layer, Link, TunQueue};
 use hawser_proto::{Priority, Time};
@@ -27,7 +28,6 @@ use parking_lot::RwLock;
 
 pub(crate) use self::adapter::TunnelAdapter;
 use self::memory::Memories;
-pub(crate) use self::memory::note_run_with_no_tunnel;
 use self::packet::Headers;
 use self::refusals::DeviceDrops;
 use crate::log::Logger;
@@ -123,7 +123,6 @@ impl Tunnel {
             shared: shared.into(),
         };
         tunnel.update(settings)?;
-        tunnel.forget_all_but(peers);
         Ok(tunnel)
     }
 
@@ -182,6 +181,8 @@ impl Tunnel {
     /// Forgets the TCP connections of the peers that have gone. Call it once they have.
     pub fn forget_all_but(&self, peers: &[PeerSettings]) {
         self.shared.memories.keep_only(peers);
+        // A reload may have brought a new key.
+        last_run::claim(peers);
     }
 
     /// Whether every worker goes by the last update. Each takes it up at its next periodic work.

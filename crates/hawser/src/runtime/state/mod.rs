@@ -20,7 +20,7 @@ mod trace;
 pub(super) use self::console::ConsoleState;
 pub(super) use self::copy::{Sweep, follow_new_keys, sweep};
 pub(super) use self::crane::{CraneState, Store};
-pub(super) use self::line::Line;
+pub(super) use self::line::{Line, hash};
 use crate::config::{ConfigError, PeerSettings};
 
 fn error(peer: &PeerSettings, key: &str, message: impl ToString) -> ConfigError {
