@@ -6,9 +6,8 @@ Status: fixed
 
 **Cause.** The command preferred a relay, and fell back on a console. It took a process that did not answer for one that did not exist.
 
-**Fix.** It has no preference. With no name it acts only if every trusted process has answered, and exactly one can be drained. So a script for a machine with both must name one,
-and cannot meet the console on the day that the relay has crashed.
+**Fix.** There is no fallback. The command means a relay, as in 0.2, and a console needs `--console` or `--pid`. With `--console`, a process that does not answer is an error, since it may be the one that is meant.
 
-**Cost.** On such a machine the relay's address is now needed. A flag for consoles would need no census, but every centre would have to give it.
+**Tried first.** To act only if every process has answered, and just one can be drained. That still met the console when the relay had crashed, and broke 0.2's command on a machine with both.
 
-**Test.** `a_drain_that_names_nothing_never_chooses_between_a_relay_and_a_console`.
+**Test.** `a_drain_leaves_the_console_alone_if_the_relay_is_stopped_or_dead`.

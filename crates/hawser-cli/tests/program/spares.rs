@@ -76,17 +76,17 @@ fn spares_come_and_go_within_an_epoch_and_a_drain_fills_them_in_order_up_to_thei
 }
 
 #[test]
-fn a_drain_that_names_nothing_never_chooses_between_a_relay_and_a_console() {
+fn a_drain_leaves_the_console_alone_if_the_relay_is_stopped_or_dead() {
     let Some(()) = in_own_network() else { return };
     let fixture = Fixture::in_memory();
     write_fleet(&fixture, "");
-    let north = fixture.start("endpoint out/centres/north/a.toml");
-    assert!(fixture.run("drain").contains("controls no crane"));
-    fixture.run("drain --undo");
-
+    let _north = fixture.start("endpoint out/centres/north/a.toml");
+    fixture.refuses("drain", &["no relay answers", "--console"]);
     let relay = fixture.start("relay out/relays/fibre-1.toml");
+    assert!(fixture.run("drain --console").contains("controls no crane"));
     relay.signal(Signal::STOP);
-    fixture.refuses("drain", &[&format!("process {} does not answer", relay.pid())]);
-    relay.signal(Signal::CONT);
-    fixture.refuses("drain", &["127.0.0.1:7301", &format!("--pid {}", north.pid())]);
+    std::thread::scope(|scope| {
+        scope.spawn(|| fixture.refuses("drain", &["no relay answers"]));
+        fixture.refuses("drain --console", &[&format!("process {} does not answer", relay.pid())]);
+    });
 }

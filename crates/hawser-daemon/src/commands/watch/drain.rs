@@ -1,5 +1,6 @@
 //! `hawser drain`
 
+use std::io;
 use std::net::SocketAddr;
 use std::process::ExitCode;
 use std::thread;
@@ -15,19 +16,19 @@ use crate::outln;
 /// A process may serve the same status for a quarter of a second.
 const ASK_EVERY: Duration = Duration::from_millis(300);
 
-/// A process, with the address at which it listens if it is a relay.
-type Drainable = (Target, Option<SocketAddr>);
-
 /// Move a relay's connections to the rest of its pool, or a console's cranes to their standbys, so that it can be stopped
 ///
 /// Run it on that machine, as root or as the service's user, or give --host. The service goes on working until
 /// all have moved, and takes no new ones until --undo or a restart.
 #[derive(clap::Args)]
 pub struct Args {
-    /// Where the relay listens; needed only if this machine runs several, or a console too
+    /// Where the relay listens; needed only if this machine runs several
     #[arg(conflicts_with = "hosts")]
     relay: Option<SocketAddr>,
-    /// The console's process; needed only if this machine runs a relay, or several endpoints
+    /// Drain this machine's console, and not its relay
+    #[arg(long, conflicts_with_all = ["hosts", "relay"])]
+    console: bool,
+    /// The same, for the console that is this process
     #[arg(long, conflicts_with_all = ["hosts", "relay"])]
     pid: Option<u32>,
     /// Have it take connections again
@@ -40,13 +41,14 @@ pub struct Args {
     remote: Remote,
 }
 
-pub fn run(Args { relay, pid, undo, wait, remote }: Args) -> anyhow::Result<ExitCode> {
+pub fn run(Args { relay, console, pid, undo, wait, remote }: Args) -> anyhow::Result<ExitCode> {
     let (target, listen) = match remote.target()? {
         Some(host) => {
             let status = host.status(0).with_context(|| host.to_string())?;
             (host, as_relay(status).map(|it| it.listen))
         }
-        None => find(relay, pid)?,
+        None if console || pid.is_some() => (find_console(pid)?, None),
+        None => find_relay(relay).map(|(target, listen)| (target, Some(listen)))?,
     };
     match listen {
         Some(listen) => drain_relay(&target, listen, undo, wait),
@@ -73,6 +75,30 @@ fn drain_console(target: &Target, undo: bool, wait: Duration) -> anyhow::Result<
     }
     outln!("{target} controls no crane, and can be stopped")?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// A process that does not answer may be the one that is meant.
+fn find_console(pid: Option<u32>) -> anyhow::Result<Target> {
+    let mut targets = Vec::new();
+    for target in Target::local_to_trust(pid).context("cannot list this machine's sockets")? {
+        let is_console = || -> io::Result<_> {
+            Ok(target.is_trusted(pid)?
+                && as_relay(target.status(0)?).is_none()
+                && !target.cranes()?.names.is_empty())
+        };
+        let silent =
+            || format!("{target} does not answer; try again, or choose another with --pid");
+        if is_console().with_context(silent)? {
+            targets.push(target);
+        }
+    }
+    match <[_; 1]>::try_from(targets) {
+        Ok([only]) => Ok(only),
+        Err(all) if all.is_empty() => {
+            bail!("this machine runs no console; run this on the one to drain")
+        }
+        Err(_) => bail!("this machine runs several consoles; choose one with --pid"),
+    }
 }
 
 fn drain_relay(
@@ -105,45 +131,21 @@ fn drain_relay(
     Ok(ExitCode::SUCCESS)
 }
 
-/// The one process that fits: a relay with its address, or a console. It never chooses among several, so it must know
-/// what each trusted process is, unless the one that is named has answered.
-fn find(relay: Option<SocketAddr>, pid: Option<u32>) -> anyhow::Result<Drainable> {
-    let trusted = Target::local_to_trust(pid).context("cannot list this machine's sockets")?;
-    let (mut all, mut silent) = (Vec::new(), None);
-    for (target, status) in ask(if pid.is_some() { trusted.clone() } else { local()? }, 0) {
-        let is_trusted = trusted.contains(&target);
-        let kind = status.and_then(|status| match as_relay(status) {
-            Some(it) => Ok(target.has_bound(it.listen)?.then_some(Some(it.listen))),
-            None if relay.is_some() || !is_trusted || !target.is_trusted(pid)? => Ok(None),
-            None => Ok((!target.cranes()?.names.is_empty()).then_some(None)),
-        });
-        match kind {
-            Ok(kind) => all.extend(kind.map(|listen| (target, listen))),
-            Err(error) if is_trusted => silent = Some(format!("{target} does not answer: {error}")),
-            Err(_) => {}
-        }
-    }
-    let fitting = Vec::from_iter(all.iter().filter(|it| relay.is_none() || relay == it.1));
-    match (&fitting[..], silent) {
-        (&[only], silent) if relay.is_some() || silent.is_none() => Ok(only.clone()),
-        (_, Some(silent)) => {
-            bail!("{silent}; nothing was drained, so try again, or give another's address or --pid")
-        }
-        _ if all.is_empty() && relay.is_some() => {
-            bail!("no relay answers on this machine; run this on the relay's")
-        }
-        _ if all.is_empty() => {
-            bail!("no relay answers on this machine, and no console; run this on the one to drain")
+fn find_relay(wanted: Option<SocketAddr>) -> anyhow::Result<(Target, SocketAddr)> {
+    let relay = |(target, status): super::Answer| Some((target, as_relay(status.ok()?)?.listen));
+    let mut relays: Vec<_> = ask(local()?, 0).into_iter().filter_map(relay).collect();
+    relays.retain(|(target, listen)| target.has_bound(*listen).unwrap_or(false));
+    let mut fitting = relays.iter().filter(|(_, listen)| wanted.is_none_or(|it| it == *listen));
+    match (fitting.next(), fitting.next()) {
+        (Some((target, listen)), None) => Ok((target.clone(), *listen)),
+        _ if relays.is_empty() => {
+            bail!(
+                "no relay answers on this machine; run this on the relay's, or give --console to move a centre's cranes"
+            )
         }
         _ => {
-            let name = |(target, listen): &Drainable| match listen {
-                Some(listen) => listen.to_string(),
-                None => format!("--pid {}", target.pid().unwrap_or_default()),
-            };
-            let names = Vec::from_iter(all.iter().map(name)).join(", ");
-            bail!(
-                "give the address of one of this machine's relays, or a console's process: {names}"
-            )
+            let addresses: Vec<_> = relays.iter().map(|(_, listen)| listen.to_string()).collect();
+            bail!("give the address of one of this machine's relays: {}", addresses.join(", "))
         }
     }
 }
