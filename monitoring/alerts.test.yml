@@ -65,6 +65,23 @@ tests:
               summary: Messages do not reach the application, on 1 of the streams of north
               streams: "Among them: crane-3/video"
 
+  - name: A camera that has gone silent is named at once
+    interval: 15s
+    input_series:
+      - series: 'hawser_troubled_streams{instance="north", trouble="silent"}'
+        values: 0 1
+      - series: 'hawser_stream_trouble{instance="north", peer="crane-3", stream="video", trouble="silent"}'
+        values: _ 1
+    alert_rule_test:
+      - { eval_time: 0s, alertname: HawserStreamSilent }
+      - eval_time: 15s
+        alertname: HawserStreamSilent
+        exp_alerts:
+          - exp_labels: { instance: north, trouble: silent, severity: critical }
+            exp_annotations:
+              summary: The application sends nothing, on 1 of the streams of north
+              streams: "Among them: crane-3/video"
+
   - name: An encoder gets half a minute to come down to its target rate
     interval: 15s
     input_series:

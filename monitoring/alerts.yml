@@ -24,6 +24,13 @@ groups:
           summary: "Nothing gets through, on {{ $value }} of the streams of {{ $labels.instance }}"
           streams: 'Among them:{{ range printf `hawser_stream_trouble{instance="%s",trouble="down"}` $labels.instance | query | sortByLabel "stream" | sortByLabel "peer" }} {{ .Labels.peer }}/{{ .Labels.stream }}{{ end }}'
 
+      - alert: HawserStreamSilent
+        expr: hawser_troubled_streams{trouble="silent"} > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The application sends nothing, on {{ $value }} of the streams of {{ $labels.instance }}"
+          streams: 'Among them:{{ range printf `hawser_stream_trouble{instance="%s",trouble="silent"}` $labels.instance | query | sortByLabel "stream" | sortByLabel "peer" }} {{ .Labels.peer }}/{{ .Labels.stream }}{{ end }}'
+
       - alert: HawserApplicationUnreachable
         expr: hawser_troubled_streams{trouble=~"no_listener|gateway_unreachable"} > 0
         for: 30s

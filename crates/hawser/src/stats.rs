@@ -193,6 +193,8 @@ pub struct Failures {
     pub transfer_packets_shed: u64,
     /// Why a receiver's latest messages have not reached the application, if ICMP says so.
     pub icmp_error: Option<hawser_io::IcmpError>,
+    /// A gateway has had no message for its stream's `silent_after`.
+    pub is_silent: bool,
 }
 
 /// What became of the datagrams on the paths.

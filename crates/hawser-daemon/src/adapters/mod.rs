@@ -11,10 +11,10 @@ pub(crate) mod tunnel;
 pub(crate) mod two_way;
 pub mod udp;
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 
 use hawser::Error;
-use hawser::config::{GatewaySettings, PeerSettings, StreamSettings};
+use hawser::config::{GatewaySettings, PeerSettings, StreamSettings, source_for};
 use hawser::runtime::backlog::StreamEvent;
 use hawser::stats::Failures;
 use hawser_proto::{Correction, Deliveries};
@@ -57,16 +57,4 @@ fn late_events(
         (Vec::from_iter(ranges.map(StreamEvent::Late)), deliveries.take_newly_named());
     failures.late += if events.is_empty() { 0 } else { count };
     events
-}
-
-/// Where to bind a socket that sends to an application. If that is on loopback, no other host can
-/// reach the socket.
-fn source_for(application: SocketAddr) -> SocketAddr {
-    let address: IpAddr = match application.ip() {
-        IpAddr::V4(ip) if ip.is_loopback() => Ipv4Addr::LOCALHOST.into(),
-        IpAddr::V6(ip) if ip.is_loopback() => Ipv6Addr::LOCALHOST.into(),
-        IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
-        IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
-    };
-    (address, 0).into()
 }

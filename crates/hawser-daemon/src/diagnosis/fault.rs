@@ -35,6 +35,8 @@ faults! {
     Unmatched = "unmatched",
     /// There is no epoch, or no path delivers anything from the other end.
     Down = "down",
+    /// A gateway has had no message for its stream's `silent_after`.
+    Silent = "silent",
     /// Nothing listens at a receiver's gateway, or is attached to its ring.
     NoListener = "no_listener",
     /// ICMP errors say that a receiver's messages do not get as far as its gateway's port.
@@ -142,9 +144,10 @@ faults! {
 
 impl Fault {
     /// The faults that are states of a whole stream, worst first.
-    pub const OF_STREAMS: [Self; 10] = [
+    pub const OF_STREAMS: [Self; 11] = [
         Self::Unmatched,
         Self::Down,
+        Self::Silent,
         Self::NoListener,
         Self::GatewayUnreachable,
         Self::DeadlineMissed,

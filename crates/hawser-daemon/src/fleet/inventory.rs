@@ -112,7 +112,7 @@ pub struct Stream {
     /// A crane's gateway at its centre has this port plus the crane's number times `port_step`.
     #[serde(default, with = "text::optional")]
     pub centre_gateway_base: Option<SocketAddr>,
-    /// By default 1, but a new stream that is not framed must state it.
+    /// By default 1, or 2 with `rtp`. Any other new stream that is not framed must state it.
     pub port_step: Option<NonZeroU16>,
     #[serde(default, with = "text::optional")]
     pub crane_gateway: Option<SocketAddr>,
@@ -151,6 +151,18 @@ pub struct Stream {
     // journal/decisions/library.md.
     #[serde(default, with = "text::optional")]
     pub delivery: Option<Delivery>,
+    // Off by default: `SendEntry::rtp` says why, and when to turn it on. See journal/decisions/rtp.md.
+    #[serde(default)]
+    pub rtp: bool,
+    #[serde(default, with = "text::optional")]
+    pub crane_rtcp_gateway: Option<SocketAddr>,
+    /// A base like `centre_gateway_base`, with the same step.
+    #[serde(default, with = "text::optional")]
+    pub centre_rtcp_gateway_base: Option<SocketAddr>,
+    /// For each end that has a gateway.
+    // Off by default: `SendEntry::silent_after` says why, and when to turn it on. See journal/decisions/rtp.md.
+    #[serde(default, with = "text::optional")]
+    pub silent_after: Option<TimeDelta>,
 }
 
 impl Stream {

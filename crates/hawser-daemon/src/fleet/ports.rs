@@ -32,9 +32,27 @@ impl Stream {
         Some(CentrePorts {
             name,
             base: (*centre_gateway_base)?,
-            step: *port_step,
+            step: port_step.or(NonZeroU16::new(2).filter(|_| self.rtp)),
             stream: Some(self),
         })
+    }
+
+    /// Those of its `rtcp_gateway` at the centres.
+    pub fn centre_rtcp_ports(&self) -> Option<CentrePorts<'_>> {
+        Some(CentrePorts { base: self.centre_rtcp_gateway_base?, ..self.centre_ports()? })
+    }
+
+    fn check_rtp_ports(&self, last_crane: u16) -> Result<(), ConfigError> {
+        let rtcp = self.centre_rtcp_ports().and_then(|it| it.of(last_crane));
+        let (key, message) = if self.rtp && self.port_step.is_some_and(|it| it.get() < 2) {
+            ("port_step", "RTP needs two ports for each crane; remove this".to_owned())
+        } else if self.centre_rtcp_gateway_base.is_some() && rtcp.is_none() {
+            let needs = "this needs a `centre_gateway_base`, and room below 65536";
+            ("centre_rtcp_gateway_base", format!("{needs} for crane {last_crane}'s port"))
+        } else {
+            return Ok(());
+        };
+        Err(ConfigError::new(format!("stream[{}].{key}", self.name), message))
     }
 }
 
@@ -152,6 +170,8 @@ impl Inventory {
             let message = "the centre's server has one port for all the cranes; remove this";
             return Err(ConfigError::new(format!("two_way[{name}].port_step"), message));
         }
+        let last_crane = cranes.last().copied().unwrap_or_default();
+        self.streams.iter().try_for_each(|it| it.check_rtp_ports(last_crane))?;
         let all = self.centre_ports();
         let mut users = BTreeMap::<u32, Vec<(usize, u16)>>::new();
         for (index, ports) in all.iter().enumerate() {

@@ -27,14 +27,18 @@ impl Wiring {
     pub fn add(&mut self, file: &str, peers: &[PeerSettings]) {
         for (peer, stream) in peers.iter().flat_map(|it| it.streams.iter().map(move |s| (it, s))) {
             let Some(settings) = stream.gateway else { continue };
-            let (address, name) = (settings.address, format!("`{}` of {}", stream.name, peer.name));
-            let gateway = Gateway { file: file.to_owned(), stream: name, settings };
-            if stream.listens_at().is_some() {
-                self.inputs.entry(address.port()).or_default().push(gateway);
-            } else if stream.direction == Direction::Receive
-                && settings.two_way != Some(TwoWayEnd::Clients)
-            {
-                self.outputs.push(gateway);
+            let addresses = [settings.address].into_iter().chain(stream.rtcp_address());
+            for address in addresses.filter(|it| it.port() != 0) {
+                let name = format!("`{}` of {}", stream.name, peer.name);
+                let settings = GatewaySettings { address, ..settings };
+                let gateway = Gateway { file: file.to_owned(), stream: name, settings };
+                if stream.listens_at().is_some() {
+                    self.inputs.entry(address.port()).or_default().push(gateway);
+                } else if stream.direction == Direction::Receive
+                    && settings.two_way != Some(TwoWayEnd::Clients)
+                {
+                    self.outputs.push(gateway);
+                }
             }
         }
     }

@@ -238,6 +238,20 @@ pub struct SendEntry {
     // the application reads the frames and can change its rate. See journal/decisions/target-rate.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub feedback: bool,
+    /// The gateway also takes RTCP at the next port, brings the player's back, and asks the camera for keyframes.
+    // On, the first picture of a new epoch or viewer needs a round trip, and not up to a keyframe
+    // interval. It is off by default, because it takes a second port and reads the datagrams. Turn it
+    // on at both ends of each stream that carries RTP. See journal/decisions/rtp.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub rtp: bool,
+    /// Where the camera reads RTCP; by default where its own comes from.
+    #[serde(default, with = "text::optional")]
+    pub rtcp_gateway: Option<SocketAddr>,
+    /// The gateway raises the alarm `silent` when the application has sent nothing for this long.
+    // On, a camera that has died is named. That gain is information. It is off by default, because
+    // many streams may be idle. Turn it on for each that never is. See journal/decisions/rtp.md.
+    #[serde(default, with = "text::optional")]
+    pub silent_after: Option<TimeDelta>,
 }
 
 impl SendEntry {
@@ -281,6 +295,17 @@ pub struct ReceiveEntry {
     pub framed: bool,
     /// The number that names this stream in its frames; by default the peer's `id`.
     pub frame_id: Option<u32>,
+    /// The gateway sends the camera's RTCP to the next port, and carries the player's back.
+    // Off by default: `SendEntry::rtp` says why, and when to turn it on. See journal/decisions/rtp.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub rtp: bool,
+    /// Where the player sends RTCP; by default where the camera's comes from.
+    #[serde(default, with = "text::optional")]
+    pub rtcp_gateway: Option<SocketAddr>,
+    /// The gateway raises the alarm `silent` when the peer is heard, but has sent nothing for this long.
+    // Off by default: `SendEntry::silent_after` says why, and when to turn it on. See journal/decisions/rtp.md.
+    #[serde(default, with = "text::optional")]
+    pub silent_after: Option<TimeDelta>,
 }
 
 impl ReceiveEntry {

@@ -20,6 +20,7 @@ mod path;
 mod prefix;
 mod relay;
 mod resolver;
+mod rtp;
 mod settings;
 mod source;
 #[cfg(test)]
@@ -59,6 +60,9 @@ pub use hawser_proto::{
 };
 pub use host::{Host, Isolated, System};
 pub use prefix::{Prefix, PrefixMap};
+pub use rtp::Rtp;
+#[cfg(feature = "internals")]
+pub use settings::source_for;
 pub use settings::{
     Direction, EndpointSettings, GatewaySettings, PathSocket, PeerSettings, RelaySettings,
     RingSettings, StreamSettings, TwoWayEnd,

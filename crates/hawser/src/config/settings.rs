@@ -1,7 +1,7 @@
 //! What a file resolves to. A program can also fill these in itself.
 
 use std::fmt;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
@@ -13,6 +13,7 @@ use super::api::ApiEntry;
 use super::consoles::ConsoleNames;
 use super::error::ConfigError;
 use super::file::DEFAULT_DEADLINE;
+use super::rtp::Rtp;
 use super::tunnel::TunnelSettings;
 
 /// An endpoint's file, checked and ready to run.
@@ -93,6 +94,10 @@ pub struct StreamSettings {
     pub gateway: Option<GatewaySettings>,
     /// In place of that, who may attach to its rings.
     pub ring: Option<RingSettings>,
+    /// What it carries of an RTP session, if it is part of one.
+    pub rtp: Option<Rtp>,
+    /// Its gateway raises an alarm when it has had no message for this long.
+    pub silent_after: Option<TimeDelta>,
     /// If it carries packets of the tunnel, the name of their class.
     pub tunnel_class: Option<String>,
 }
@@ -109,6 +114,8 @@ impl StreamSettings {
             delivery: Delivery::default(),
             gateway: None,
             ring: None,
+            rtp: None,
+            silent_after: None,
             tunnel_class: None,
         }
     }
@@ -173,6 +180,18 @@ pub struct GatewaySettings {
     pub two_way: Option<TwoWayEnd>,
     /// The most clients that such a pair may have at once, if it has a limit of its own.
     pub max_clients: Option<std::num::NonZeroU16>,
+}
+
+/// Where to bind a socket that sends to an application. If that is on loopback, no other host can
+/// reach the socket.
+pub fn source_for(application: SocketAddr) -> SocketAddr {
+    let address: IpAddr = match application.ip() {
+        IpAddr::V4(ip) if ip.is_loopback() => Ipv4Addr::LOCALHOST.into(),
+        IpAddr::V6(ip) if ip.is_loopback() => Ipv6Addr::LOCALHOST.into(),
+        IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+        IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+    };
+    (address, 0).into()
 }
 
 /// Who may attach to a stream's rings.

@@ -10,6 +10,7 @@ use hawser_proto::{
 };
 
 use super::error::{ConfigError, Table};
+use super::rtp::Rtp;
 use super::settings::{Direction, PeerSettings, RelaySettings, StreamSettings, TwoWayEnd};
 use super::text::Text;
 
@@ -19,6 +20,8 @@ const LONGEST_TIME: TimeDelta = TimeDelta::from_secs(60);
 /// The least time from a steady latency to the deadline. The protocol keeps the same margin when it
 /// stops waiting for a missing message.
 const STEADY_MARGIN: TimeDelta = TimeDelta::from_millis(2);
+/// A gateway looks for silence every 50 ms.
+const SHORTEST_SILENCE: TimeDelta = TimeDelta::from_millis(100);
 /// Each thread has its own sockets and buffers, so a typing mistake must not ask for millions.
 const MOST_THREADS: usize = 256;
 /// The widest window that `recode = { all = ... }` may ask for.
@@ -96,7 +99,10 @@ impl StreamSettings {
     pub(super) fn table(&self, peer: &Table) -> Table {
         match self.two_way_entry() {
             Some(name) => peer.entry("two_way", name),
-            None => peer.entry(self.direction.name(), &self.name),
+            None => match self.rtp_entry().filter(|_| self.rtp == Some(Rtp::Control)) {
+                Some(name) => peer.entry(self.direction.reverse().name(), name),
+                None => peer.entry(self.direction.name(), &self.name),
+            },
         }
     }
 
@@ -105,6 +111,7 @@ impl StreamSettings {
         match self.gateway.and_then(|gateway| gateway.two_way) {
             Some(TwoWayEnd::Clients) => "listen",
             Some(TwoWayEnd::Server) => "forward_to",
+            None if self.rtp == Some(Rtp::Control) => "rtcp_gateway",
             None => "gateway",
         }
     }
@@ -117,6 +124,11 @@ impl StreamSettings {
             return Err(table.error("deadline", "nothing could arrive in no time; raise it"));
         }
         check_time(&table, "deadline", self.deadline)?;
+        self.check_rtp(&table)?;
+        if self.silent_after.is_some_and(|it| it < SHORTEST_SILENCE) {
+            let message = format!("too short; give at least {}", SHORTEST_SILENCE.to_text());
+            return Err(table.error("silent_after", message));
+        }
         let Redundancy { policy, target_miss, budget, hop_receipts } = self.redundancy;
         let senders_keys = [
             ("priority", self.priority != Priority::default()),

@@ -6,6 +6,8 @@ mod egress;
 mod feedback;
 pub mod frame;
 mod ingress;
+mod rtp;
+mod silence;
 
 use std::collections::VecDeque;
 use std::io;
@@ -20,7 +22,9 @@ use rustc_hash::FxHashMap;
 
 use self::egress::{Deliveries, Egress};
 use self::ingress::Ingress;
+use self::rtp::Application;
 use super::kept::KeptSockets;
+use super::ledger::Message;
 use super::{cannot_open, gateway_of, log_ready};
 use crate::log::{Logger, Losses, StreamLog};
 
@@ -32,10 +36,13 @@ pub(crate) struct UdpAdapter {
     logger: Logger,
     kept: KeptSockets,
     senders: FxHashMap<StreamKey, Ingress>,
-    /// The senders whose sockets drop their datagrams, each with the time to count them again.
-    discarding: VecDeque<(Time, StreamKey)>,
+    /// The senders to feed although their sockets are not readable, each with the time for that: to count what the
+    /// socket drops, or to ask for a keyframe.
+    due: VecDeque<(Time, StreamKey)>,
+    /// The sender of each RTP session, by its peer and the name of its entry.
+    sessions: FxHashMap<(PeerKey, String), StreamKey>,
     receivers: FxHashMap<StreamKey, Egress>,
-    /// Reports the receivers whose sockets have notices from the kernel, by their tokens.
+    /// Reports the receivers whose sockets have notices from the kernel, and the cameras that have RTCP, by their tokens.
     notices: Poller,
     tokens: FxHashMap<u64, StreamKey>,
     last_token: u64,
@@ -46,18 +53,19 @@ pub(crate) struct UdpAdapter {
 }
 
 /// A peer's streams on their way to another worker.
-type Packing = (Vec<(StreamKey, Ingress)>, Vec<(StreamKey, Egress)>);
+type Packing = (Vec<(StreamKey, Ingress)>, Vec<(StreamKey, Egress)>, Vec<(String, StreamKey)>);
 
 impl UdpAdapter {
     pub fn new(logger: Logger, kept: KeptSockets) -> io::Result<Self> {
-        let (senders, discarding, receivers, tokens, last_token, batch, unflushed) =
+        let (senders, due, sessions, receivers, tokens, last_token, batch, unflushed) =
             Default::default();
         let notices = Poller::new()?;
         Ok(Self {
             logger,
             kept,
             senders,
-            discarding,
+            due,
+            sessions,
             receivers,
             notices,
             tokens,
@@ -65,6 +73,22 @@ impl UdpAdapter {
             batch,
             unflushed,
         })
+    }
+
+    fn start_sender(
+        &mut self,
+        key: StreamKey,
+        mut ingress: Ingress,
+        watcher: Watcher<'_>,
+    ) -> io::Result<()> {
+        if let Some(camera) = ingress.camera() {
+            self.last_token += 1;
+            camera.watch(&self.notices, self.last_token)?;
+            self.tokens.insert(self.last_token, key);
+        }
+        ingress.watch(key, watcher)?;
+        self.senders.insert(key, ingress);
+        Ok(())
     }
 
     fn sender(&mut self, key: StreamKey) -> &mut Ingress {
@@ -95,13 +119,17 @@ impl Adapter for UdpAdapter {
         let failed = |cause| cannot_open(peer, stream, gateway.address, cause);
         let address = match stream.direction {
             Direction::Send => {
-                let ingress = Ingress::bind(gateway, &self.kept, log).map_err(failed)?;
-                ingress.watch(key, watcher)?;
-                self.senders.entry(key).or_insert(ingress).address()
+                let ingress = Ingress::bind(stream, gateway, &self.kept, log)
+                    .map_err(|(address, cause)| cannot_open(peer, stream, address, cause))?;
+                let address = ingress.address();
+                self.start_sender(key, ingress, watcher)?;
+                self.sessions
+                    .extend(stream.rtp_entry().map(|it| ((key.peer(), it.to_owned()), key)));
+                address
             }
             Direction::Receive => {
                 self.last_token += 1;
-                let egress = Egress::open(gateway, log, &self.notices, self.last_token);
+                let egress = Egress::open(stream, gateway, log, &self.notices, self.last_token);
                 self.receivers.insert(key, egress.map_err(failed)?);
                 self.tokens.insert(self.last_token, key);
                 gateway.address
@@ -115,23 +143,30 @@ impl Adapter for UdpAdapter {
         true
     }
 
-    fn pack(&mut self, _: PeerKey, streams: &[StreamKey], watcher: Watcher<'_>) -> Luggage {
-        let senders = Vec::from_iter(streams.iter().filter_map(|it| self.senders.remove_entry(it)));
+    fn pack(&mut self, peer: PeerKey, streams: &[StreamKey], watcher: Watcher<'_>) -> Luggage {
+        let mut senders =
+            Vec::from_iter(streams.iter().filter_map(|it| self.senders.remove_entry(it)));
         let receivers =
             Vec::from_iter(streams.iter().filter_map(|it| self.receivers.remove_entry(it)));
         senders.iter().for_each(|(_, ingress)| ingress.unwatch(watcher));
+        let cameras = senders.iter_mut().filter_map(|(_, ingress)| ingress.camera());
+        cameras.for_each(|camera| camera.unwatch(&self.notices));
+        let sessions = self.sessions.extract_if(|(other, _), _| *other == peer);
+        let sessions = Vec::from_iter(sessions.map(|((_, entry), key)| (entry, key)));
         receivers.iter().for_each(|(_, egress)| egress.unwatch(&self.notices));
         streams.iter().for_each(|&key| self.remove_stream(key, watcher));
-        Box::<Packing>::new((senders, receivers))
+        Box::<Packing>::new((senders, receivers, sessions))
     }
 
     fn unpack(&mut self, peer: PeerKey, luggage: Luggage, watcher: Watcher<'_>) {
         const ROOM: &str = "the kernel has room to watch it, since another worker has just stopped";
-        let (senders, receivers) = *luggage.downcast::<Packing>().expect("it is this adapter's");
+        let (senders, receivers, sessions) =
+            *luggage.downcast::<Packing>().expect("it is this adapter's");
         for (old, ingress) in senders {
-            ingress.watch(old.with_peer(peer), watcher).expect(ROOM);
-            self.senders.insert(old.with_peer(peer), ingress);
+            self.start_sender(old.with_peer(peer), ingress, watcher).expect(ROOM);
         }
+        self.sessions
+            .extend(sessions.into_iter().map(|(it, old)| ((peer, it), old.with_peer(peer))));
         for (old, mut egress) in receivers {
             self.last_token += 1;
             egress.watch(&self.notices, self.last_token).expect(ROOM);
@@ -148,18 +183,23 @@ impl Adapter for UdpAdapter {
         self.senders.remove(&key).iter_mut().for_each(|ingress| ingress.release(watcher));
         self.receivers.remove(&key);
         self.tokens.retain(|_, other| *other != key);
-        self.discarding.retain(|&(_, other)| other != key);
+        self.sessions.retain(|_, other| *other != key);
+        self.due.retain(|&(_, other)| other != key);
     }
 
-    fn read(&mut self, _: u32, _: Option<Time>, _: &mut Vec<StreamKey>) {
+    fn read(&mut self, _: u32, _: Option<Time>, waiting: &mut Vec<StreamKey>) {
         for token in self.notices.wait(Some(0)).unwrap_or_default() {
-            let egress = self.tokens.get(token).and_then(|key| self.receivers.get_mut(key));
-            egress.into_iter().for_each(Egress::read_notices);
+            let Some(key) = self.tokens.get(token) else { continue };
+            self.receivers.get_mut(key).into_iter().for_each(Egress::read_notices);
+            if let Some(camera) = self.senders.get_mut(key).and_then(Ingress::camera) {
+                camera.has_rtcp = true;
+                waiting.push(*key);
+            }
         }
     }
 
     fn poll(&mut self, now: Time, waiting: &mut Vec<StreamKey>) {
-        while let Some((_, key)) = self.discarding.pop_front_if(|(due, _)| *due <= now) {
+        while let Some((_, key)) = self.due.pop_front_if(|(due, _)| *due <= now) {
             waiting.push(key);
         }
     }
@@ -167,8 +207,8 @@ impl Adapter for UdpAdapter {
     fn feed(&mut self, stream: &mut SendStream<'_>) {
         let (key, ingress) = (stream.key, self.sender(stream.key));
         ingress.feed(stream);
-        if ingress.is_discarding() && self.discarding.iter().all(|&(_, other)| other != key) {
-            self.discarding.push_back((hawser::now() + COUNT_DISCARDED_EVERY, key));
+        if ingress.is_discarding() && self.due.iter().all(|&(_, other)| other != key) {
+            self.due.push_back((hawser::now() + COUNT_DISCARDED_EVERY, key));
         }
     }
 
@@ -182,7 +222,17 @@ impl Adapter for UdpAdapter {
         }
         match (self.receivers.get_mut(&key), event) {
             (Some(egress), event) => {
-                egress.put(event, &mut self.batch);
+                if let Event::Delivered { seq, payload, valid_until, .. } = event
+                    && let Some(entry) = egress.rtcp_of(payload)
+                {
+                    let session = self.sessions.get(&(key.peer(), entry.to_owned()));
+                    let sender = session.and_then(|key| self.senders.get_mut(key));
+                    egress.put_rtcp(Message { seq, valid_until }, &mut self.batch, |player| {
+                        sender.is_some_and(|it| it.pass_rtcp(player, payload))
+                    });
+                } else {
+                    egress.put(event, &mut self.batch);
+                }
                 self.unflushed = Some(key);
             }
             (None, Event::Connection(event)) => self.sender(key).notify(event),
@@ -191,8 +241,15 @@ impl Adapter for UdpAdapter {
     }
 
     fn flush(&mut self) {
-        if let Some(egress) = self.unflushed.take().and_then(|key| self.receivers.get_mut(&key)) {
-            egress.flush(&mut self.batch);
+        let Some(key) = self.unflushed.take() else { return };
+        let Some(egress) = self.receivers.get_mut(&key) else { return };
+        egress.flush(&mut self.batch);
+        if let Some(entry) = egress.take_new_player()
+            && let Some(&sender) = self.sessions.get(&(key.peer(), entry.to_owned()))
+            && let Application::Player(player) = &mut self.sender(sender).application
+        {
+            player.wants_keyframe = true;
+            self.due.push_front((Time::default(), sender));
         }
     }
 
@@ -207,8 +264,6 @@ impl Adapter for UdpAdapter {
     }
 
     fn failures(&self, key: StreamKey) -> Failures {
-        self.senders
-            .get(&key)
-            .map_or_else(|| self.receivers[&key].failures(), |it| it.intake.failures)
+        self.senders.get(&key).map_or_else(|| self.receivers[&key].failures(), Ingress::failures)
     }
 }

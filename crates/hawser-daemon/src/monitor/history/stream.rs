@@ -133,6 +133,7 @@ fn troubles(
     let faults = [
         (Fault::Unmatched, unmatched),
         (Fault::Down, !up && !connection.standing_by),
+        (Fault::Silent, stream.failures.is_silent),
         (Fault::NoListener, at_gateway == Some(Fault::NoListener)),
         (Fault::GatewayUnreachable, at_gateway == Some(Fault::GatewayUnreachable)),
         (Fault::DeadlineMissed, misses.are_too_many()),

@@ -263,7 +263,7 @@ fn peers_are_told_worst_first_and_one_trouble_does_not_hide_another() {
     assert_eq!(names(&endpoint).join(" "), order);
     assert_eq!(
         Fault::OF_STREAMS.map(|trouble| endpoint.troubled(trouble)),
-        [0, 3, 0, 0, 2, 0, 1, 0, 1, 3]
+        [0, 3, 0, 0, 0, 2, 0, 1, 0, 1, 3]
     );
     assert_eq!(
         PathState::ALL.map(|it| received_on(&endpoint, "fibre").states.get(&it).copied()),

@@ -1,0 +1,121 @@
+//! The camera's end of an RTP stream.
+
+use std::io;
+use std::net::SocketAddr;
+
+use hawser::runtime::SendStream;
+use hawser_io::{Options, Poller, Socket};
+use hawser_proto::{Time, TimeDelta};
+
+use super::packet::{self, is_rtcp};
+use super::send;
+use crate::adapters::intake::Intake;
+
+/// A keyframe is a burst, so viewers that come closer together than this share the next one.
+const KEYFRAMES_APART: TimeDelta = TimeDelta::from_millis(250);
+
+pub struct Camera {
+    /// At the gateway's second port.
+    rtcp: Socket,
+    pub has_rtcp: bool,
+    /// Where the file says that the camera reads RTCP.
+    stated: Option<SocketAddr>,
+    /// Where its last RTCP came from, and to which port. It is never guessed, since a guess could reach any program.
+    learnt: Option<(SocketAddr, Port)>,
+    /// The SSRC of its last RTP packet.
+    source: Option<[u8; 4]>,
+    wants_keyframe: bool,
+    next_request: Time,
+    requests: u8,
+}
+
+#[derive(Clone, Copy)]
+enum Port {
+    Rtp,
+    Rtcp,
+}
+
+impl Camera {
+    pub fn bind(rtcp: SocketAddr, stated: Option<SocketAddr>) -> io::Result<Self> {
+        Ok(Self {
+            rtcp: Socket::bind(rtcp, &Options { free_bind: true, ..Intake::socket_options() })?,
+            has_rtcp: false,
+            stated,
+            learnt: None,
+            source: None,
+            wants_keyframe: false,
+            next_request: Time::default(),
+            // A camera ignores a request with the number of the last, which may be from before a restart.
+            requests: (hawser::now().as_nanos() >> 10) as u8,
+        })
+    }
+
+    /// Set `has_rtcp` when `poller` reports `token`. So the RTP packets cost no second read.
+    pub fn watch(&self, poller: &Poller, token: u64) -> io::Result<()> {
+        poller.add(&self.rtcp, token)
+    }
+
+    pub fn unwatch(&self, poller: &Poller) {
+        poller.remove(&self.rtcp).ok();
+    }
+
+    /// Takes note of a datagram at the gateway's first port.
+    pub fn note(&mut self, from: SocketAddr, bytes: &[u8]) {
+        if is_rtcp(bytes) {
+            self.learnt = Some((from, Port::Rtp));
+        } else {
+            self.source = packet::source(bytes).or(self.source);
+        }
+    }
+
+    /// Sends what waits at the second port.
+    pub fn read(&mut self, intake: &mut Intake, stream: &mut SendStream<'_>) {
+        if !std::mem::take(&mut self.has_rtcp) {
+            return;
+        }
+        // That is known only of the first port.
+        let empty_at = stream.empty_at.take();
+        intake.read(&mut self.rtcp, stream, |datagram, submit| {
+            // The other end would take anything else for RTP.
+            if is_rtcp(datagram.bytes) {
+                self.learnt = Some((datagram.from, Port::Rtcp));
+                submit.send(datagram.bytes);
+            }
+        });
+        stream.empty_at = empty_at;
+    }
+
+    /// A new epoch's receiver has had none of the earlier keyframes, so it does not wait.
+    pub fn begin_epoch(&mut self) {
+        (self.wants_keyframe, self.next_request) = (true, Time::default());
+    }
+
+    pub(super) fn pass(&mut self, rtp: &Socket, message: &[u8]) -> bool {
+        if message.is_empty() {
+            self.wants_keyframe = true;
+            self.poll(rtp);
+            return true;
+        }
+        is_rtcp(message) && self.send(rtp, message)
+    }
+
+    /// Sends the request for a keyframe, if one is due. It waits until the camera is known.
+    pub fn poll(&mut self, rtp: &Socket) {
+        if let Some(source) = self.source.filter(|_| self.wants_keyframe)
+            && let now = hawser::now()
+            && now >= self.next_request
+            && self.send(rtp, &packet::keyframe_request(source, self.requests))
+        {
+            (self.wants_keyframe, self.next_request) = (false, now + KEYFRAMES_APART);
+            self.requests = self.requests.wrapping_add(1);
+        }
+    }
+
+    fn send(&self, rtp: &Socket, packet: &[u8]) -> bool {
+        match self.stated.map(|it| (it, Port::Rtcp)).or(self.learnt) {
+            Some((to, Port::Rtp)) => send(rtp, to, packet),
+            Some((to, Port::Rtcp)) => send(&self.rtcp, to, packet),
+            None => false,
+        }
+    }
+}
