@@ -23,8 +23,9 @@ LONGEST = 400
 
 
 def play_here(case: Case, seed: int, is_timed: bool) -> NoReturn:
-    # In the caller's process group, the exit of its shell would wake the paused nodes.
-    os.setpgid(0, 0)
+    # In the caller's process group, the exit of its shell would wake the paused nodes. And Linux shares the
+    # cores equally among sessions, so a case that overloads its own nodes does not starve the others.
+    os.setsid()
     sys.setswitchinterval(0.001)
     try:
         verdict, text = report(case, seed, case.play(seed), is_timed)
@@ -56,6 +57,7 @@ def play_apart(case: Case, options: argparse.Namespace, cores: list[int]) -> str
     if verdict == "held":
         shutil.rmtree(directory)
     else:
+        Path(directory, "verdict.txt").write_text(text)
         text += f"          the record is in {directory}\n"
     print(text, end="", flush=True)
     return verdict
