@@ -144,14 +144,23 @@ fn drop_lines(record: &mut Record, event: &str) {
     record.lives.iter_mut().for_each(|life| life.lines.retain(|line| line.text("event") != event));
 }
 
+/// Every process raises an alarm as the traffic starts.
 fn raise(record: &mut Record, alarm: &str, percent_held_up: u64) {
     drop_lines(record, "alarm");
-    let line = Line(format!(r#"{{"event":"alarm","alarm":"{alarm}"}}"#));
+    let time = record.start;
+    let line = Line(format!(r#"{{"time_ns":{time},"event":"alarm","alarm":"{alarm}"}}"#));
     record.lives.iter_mut().for_each(|life| life.lines.push(line.clone()));
-    (record.wire.timing.count, record.wire.timing.over_2ms) = (100, percent_held_up);
+    record.wire.timing.tenths = vec![(time, 100, percent_held_up)];
 }
 
-const PHASED_LIES: [Lie; 27] = [
+/// The same for an overload, when every process has been woken so many milliseconds before.
+fn raise_after_pauses(record: &mut Record, ago: [u64; 2]) {
+    raise(record, "overloaded", 0);
+    let wakes = |life: &Life| ago.map(|ms| (life.node, record.start - ms * MS));
+    record.wakes = record.lives.iter().flat_map(wakes).collect();
+}
+
+const PHASED_LIES: [Lie; 29] = [
     ("a changed byte", 1, |record| record.sinks[BARE].frames[9].hash ^= 1),
     ("a repeated message", 1, |record| record.sinks[BARE].frames.copy_within(8..9, 9)),
     ("two messages swapped", 1, |record| record.sinks[BARE].frames.swap(8, 9)),
@@ -196,6 +205,11 @@ const PHASED_LIES: [Lie; 27] = [
     ("a readable datagram", 57, |record| record.wire.readable += 1),
     ("an overload on a machine that kept time", 22, |record| raise(record, "overloaded", 9)),
     ("a peer's overload on such a machine", 22, |record| raise(record, "peer_overloaded", 0)),
+    ("an overload long after the machine was starved", 22, |record| {
+        raise(record, "overloaded", 0);
+        record.wire.timing.tenths.push((record.start - 1100 * MS, 1000, 1000));
+    }),
+    ("an overload after pauses a second apart", 22, |record| raise_after_pauses(record, [1, 1001])),
     ("another alarm on a starved machine", 22, |record| raise(record, "other", 100)),
     ("a hop carries 110% of its rate", 21, |record| {
         let lane =

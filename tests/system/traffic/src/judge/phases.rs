@@ -2,7 +2,7 @@
 
 use super::{Fate, Finding, Judge, Verdict};
 use crate::limits::*;
-use crate::plan::{Node, Way};
+use crate::plan::{GROUPS, Node, Way};
 use crate::record::{self, *};
 use crate::sys::{MS, SIGKILL};
 
@@ -52,19 +52,38 @@ impl<'a> Judge<'a> {
             }
         }
         self.shares();
-        let timing = &self.record.wire.timing;
-        let is_false = |line: &&Line| match line.text("alarm") {
-            "peer_taken" => false,
-            "overloaded" | "peer_overloaded" => timing.over_2ms * 10 <= timing.count,
-            _ => true,
-        };
         for life in &self.record.lives {
+            let is_false = |line: &&Line| !self.is_true_alarm(life.node, line);
             let alarm =
                 life.lines.iter().filter(|line| line.text("event") == "alarm").find(is_false);
             self.check(22, "processes raised a false alarm", alarm.is_none(), |_| {
                 alarm.unwrap().0.clone()
             });
         }
+    }
+
+    fn is_true_alarm(&self, node: Node, line: &Line) -> bool {
+        let was_starved = |node| self.was_starved(node, line.number("time_ns"));
+        match line.text("alarm") {
+            "peer_taken" => true,
+            "overloaded" => was_starved(node),
+            "peer_overloaded" => {
+                let ends =
+                    (1..=GROUPS).map(|it| self.case.ends(it)).filter(|it| it.contains(&node));
+                ends.flatten().filter(|it| *it != node).any(was_starved)
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether in the second before `time` the script stopped `node` more than once, or the machine held up a
+    /// tenth of the datagrams. One stall is no overload (P34).
+    fn was_starved(&self, node: Node, time: u64) -> bool {
+        let second = time.saturating_sub(ALARM)..=time;
+        let tenths = self.record.wire.timing.tenths.iter().filter(|it| second.contains(&it.0));
+        let (count, late) = tenths.fold((0, 0), |sum, it| (sum.0 + it.1, sum.1 + it.2));
+        let wakes = self.record.wakes.iter().filter(|it| it.0 == node && second.contains(&it.1));
+        late * 10 > count || wakes.count() > 1
     }
 
     /// The last phase to have begun by `time`.

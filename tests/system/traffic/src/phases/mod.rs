@@ -147,7 +147,10 @@ impl Player<'_, '_> {
                 }
             }
             Step::Pause(who) => self.signal(who, sys::SIGSTOP),
-            Step::Wake(who) => self.signal(who, sys::SIGCONT),
+            Step::Wake(who) => {
+                self.record.wakes.push((self.node(who), now()));
+                self.signal(who, sys::SIGCONT)
+            }
             Step::Cut(group, hops) => {
                 struck(group).for_each(|it| _ = it.cuts.fetch_or(hops, Relaxed))
             }
