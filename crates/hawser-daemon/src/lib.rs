@@ -21,4 +21,5 @@ pub mod relay;
 
 mod cost;
 mod fleet;
+mod incidents;
 mod secrets;

@@ -26,6 +26,9 @@
 pub mod config;
 #[cfg(feature = "internals")]
 #[doc(hidden)]
+pub mod recorder;
+#[cfg(feature = "internals")]
+#[doc(hidden)]
 pub mod ring;
 #[cfg(feature = "internals")]
 #[doc(hidden)]
@@ -36,6 +39,8 @@ pub mod stats;
 
 #[cfg(not(feature = "internals"))]
 mod config;
+#[cfg(not(feature = "internals"))]
+mod recorder;
 #[cfg(not(feature = "internals"))]
 mod ring;
 #[cfg(not(feature = "internals"))]

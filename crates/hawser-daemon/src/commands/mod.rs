@@ -1,6 +1,7 @@
 //! The commands of the `hawser` program that an operator uses: arguments, output and exit codes.
 
 mod check;
+mod explain;
 mod fleet;
 mod init;
 mod keygen;
@@ -26,6 +27,7 @@ pub enum Command {
     Relay(service::relay::Args),
     Status(watch::status::Args),
     Top(watch::top::Args),
+    Explain(explain::Args),
     Take(watch::handover::Take),
     Release(watch::handover::Release),
     Drain(watch::drain::Args),
@@ -46,6 +48,7 @@ impl Command {
             Self::Relay(args) => service::relay::run(args).or_else(service::failed),
             Self::Status(args) => watch::status::run(args),
             Self::Top(args) => watch::top::run(args),
+            Self::Explain(args) => explain::run(args),
             Self::Take(args) => watch::handover::take(args),
             Self::Release(args) => watch::handover::release(args),
             Self::Drain(args) => watch::drain::run(args),

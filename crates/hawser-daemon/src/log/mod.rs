@@ -4,6 +4,7 @@
 //! that blocks delays no packet.
 
 mod line;
+mod once;
 mod rate_limit;
 mod runs;
 mod share;
@@ -11,7 +12,9 @@ mod stream;
 pub mod trace;
 mod writer;
 
-pub use line::{Action, Changes, Command, Event, Level, Line, Numbers, StreamName};
+pub use hawser::recorder::Cause;
+pub(crate) use line::wall_time;
+pub use line::{Action, Changes, Command, Event, Incident, Level, Line, Numbers, StreamName};
 pub(crate) use rate_limit::RateLimit;
 pub(crate) use stream::{Losses, StreamLog};
 pub(crate) use writer::Log;

@@ -10,7 +10,7 @@
 use hawser_wire::format::control::Control;
 use hawser_wire::{KEEP_ALIVE_RANGE, LINK_DOWN_AFTER, TAKEOVER_AFTER, TICK, Time, TimeDelta};
 
-use crate::MAX_DRIFT_PPM;
+use crate::{MAX_DRIFT_PPM, Silences};
 
 /// How late a control packet may be before this end sends a wake-up request.
 const OVERDUE_AFTER: TimeDelta = TimeDelta::from_millis(50);
@@ -42,6 +42,7 @@ pub struct Liveness {
     deaf_until: Time,
     /// See [`excuse`](Self::excuse). It holds until the next control packet.
     is_excused: bool,
+    pub silences: Silences,
 }
 
 impl Liveness {
@@ -57,6 +58,7 @@ impl Liveness {
             answer_due: None,
             deaf_until: Time::default(),
             is_excused: false,
+            silences: Silences::default(),
         }
     }
 
@@ -79,6 +81,10 @@ impl Liveness {
         self.quickest = Some((known.max(proven).min(now.nanos_after(control.at)), now));
         self.handle_packet(now, control.at);
         if self.is_newest(control) {
+            if self.newest > Time::default() && !self.is_excused {
+                let intervals = [now - self.newest_arrived_at, control.at - self.newest];
+                self.silences.add(intervals, self.interval);
+            }
             (self.newest, self.newest_arrived_at, self.is_excused) = (control.at, now, false);
             // A packet that is too old to be of use does not excuse the silence after it.
             let longest = if self.heard_at == now { *KEEP_ALIVE_RANGE.end() } else { TICK };

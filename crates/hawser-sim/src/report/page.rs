@@ -2,8 +2,10 @@
 
 use std::fmt::{self, Display, Formatter};
 
+use hawser_chart::{Escaped, Figures, Head};
+
 use super::chart::Chart;
-use super::text::{Escaped, Grouped};
+use super::text::Grouped;
 use super::{PathReport, Promise, PromiseStatus, Report};
 use crate::scenario::{Direction, Scenario};
 use crate::time::as_millis;
@@ -22,18 +24,13 @@ impl Display for Page<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Self { scenario, report, driver } = *self;
         let Report { streams, seconds, seed, .. } = report;
-        let (about, style) = (Escaped(&report.about), include_str!("page.css"));
+        let about = Escaped(&report.about);
         let (class, outcome) = if report.pass { ("kept", "PASS") } else { ("broken", "FAIL") };
         let plural = if *streams == 1 { "" } else { "s" };
+        writeln!(f, "{}", Head(format_args!("{outcome}. {}", report.about)))?;
         writeln!(
             f,
-            r#"<!doctype html>
-<html lang="en">
-<meta charset="utf-8">
-<meta name="viewport" content="width=device-width, initial-scale=1">
-<title>Hawser: {outcome}. {about}</title>
-<style>{style}</style>
-<header><b class="badge {class}">{outcome}</b><div><h1>{about}</h1>
+            r#"<header><b class="badge {class}">{outcome}</b><div><h1>{about}</h1>
 <p>{streams} stream{plural} for {seconds} s, seed {seed}. {}</p></div></header>"#,
             Escaped(driver)
         )?;
@@ -59,8 +56,7 @@ impl Page<'_> {
         // Rounded down, so that only a run with no miss shows 100%.
         let percent = |share: f64| format!("{:.3}%", (share * 1e5).floor() / 1e3);
         let counted = format!("{} of {} missed", Grouped(missed), Grouped(sent - left_out));
-        write!(f, "<dl>")?;
-        for (name, value, note) in [
+        let figures = [
             ("On time", percent(report.on_time), counted),
             (
                 "Worst stream",
@@ -70,10 +66,8 @@ impl Page<'_> {
             ("Median delay", format!("{:.1} ms", report.p50_ms), format!("99% in {p99_ms:.1} ms")),
             ("Longest gap", format!("{:.0} ms", report.longest_gap_ms), "in any stream".into()),
             ("Wire cost", format!("{:.2}×", report.wire_ratio), "the messages' bytes".into()),
-        ] {
-            write!(f, "<div><dt>{name}</dt><dd>{value}</dd><dd>{note}</dd></div>")?;
-        }
-        writeln!(f, "</dl>")?;
+        ];
+        writeln!(f, "{}", Figures(&figures))?;
         if left_out > 0 {
             let count = Grouped(left_out);
             let early = self.scenario.expect.from_s.map(|from| format!("before {from} s, or "));

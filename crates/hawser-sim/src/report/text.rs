@@ -2,15 +2,6 @@
 
 use std::fmt::{self, Display, Formatter};
 
-/// Text from a scenario, made safe as the content of an element.
-pub(super) struct Escaped<T>(pub T);
-
-impl<T: Display> Display for Escaped<T> {
-    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.0.to_string().replace('&', "&amp;").replace('<', "&lt;"))
-    }
-}
-
 /// A count, with commas between its thousands.
 pub(super) struct Grouped(pub u64);
 

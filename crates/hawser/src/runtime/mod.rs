@@ -34,7 +34,7 @@ mod uplinks;
 mod uptime;
 mod worker;
 
-pub use adapter::{Adapter, Luggage, PeerKey, SendStream, Sink, StreamKey, Watcher};
+pub use adapter::{Adapter, Luggage, PeerKey, PeerNames, SendStream, Sink, StreamKey, Watcher};
 pub use control::EndpointControl;
 pub use cranes::Crane;
 pub use engine::{Changes, Engine};

@@ -2,6 +2,7 @@
 
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -22,6 +23,7 @@ pub struct Load {
 pub struct Source {
     /// Its socket, and the gateway that it sends to.
     route: Arc<Mutex<(UdpSocket, SocketAddr)>>,
+    per_second: Arc<AtomicU32>,
     author: Author,
     len: MessageLen,
     _thread: Background,
@@ -75,6 +77,10 @@ impl Load {
         self.source.route.lock().1 = gateway;
     }
 
+    pub fn set_rate(&self, per_second: u32) {
+        self.source.per_second.store(per_second, Relaxed);
+    }
+
     /// Starts a second receiving application, as on another host.
     pub fn second_sink(&self, output: UdpSocket) -> Sink {
         Sink::start(output, &self.source)
@@ -95,16 +101,18 @@ impl Source {
     pub fn start(socket: UdpSocket, gateway: SocketAddr, per_second: u32, len: MessageLen) -> Self {
         let (route, author) = (Arc::new(Mutex::new((socket, gateway))), Author::new());
         let (sending, mut index, mut due) = (route.clone(), 0, Instant::now());
+        let per_second = Arc::new(AtomicU32::new(per_second));
+        let rate = per_second.clone();
         let send = move || {
             let route = sending.lock();
             route.0.send_to(&author.message(index, len(index)), route.1).ok();
             drop(route);
             index += 1;
             // A thread that was held up does not make up for it, or the reader would overflow.
-            due = Instant::now().max(due + Duration::from_secs(1) / per_second);
+            due = Instant::now().max(due + Duration::from_secs(1) / rate.load(Relaxed));
             thread::sleep(due.saturating_duration_since(Instant::now()));
         };
-        Self { route, author, len, _thread: Background::repeat(send) }
+        Self { route, per_second, author, len, _thread: Background::repeat(send) }
     }
 }
 

@@ -264,7 +264,9 @@ impl<'a> Judge<'a> {
         let (stream, peer) = (self.stream(stream).name, name(Node::Crane(crane)));
         let one_peer = self.case.from_init || !self.case.phased && life.node == Node::Crane(crane);
         life.lines.iter().filter(move |line| {
-            line.text("stream") == stream && (one_peer || line.text("peer") == peer)
+            let is_of_the_peer = line.text("event").starts_with("link_");
+            (is_of_the_peer || line.text("stream") == stream)
+                && (one_peer || line.text("peer") == peer)
         })
     }
 }

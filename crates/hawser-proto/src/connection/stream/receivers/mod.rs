@@ -506,6 +506,11 @@ impl Receivers {
         self.dropped_rows + self.open().map(RecvStream::dropped_rows).sum::<u64>()
     }
 
+    /// Each stream's priority, deadline and counters.
+    pub fn counters(&self) -> impl Iterator<Item = (Priority, TimeDelta, &RecvStats)> {
+        self.receivers.iter().map(|it| (it.priority, it.deadline, &it.stats))
+    }
+
     pub fn stats(&self) -> Vec<RecvStats> {
         let epoch = |receiver: &Receiver| receiver.stream.as_ref().map(|it| it.parameters.epoch);
         self.receivers.iter().map(|it| RecvStats { epoch: epoch(it), ..it.stats }).collect()

@@ -503,6 +503,11 @@ impl Senders {
         }
     }
 
+    /// Each stream's priority, deadline and counters.
+    pub fn counters(&self) -> impl Iterator<Item = (Priority, TimeDelta, &SendStats)> {
+        self.senders.iter().map(|it| (it.config.priority, it.config.deadline, &it.stats))
+    }
+
     pub fn stats(&self, now: Time) -> Vec<SendStats> {
         let stats = |sender: &Sender| match sender.stream() {
             Some(stream) => SendStats {

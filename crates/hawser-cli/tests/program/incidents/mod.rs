@@ -1,0 +1,50 @@
+//! After a gap: the `incident` line, the lines about paths, and `hawser explain`.
+
+mod random;
+mod site;
+
+use hawser_daemon::log::{Cause, Event};
+use hawser_testkit::eventually;
+
+use self::site::Site;
+
+/// The cause of a restart is the only one that no stall of the machine can change.
+#[test]
+fn a_cut_path_and_a_restart_are_logged_once_for_the_peer_and_explained_after_it_has_gone() {
+    let mut site = Site::start(Default::default(), [100, 100]);
+    let logged = |site: &Site, wanted: &dyn Fn(&Event) -> bool| {
+        let find = || site.lines(0).into_iter().rfind(|line| wanted(&line.event));
+        eventually("the line comes", || find().is_some());
+        let line = find().unwrap();
+        assert_eq!((line.peer.as_deref(), line.stream), (Some("console"), None));
+        line.event
+    };
+    site.relays.remove(0);
+    logged(&site, &|it| *it == Event::PathDown { path: "fibre".into() });
+    site.ends[1] = None;
+    logged(&site, &|it| *it == Event::LinkDown);
+    site.start_end(1);
+    let is_restart =
+        |it: &Event| matches!(it, Event::Incident(it) if it.cause == Cause::PeerRestarted);
+    let Event::Incident(incident) = logged(&site, &is_restart) else { unreachable!() };
+
+    let (fixture, began) = (&site.quickstart.fixture, &incident.began);
+    let explain = format!("explain console --at {began} --report page.html");
+    let is_stored = || {
+        let printed = fixture.command(&explain).output().unwrap().stdout;
+        String::from_utf8(printed).unwrap().contains(Cause::PeerRestarted.meaning())
+    };
+    eventually("it is stored", is_stored);
+    site.ends = [None, None];
+    for name in ["short", "long"].map(|it| format!("sender.state/incidents/{it}.jsonl")) {
+        if fixture.path(&name).exists() {
+            fixture.write(&name, &fixture.read(&name).replace("fibre", "<script>"));
+        }
+    }
+    assert!(is_stored());
+    let page = fixture.read("page.html");
+    assert!(page.contains("<svg") && page.contains("&lt;script>") && !page.contains("<script"));
+    fixture
+        .refuses("explain console --at 2001-01-01T14:03", &["no stored incident", "the nearest"]);
+    fixture.refuses("explain nobody", &["no incident of `nobody`", "sender.state"]);
+}

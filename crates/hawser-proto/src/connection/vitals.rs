@@ -1,0 +1,177 @@
+//! The few figures from which a gap can be explained. Unlike [`Connection::stats`], they are cheap enough to read
+//! many times a second.
+
+use std::net::SocketAddr;
+
+use hawser_schedule::PathState;
+use hawser_wire::format::FIRST_NUMBER;
+use hawser_wire::format::control::ThreadLoad;
+use hawser_wire::replay::LossCounters;
+use hawser_wire::{Console, Priority, Role, StreamId, TICK, Time, TimeDelta};
+
+use super::Connection;
+
+/// A connection at one moment. Its counts of messages fall when a stream is removed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Vitals {
+    /// Whether it can carry messages.
+    pub contact: Contact,
+    /// The console that is in control.
+    pub controller: Option<Console>,
+    /// When its last session ended, or else when it was started.
+    pub last_session_ended: Time,
+    /// The longest time to its next tick.
+    pub tick: TimeDelta,
+    /// The shortest deadline of the counted streams.
+    pub deadline: Option<TimeDelta>,
+    /// The session's pauses in the peer's control packets.
+    pub silences: Silences,
+    /// By how much the peer's report of this end's newest packets is overdue.
+    pub unanswered: TimeDelta,
+    /// Whether the peer says that its thread is full.
+    pub peer_is_full: bool,
+    /// The peer's messages that were delivered.
+    pub received: u64,
+    /// Those that were lost.
+    pub lost: u64,
+    /// See [`RecvStats::given_up`](crate::RecvStats::given_up).
+    pub given_up: u64,
+    /// This end's messages.
+    pub sent: u64,
+    /// Those that it has shed.
+    pub shed: u64,
+    /// Those that the peer has confirmed as lost, or has never confirmed.
+    pub sent_lost: u64,
+    /// Those of both directions that were given up because this end was overloaded.
+    pub paused: u64,
+}
+
+/// Whether a connection can carry messages.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Contact {
+    /// It has no session, and the peer does not answer.
+    #[default]
+    Searching,
+    /// The peer is heard.
+    Up,
+    /// It has a session, but the peer is not heard.
+    Silent,
+    /// The crane answers this console, and waits for a take.
+    Waiting,
+    /// This console is not in control, or nobody controls this crane.
+    Standby,
+}
+
+/// The sums of the intervals between the peer's control packets that were over a tick longer than it had announced.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Silences {
+    /// By the times at which they were read.
+    pub unheard: TimeDelta,
+    /// By the peer's timestamps. Packets that were only held up on their way add nothing here.
+    pub absent: TimeDelta,
+}
+
+impl Silences {
+    pub(super) fn add(&mut self, intervals: [TimeDelta; 2], announced: TimeDelta) {
+        for (sum, interval) in [&mut self.unheard, &mut self.absent].into_iter().zip(intervals) {
+            if interval > announced + TICK {
+                *sum = *sum + (interval - (announced - TICK));
+            }
+        }
+    }
+}
+
+/// One path at one moment.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PathVitals {
+    /// Whether it delivers in both directions.
+    pub works: bool,
+    /// The relay in use.
+    pub relay: Option<SocketAddr>,
+    /// From the peer.
+    pub receive: Flow,
+    /// Towards the peer, as that last reported.
+    pub send: Flow,
+}
+
+/// The packets of one direction of a path, since the session began.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Flow {
+    /// Those that have arrived.
+    pub arrived: u64,
+    /// Those before the newest that have not.
+    pub missing: u64,
+    /// The present one-way delay.
+    pub delay: TimeDelta,
+}
+
+impl Connection {
+    /// Its figures, with the messages of each stream that `counts`.
+    pub fn vitals(&self, now: Time, counts: impl Fn(StreamId, Priority) -> bool) -> Vitals {
+        let mut vitals = Vitals {
+            contact: self.contact(now),
+            controller: self.controller.flatten(),
+            last_session_ended: self.searching_since,
+            tick: self.activity.announced_interval(now),
+            ..Vitals::default()
+        };
+        let shorter = |one: Option<TimeDelta>, other| Some(one.unwrap_or(other).min(other));
+        for (_, deadline, stats) in self.senders.counters().filter(|it| counts(it.2.stream, it.0)) {
+            vitals.deadline = shorter(vitals.deadline, deadline);
+            vitals.sent = vitals.sent.saturating_add(stats.sent);
+            vitals.shed = vitals.shed.saturating_add(stats.shed);
+            vitals.sent_lost =
+                vitals.sent_lost.saturating_add(stats.lost).saturating_add(stats.unconfirmed);
+            vitals.paused = vitals.paused.saturating_add(stats.paused);
+        }
+        let receivers = self.receivers.counters();
+        for (_, deadline, stats) in receivers.filter(|it| counts(it.2.stream, it.0)) {
+            vitals.deadline = shorter(vitals.deadline, deadline);
+            vitals.received = vitals.received.saturating_add(stats.received);
+            vitals.lost = vitals.lost.saturating_add(stats.lost);
+            vitals.given_up = vitals.given_up.saturating_add(stats.given_up);
+            vitals.paused = vitals.paused.saturating_add(stats.paused);
+        }
+        if let Some(session) = self.confirmed_session() {
+            vitals.silences = session.liveness.silences;
+            vitals.peer_is_full = session.peer_load == ThreadLoad::Full;
+            let rtt = session.paths.iter().filter_map(|path| path.estimator.min_rtt()).min();
+            let usual = rtt.unwrap_or_default() + vitals.tick + session.liveness.peer_interval();
+            vitals.unanswered = now - session.answered.unwrap_or(now) - usual;
+        }
+        vitals
+    }
+
+    /// The figures of each path, in the order of the configuration. There are none while it has no session.
+    pub fn path_vitals(&self, now: Time) -> impl Iterator<Item = PathVitals> {
+        let flow = |LossCounters { next, arrived, .. }, delay| Flow {
+            arrived,
+            missing: next.saturating_sub(FIRST_NUMBER).saturating_sub(arrived),
+            delay,
+        };
+        self.confirmed_session().into_iter().flat_map(move |session| {
+            let ways = session.paths.iter().zip(&self.hops).zip(&self.config.paths);
+            ways.map(move |((path, hop), config)| PathVitals {
+                works: path.state() != PathState::Down
+                    && path.incoming.is_heard(now, session.liveness.peer_interval()),
+                relay: hop
+                    .link
+                    .next_hop()
+                    .filter(|_| matches!(config.route, crate::Route::Relays { .. })),
+                receive: flow(path.protection.replay_window.counters(), path.incoming.delay),
+                send: flow(path.estimator.counters(), path.delay()),
+            })
+        })
+    }
+
+    fn contact(&self, now: Time) -> Contact {
+        let is_unattended = self.config.role == Role::Responder && self.controller == Some(None);
+        match self.confirmed_session() {
+            _ if self.crane_waits(now) => Contact::Waiting,
+            _ if self.is_standing_by(now) || is_unattended => Contact::Standby,
+            Some(session) if session.liveness.link_is_up(now) => Contact::Up,
+            Some(_) => Contact::Silent,
+            None => Contact::Searching,
+        }
+    }
+}

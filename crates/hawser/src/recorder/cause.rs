@@ -1,0 +1,248 @@
+//! The cause and the length of a gap, from the steps around it. journal/decisions/incidents.md has the measurements.
+//!
+//! Each cause needs evidence of its own. Where two fit equally, or none does, the cause is unknown.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::step::{Packets, Step, Trace};
+use crate::Direction;
+
+/// A loss is known up to a deadline and this much after its cause, and a path shows its own losses this much later still.
+const MARGIN_MS: u64 = 300;
+/// The share of the deadline from which a path's packets count as late.
+const LATE: f64 = 0.9;
+/// The share of two steps' packets that a path must lose to count as failing. It is four times the promised 5%.
+const LOSSY: f64 = 0.2;
+/// A sender whose paths are cut keeps its rate for at least so long.
+const KEEPS_SENDING_MS: u64 = 100;
+/// The shares of those packets that the best path and the average one lack after a silence: at least, if they were
+/// cut, and at most, if they were not.
+const CUT: [f64; 2] = [0.25, 0.5];
+const INTACT: [f64; 2] = [0.125, 0.35];
+/// An answer is usually so much earlier than it would have to be.
+const ANSWER_MS: u64 = 30;
+/// A step with so many times the usual messages is a surge.
+const SURGE: u64 = 3;
+
+/// Why messages did not get through.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "`meaning` has the text")]
+pub enum Cause {
+    PathsDown,
+    PathsSlow,
+    PathsLossy,
+    OverCapacity,
+    Stalled,
+    PeerStalled,
+    Overloaded,
+    PeerOverloaded,
+    PeerRestarted,
+    Handover,
+    #[serde(other)]
+    Unknown,
+}
+
+impl Cause {
+    /// A sentence for people.
+    pub fn meaning(self) -> &'static str {
+        match self {
+            Self::PathsDown => "Packets were sent, and every path or its relay dropped them.",
+            Self::PathsSlow => "Packets arrived, but too late, on every path that worked.",
+            Self::PathsLossy => "Every path that worked lost many packets at the same time.",
+            Self::OverCapacity => "The application sent more than the paths could carry.",
+            Self::Stalled => "This host did not run the connection's thread.",
+            Self::PeerStalled => "The peer sent nothing: its process or its host stood still.",
+            Self::Overloaded => "This end had too much to do, and paused streams.",
+            Self::PeerOverloaded => "The peer had too much to do, while a path worked.",
+            Self::PeerRestarted => "The peer lost its session: it was restarted or replaced.",
+            Self::Handover => "Control passed to another console, or to none.",
+            Self::Unknown => "What this end saw fits no one cause.",
+        }
+    }
+}
+
+/// The steps of a trace in which a gap, or its cause, may lie.
+pub(super) struct Evidence<'a> {
+    trace: &'a Trace,
+    within: Range<usize>,
+    deadline_ms: u64,
+}
+
+/// The longest time in which one direction was silent.
+struct Silence {
+    direction: Direction,
+    ms: u64,
+    /// The index of the step in which it ended.
+    end: usize,
+}
+
+impl<'a> Evidence<'a> {
+    /// For an incident whose first and last signs were so long before the end of the trace.
+    pub fn new(trace: &'a Trace, [first_ms, last_ms]: [u64; 2], deadline_ms: u64) -> Self {
+        let steps = &trace.steps;
+        let older_than =
+            |ms| (0..steps.len()).take_while(|&it| sum(&steps[it..], |it| it.ms) > ms).count();
+        let start = older_than(first_ms + deadline_ms + MARGIN_MS);
+        Self { trace, within: start..older_than(last_ms.saturating_sub(MARGIN_MS)), deadline_ms }
+    }
+
+    /// The longest time in which one direction's messages did not get through.
+    pub fn gap_ms(&self) -> u64 {
+        // Losses are reported in lumps, so their number counts as well as their times.
+        let by_count = |lost: fn(&Step) -> u32, all: fn(&Step) -> u32| {
+            let steps = &self.trace.steps;
+            self.longest_run(lost) * sum(steps, |it| it.ms) / sum(steps, all).max(1)
+        };
+        let inwards =
+            by_count(|it| it.lost.into(), |it| u32::from(it.lost) + u32::from(it.received));
+        let outwards = by_count(|it| it.sent_lost.into(), |it| it.sent.into());
+        let losing = self.longest_run(|it| if it.has_losses() { it.ms } else { 0 });
+        let pause = self.steps().iter().map(|it| it.unheard_ms.max(it.stalled_ms)).max();
+        // The most exact measure comes first, and holds unless another is twice as long.
+        let measures = [
+            pause.unwrap_or(0).into(),
+            self.longest_run(|it| it.down_ms).max(self.silence(Direction::Send).ms),
+            inwards.max(outwards).min(losing),
+        ];
+        measures.into_iter().fold(0, |gap, next| if next > gap * 2 { next } else { gap }).max(1)
+    }
+
+    /// The cause within one session.
+    pub fn cause(&self) -> Cause {
+        let [inwards, outwards] = [Direction::Receive, Direction::Send].map(|it| self.silence(it));
+        // A shorter pause cannot have cost the messages their deadline, or explains too little of the gap.
+        let enough = (self.gap_ms() / 2).max(self.deadline_ms * 2 / 3);
+        if self.longest_run(|it| it.stalled_ms) >= enough.max(inwards.ms / 2) {
+            return Cause::Stalled;
+        }
+        // While the peer is not heard, it cannot answer either.
+        let longest = if inwards.ms * 2 >= outwards.ms { inwards } else { outwards };
+        let of_silence = (longest.ms >= enough).then(|| self.of_silence(&longest)).flatten();
+        of_silence.unwrap_or_else(|| self.of_losses(longest.ms))
+    }
+
+    /// Packet numbers tell packets that were dropped from those that were never sent, and timestamps tell those from
+    /// packets that were held up. It gives none if the silence is only a part of heavy loss.
+    fn of_silence(&self, &Silence { direction, ms, end }: &Silence) -> Option<Cause> {
+        let steps = &self.trace.steps;
+        let start = (0..=end).rfind(|&it| sum(&steps[it..=end], |it| it.ms) >= ms).unwrap_or(0);
+        let usual_ms = sum(steps, |it| it.ms).saturating_sub(ms).max(1);
+        let (mut lacking, mut were_dark, mut are_late) = (Vec::new(), true, true);
+        for path in self.working(direction) {
+            // A slower path is heard again a little later than the quickest.
+            let mut near = end.max(2) - 1..steps.len().min(end + 3);
+            let after_dark = near.find(|&it| path[it - 1].arrived == 0 && path[it].arrived > 0);
+            let later = || (end..steps.len()).find(|&it| path[it].arrived > 0);
+            let Some(first) = after_dark.or_else(later) else { continue };
+            let total = |part: &[Packets], count: fn(&Packets) -> u16| -> f64 {
+                part.iter().map(|it| f64::from(count(it))).sum()
+            };
+            let share_of_time = ms.min(KEEPS_SENDING_MS) as f64 / usual_ms as f64;
+            let taken_by_a_cut = (total(&path, |it| it.arrived) * share_of_time).max(1.0);
+            lacking.push(total(&path[start.min(first)..=first], |it| it.missing) / taken_by_a_cut);
+            were_dark &= first > 0 && path[first - 1].arrived == 0;
+            are_late &= u64::from(path[first].delay_ms) >= self.deadline_ms.max(ms / 2);
+        }
+        let least = lacking.iter().copied().reduce(f64::min)?;
+        let mean = lacking.iter().map(|it| it.min(1.0)).sum::<f64>() / lacking.len() as f64;
+        let absent_ms = sum(&steps[end..steps.len().min(end + 2)], |it| it.absent_ms);
+        match direction {
+            _ if are_late => Some(Cause::PathsSlow),
+            _ if least > CUT[0] && mean > CUT[1] => were_dark.then_some(Cause::PathsDown),
+            _ if least > INTACT[0] || mean > INTACT[1] => None,
+            Direction::Receive if absent_ms * 2 > ms => Some(Cause::PeerStalled),
+            _ => (ms >= self.deadline_ms).then_some(Cause::PathsSlow),
+        }
+    }
+
+    /// The cause of losses while packets arrived, but for so short a silence.
+    fn of_losses(&self, silence_ms: u64) -> Cause {
+        let inwards = (self.total(|it| it.lost.into()), self.total(|it| it.peer_shed.into()));
+        let shed = self.total(|it| it.shed.into());
+        let outwards = (self.total(|it| it.sent_lost.into()).max(shed), shed);
+        let (direction, (lost, shed)) = match inwards.0 >= outwards.0 {
+            true => (Direction::Receive, inwards),
+            false => (Direction::Send, outwards),
+        };
+        let paths = Vec::from_iter(self.working(direction));
+        let all_at_once = |fails: &dyn Fn(Packets) -> bool| {
+            let mut pairs = self.within.clone().skip(1).filter(|_| !paths.is_empty());
+            pairs.any(|end| paths.iter().all(|path| fails(path[end - 1].merged(path[end]))))
+        };
+        let is_late = |it: Packets| f64::from(it.delay_ms) >= self.deadline_ms as f64 * LATE;
+        let is_lossy = |it: Packets| {
+            f64::from(it.missing) > (f64::from(it.arrived) + f64::from(it.missing)) * LOSSY
+        };
+        let packets = paths.iter().flat_map(|path| &path[self.within.clone()]);
+        let missing: u64 = packets.map(|it| u64::from(it.missing)).sum();
+        if self.total(|it| it.paused.into()) * 2 > lost {
+            Cause::Overloaded
+        } else if self.total(|it| it.stalled_ms) >= self.deadline_ms.max(self.gap_ms() / 2) {
+            Cause::Stalled
+        } else if all_at_once(&is_late) {
+            Cause::PathsSlow
+        } else if missing >= lost && all_at_once(&|it| is_late(it) || is_lossy(it)) {
+            Cause::PathsLossy
+        } else if self.total(|it| it.peer_full.into()) > 0 {
+            Cause::PeerOverloaded
+        } else if lost > 0
+            && silence_ms * 2 < self.gap_ms()
+            && (shed * 8 > lost || (missing < lost && self.has_surge(direction)))
+        {
+            Cause::OverCapacity
+        } else {
+            Cause::Unknown
+        }
+    }
+
+    fn has_surge(&self, direction: Direction) -> bool {
+        let steps = &self.trace.steps;
+        let count = |it: &Step| u64::from([it.sent, it.received][direction as usize]);
+        let before = &steps[..steps.len().min(self.within.start + 3)];
+        let (usual, ms) = (before.iter().map(count).sum::<u64>(), sum(before, |it| it.ms));
+        self.steps().iter().any(|it| count(it) * ms > SURGE * usual.max(1) * u64::from(it.ms))
+    }
+
+    fn silence(&self, direction: Direction) -> Silence {
+        let steps = &self.trace.steps;
+        let ending_at = |end: usize| {
+            let run = steps[self.within.start..=end].rsplit(|it| it.unanswered_ms == 0).next();
+            let ms = match (direction, sum(run.unwrap_or_default(), |it| it.unanswered_ms)) {
+                (Direction::Receive, _) => steps[end].unheard_ms.into(),
+                (Direction::Send, overdue @ ANSWER_MS..) => overdue + ANSWER_MS,
+                (Direction::Send, _) => 0,
+            };
+            Silence { direction, ms, end }
+        };
+        let longest = self.within.clone().map(ending_at).max_by_key(|it| it.ms);
+        longest.unwrap_or(Silence { direction, ms: 0, end: 0 })
+    }
+
+    /// One direction of each path that delivered in the last steps. Another has yet to show what it has lost.
+    fn working(&self, direction: Direction) -> impl Iterator<Item = Vec<Packets>> {
+        let paths = self.trace.paths.iter();
+        paths
+            .map(move |path| Vec::from_iter(path.iter().map(|it| it[direction as usize])))
+            .filter(|path| path[self.within.clone()].iter().rev().take(4).any(|it| it.arrived > 0))
+    }
+
+    /// The greatest sum of steps in a row that all have some of this `part`.
+    fn longest_run(&self, part: fn(&Step) -> u32) -> u64 {
+        self.steps().split(|it| part(it) == 0).map(|run| sum(run, part)).max().unwrap_or(0)
+    }
+
+    fn total(&self, part: fn(&Step) -> u32) -> u64 {
+        sum(self.steps(), part)
+    }
+
+    fn steps(&self) -> &[Step] {
+        &self.trace.steps[self.within.clone()]
+    }
+}
+
+fn sum(steps: &[Step], part: fn(&Step) -> u32) -> u64 {
+    steps.iter().map(|step| u64::from(part(step))).sum()
+}

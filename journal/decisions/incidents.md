@@ -1,0 +1,51 @@
+# One line for each gap, with its cause
+
+**The problem.** At a4f87b33, an outage of all links and a stalled crane logged the same 26 lines, a stalled centre did not say so, and a cut fibre
+or a dead relay logged nothing. The bars: under 2% of a connection's processor time, and the right cause for 95% of 200 random faults, with `unknown` before a wrong one.
+
+## What is recorded
+
+| option | outcome |
+| --- | --- |
+| the monitor's thread takes snapshots | Not built. A snapshot allocates and copies names, and reads a cold connection. 4,000 idle ones would cost as much as busy ones |
+| each end tells the other of its stalls, in a new frame | Not built. Packet numbers already say it: a peer that stood still has skipped none |
+| 10 s in steps of 20 ms, as first proposed | 38 KB a connection |
+| **64 steps of 50 ms, taken while the worker visits the connection anyway** | **Chosen.** 4.9 KB with three paths, and none without a session. In a long incident steps merge, the silent ones first |
+
+A visit that comes late is the measure of a stall, so no further timer is needed. The protocol gained two sums: the pauses in the peer's control packets, by arrival and by the peer's clock.
+
+**Cost:** 65 of the 32,132 samples of the ends' workers, 0.2%, which is 32 µs a second for each end of a crane. The comparison at each visit is inlined into a function that
+has 0.25% in all. (`perf record`, 64 cranes of `250-cranes-trunked`, 8 s, the test profile.)
+
+## The cause
+
+`incidents::random` plays 200 faults of 0.1 to 3 s at 20 random sites, a third of them with the fibre already cut: cuts both ways and one way, killed relays, 70 to 300 ms more delay,
+60 to 85% loss, floods, SIGSTOP and restarts. Both ends' lines are judged. Each row is a fresh seed, and all but the last ran on a busy machine.
+
+| rules | right | unknown | wrong | no line |
+| --- | --- | --- | --- | --- |
+| sums over the whole incident | 323 | 24 | 26 | 0 |
+| the step in which the longest silence ended | 365 | 0 | 12 | 3 |
+| and a cut needs an empty step on every path; at a load average of 200 or more | 200 | 3 | 43 | 125 |
+| **and only a stall as long as the silence explains it; on ten quiet cores** | **367** | 0 | 1 | 0 |
+
+The wrong one called 65 ms of heavy loss a cut. For cuts and stalls, `gap_ms` was off by 14 ms at the median, and 46 ms at worst.
+
+Wrong guesses:
+
+- *That missing packets could be summed around the gap.* A radio's ordinary 5% over a second is as much as a short cut takes, so stalls looked like cuts. A relay also drops what has waited, so delays did too.
+- *That a pause in control packets is a silence.* At 70% loss they pause for 100 ms while data still arrives.
+- *That a flood shows as shed messages.* Two thirds of them expire in the lanes, and are not counted as shed.
+- *That a sender learns of its losses at once.* The tally can come 300 ms later, so an incident now begins when packets go unanswered.
+
+The third row measures the machine: the sites lost messages all the time, so the faults ran together into incidents of ten seconds, each with one cause. That is a real limit.
+An incident with several causes names one. `overloaded`, `peer_overloaded` and `handover` are not among the random faults.
+
+## The store
+
+Files for each crane would take 340 MB at a large centre for 50 incidents each. Memory alone would lose the history at the restart that follows most trouble.
+So there are two pairs of files for all peers, by the length of the gap. One peer with many long gaps can push out the others' charts, but not their lines in the log.
+
+## A peer's events once
+
+Writing them beside the streams' queues could put `controller` behind a stream's `new_epoch`. So each stream still queues them, and the writer keeps the first copy.
