@@ -144,3 +144,8 @@ These were listed from `docs/` after those parts had been built. Their verdicts 
 | P81 | A takeover or a drain goes to the first standby that has room, and never beyond its `capacity`. A controller that keeps its deadlines keeps its cranes | handover.md, Spares | holders after a drain and a death; sparse traffic with no fault | held |
 | P82 | "Nothing that was written while a console had no control reaches the crane after its next take", also across restarts | tunnel.md, A change of control | a TCP write without control, with runs in between | **broken** by runs with no tunnel, which is mended |
 | P83 | A relay that adds 20 ms or loses a fifth is left, and named by `relay_sick` | monitoring.md, HawserRelaySick | | not checked |
+| P90 | A crane gets only commands that its controlling desk wrote under that assignment, and none from the old desk once a new one is confirmed. Control never comes back by itself, and a failed assignment never acts later | desks.md | each command's desk and times, against the API's answers and the restarts | held in `desks-` |
+| P91 | A desk gets only its own crane's streams. Each change begins new epochs, which name the far end | desks.md | each message's crane and epoch | held in `desks-` |
+| P92 | P1, P2, P5 and P12 hold from crane to desk and back, also after a hidden pause of the host | desks.md | ages on the true clock, and numbers against the sends | held in `desks-` |
+| P93 | A change takes under 100 ms, and the host adds under 2 ms to a message for a desk in its room | desks.md | the API's times, and ages beside a stream that ends at the host | held in `desks-times` |
+| P94 | A watcher can send nothing, costs the radios nothing but a keyframe, and holds up no other desk | desks.md | | not checked from outside |

@@ -2,6 +2,7 @@
 //!
 //! - [`gateway`] carries the traffic of applications that do not link Hawser (`hawser endpoint`).
 //! - [`adapters`] are its ways to reach them.
+//! - [`switchboard`] joins a centre's cranes to its desks.
 //! - [`relay`] forwards and recodes (`hawser relay`).
 //! - [`monitor`] serves their status and metrics, or those of any [`hawser::Endpoint`].
 //! - [`diagnosis`] names what is wrong with them.
@@ -18,6 +19,7 @@ pub mod log;
 pub mod monitor;
 pub mod output;
 pub mod relay;
+pub mod switchboard;
 
 mod cost;
 mod fleet;

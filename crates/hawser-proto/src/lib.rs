@@ -50,7 +50,7 @@ pub use hawser_wire::{
     DIRECT_KEEP_ALIVE, DropReason, Drops, Envelope, Group, KEEP_ALIVE_RANGE, MAX_MESSAGE,
     MAX_PATHS, MAX_STREAMS, MTU_RANGE, Outbox, PROTOCOL_VERSION, PoolSecret, Priority, PrivateKey,
     PublicKey, Rate, Received, Role, Seq, StreamId, Term, Time, TimeDelta, Token, TokenClaims,
-    Transmit, UnknownPriority, WallOffset, addressee,
+    Transmit, UnknownPriority, Upstream, WallOffset, addressee,
 };
 pub use stats::*;
 

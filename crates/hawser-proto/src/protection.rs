@@ -50,6 +50,10 @@ impl StreamParameters {
         Self { number, epoch, deadline, max_symbol: agreement.offer.max_symbol(), secret }
     }
 
+    pub fn with_origin(self, origin: Option<u16>) -> Self {
+        Self { epoch: origin.map_or(self.epoch, |it| self.epoch.with_origin(it)), ..self }
+    }
+
     /// The keys that encrypt its symbols.
     pub fn symbol_keys(&self) -> Keyring {
         Keyring::new(self.secret.derive("symbol", &[]))

@@ -126,6 +126,7 @@ fn the_initiators_frames() {
     };
     let (number, name) = (StreamNumber(259), NameHash::of("video"));
     let open = StreamFrame::Open {
+        origin: None,
         number,
         name,
         deadline: ms(60),

@@ -32,6 +32,7 @@ pub use drops::*;
 pub use format::handshake::{ControlState, Term};
 pub use format::hop::VERSION as PROTOCOL_VERSION;
 pub use format::token::TokenClaims;
+pub use format::upstream::Upstream;
 pub use format::{CONNECTION_ID_OFFSET, addressee};
 #[doc(hidden)]
 pub use hawser_codec::prefetch;

@@ -10,6 +10,7 @@ from cases import (
     budgets,
     carriers,
     clocks,
+    desks,
     disks,
     handover,
     loaded,
@@ -91,7 +92,7 @@ def sequences(group: str, module: ModuleType) -> Iterator[Case]:
 
 
 def all_cases() -> list[Case]:
-    cases = [*traffic.cases(), *sequences("handover", handover), *sequences("carriers", carriers)]
+    cases = [*traffic.cases(), *desks.cases(), *sequences("handover", handover), *sequences("carriers", carriers)]
     for module in disks, terms, boots, releases, clocks:
         cases += drawn(module, module.SECONDS)
     for module in reloads, takeovers, takes, swarm:

@@ -11,6 +11,7 @@ use hawser::config::{self, ConfigError};
 use hawser_proto::{Console, Delivery, Policy, Priority, Rate, TimeDelta};
 use serde::Deserialize;
 
+use super::desks::Desks;
 use super::numbers::Numbers;
 use super::tunnel::Tunnel;
 
@@ -50,6 +51,8 @@ pub struct Inventory {
     pub tunnel: Option<Tunnel>,
     #[serde(rename = "centre")]
     pub centres: BTreeMap<String, Centre>,
+    #[serde(default)]
+    pub desks: Vec<Desks>,
     #[serde(default, rename = "exception")]
     pub exceptions: Vec<Exception>,
 }
@@ -60,6 +63,8 @@ pub struct Inventory {
 pub struct Pool {
     pub name: String,
     pub relays: Vec<Relays>,
+    /// False if it is only for desks.
+    pub cranes: Option<bool>,
     /// What each end of a crane's connection may send, for all its streams together.
     #[serde(with = "text")]
     pub rate: Rate,
@@ -116,6 +121,9 @@ pub struct Stream {
     pub port_step: Option<NonZeroU16>,
     #[serde(default, with = "text::optional")]
     pub crane_gateway: Option<SocketAddr>,
+    /// Its port at every desk. The hosts then pass it on, and have no gateway for it.
+    #[serde(default, with = "text::optional")]
+    pub desk_gateway: Option<SocketAddr>,
     // Each takes the place of that end's gateway. Off by default: `SendEntry::ring` says why, and
     // when to turn it on. See journal/decisions/rings.md.
     #[serde(default)]
@@ -156,6 +164,8 @@ pub struct Stream {
     pub rtp: bool,
     #[serde(default, with = "text::optional")]
     pub crane_rtcp_gateway: Option<SocketAddr>,
+    #[serde(default, with = "text::optional")]
+    pub desk_rtcp_gateway: Option<SocketAddr>,
     /// A base like `centre_gateway_base`, with the same step.
     #[serde(default, with = "text::optional")]
     pub centre_rtcp_gateway_base: Option<SocketAddr>,
@@ -180,7 +190,13 @@ impl Stream {
         for (side, end, key, gateway) in
             [centre, (Side::Crane, "crane", "crane_gateway", self.crane_gateway)]
         {
+            let is_switched = side == Side::Centre && self.desk_gateway.is_some();
             let (key, message) = match (gateway, self.ring(side)) {
+                (None, (false, None)) if is_switched => continue,
+                _ if is_switched => (
+                    "desk_gateway".into(),
+                    format!("it takes the place of `{key}` and of a ring; remove one"),
+                ),
                 (None, (false, _)) => {
                     (key.into(), format!("missing; give a UDP address, or `{end}_ring = true`"))
                 }
@@ -321,6 +337,7 @@ impl Inventory {
         let cranes = inventory.check_cranes()?;
         inventory.check_standbys(&cranes)?;
         inventory.check_ports(&cranes)?;
+        inventory.check_desks()?;
         inventory.tunnel.iter().try_for_each(|tunnel| tunnel.check(&cranes))?;
         Ok(inventory)
     }

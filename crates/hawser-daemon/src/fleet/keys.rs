@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, bail};
 use hawser::config;
-use hawser_proto::{PoolSecret, PrivateKey};
+use hawser_proto::{PoolSecret, PrivateKey, Role};
 use zeroize::Zeroizing;
 
 use super::inventory::{CentreHost, Side};
@@ -69,6 +69,18 @@ impl FleetKey {
         version: u32,
     ) -> PrivateKey {
         PrivateKey::from_bytes(self.derive(&format!("standby {crane} {centre} {host} {version}")))
+    }
+
+    /// The key of one end of a desk's connection to one host.
+    pub fn desk(
+        &self,
+        desk: u16,
+        CentreHost { centre, host }: CentreHost<'_>,
+        role: Role,
+        version: u32,
+    ) -> PrivateKey {
+        let owner = if role == Role::Initiator { "switchboard" } else { "desk" };
+        PrivateKey::from_bytes(self.derive(&format!("{owner} {desk} {centre} {host} {version}")))
     }
 
     /// The secret of a pool of relays.

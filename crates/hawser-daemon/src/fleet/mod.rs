@@ -3,6 +3,7 @@
 //! The output is a pure function of the inventory and the fleet's one key. So there is no database
 //! of what was issued, and a change to the inventory rewrites exactly the files that it concerns.
 
+mod desks;
 mod inventory;
 mod keys;
 mod numbers;

@@ -37,6 +37,11 @@ pub struct Correction {
 }
 
 impl Correction {
+    /// It names every delivery from this time on.
+    pub fn of_all(since: Time) -> Self {
+        Self { since, until: Time::from_nanos(u64::MAX), by: TimeDelta::from_nanos(u64::MAX) }
+    }
+
     /// Whether no sample limits it, as when the sender was not heard again.
     pub(crate) fn is_unbounded(self) -> bool {
         self.by.as_nanos() == u64::MAX

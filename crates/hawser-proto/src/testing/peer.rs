@@ -298,7 +298,7 @@ impl TestPeer {
     /// An Open frame for the selected stream.
     pub fn open_frame(&self, name: &str, deadline: TimeDelta) -> Vec<u8> {
         let (name, priority) = (NameHash::of(name), Default::default());
-        frame(StreamFrame::Open { number: self.stream, name, deadline, priority })
+        frame(StreamFrame::Open { number: self.stream, name, deadline, priority, origin: None })
     }
 
     /// An Accept frame for the other end's stream that has the selected number.

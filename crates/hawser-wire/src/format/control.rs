@@ -13,7 +13,9 @@ use super::hop::ControlProof;
 use super::packet::StreamNumber;
 use super::report::Report;
 use super::{FIRST_NUMBER, Reader, flags, write_field, write_varint};
-use crate::{DropReason, MAX_PATHS, Priority, REST_TICKS, Seq, TICK, Time, TimeDelta, WallOffset};
+use crate::{
+    DropReason, MAX_PATHS, Priority, REST_TICKS, Seq, TICK, Time, TimeDelta, Upstream, WallOffset,
+};
 
 /// The most earlier marks in one [`StreamFrame::Mark`].
 pub const MAX_EARLIER_MARKS: usize = 4;
@@ -41,6 +43,7 @@ const UNSAVED: u8 = 14;
 const INVITE: u8 = 15;
 const CONTROL_PROOF: u8 = 16;
 const YIELD: u8 = 17;
+const UPSTREAM: u8 = 20;
 
 /// The reason in a Refuse. It has none if the name is unknown.
 const DEADLINE_TOO_SHORT: u8 = 1;
@@ -118,8 +121,16 @@ pub struct Echo {
 /// A frame about one stream. Each is repeated until it is answered, so any may be lost.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StreamFrame {
-    /// The writer wants to send the stream with this name.
-    Open { number: StreamNumber, name: NameHash, deadline: TimeDelta, priority: Priority },
+    /// The writer wants to send the stream with this name. An `origin` becomes the first bits of its epoch.
+    Open {
+        number: StreamNumber,
+        name: NameHash,
+        deadline: TimeDelta,
+        priority: Priority,
+        origin: Option<u16>,
+    },
+    /// It goes with each Mark of an epoch that has an origin.
+    Upstream { number: StreamNumber, upstream: Upstream },
     /// The writer will receive it, with this deadline.
     Accept { number: StreamNumber, deadline: TimeDelta },
     /// The writer has no stream of that name, or else the deadline `is_too_short` for its steady latency.
@@ -319,7 +330,9 @@ impl Control {
                     control.handover.proof =
                         Some((value.u8()?.into(), ControlProof::read(&mut value)?));
                 }
-                OPEN..=TALLY | PAUSE | CLOSE | INVITE if streams.len() < MAX_STREAM_FRAMES => {
+                OPEN..=TALLY | PAUSE | CLOSE | INVITE | UPSTREAM
+                    if streams.len() < MAX_STREAM_FRAMES =>
+                {
                     streams.push(StreamFrame::parse(kind, at, value)?);
                 }
                 _ => {}
@@ -334,6 +347,7 @@ impl StreamFrame {
     pub fn number(&self) -> Option<StreamNumber> {
         match *self {
             Self::Open { number, .. }
+            | Self::Upstream { number, .. }
             | Self::Accept { number, .. }
             | Self::Refuse { number, .. }
             | Self::Stop { number, .. }
@@ -349,6 +363,7 @@ impl StreamFrame {
     pub fn write(&self, at: Time, out: &mut Vec<u8>) {
         let kind = match self {
             Self::Open { .. } => OPEN,
+            Self::Upstream { .. } => UPSTREAM,
             Self::Accept { .. } => ACCEPT,
             Self::Refuse { .. } => REFUSE,
             Self::Stop { .. } => STOP,
@@ -366,11 +381,13 @@ impl StreamFrame {
                     write_varint(deadline.as_micros(), out);
                     write_varint(shortest.as_micros(), out);
                 }
-                Self::Open { name, deadline, priority, .. } => {
+                Self::Open { name, deadline, priority, origin, .. } => {
                     out.extend(name.0);
                     write_varint(deadline.as_micros(), out);
                     out.push(*priority as u8);
+                    out.extend(origin.iter().flat_map(|it| it.to_be_bytes()));
                 }
+                Self::Upstream { upstream, .. } => upstream.write(at, out),
                 Self::Accept { deadline, .. } => write_varint(deadline.as_micros(), out),
                 Self::Refuse { is_too_short: true, .. } => out.push(DEADLINE_TOO_SHORT),
                 Self::Stop { tally, .. } if *tally != Tally::default() => tally.write(out),
@@ -410,8 +427,11 @@ impl StreamFrame {
                 let name = NameHash(value.array()?);
                 let deadline = TimeDelta::from_micros(value.varint()?);
                 let priority = Priority::ALL.get(usize::from(value.u8()?));
-                Self::Open { number, name, deadline, priority: *priority.unwrap_or(&Priority::Low) }
+                let priority = *priority.unwrap_or(&Priority::Low);
+                let origin = value.array().ok().map(u16::from_be_bytes);
+                Self::Open { number, name, deadline, priority, origin }
             }
+            UPSTREAM => Self::Upstream { number, upstream: Upstream::read(at, &mut value)? },
             ACCEPT => Self::Accept { number, deadline: TimeDelta::from_micros(value.varint()?) },
             REFUSE => Self::Refuse { number, is_too_short: value.u8() == Ok(DEADLINE_TOO_SHORT) },
             STOP if value.is_empty() => Self::Stop { number, tally: Tally::default() },

@@ -12,6 +12,7 @@ pub mod symbol;
 mod tests;
 pub mod token;
 pub mod trunk;
+pub(crate) mod upstream;
 
 use std::net::SocketAddr;
 

@@ -78,6 +78,16 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
             name: NameHash::of("video"),
             deadline: TICK,
             priority: crate::Priority::Low,
+            origin: Some(17),
+        },
+        StreamFrame::Upstream {
+            number,
+            upstream: crate::Upstream {
+                is_down: true,
+                unchecked_since: Some(NOW - TICK),
+                corrected_by: TICK,
+                corrected_since: NOW - TICK * 40,
+            },
         },
         StreamFrame::Tally {
             number,

@@ -1,5 +1,7 @@
 //! Two ends in states that no short run reaches, and no outsider can set up.
 
+mod forwarding;
+
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -22,6 +24,8 @@ struct Ends {
     streams: Vec<StreamId>,
     sent: usize,
     delivered: usize,
+    /// The responder's corrections and changes.
+    told: Vec<Event<'static>>,
     /// The longest datagram so far, with its headers.
     longest: usize,
     /// How long a datagram of this length takes on this path, if it arrives.
@@ -94,6 +98,7 @@ impl Ends {
             streams,
             sent: 0,
             delivered: 0,
+            told: Vec::new(),
             longest: 0,
             delay,
             in_flight,
@@ -131,7 +136,12 @@ impl Ends {
                     _ = self.ends[1 - end].handle_datagram(now, from, &bytes);
                 }
                 while let Some((_, event)) = self.ends[end].poll_event(now) {
-                    self.delivered += usize::from(matches!(event, Event::Delivered { .. }));
+                    match event {
+                        Event::Delivered { .. } => self.delivered += 1,
+                        Event::Corrected(it) if end == 1 => self.told.push(Event::Corrected(it)),
+                        Event::Connection(it) if end == 1 => self.told.push(Event::Connection(it)),
+                        _ => {}
+                    }
                 }
             }
         }

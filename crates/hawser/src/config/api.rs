@@ -35,8 +35,10 @@ pub struct ApiClient {
     /// What it may do besides reading.
     #[serde(default)]
     pub may: Vec<Right>,
-    /// The only cranes that it may take and release; by default all. A final `*` stands for any rest.
+    /// The only cranes that it may take, release and assign; by default all. A final `*` stands for any rest.
     pub cranes: Option<Vec<String>>,
+    /// The same for the desks that it may change.
+    pub desks: Option<Vec<String>>,
 }
 
 /// Something that a client may be allowed to do.
@@ -50,6 +52,12 @@ pub enum Right {
     TakeIfFree,
     /// Release cranes.
     Release,
+    /// Change any desk, and give it control from whichever desk has that.
+    Assign,
+    /// The same, but give control only of cranes that no desk controls.
+    AssignIfFree,
+    /// Change the desks that may only watch.
+    Watch,
     /// Start and stop a drain.
     Drain,
     /// Have the file read again.
@@ -66,15 +74,21 @@ impl ApiEntry {
             ));
         }
         let mut names = HashSet::new();
-        for ApiClient { name, cranes, .. } in &self.clients {
+        for client @ ApiClient { name, cranes, desks, .. } in &self.clients {
             let table = Table::default().entry("api.clients", name);
             table.check_name(name)?;
             if !names.insert(name.to_ascii_lowercase()) {
                 return Err(table.error("name", "another client has this name; list it once"));
             }
-            for crane in cranes.iter().flatten().filter(|it| *it != "*") {
-                text::check_name(crane.strip_suffix('*').unwrap_or(crane))
-                    .map_err(|problem| table.error("cranes", format!("`{crane}`: {problem}")))?;
+            for (key, patterns) in [("cranes", cranes), ("desks", desks)] {
+                for it in patterns.iter().flatten().filter(|it| *it != "*") {
+                    text::check_name(it.strip_suffix('*').unwrap_or(it))
+                        .map_err(|problem| table.error(key, format!("`{it}`: {problem}")))?;
+                }
+            }
+            if cranes.is_some() && desks.is_none() && client.is_allowed(Right::AssignIfFree, None) {
+                let message = "missing, so it could take a desk away from any crane; list its desks, or give [\"*\"]";
+                return Err(table.error("desks", message));
             }
         }
         let file = host.file();
@@ -88,12 +102,24 @@ impl ApiEntry {
 impl ApiClient {
     /// Whether it has this right, and for this crane if there is one.
     pub fn is_allowed(&self, right: Right, crane: Option<&str>) -> bool {
-        let implies = |&it: &Right| it == right || (it, right) == (Right::Take, Right::TakeIfFree);
-        let covers = |(patterns, crane): (&Vec<String>, &str)| {
-            patterns
-                .iter()
-                .any(|it| it.strip_suffix('*').map_or(it == crane, |it| crane.starts_with(it)))
+        use Right::{Assign, AssignIfFree, Take, TakeIfFree, Watch};
+        let implies = |&it: &Right| {
+            it == right
+                || matches!(
+                    (it, right),
+                    (Take, TakeIfFree) | (Assign | AssignIfFree, AssignIfFree | Watch)
+                )
         };
-        self.may.iter().any(implies) && self.cranes.as_ref().zip(crane).is_none_or(covers)
+        self.may.iter().any(implies) && crane.is_none_or(|it| covers(self.cranes.as_deref(), it))
     }
+
+    /// Whether its rights are for this desk too.
+    pub fn has_desk(&self, desk: &str) -> bool {
+        covers(self.desks.as_deref(), desk)
+    }
+}
+
+fn covers(patterns: Option<&[String]>, name: &str) -> bool {
+    let fits = |it: &String| it.strip_suffix('*').map_or(it == name, |it| name.starts_with(it));
+    patterns.is_none_or(|patterns| patterns.iter().any(fits))
 }

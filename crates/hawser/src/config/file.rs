@@ -12,6 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::api::ApiEntry;
 use super::prefix::Prefix;
+use super::switched::Switched;
 use super::text::{self, Text};
 use super::tunnel::TunnelEntry;
 
@@ -107,6 +108,8 @@ pub struct PeerEntry {
     pub takeover_after: Option<TimeDelta>,
     /// At a console: a takeover or a drain gives it this crane only while its endpoint controls fewer cranes than this.
     pub capacity: Option<u32>,
+    /// What the other end is to a switchboard, if its streams pass one.
+    pub switched: Option<Switched>,
     /// Where a responder saves a release, and each end its peer's generation. By default systemd's `StateDirectory`, or else
     /// `NAME.state` beside the file `NAME.toml`.
     pub state_directory: Option<PathBuf>,
@@ -162,6 +165,7 @@ impl PeerEntry {
             take_waiting: false,
             takeover_after: None,
             capacity: None,
+            switched: None,
             state_directory: None,
             keep_alive: None,
             generation: None,

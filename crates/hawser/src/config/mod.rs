@@ -23,6 +23,7 @@ mod resolver;
 mod rtp;
 mod settings;
 mod source;
+mod switched;
 #[cfg(test)]
 mod tests;
 pub mod text;
@@ -68,6 +69,9 @@ pub use settings::{
     RingSettings, StreamSettings, TwoWayEnd,
 };
 pub use source::EndpointSource;
+#[cfg(feature = "internals")]
+pub use switched::NOTE_DEADLINE;
+pub use switched::Switched;
 pub use tunnel::{Allowed, ClassEntry, TunnelEntry, TunnelPeer, TunnelSettings};
 pub use validate::validate_relay;
 pub(crate) use validate::{check_peers, check_threads};

@@ -14,6 +14,7 @@ use super::consoles::ConsoleNames;
 use super::error::ConfigError;
 use super::file::DEFAULT_DEADLINE;
 use super::rtp::Rtp;
+use super::switched::Switched;
 use super::tunnel::TunnelSettings;
 
 /// An endpoint's file, checked and ready to run.
@@ -100,6 +101,8 @@ pub struct StreamSettings {
     pub silent_after: Option<TimeDelta>,
     /// If it carries packets of the tunnel, the name of their class.
     pub tunnel_class: Option<String>,
+    /// If it passes a switchboard, what its peer is to that.
+    pub switched: Option<Switched>,
 }
 
 impl StreamSettings {
@@ -117,6 +120,7 @@ impl StreamSettings {
             rtp: None,
             silent_after: None,
             tunnel_class: None,
+            switched: None,
         }
     }
 

@@ -7,7 +7,7 @@ use hawser_proto::{ConnectionId, CraneControl, Role};
 use super::control::EndpointControl;
 use super::pool::WorkerHandle;
 use crate::Error;
-use crate::config::{ConsoleNames, PeerSettings};
+use crate::config::{ConsoleNames, PeerSettings, Switched};
 
 /// One of them.
 #[derive(Clone, Debug)]
@@ -56,6 +56,7 @@ impl EndpointControl {
 pub(super) fn cranes_of<'a>(
     peers: impl Iterator<Item = &'a PeerSettings>,
 ) -> impl Iterator<Item = (String, Listed)> {
+    let peers = peers.filter(|it| it.switched().is_none_or(|it| it == Switched::Crane));
     peers.filter(|it| it.config.role == Role::Initiator).map(|it| {
         let consoles = it.config.handover.map(|_| it.consoles.clone());
         (it.name.clone(), Listed { id: it.config.id, consoles })

@@ -21,7 +21,7 @@ pub(super) struct Adapters {
 
 impl Adapters {
     pub fn get(&mut self, adapter: usize) -> (&mut dyn Adapter, Watcher<'_>) {
-        (&mut *self.all[adapter], Watcher { poller: &self.poller, adapter })
+        (&mut *self.all[adapter], Watcher { poller: &self.poller, adapter, is_for_unbound: false })
     }
 }
 
@@ -39,6 +39,8 @@ pub(super) struct Stream {
     pub uptime: Cell<UptimeMeter>,
     /// What its adapter has not handed over may have changed, since the connection was last told.
     pub is_unsettled: Cell<bool>,
+    /// Its adapter passes its messages on, and so follows the clock's check of them.
+    pub is_passed_on: bool,
     pub closing: Option<CloseGuard>,
     /// Its last counters, once the protocol may have forgotten it.
     pub last: Option<ProtocolStats>,
@@ -51,11 +53,16 @@ impl Stream {
         inbox: &'a mut Inbox,
         empty_at: Option<Time>,
     ) -> SendStream<'a> {
-        SendStream { key: self.key, empty_at, inbox, sink: Sink { connection, id: self.id } }
+        let sink = Sink { connection, id: self.id, takes_from: Some(Time::default()) };
+        SendStream { key: self.key, empty_at, inbox, sink }
     }
 
     /// Tells the connection what the adapter has not handed over. Call it after each round of polling.
-    pub fn settle(&self, connection: &mut Connection, adapters: &Adapters) {
+    pub fn settle(&self, connection: &mut Connection, adapters: &mut Adapters, now: Time) {
+        if self.is_passed_on {
+            let since = connection.unchecked_since(now, self.id);
+            adapters.all[self.adapter].note_unchecked(self.key, since);
+        }
         if self.is_unsettled.take()
             && let Some(undelivered) = adapters.all[self.adapter].undelivered(self.key)
         {

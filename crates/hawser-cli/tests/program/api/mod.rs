@@ -2,6 +2,7 @@
 
 mod certificates;
 mod control;
+mod desks;
 mod openapi;
 mod refusals;
 

@@ -52,7 +52,8 @@ fn fits(schema: &Value, value: &Value) -> bool {
 #[track_caller]
 pub fn check(method: &str, path: &str, body: &str, status: u16, kind: &str, answer: &Value) {
     let mut parts = Vec::from_iter(path.split('?').next().unwrap().split('/'));
-    parts.get_mut(3).into_iter().for_each(|it| *it = "{crane}");
+    let name = if path.starts_with("/v1/desks") { "{desk}" } else { "{crane}" };
+    parts.get_mut(3).into_iter().for_each(|it| *it = name);
     let operation = &FILE["paths"][parts.join("/")][method.to_lowercase()];
     let responses = &operation["responses"];
     let response = resolved(responses.get(status.to_string()).unwrap_or(&responses["default"]));
@@ -73,7 +74,7 @@ fn the_file_has_just_the_servers_paths_methods_and_keys() {
     let Some(port) = Port::new() else { return };
     let _services = (port.start(), port.0.start("relay relay.toml"));
     let unknown: Value =
-        serde_json::from_str(&output(&mut port.curl("tos", NORTH, "/v1/desks"))).unwrap();
+        serde_json::from_str(&output(&mut port.curl("tos", NORTH, "/v1/ships"))).unwrap();
     let served =
         unknown["message"].as_str().unwrap().split([' ', ',']).filter(|it| it.starts_with('/'));
     assert_eq!(BTreeSet::from_iter(served), keys(&FILE["paths"]).collect());
@@ -85,7 +86,9 @@ fn the_file_has_just_the_servers_paths_methods_and_keys() {
         let allowed = allowed.split(',').filter(|&it| it != "head");
         assert_eq!(BTreeSet::from_iter(allowed), keys(operations).collect(), "{path}");
 
-        for method in keys(operations).filter(|_| path != "/v1/events") {
+        // These consoles have no desk, so the tests in `desks` give each of that path's keys.
+        for method in keys(operations).filter(|_| path != "/v1/events" && !path.contains("{desk}"))
+        {
             let schema = resolved(
                 &operations[method]["requestBody"]["content"]["application/json"]["schema"],
             );

@@ -147,7 +147,10 @@ impl Service {
         service.wait_for(|event| {
             matches!(
                 event,
-                Event::Ready { .. } | Event::RingsReady { .. } | Event::TunnelReady { .. }
+                Event::Ready { .. }
+                    | Event::RingsReady { .. }
+                    | Event::TunnelReady { .. }
+                    | Event::SwitchboardReady { .. }
             )
         });
         service

@@ -39,7 +39,8 @@ pub fn run(Args { config }: Args) -> anyhow::Result<ExitCode> {
     warn_of_relays_host(&config, &settings);
     let relay = Relay::start(settings).with_context(|| config.display().to_string())?;
     let (log, writer) = Log::new();
-    let hooks = Hooks { logger: Some(log.logger.clone()), reloads: Some(ask_to_reload) };
+    let hooks =
+        Hooks { logger: Some(log.logger.clone()), reloads: Some(ask_to_reload), switchboard: None };
     let monitor =
         Monitor::of_relay_with(&relay, hooks).with_context(|| config.display().to_string())?;
     writer.start(Output::stdout())?;

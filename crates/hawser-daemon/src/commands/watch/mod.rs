@@ -1,6 +1,7 @@
-//! The commands for running processes: `hawser status`, `top`, `drain`, `reload`, `take` and `release`.
+//! The commands for running processes: `hawser status`, `top`, `desk`, `drain`, `reload`, `take` and `release`.
 
 mod batches;
+pub mod desk;
 pub mod drain;
 pub mod handover;
 pub mod reload;

@@ -12,6 +12,7 @@ use rustls::pki_types::CertificateDer;
 use super::{Api, Code, Problem};
 use crate::log::{Action, Command, Event};
 use crate::monitor::server::TlsPorts;
+use crate::switchboard::Mode;
 
 const LONGEST_OPERATOR: usize = 200;
 
@@ -42,6 +43,8 @@ pub(super) struct Commander {
     client: Option<ApiClient>,
     /// The person whom the caller says that it acts for.
     person: Option<String>,
+    /// The desk that it wants to change, and the most that this may do.
+    desk: Option<(String, Mode)>,
 }
 
 impl Caller {
@@ -114,7 +117,7 @@ impl<S: Sync> FromRequestParts<S> for Commander {
         if head.uri.query().is_some_and(|it| !it.is_empty()) {
             return Err(Problem::new(Code::BadRequest, "a command has no query; use its body"));
         }
-        Ok(Self { client: caller.client()?, caller, person: None })
+        Ok(Self { client: caller.client()?, caller, person: None, desk: None })
     }
 }
 
@@ -127,20 +130,36 @@ impl Commander {
         Ok(Self { person, ..self })
     }
 
+    pub fn at_desk(self, desk: String, may: Mode) -> Self {
+        Self { desk: Some((desk, may)), ..self }
+    }
+
     /// A refusal is logged.
     pub fn check(&self, api: &Api, action: Action, crane: Option<&str>) -> Result<(), Problem> {
+        let (desk, may) = self.desk.as_ref().map(|(name, may)| (name.as_str(), *may)).unzip();
         let (right, name) = match action {
+            // Any other desk may be in control, also of another host's crane, and would lose that.
+            Action::Watch | Action::Unassign if may == Some(Mode::Watch) => (Right::Watch, "watch"),
+            Action::Watch | Action::Unassign | Action::AssignIfFree => {
+                (Right::AssignIfFree, "assign_if_free")
+            }
+            Action::Assign => (Right::Assign, "assign"),
             Action::Take => (Right::Take, "take"),
             Action::TakeIfFree | Action::TakeWaiting => (Right::TakeIfFree, "take_if_free"),
             Action::Release => (Right::Release, "release"),
             Action::Drain | Action::Undrain => (Right::Drain, "drain"),
             Action::Reload => (Right::Reload, "reload"),
         };
-        let Some(client) = self.client.as_ref().filter(|it| !it.is_allowed(right, crane)) else {
+        let is_allowed = |it: &ApiClient| {
+            it.is_allowed(right, crane) && desk.is_none_or(|desk| it.has_desk(desk))
+        };
+        let Some(client) = self.client.as_ref().filter(|it| !is_allowed(it)) else {
             return Ok(());
         };
         let crane_named = crane.map(|it| format!(" for `{it}`")).unwrap_or_default();
-        let message = format!("client `{}` lacks the right `{name}`{crane_named}", client.name);
+        let desk_named = desk.map(|it| format!(" at `{it}`")).unwrap_or_default();
+        let message =
+            format!("client `{}` lacks the right `{name}`{crane_named}{desk_named}", client.name);
         let problem = Problem::new(Code::Forbidden, message);
         self.log(api, action, crane, Some(&problem));
         Err(problem)
@@ -155,6 +174,7 @@ impl Commander {
         api.log(Event::Command(Box::new(Command {
             action,
             crane: crane.map(str::to_owned),
+            desk: self.desk.as_ref().map(|it| it.0.clone()),
             client: self.client.as_ref().map(|it| it.name.clone()),
             from,
             user,

@@ -1,5 +1,6 @@
 //! A console's cranes: who controls them, and the commands to take and release them.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use axum::body::Bytes;
@@ -17,6 +18,7 @@ use super::caller::Commander;
 use super::{Api, Caller, Code, Options, Problem, Shared, aside, json, parse};
 use crate::log::Action;
 use crate::monitor::sampler::{ANSWER_TIMEOUT, FRESH_FOR, Subject};
+use crate::switchboard::{DeskState, Switchboard};
 
 /// A client waits five seconds for an answer, and a take can have its effect for up to three. So it must start
 /// within the rest. Otherwise a console that was paused would obey a command that was reported as failed.
@@ -41,6 +43,8 @@ pub struct Crane {
     pub lists_consoles: bool,
     pub state: String,
     pub controller: Option<String>,
+    /// The desk that controls it.
+    pub desk: Option<String>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -80,8 +84,8 @@ pub(super) struct Limit {
     limit: Option<usize>,
 }
 
-/// The crane in a request's path.
-pub(super) struct Named(String);
+/// The crane or the desk in a request's path.
+pub(super) struct Named(pub String);
 
 pub(super) async fn list(
     State(api): Shared,
@@ -238,15 +242,24 @@ async fn listed(api: &Api, caller: &Caller) -> Result<Arc<List>, Problem> {
         let mut last = api.listing.0.clone().lock_owned().await;
         match last.clone().filter(|it| Time::from_nanos(it.listed_at) + may_age >= asked_at) {
             Some(list) => Ok(list),
-            None => aside(move || Ok(last.insert(List::of(&control)?.into()).clone())).await,
+            None => {
+                let (listed_at, board) = (now(), api.hooks.switchboard.as_ref());
+                let desks = board.map(Switchboard::controllers).unwrap_or_default();
+                aside(move || Ok(last.insert(List::of(&control, listed_at, desks)?.into()).clone()))
+                    .await
+            }
         }
     };
     tokio::time::timeout(ANSWER_TIMEOUT, list).await.unwrap_or_else(|_| Err(Problem::stuck()))
 }
 
 impl List {
-    fn of(control: &EndpointControl) -> Result<Self, Error> {
-        let listed_at = now().as_nanos();
+    fn of(
+        control: &EndpointControl,
+        listed_at: Time,
+        desks: HashMap<String, DeskState>,
+    ) -> Result<Self, Error> {
+        let listed_at = listed_at.as_nanos();
         let crane = |hawser::runtime::Crane { name, id, lists_consoles, state, controller }| {
             let state = match state {
                 CraneControl::Own(_) => "own",
@@ -255,7 +268,8 @@ impl List {
                 CraneControl::Waiting => "waiting",
                 CraneControl::Unknown => "unknown",
             };
-            Crane { name, id: id.0, lists_consoles, state: state.into(), controller }
+            let desk = desks.get(&name).map(|it| it.name.clone());
+            Crane { name, id: id.0, lists_consoles, state: state.into(), controller, desk }
         };
         Ok(Self { listed_at, cranes: control.cranes()?.into_iter().map(crane).collect() })
     }

@@ -2,6 +2,7 @@
 
 mod caller;
 mod cranes;
+mod desks;
 mod events;
 mod pages;
 mod problem;
@@ -23,10 +24,13 @@ use tokio::sync::Semaphore;
 
 pub(super) use self::caller::Caller;
 pub(super) use self::cranes::{List, Outcomes, Release, TAKE_STARTS_WITHIN, Take};
+pub(crate) use self::desks::Assign;
+pub(super) use self::desks::Desks;
 pub(super) use self::problem::{Code, Problem};
 pub(crate) use self::process::{Reload, Reloads};
 use super::sampler::{SamplerHandle, Subject};
 use crate::log::{Event, Logger, RateLimit};
+use crate::switchboard::Switchboard;
 
 /// Lines about clients that were not let in: how many at once, and the interval after those.
 const REFUSALS: (u64, TimeDelta) = (20, TimeDelta::from_secs(1));
@@ -46,6 +50,7 @@ pub(super) struct Api {
 pub(crate) struct Hooks {
     pub logger: Option<Logger>,
     pub reloads: Option<Reloads>,
+    pub switchboard: Option<Switchboard>,
 }
 
 type Shared = axum::extract::State<Arc<Api>>;
@@ -62,6 +67,8 @@ pub(super) fn router(api: Arc<Api>) -> Router {
         ("/v1/cranes/{crane}/release", post(cranes::release_one)),
         ("/v1/take", post(cranes::take)),
         ("/v1/release", post(cranes::release)),
+        ("/v1/desks", get(desks::list)),
+        ("/v1/desks/{desk}", get(desks::one).put(desks::assign).delete(desks::release)),
         ("/v1/drain", put(process::drain).delete(process::drain)),
         ("/v1/reload", post(process::reload)),
         ("/v1/events", get(events::stream)),

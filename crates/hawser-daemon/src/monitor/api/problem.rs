@@ -27,6 +27,7 @@ pub enum Code {
     Overtaken,
     InProgress,
     NotInControl,
+    NotConnected,
     TooOld,
     NotReloaded,
     /// The command may have had its effect.
@@ -63,6 +64,7 @@ impl Code {
             | Self::Overtaken
             | Self::InProgress
             | Self::NotInControl
+            | Self::NotConnected
             | Self::TooOld => StatusCode::CONFLICT,
             Self::NotReloaded => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Unconfirmed => StatusCode::GATEWAY_TIMEOUT,

@@ -53,8 +53,10 @@ impl Fixture {
     fn opens(&mut self, name: &str, number: u64, deadline: TimeDelta) -> bool {
         self.now += TimeDelta::from_secs(1);
         let (number, name, priority) = (StreamNumber(number), NameHash::of(name), Priority::Normal);
-        let (frame, events) =
-            (StreamFrame::Open { number, name, deadline, priority }, &mut EventQueue::default());
+        let (frame, events) = (
+            StreamFrame::Open { number, name, deadline, priority, origin: None },
+            &mut EventQueue::default(),
+        );
         self.receivers.handle_frame(self.now, self.now, frame, &self.session, events)
     }
 }

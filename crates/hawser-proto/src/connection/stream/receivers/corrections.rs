@@ -19,6 +19,7 @@ impl Receivers {
         while let Some(correction) = clock.take_correction() {
             self.receivers.iter().for_each(|receiver| receiver.correct(correction, events));
         }
+        self.follow_upstream(now, events);
         self.unchecked = clock.unchecked();
         while let Some(index) = self.receivers.iter().position(|it| {
             it.checking.is_some_and(|(_, until)| until <= now || self.is_checked(it))

@@ -6,6 +6,7 @@ use hawser_wire::format::control::{NameHash, StreamFrame, Tally};
 use hawser_wire::format::packet::StreamNumber;
 use hawser_wire::{MAX_STREAMS, TICK, Time};
 
+use super::upstream::Forwarded;
 use super::{Receiver, Receivers};
 use crate::connection::path::Path;
 use crate::connection::session::Session;
@@ -57,7 +58,7 @@ impl Receivers {
             // Its Open follows.
             (StreamFrame::Mark { closing: false, .. }, None)
                 if self.has_invited && self.used_numbers.is_fresh(number.0) => {}
-            (StreamFrame::Open { name, deadline, priority, .. }, None)
+            (StreamFrame::Open { name, deadline, priority, origin, .. }, None)
                 if self.used_numbers.is_fresh(number.0) =>
             {
                 let Some(index) = self.taker_of(name) else {
@@ -78,10 +79,13 @@ impl Receivers {
                     let receiver = &self.receivers[index];
                     let sender = session.role.peer();
                     let parameters =
-                        StreamParameters::new(&session.agreement, sender, number, deadline);
+                        StreamParameters::new(&session.agreement, sender, number, deadline)
+                            .with_origin(origin);
                     let stream = RecvStream::new(parameters, written, receiver.delivery);
                     self.start_epoch(now, index, stream, events);
                     self.receivers[index].priority = priority;
+                    self.receivers[index].forwarded = origin.map(|_| Forwarded::new(now).into());
+                    self.awaits_upstream |= origin.is_some();
                     self.remove_closed();
                     self.sort_by_urgency();
                     return true;
@@ -144,6 +148,12 @@ impl Receivers {
     pub(super) fn report_end(&mut self, index: usize, events: &mut EventQueue) {
         let receiver = &mut self.receivers[index];
         receiver.is_invited = false;
+        receiver
+            .unchecked_upstream()
+            .into_iter()
+            .flatten()
+            .for_each(|it| receiver.correct(it, events));
+        receiver.forwarded = None;
         if let Some(mut stream) = receiver.stream.take() {
             let gaps = VecDeque::from_iter(std::iter::from_fn(|| stream.close_gap()));
             let lost: u64 = gaps.iter().map(|gap| gap.end.0 - gap.start.0).sum();

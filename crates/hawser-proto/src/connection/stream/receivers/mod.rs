@@ -2,6 +2,7 @@
 
 mod corrections;
 mod frames;
+mod upstream;
 
 use std::collections::VecDeque;
 
@@ -54,6 +55,8 @@ pub struct Receivers {
     unchecked: [Option<Correction>; 2],
     /// It has sent Invite frames in this session, so a Mark does not show that the peer has the Accept.
     has_invited: bool,
+    /// Some forwarded stream has a timer running.
+    awaits_upstream: bool,
 }
 
 struct Receiver {
@@ -89,6 +92,8 @@ struct Receiver {
     delivered_at: Option<Time>,
     /// An epoch that has ended, but whose last deliveries still wait for the clock's check, and until when.
     checking: Option<(StreamNumber, Time)>,
+    /// Only for an epoch that has an origin.
+    forwarded: Option<Box<upstream::Forwarded>>,
     stats: RecvStats,
 }
 
@@ -118,6 +123,7 @@ impl Default for Receivers {
             closed: VecDeque::new(),
             unchecked: [None; 2],
             has_invited: false,
+            awaits_upstream: false,
         }
     }
 }
@@ -153,6 +159,7 @@ impl Receivers {
             slack: None,
             delivered_at: None,
             checking: None,
+            forwarded: None,
             stats: RecvStats { stream, ..RecvStats::default() },
         });
         Ok(())
@@ -375,7 +382,8 @@ impl Receivers {
     pub fn report_link(&mut self, is_down: impl Fn(TimeDelta) -> bool, events: &mut EventQueue) {
         for receiver in &mut self.receivers {
             let Some(stream) = &receiver.stream else { continue };
-            let down = is_down(stream.parameters.deadline);
+            let down = is_down(stream.parameters.deadline)
+                || receiver.forwarded.as_ref().is_some_and(|it| it.is_down());
             events.report_link(receiver.stats.stream, &mut receiver.link_down, down);
         }
     }

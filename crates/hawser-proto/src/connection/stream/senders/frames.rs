@@ -179,6 +179,7 @@ impl Senders {
             let closing = sender.closing_until.is_some() && !sender.awaits_accept;
             frames.extend(sender.stream().map(|it| it.mark_frame(now, path, closing)));
             frames.extend(sender.open_frame());
+            frames.extend(sender.upstream_frame());
         }
         frames.extend(self.closed.iter().map(|&Closed { number, mark, ref open, .. }| {
             let earlier = [mark].into_iter().collect();

@@ -1,6 +1,7 @@
 //! The streams that this end sends: opening and closing them, and taking their messages.
 
 mod frames;
+mod origin;
 mod packets;
 
 use arrayvec::ArrayVec;
@@ -72,6 +73,7 @@ struct Sender {
     was_paused: bool,
     /// The part of its count of losses that is of this epoch.
     lost_in_epoch: u64,
+    origin: Option<Box<origin::Origin>>,
     stats: SendStats,
 }
 
@@ -116,6 +118,7 @@ impl Senders {
             paused_until: None,
             was_paused: false,
             lost_in_epoch: 0,
+            origin: None,
             stats,
         };
         self.senders.insert(index, sender);
@@ -561,7 +564,7 @@ impl Sender {
             _ => return None,
         };
         let (name, priority) = (self.name, self.config.priority);
-        Some(StreamFrame::Open { number, name, deadline, priority })
+        Some(StreamFrame::Open { number, name, deadline, priority, origin: self.origin() })
     }
 
     /// `deadline` is the peer's.
@@ -574,7 +577,8 @@ impl Sender {
         events: &mut EventQueue,
     ) {
         let deadline = deadline.min(self.config.deadline);
-        let parameters = StreamParameters::new(&session.agreement, session.role, number, deadline);
+        let parameters = StreamParameters::new(&session.agreement, session.role, number, deadline)
+            .with_origin(self.origin());
         events.push(self.stats.stream, ConnectionEvent::NewEpoch(parameters.epoch));
         let stream =
             SendStream::new(now, parameters, &self.config, session.paths.len(), entropy.u64());

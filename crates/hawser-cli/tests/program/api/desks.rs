@@ -1,0 +1,183 @@
+//! The terminal of `docs/desks.md`, changed by each kind of client and by the command. `tests/system` has its faults.
+
+use std::net::UdpSocket;
+
+use hawser_daemon::log::{Action, Event};
+use hawser_daemon::switchboard::{Cause, Mode};
+use hawser_testkit::eventually;
+use rustix::process::Signal;
+use serde_json::json;
+
+use super::{Port, as_client};
+use crate::applications::Applications;
+use crate::docs::blocks;
+use crate::fixture::Service;
+
+const GUIDE: &str = include_str!("../../../../../docs/desks.md");
+const HOST: u16 = 9746;
+const API: &str = "
+[api]
+listen = '127.0.0.1:9746'
+certificate = '../../../host.crt'
+key = '../../../host.key'
+client_ca = '../../../ca.crt'
+clients = [
+  { name = 'tos', may = ['assign'] },
+  { name = 'quay-2', may = ['assign_if_free'], cranes = ['crane-000*'], desks = ['desk-0002'] },
+  { name = 'stranger', may = ['watch'] },
+  { name = 'prometheus' },
+]";
+
+struct Terminal {
+    host: Service,
+    crane: Service,
+    desks: [Service; 3],
+    _relay: Service,
+    port: Port,
+}
+
+/// In the inventory, the `[api]` would be the relay's too.
+fn write_files(Port(fixture): &Port) {
+    fixture.run("fleet inventory.toml --out fleet");
+    let host = "fleet/centres/north/north-1.toml";
+    fixture.write(host, &(fixture.read(host) + API));
+}
+
+impl Terminal {
+    fn start() -> Option<Self> {
+        let port = Port::new()?;
+        port.0.write("inventory.toml", &blocks(GUIDE, "toml").concat());
+        write_files(&port);
+        let start = |file: &str| port.0.start(&format!("endpoint fleet/{file}.toml"));
+        let terminal = Self {
+            _relay: port.0.start("relay fleet/relays/fibre-1.toml"),
+            host: start("centres/north/north-1"),
+            crane: start("cranes/crane-0007"),
+            desks: [1, 2, 3].map(|it| start(&format!("desks/desk-000{it}"))),
+            port,
+        };
+        for desk in 1..=3 {
+            terminal.assign(desk, "watch");
+            let release = format!("DELETE /v1/desks/desk-000{desk}");
+            assert_eq!(
+                terminal.port.outcome("tos", HOST, &release, r#"{"operator": "setting up"}"#),
+                "ok"
+            );
+        }
+        Some(terminal)
+    }
+
+    fn put(&self, client: &str, desk: u8, mode: &str, if_free: bool) -> String {
+        let body = json!({ "crane": "crane-0007", "mode": mode, "if_free": if_free, "operator": "badge-4411" });
+        self.port.outcome(client, HOST, &format!("PUT /v1/desks/desk-000{desk}"), &body.to_string())
+    }
+
+    /// On a machine that stalls, the crane or the desk may be unheard for a moment.
+    fn outcome(&self, client: &str, desk: u8, mode: &str, if_free: bool) -> String {
+        let mut outcome = String::new();
+        eventually("the crane and the desk are heard", || {
+            outcome = self.put(client, desk, mode, if_free);
+            !["not_connected", "not_in_control", "unconfirmed", "too_old"].contains(&&*outcome)
+        });
+        outcome
+    }
+
+    fn assign(&self, desk: u8, mode: &str) {
+        assert_eq!(self.outcome("tos", desk, mode, false), "ok");
+    }
+
+    /// Each desk's mode.
+    fn modes(&self) -> String {
+        let desks = self.port.ask("prometheus", HOST, "GET /v1/desks", "").1;
+        let modes =
+            desks["desks"].as_array().unwrap().iter().map(|it| it["mode"].as_str().unwrap_or("-"));
+        Vec::from_iter(modes).join(" ")
+    }
+}
+
+#[test]
+fn each_client_changes_only_what_its_rights_allow_and_the_log_says_who_did() {
+    let Some(terminal) = Terminal::start() else { return };
+    let port = &terminal.port;
+    for (client, desk, mode, if_free, outcome, modes) in [
+        ("prometheus", 3, "watch", false, "forbidden", "- - -"),
+        ("stranger", 1, "watch", false, "forbidden", "- - -"),
+        ("stranger", 3, "watch", false, "ok", "- - watch"),
+        ("tos", 3, "control", false, "forbidden", "- - watch"),
+        ("tos", 4, "control", false, "not_found", "- - watch"),
+        ("tos", 1, "drive", false, "bad_request", "- - watch"),
+        ("quay-2", 1, "control", true, "forbidden", "- - watch"),
+        ("quay-2", 2, "control", false, "forbidden", "- - watch"),
+        ("quay-2", 2, "control", true, "ok", "- control watch"),
+        ("tos", 1, "control", true, "not_free", "- control watch"),
+    ] {
+        assert_eq!(
+            terminal.outcome(client, desk, mode, if_free),
+            outcome,
+            "{client} {desk} {mode}"
+        );
+        assert_eq!(terminal.modes(), modes);
+    }
+    for body in ["{}", r#"{"crane": "crane-0007", "mode": "control", "iffree": true}"#] {
+        assert_eq!(port.outcome("tos", HOST, "PUT /v1/desks/desk-0001", body), "bad_request");
+    }
+    assert_eq!(port.outcome("stranger", HOST, "DELETE /v1/desks/desk-0002", ""), "forbidden");
+    let cranes = port.ask("prometheus", HOST, "GET /v1/cranes", "").1;
+    let [crane] = &cranes["cranes"].as_array().unwrap()[..] else {
+        panic!("a desk is no crane: {cranes}")
+    };
+    assert_eq!(crane["desk"], "desk-0002");
+    assert_eq!(
+        port.ask("prometheus", HOST, "GET /v1/desks/desk-0002", "").1["operator"],
+        "badge-4411"
+    );
+
+    let mut events = port.events("prometheus", HOST, "?event=desk,command");
+    terminal.assign(1, "control");
+    assert_eq!(terminal.modes(), "control watch watch");
+    let is_displaced = |it: &Event| matches!(it, Event::Desk { desk, mode: Some(Mode::Watch), cause: Cause::Displaced, .. } if desk == "desk-0002");
+    assert!(events.any(|it| is_displaced(&it)));
+    terminal.desks[1].wait_for(is_displaced);
+    assert!(events.any(|it| matches!(it, Event::Command(it) if it.action == Action::Assign
+        && [&it.client, &it.desk, &it.operator].map(|it| it.as_deref().unwrap()) == ["tos", "desk-0001", "badge-4411"])));
+}
+
+#[test]
+fn the_command_changes_desks_and_a_cranes_restart_ends_control_but_not_watching() {
+    let Some(mut terminal) = Terminal::start() else { return };
+    let fixture = &terminal.port.0;
+    let confirm = |arguments: &str| {
+        eventually(arguments, || fixture.command(arguments).output().unwrap().status.success())
+    };
+    confirm("desk control desk-0001 crane-0007 --if-free --operator Åsa");
+    confirm(&format!("desk watch desk-0003 crane-0007 {}", as_client("tos", HOST)));
+    assert_eq!(
+        fixture.run("desk list").replace(", and is not heard", ""),
+        "desk-0001 controls crane-0007 for \"Åsa\"\ndesk-0002 has no crane\ndesk-0003 watches crane-0007\n"
+    );
+    fixture.refuses("desk watch desk-0001 crane-0008", &["no host", "crane-0008"]);
+    let mut video = Applications::new(7300, 7430);
+    let _controllers_video = UdpSocket::bind("127.0.0.1:7410").unwrap();
+    video.assert_messages_come_through();
+
+    terminal.crane.stop(Signal::TERM);
+    terminal.crane = fixture.start("endpoint fleet/cranes/crane-0007.toml");
+    drop(video);
+    Applications::new(7300, 7430).assert_messages_come_through();
+    assert_eq!(terminal.modes(), "watch - watch");
+    confirm("desk release desk-0003");
+    assert_eq!(terminal.modes(), "watch - -");
+}
+
+#[test]
+fn a_reload_that_removes_one_desk_leaves_the_others_as_they_are() {
+    let Some(terminal) = Terminal::start() else { return };
+    terminal.assign(1, "control");
+    terminal.assign(2, "watch");
+    terminal.port.0.edit("inventory.toml", "1-2", "1");
+    write_files(&terminal.port);
+    assert!(!terminal.port.0.path("fleet/desks/desk-0002.toml").exists());
+    terminal.host.reload().unwrap();
+    assert_eq!(terminal.modes(), "control -");
+    Applications::new(7300, 7410).assert_messages_come_through();
+}

@@ -1,0 +1,156 @@
+//! `hawser desk`
+
+use std::process::ExitCode;
+use std::sync::mpsc;
+use std::{io, thread};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use hawser::config::text::check_name;
+
+use super::remote::Remote;
+use crate::monitor::{Assign, Target};
+use crate::outln;
+use crate::switchboard::{DeskState, Mode};
+
+/// List the desks, give one a crane, or release it
+///
+/// Run it on a host of the centre, as root or as the endpoint's user, or give --host for each. Of several hosts it
+/// commands the one that has the crane. See docs/desks.md.
+#[derive(clap::Args)]
+pub struct Args {
+    /// What to do
+    action: Action,
+    /// The desk's `name` in the host's file
+    #[arg(required_if_eq_any = [("action", "control"), ("action", "watch"), ("action", "release")])]
+    desk: Option<String>,
+    /// The crane's
+    #[arg(required_if_eq_any = [("action", "control"), ("action", "watch")])]
+    crane: Option<String>,
+    /// Fail if another desk controls the crane, and leave it there
+    #[arg(long)]
+    if_free: bool,
+    /// The person at the desk, for the log
+    #[arg(long, value_name = "TEXT")]
+    operator: Option<String>,
+    /// The endpoint's process id; needed only if its user is not yours, root or `hawser`
+    #[arg(long, conflicts_with = "hosts")]
+    pid: Option<u32>,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Action {
+    /// Print each desk with its crane
+    List,
+    /// Give the desk control of the crane. A desk that had it goes on watching
+    Control,
+    /// Give the desk the crane's streams, and let it send nothing
+    Watch,
+    /// Leave the desk with no crane
+    Release,
+}
+
+/// What one host has said.
+struct Host {
+    target: Target,
+    desks: Vec<DeskState>,
+    cranes: Vec<String>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    for name in args.desk.iter().chain(&args.crane) {
+        check_name(name).map_err(|problem| anyhow!("`{name}`: {problem}"))?;
+    }
+    match (args.action, args.desk.as_deref(), args.crane.as_deref()) {
+        (Action::Control, Some(desk), Some(crane)) => args.assign(desk, crane, Mode::Control),
+        (Action::Watch, Some(desk), Some(crane)) => args.assign(desk, crane, Mode::Watch),
+        (Action::Release, Some(desk), None) => args.release(desk),
+        (Action::List, _, None) => args.list(),
+        _ => bail!("only `control` and `watch` take a crane"),
+    }?;
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Args {
+    fn assign(&self, desk: &str, crane: &str, mode: Mode) -> anyhow::Result<()> {
+        let mut errors = Vec::new();
+        let has_both = |it: &Host| it.cranes.iter().any(|it| it == crane);
+        let found = self.hosts(&mut errors)?.find(has_both);
+        errors.push(format!("no host that answers has both desk `{desk}` and crane `{crane}`"));
+        let target = found.with_context(|| errors.join("\n"))?.target;
+        let (if_free, operator) = (self.if_free, self.operator.clone());
+        let state = target.assign(desk, &Assign { crane: crane.into(), mode, if_free, operator });
+        print(&state.with_context(|| target.to_string())?)
+    }
+
+    /// Any host may have the desk, so all are commanded.
+    fn release(&self, desk: &str) -> anyhow::Result<()> {
+        let (mut errors, mut outcomes) = (Vec::new(), Vec::new());
+        for Host { target, .. } in self.hosts(&mut errors)? {
+            let outcome = target.unassign(desk, self.operator.as_deref());
+            outcomes.push(outcome.map_err(|error| format!("{target}: {error}")));
+        }
+        errors.extend(outcomes.iter().filter_map(|it| it.clone().err()));
+        ensure!(errors.is_empty(), errors.join("\n"));
+        print(
+            outcomes
+                .iter()
+                .flatten()
+                .next()
+                .with_context(|| format!("no host has desk `{desk}`"))?,
+        )
+    }
+
+    fn list(&self) -> anyhow::Result<()> {
+        let mut errors = Vec::new();
+        let mut desks = Vec::from_iter(self.hosts(&mut errors)?.flat_map(|it| it.desks));
+        desks.sort_by_key(|it| (it.name.clone(), it.crane.is_none(), !it.connected));
+        desks.dedup_by(|later, first| later.name == first.name && later.crane.is_none());
+        desks.iter().try_for_each(print)?;
+        errors.extend(desks.is_empty().then(|| "no host that answers has such a desk".to_owned()));
+        ensure!(errors.is_empty(), errors.join("\n"));
+        Ok(())
+    }
+
+    /// Those that have the desk, in the order of their answers, so that a host that is paused holds up no other.
+    fn hosts(&self, errors: &mut Vec<String>) -> anyhow::Result<impl Iterator<Item = Host>> {
+        let mut targets = self.remote.targets()?;
+        if targets.is_empty() {
+            targets =
+                Target::local_to_trust(self.pid).context("cannot list this machine's sockets")?;
+        }
+        let (answer, answers) = mpsc::channel();
+        for target in targets {
+            let (answer, pid, desk) = (answer.clone(), self.pid, self.desk.clone());
+            thread::spawn(move || answer.send((ask(target.clone(), pid, desk), target)).ok());
+        }
+        Ok(answers.into_iter().filter_map(|(host, target)| match host {
+            // That process has ended.
+            Err(error)
+                if target.pid().is_some() && error.kind() == io::ErrorKind::ConnectionRefused =>
+            {
+                None
+            }
+            host => host.map_err(|error| errors.push(format!("{target}: {error}"))).ok()?,
+        }))
+    }
+}
+
+fn ask(target: Target, pid: Option<u32>, desk: Option<String>) -> io::Result<Option<Host>> {
+    let mut desks = if target.is_trusted(pid)? { target.desks()? } else { Vec::new() };
+    desks.retain(|it| desk.as_ref().is_none_or(|name| it.name == *name));
+    if desks.is_empty() {
+        return Ok(None);
+    }
+    Ok(Some(Host { cranes: target.cranes()?.controlled, target, desks }))
+}
+
+fn print(
+    DeskState { name, connected, crane, mode, operator, .. }: &DeskState,
+) -> anyhow::Result<()> {
+    let verb = if *mode == Some(Mode::Control) { "controls" } else { "watches" };
+    let has = crane.as_ref().map_or("has no crane".into(), |crane| format!("{verb} {crane}"));
+    let operator = operator.as_ref().map(|it| format!(" for {it:?}")).unwrap_or_default();
+    Ok(outln!("{name} {has}{operator}{}", if *connected { "" } else { ", and is not heard" })?)
+}

@@ -1,0 +1,232 @@
+//! What an inventory says of its desks, and their connections to the hosts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddr};
+
+use hawser::config::{
+    self, ConfigError, PathEntry, PeerEntry, ReceiveEntry, Secret, SendEntry, Switched, text,
+};
+use hawser_proto::{Rate, Role};
+use serde::Deserialize;
+
+use super::inventory::{CentreHost, Inventory, Pool, Side, Stream};
+use super::keys::FleetKey;
+use super::numbers::Numbers;
+use crate::switchboard::Mode;
+
+/// A group of similar desks.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Desks {
+    numbers: Numbers,
+    may: Mode,
+    /// They are connected to every host of these; by default of all.
+    centres: Option<Vec<String>>,
+    /// Where each listens for its hosts, with no relay. `{n}` stands for its number.
+    address: Option<String>,
+    /// For that path.
+    #[serde(default, with = "text::optional")]
+    rate: Option<Rate>,
+    #[serde(default)]
+    pools: Vec<String>,
+    /// For desks on one machine: each port of a desk is higher by its number times this.
+    #[serde(default)]
+    port_step: u16,
+    /// Raised to give them new keys.
+    #[serde(default)]
+    key_version: u32,
+}
+
+/// One desk.
+#[derive(Clone, Copy)]
+pub struct Desk<'a> {
+    pub number: u16,
+    like: &'a Desks,
+    inventory: &'a Inventory,
+}
+
+/// Which end of a desk's connection a file is for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum End {
+    Host,
+    /// Only one of its hosts' entries has its ports.
+    Desk {
+        has_ports: bool,
+    },
+}
+
+impl Inventory {
+    pub(super) fn desks(&self) -> impl Iterator<Item = Desk<'_>> {
+        let of_group = move |like| move |number| Desk { number, like, inventory: self };
+        self.desks.iter().flat_map(move |like| like.numbers.iter().map(of_group(like)))
+    }
+
+    pub(super) fn switched_streams(&self) -> impl Iterator<Item = &Stream> {
+        self.streams.iter().filter(|it| it.desk_gateway.is_some())
+    }
+
+    pub(super) fn check_desks(&self) -> Result<(), ConfigError> {
+        if !self.desks.is_empty() && self.switched_streams().next().is_none() {
+            return Err(ConfigError::new(
+                "desks",
+                "no stream goes to them; give one a `desk_gateway`",
+            ));
+        }
+        let mut numbers = BTreeSet::new();
+        for (index, group) in self.desks.iter().enumerate() {
+            let mut pools = BTreeSet::from_iter(self.pools.iter().map(|it| &it.name));
+            let is_unknown = |it: &&String| !self.centres.contains_key(*it);
+            let (key, message) =
+                if let Some(it) = group.numbers.iter().find(|&it| !numbers.insert(it)) {
+                    ("numbers", format!("desk {it} is also in an earlier table; list it once"))
+                } else if let Some(it) = group.centres.iter().flatten().find(is_unknown) {
+                    ("centres", format!("there is no centre `{it}`; correct the name"))
+                } else if group.centres.as_ref().is_some_and(Vec::is_empty) {
+                    ("centres", "there is none; name one, or remove this".into())
+                } else if let Some(it) = group.pools.iter().find(|it| !pools.remove(it)) {
+                    (
+                        "pools",
+                        format!("there is no pool `{it}`, or it is listed twice; correct the name"),
+                    )
+                } else if group.pools.is_empty() == group.address.is_none() {
+                    (
+                        "address",
+                        "give either this, for desks that their hosts reach directly, or `pools`"
+                            .into(),
+                    )
+                } else if group.rate.is_some() && group.address.is_none() {
+                    ("rate", "each pool has its own; remove this".into())
+                } else {
+                    continue;
+                };
+            return Err(ConfigError::new(format!("desks[{index}].{key}"), message));
+        }
+        let mut addresses = BTreeMap::new();
+        for desk in self.desks() {
+            if let Some(address) = desk.address()?
+                && let Some(other) = addresses.insert(address.clone(), desk.number)
+            {
+                let message = format!("desk {other} has {address} too; use `{{n}}` or `port_step`");
+                return Err(desk.error("address", message));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<'a> Desk<'a> {
+    pub fn name(self) -> String {
+        format!("desk-{:04}", self.number)
+    }
+
+    /// Its hosts, each with the id of their connection. That ends in the desk's number, and begins with a hash of
+    /// the host's name, so it is no crane's, and stays when hosts come and go.
+    pub fn hosts(self) -> Vec<(CentreHost<'a>, u32)> {
+        let is_own = |name| self.like.centres.as_ref().is_none_or(|it| it.contains(name));
+        let (mut hosts, mut taken) = (Vec::new(), BTreeSet::from([0]));
+        for (centre, tables) in self.inventory.centres.iter().filter(|it| is_own(it.0)) {
+            for host in BTreeSet::from_iter(tables.hosts.keys().chain(tables.standby.keys())) {
+                let host = CentreHost { centre, host };
+                let [high, low, ..] = *blake3::hash(host.to_string().as_bytes()).as_bytes();
+                let mut first = u16::from_be_bytes([high, low]);
+                while !taken.insert(first) {
+                    first = first.wrapping_add(1);
+                }
+                hosts.push((host, u32::from(first) << 16 | u32::from(self.number)));
+            }
+        }
+        hosts
+    }
+
+    pub fn pools(self) -> impl Iterator<Item = &'a Pool> {
+        self.inventory.pools.iter().filter(|it| self.like.pools.contains(&it.name))
+    }
+
+    /// One end of its connection to a host, without the paths through pools.
+    pub fn peer(
+        self,
+        end: End,
+        (host, id): (CentreHost<'_>, u32),
+        key: &FleetKey,
+    ) -> Result<PeerEntry, ConfigError> {
+        let (name, role, switched) = match (end, self.like.may) {
+            (End::Host, Mode::Control) => (self.name(), Role::Initiator, Switched::Desk),
+            (End::Host, Mode::Watch) => (self.name(), Role::Initiator, Switched::Watcher),
+            (End::Desk { .. }, _) => (host.to_string(), Role::Responder, Switched::Host),
+        };
+        let key_of = |role| key.desk(self.number, host, role, self.like.key_version);
+        let mut peer = PeerEntry {
+            key: Some(Secret::Inline(key_of(role))),
+            switched: Some(switched),
+            keep_alive: self.inventory.keep_alive,
+            clock_error: self.inventory.clock_error,
+            paths: self.direct_path(end)?.into_iter().collect(),
+            ..PeerEntry::new(&name, role, id, key_of(role.peer()).public())
+        };
+        for stream in self.inventory.switched_streams() {
+            let gateway = self.gateway(end, stream.desk_gateway)?;
+            let rtcp_gateway = self.gateway(end, stream.desk_rtcp_gateway)?;
+            match (stream.from, end) {
+                (Side::Centre, _) if self.like.may == Mode::Watch => {}
+                (Side::Centre, End::Desk { .. }) | (Side::Crane, End::Host) => {
+                    let entry = stream.send_entry(Side::Centre, 0);
+                    peer.send.push(SendEntry { gateway, rtcp_gateway, ..entry });
+                }
+                _ => {
+                    let delivery = stream.delivery.filter(|_| end != End::Host);
+                    let frame_id = gateway.map(|_| stream.frame_id.unwrap_or(self.number.into()));
+                    let entry = stream.receive_entry(Side::Centre, 0);
+                    peer.receive.push(ReceiveEntry {
+                        gateway,
+                        rtcp_gateway,
+                        delivery,
+                        frame_id,
+                        ..entry
+                    });
+                }
+            }
+        }
+        Ok(peer)
+    }
+
+    fn gateway(
+        self,
+        end: End,
+        base: Option<SocketAddr>,
+    ) -> Result<Option<SocketAddr>, ConfigError> {
+        let (Some(mut address), End::Desk { has_ports: true }) = (base, end) else {
+            return Ok(None);
+        };
+        address.set_port(self.port(address.port())?);
+        Ok(Some(address))
+    }
+
+    fn direct_path(self, end: End) -> Result<Option<PathEntry>, ConfigError> {
+        let Some(address) = self.address()? else { return Ok(None) };
+        let mut path = PathEntry { rate: self.like.rate, ..PathEntry::new("direct", Rate(0)) };
+        if end == End::Host {
+            path.connect = Some(address);
+        } else {
+            let port = config::port_of(&address).map_err(|it| self.error("address", it))?;
+            path.listen =
+                Some(address.parse().unwrap_or(SocketAddr::from((Ipv4Addr::UNSPECIFIED, port))));
+        }
+        Ok(Some(path))
+    }
+
+    fn address(self) -> Result<Option<String>, ConfigError> {
+        let Some(pattern) = &self.like.address else { return Ok(None) };
+        let address = pattern.replace("{n}", &self.number.to_string());
+        let port = self.port(config::port_of(&address).map_err(|it| self.error("address", it))?)?;
+        Ok(address.rsplit_once(':').map(|(host, _)| format!("{host}:{port}")))
+    }
+
+    fn port(self, base: u16) -> Result<u16, ConfigError> {
+        let port = self.number.checked_mul(self.like.port_step).and_then(|it| it.checked_add(base));
+        port.ok_or_else(|| self.error("port_step", "a port would be over 65535; lower this".into()))
+    }
+
+    fn error(self, key: &str, message: String) -> ConfigError {
+        ConfigError::new(format!("desks.{key}"), format!("for desk {}, {message}", self.number))
+    }
+}

@@ -1,0 +1,133 @@
+//! A host's desks: which crane each has, and the commands that change that.
+
+use axum::body::Bytes;
+use axum::extract::State;
+use axum::response::Response;
+use hawser::config::text::check_name;
+use hawser_proto::Time;
+use serde::{Deserialize, Serialize};
+
+use super::caller::Commander;
+use super::cranes::{Named, TAKE_STARTS_WITHIN};
+use super::{Api, Caller, Code, Problem, Shared, aside, json, parse};
+use crate::log::Action;
+use crate::switchboard::{Assignment, Cause, DeskState, Mode, Refusal, Switchboard};
+
+#[derive(Serialize, Deserialize)]
+pub struct Desks {
+    /// Sorted by name.
+    pub desks: Vec<DeskState>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Assign {
+    pub crane: String,
+    pub mode: Mode,
+    #[serde(default)]
+    pub if_free: bool,
+    pub operator: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Unassign {
+    operator: Option<String>,
+}
+
+pub(super) async fn list(State(api): Shared, caller: Caller) -> Result<Response, Problem> {
+    caller.must_be_known()?;
+    let desks = api.hooks.switchboard.as_ref().map(Switchboard::desks).unwrap_or_default();
+    Ok(json(&Desks { desks }))
+}
+
+pub(super) async fn one(
+    State(api): Shared,
+    caller: Caller,
+    Named(name): Named,
+) -> Result<Response, Problem> {
+    caller.must_be_known()?;
+    Ok(json(&find(&api, &name)?.1))
+}
+
+pub(super) async fn assign(
+    api: Shared,
+    by: Commander,
+    Named(name): Named,
+    body: Bytes,
+) -> Result<Response, Problem> {
+    let Assign { crane, mode, if_free, operator } = parse(&body)?;
+    check(&crane)?;
+    let action = match (mode, if_free) {
+        (Mode::Watch, _) => Action::Watch,
+        (Mode::Control, true) => Action::AssignIfFree,
+        (Mode::Control, false) => Action::Assign,
+    };
+    let by = by.acting_for(operator.clone())?;
+    command(api, by, name, (action, Some(crane.clone())), move |board, desk, start_by| {
+        (desk.crane, desk.mode, desk.operator) =
+            (Some(crane.clone()), Some(mode), operator.clone());
+        board.assign(&desk.name, Assignment { crane, mode, operator }, if_free, start_by)
+    })
+    .await
+}
+
+pub(super) async fn release(
+    api: Shared,
+    by: Commander,
+    Named(name): Named,
+    body: Bytes,
+) -> Result<Response, Problem> {
+    let by = by.acting_for(parse::<Unassign>(&body)?.operator)?;
+    command(api, by, name, (Action::Unassign, None), |board, desk, start_by| {
+        (desk.crane, desk.mode, desk.operator) = Default::default();
+        board.release(&desk.name, start_by)
+    })
+    .await
+}
+
+/// The answer is the desk as this command has left it, even if another has changed it since.
+async fn command(
+    State(api): Shared,
+    by: Commander,
+    name: String,
+    (action, crane): (Action, Option<String>),
+    act: impl FnOnce(&Switchboard, &mut DeskState, Time) -> Result<(), Refusal> + Send + 'static,
+) -> Result<Response, Problem> {
+    aside(move || {
+        let (board, mut desk) = find(&api, &name)?;
+        let start_by = by.caller.waiting_at.map_or(Time::default(), |it| it + TAKE_STARTS_WITHIN);
+        let by = by.at_desk(name, desk.may);
+        by.check(&api, action, crane.as_deref())?;
+        let outcome = act(board, &mut desk, start_by).map_err(Problem::from);
+        by.log(&api, action, crane.as_deref(), outcome.as_ref().err());
+        outcome.map(|()| json(&desk))
+    })
+    .await
+}
+
+fn find<'a>(api: &'a Api, name: &str) -> Result<(&'a Switchboard, DeskState), Problem> {
+    check(name)?;
+    let board = api.hooks.switchboard.as_ref().ok_or_else(|| Refusal::NoDesk(name.into()))?;
+    Ok((board, board.desk(name)?))
+}
+
+fn check(name: &str) -> Result<(), Problem> {
+    check_name(name).map_err(|it| Problem::new(Code::BadRequest, format!("`{name:.80}`: {it}")))
+}
+
+impl From<Refusal> for Problem {
+    fn from(refusal: Refusal) -> Self {
+        let code = match refusal {
+            Refusal::NoDesk(_) | Refusal::NoCrane(_) => Code::NotFound,
+            Refusal::OnlyWatches(_) => Code::Forbidden,
+            Refusal::DeskUnheard(_) => Code::NotConnected,
+            Refusal::CraneUnheard(_) => Code::NotInControl,
+            Refusal::NotFree { .. } => Code::NotFree,
+            Refusal::TooOld => Code::TooOld,
+            Refusal::Ended(Cause::Displaced | Cause::Released) => Code::Overtaken,
+            Refusal::Ended(_) => Code::Unconfirmed,
+        };
+        Self::new(code, refusal.to_string())
+    }
+}

@@ -1,0 +1,283 @@
+//! Which desk has which crane, at one host. `journal/decisions/desks.md` says why these steps are safe.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::mpsc::SyncSender;
+
+use hawser::config::NOTE_DEADLINE;
+use hawser_proto::Time;
+
+use super::ends::Ends;
+use super::note::{Answer, Assignment, Mode, NOBODY, Offer};
+use super::queue::Queue;
+use super::{ASSIGN_WITHIN, Cause, DeskState, Refusal};
+use crate::log::{Event, Logger};
+
+pub(super) struct Board {
+    logger: Logger,
+    pub cranes: BTreeMap<String, Ends>,
+    pub desks: BTreeMap<String, Desk>,
+    last_ticket: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Desk {
+    pub ends: Ends,
+    pub may_control: bool,
+    /// The stream of its offers. Nothing waits in it, since each offer is written when it is sent.
+    pub offers: Option<Arc<Queue>>,
+    ticket: u64,
+    held: Option<Held>,
+    cause: Cause,
+    answer: Answer,
+}
+
+struct Held {
+    assignment: Assignment,
+    /// There is none once it is in force.
+    pending: Option<Pending>,
+}
+
+struct Pending {
+    awaits: Step,
+    fails_at: Time,
+    reply: SyncSender<Result<(), Refusal>>,
+}
+
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Step {
+    /// The crane accepts epochs with this desk's number.
+    Crane,
+    /// The desk takes the offer.
+    Desk,
+    /// The desk's streams get their epochs.
+    Streams,
+}
+
+impl Board {
+    pub fn new(logger: Logger) -> Self {
+        Self { logger, cranes: BTreeMap::new(), desks: BTreeMap::new(), last_ticket: 0 }
+    }
+
+    /// Starts an assignment. After a refusal, nothing has changed.
+    pub fn assign(
+        &mut self,
+        now: Time,
+        name: &str,
+        (assignment, if_free): (Assignment, bool),
+        reply: SyncSender<Result<(), Refusal>>,
+    ) -> Result<(), Refusal> {
+        let (crane, controls) = (assignment.crane.clone(), assignment.mode == Mode::Control);
+        let desk = self.desks.get(name).ok_or_else(|| Refusal::NoDesk(name.into()))?;
+        let ends = self.cranes.get(&crane).ok_or_else(|| Refusal::NoCrane(crane.clone()))?;
+        if controls && !desk.may_control {
+            return Err(Refusal::OnlyWatches(name.into()));
+        } else if !desk.is_connected() {
+            return Err(Refusal::DeskUnheard(name.into()));
+        } else if !ends.is_heard() {
+            return Err(Refusal::CraneUnheard(crane));
+        }
+        let number = desk.ends.number;
+        match self.controller_of(&crane).filter(|it| controls && it != name) {
+            Some(desk) if if_free => return Err(Refusal::NotFree { crane, desk }),
+            Some(desk) => self.end_control(&desk, Cause::Displaced),
+            None => {}
+        }
+        self.let_go(name, Cause::Displaced);
+        if controls {
+            self.crane(&crane).renew(number);
+        }
+        self.last_ticket += 1;
+        let pending = Pending { awaits: Step::Crane, fails_at: now + ASSIGN_WITHIN, reply };
+        let desk = self.desks.get_mut(name).expect("it was found above");
+        (desk.ticket, desk.cause) = (self.last_ticket, Cause::Assigned);
+        desk.held = Some(Held { assignment, pending: Some(pending) });
+        self.advance(now, name);
+        Ok(())
+    }
+
+    /// Takes each step of a desk's assignment that has become possible, or gives it up.
+    pub fn advance(&mut self, now: Time, name: &str) {
+        let Some(desk) = self.desks.get_mut(name) else { return };
+        let Some(Held { assignment, pending }) = &mut desk.held else { return };
+        let crane = self.cranes.get_mut(&assignment.crane).expect("its desks go before it does");
+        let Some(Pending { awaits, fails_at, reply }) = pending else {
+            // A reload may have brought a stream.
+            return desk.ends.watch(crane);
+        };
+        if now >= *fails_at {
+            return self.release(name, Cause::Unconfirmed);
+        }
+        let controls = assignment.mode == Mode::Control;
+        if controls && !crane.has_answered() {
+            return;
+        }
+        if *awaits == Step::Crane {
+            if controls {
+                crane.obey(&desk.ends);
+            }
+            *awaits = Step::Desk;
+            desk.offers.iter().for_each(|it| it.ring());
+        }
+        if desk.answer.ticket == desk.ticket {
+            desk.ends.watch(crane);
+            *awaits = Step::Streams;
+        }
+        if *awaits == Step::Streams && desk.answer.is_ready && desk.ends.has_answered() {
+            crane.ask_for_keyframes();
+            self.logger.write(None, Event::of_desk(name, Some(assignment), Cause::Assigned));
+            reply.send(Ok(())).ok();
+            *pending = None;
+        }
+    }
+
+    /// Leaves a desk with no crane.
+    pub fn release(&mut self, name: &str, cause: Cause) {
+        if self.let_go(name, cause) {
+            let desk = self.desks.get_mut(name).expect("it had a crane");
+            desk.cause = cause;
+            desk.ends.renew(NOBODY);
+            desk.offers.iter().for_each(|it| it.ring());
+            self.logger.write(None, Event::of_desk(name, None, cause));
+        }
+    }
+
+    /// Stops all between a desk and its crane, and tells only the crane. Returns whether it had one.
+    fn let_go(&mut self, name: &str, cause: Cause) -> bool {
+        let Some(desk) = self.desks.get_mut(name) else { return false };
+        let Some(Held { assignment, pending }) = desk.held.take() else { return false };
+        desk.ends.unplug();
+        if assignment.mode == Mode::Control {
+            self.crane(&assignment.crane).renew(NOBODY);
+        }
+        pending.into_iter().for_each(|it| _ = it.reply.send(Err(Refusal::Ended(cause))));
+        true
+    }
+
+    /// Makes a controller a watcher. An assignment that is not in force yet fails.
+    fn end_control(&mut self, name: &str, cause: Cause) {
+        match self.desks.get_mut(name) {
+            Some(Desk {
+                held: Some(Held { assignment, pending: None }),
+                offers,
+                cause: last,
+                ..
+            }) => {
+                (assignment.mode, *last) = (Mode::Watch, cause);
+                self.cranes.get_mut(&assignment.crane).into_iter().for_each(|it| it.renew(NOBODY));
+                offers.iter().for_each(|it| it.ring());
+                self.logger.write(None, Event::of_desk(name, Some(assignment), cause));
+            }
+            _ => self.release(name, cause),
+        }
+    }
+
+    /// Call it after each change of a crane's streams. It `has_broken` if an epoch of one that it receives has ended.
+    pub fn follow_crane(&mut self, now: Time, crane: &str, has_broken: bool) {
+        if has_broken && let Some(desk) = self.controller_of(crane) {
+            self.end_control(&desk, Cause::CraneGone);
+        }
+        let has_gone = self.cranes.get(crane).is_some_and(Ends::is_empty);
+        for desk in Vec::from_iter(self.desks_of(crane).map(|it| it.0.clone())) {
+            match has_gone {
+                true => self.release(&desk, Cause::CraneGone),
+                false => self.advance(now, &desk),
+            }
+        }
+        if has_gone {
+            self.cranes.remove(crane);
+        }
+    }
+
+    /// The same for a desk. It `has_broken` if an epoch that went to its crane has ended.
+    pub fn follow_desk(&mut self, now: Time, name: &str, has_broken: bool) {
+        let Some(desk) = self.desks.get(name) else { return };
+        if desk.ends.is_empty() && desk.offers.is_none() {
+            self.release(name, Cause::DeskGone);
+            self.desks.remove(name);
+        } else if has_broken && desk.held.as_ref().is_some_and(|it| it.pending.is_none()) {
+            self.release(name, Cause::DeskGone);
+        } else {
+            self.advance(now, name);
+        }
+    }
+
+    /// An epoch of a desk's notes has ended. The desk then drops what it had of this host, too.
+    pub fn forget(&mut self, name: &str) {
+        self.release(name, Cause::DeskGone);
+        self.desks
+            .get_mut(name)
+            .into_iter()
+            .for_each(|it| (it.ticket, it.answer) = Default::default());
+    }
+
+    pub fn handle_answer(&mut self, now: Time, name: &str, answer: Answer) {
+        let Some(desk) = self.desks.get_mut(name) else { return };
+        desk.answer = answer;
+        desk.offers.iter().filter(|_| answer.has_left).for_each(|it| it.ring());
+        if answer.ticket == desk.ticket && answer.mode.is_none() {
+            self.release(name, Cause::DeskGone);
+        }
+        self.advance(now, name);
+    }
+
+    /// What to tell a desk now. An offer that it has not taken must not arrive after the assignment has failed.
+    pub fn offer(&self, now: Time, name: &str) -> Option<Offer> {
+        let Desk { ticket, held, cause, .. } = self.desks.get(name)?;
+        match held.as_ref().and_then(|it| it.pending.as_ref()) {
+            Some(it) if it.awaits == Step::Crane => return None,
+            Some(it) if it.awaits == Step::Desk && now + NOTE_DEADLINE > it.fails_at => {
+                return None;
+            }
+            _ => {}
+        }
+        let numbered =
+            |it: &Held| (it.assignment.clone(), self.cranes[&it.assignment.crane].number);
+        let assignment = held.as_ref().map(numbered);
+        Some(Offer { desk: name.into(), ticket: *ticket, assignment, cause: *cause })
+    }
+
+    /// It includes a desk whose assignment is under way.
+    fn controller_of(&self, crane: &str) -> Option<String> {
+        self.desks_of(crane).find(|it| it.1.mode == Mode::Control).map(|it| it.0.clone())
+    }
+
+    fn desks_of(&self, crane: &str) -> impl Iterator<Item = (&String, &Assignment)> {
+        let all = self.desks.iter().filter_map(|(name, it)| Some((name, it.assignment()?)));
+        all.filter(move |it| it.1.crane == crane)
+    }
+
+    fn crane(&mut self, name: &str) -> &mut Ends {
+        self.cranes.get_mut(name).expect("its desks go before it does")
+    }
+}
+
+impl Desk {
+    pub fn assignment(&self) -> Option<&Assignment> {
+        self.held.as_ref().map(|it| &it.assignment)
+    }
+
+    fn is_connected(&self) -> bool {
+        self.offers.as_ref().is_some_and(|it| it.is_heard())
+    }
+
+    /// Whether its offer is to be repeated.
+    pub fn is_behind(&self) -> bool {
+        let wanted = (self.ticket, self.assignment().map(|it| it.mode));
+        let is_pending = self.held.as_ref().is_some_and(|it| it.pending.is_some());
+        (is_pending || wanted != (self.answer.ticket, self.answer.mode)) && self.is_connected()
+    }
+
+    pub fn state(&self, name: &str) -> DeskState {
+        let assignment = self.assignment();
+        DeskState {
+            name: name.into(),
+            number: self.ends.number,
+            may: if self.may_control { Mode::Control } else { Mode::Watch },
+            connected: self.is_connected(),
+            crane: assignment.map(|it| it.crane.clone()),
+            mode: assignment.map(|it| it.mode),
+            operator: assignment.and_then(|it| it.operator.clone()),
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! One fixed port of a desk, and the epoch that its application is given.
+
+use std::ops::Range;
+
+use hawser::runtime::backlog::only;
+use hawser::runtime::{Adapter, StreamKey};
+use hawser::{Direction, now};
+use hawser_proto::{ConnectionEvent, Correction, Epoch, Event, Seq, Time};
+
+pub(super) struct Port {
+    pub name: String,
+    pub direction: Direction,
+    /// What its gateway knows it by.
+    pub key: StreamKey,
+    /// The stream whose settings have the gateway.
+    pub owner: StreamKey,
+    pub shown: Option<Shown>,
+    pub empty_at: Option<Time>,
+    is_down: bool,
+}
+
+pub(super) struct Shown {
+    pub stream: StreamKey,
+    epoch: Epoch,
+    /// Only what was written from then on is sent. There is none once the desk has left the epoch.
+    pub takes_from: Option<Time>,
+    pub unchecked_since: Option<Time>,
+    /// The numbers below this have been reported, but for the gaps of an unordered stream.
+    next: Seq,
+    gaps: Vec<Range<Seq>>,
+}
+
+impl Port {
+    pub fn new(name: String, direction: Direction, key: StreamKey, owner: StreamKey) -> Self {
+        Self { name, direction, key, owner, shown: None, empty_at: None, is_down: false }
+    }
+
+    pub fn shows(&self, stream: StreamKey) -> bool {
+        self.shown.as_ref().is_some_and(|it| it.stream == stream)
+    }
+
+    /// The stream to feed with its datagrams, which refuses them unless it is shown.
+    pub fn feeds(&self) -> StreamKey {
+        self.shown.as_ref().map_or(self.owner, |it| it.stream)
+    }
+
+    /// Call it before the epoch's first event is passed.
+    pub fn show(&mut self, stream: StreamKey, epoch: Epoch) {
+        let (takes_from, unchecked_since) = (Some(now()), Some(now()));
+        self.shown = Some(Shown {
+            stream,
+            epoch,
+            takes_from,
+            unchecked_since,
+            next: Seq(0),
+            gaps: Vec::new(),
+        });
+    }
+
+    /// Gives the application an event of the epoch that is shown.
+    pub fn pass(&mut self, mut event: Event<'_>, gateways: &mut impl Adapter) {
+        let Some(shown) = &mut self.shown else { return };
+        match &mut event {
+            Event::Delivered { seq, .. } => shown.count(only(*seq)),
+            Event::Lost(numbers) => shown.count(numbers.clone()),
+            Event::Connection(ConnectionEvent::EpochEnded { confirmed, .. }) => {
+                // Only the host has confirmed them, and not the crane.
+                if self.direction == Direction::Send {
+                    *confirmed = Seq(0);
+                }
+                self.shown = None;
+            }
+            Event::Connection(it @ (ConnectionEvent::LinkDown | ConnectionEvent::LinkUp)) => {
+                let is_down = *it == ConnectionEvent::LinkDown;
+                if std::mem::replace(&mut self.is_down, is_down) == is_down {
+                    return;
+                }
+            }
+            _ => {}
+        }
+        gateways.handle_event(self.key, event);
+    }
+
+    /// Stops the epoch at once. A receiver cannot wait for its end, since that host may be dead. A sender's end follows
+    /// when its stream is renewed.
+    pub fn leave(&mut self, gateways: &mut impl Adapter) {
+        let Some(shown) = &mut self.shown else { return };
+        shown.takes_from = None;
+        if let Some(Shown { epoch, unchecked_since, next, gaps, .. }) =
+            self.shown.take_if(|_| self.direction == Direction::Receive)
+        {
+            let end = ConnectionEvent::EpochEnded { epoch, next, confirmed: next, clean: false };
+            let doubt = unchecked_since.map(Correction::of_all).map(Event::Corrected);
+            let events =
+                gaps.into_iter().map(Event::Lost).chain(doubt).chain([Event::Connection(end)]);
+            events.for_each(|event| gateways.handle_event(self.key, event));
+        }
+    }
+}
+
+impl Shown {
+    fn count(&mut self, numbers: Range<Seq>) {
+        if numbers.start >= self.next {
+            self.gaps.extend(Some(self.next..numbers.start).filter(|it| !it.is_empty()));
+            self.next = numbers.end;
+        } else if let Some(index) = self.gaps.iter().position(|it| it.contains(&numbers.start)) {
+            let Range { start, end } = self.gaps[index];
+            let rest = [start..numbers.start, numbers.end..end];
+            self.gaps.splice(index..=index, rest.into_iter().filter(|it| !it.is_empty()));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_gaps_of_an_unordered_stream_are_known_when_the_desk_leaves_it() {
+        let key = StreamKey::default();
+        let mut port = Port::new(String::new(), Direction::Receive, key, key);
+        port.show(key, Epoch(1));
+        let shown = port.shown.as_mut().unwrap();
+        for (start, end) in [(0, 1), (6, 7), (9, 10), (4, 5), (1, 3), (7, 9)] {
+            shown.count(Seq(start)..Seq(end));
+        }
+        assert_eq!((shown.next, &shown.gaps[..]), (Seq(10), &[only(Seq(3)), only(Seq(5))][..]));
+    }
+}

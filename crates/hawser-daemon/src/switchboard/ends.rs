@@ -1,0 +1,104 @@
+//! The switched streams of one crane or one desk, and how they are joined to those of another.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hawser::now;
+use hawser_proto::Time;
+
+use super::note::NOBODY;
+use super::queue::{Item, Queue};
+use super::source::Source;
+
+#[derive(Default)]
+pub(super) struct Ends {
+    /// The origin of the epochs that carry its messages on.
+    pub number: u16,
+    pub sources: BTreeMap<String, Arc<Source>>,
+    pub outputs: BTreeMap<String, Output>,
+}
+
+pub(super) struct Output {
+    pub queue: Arc<Queue>,
+    /// An empty message in it asks a camera for a keyframe.
+    is_rtcp: bool,
+    from: Option<Arc<Source>>,
+}
+
+impl Ends {
+    pub fn is_empty(&self) -> bool {
+        self.sources.is_empty() && self.outputs.is_empty()
+    }
+
+    pub fn is_heard(&self) -> bool {
+        self.sources.values().any(|it| it.is_heard()) || self.queues().any(Queue::is_heard)
+    }
+
+    pub fn has_answered(&self) -> bool {
+        self.queues().all(Queue::is_answered)
+    }
+
+    /// Stops all that goes to it, and leaves its epochs as they are.
+    pub fn unplug(&mut self) {
+        self.outputs.values_mut().for_each(Output::unplug);
+    }
+
+    /// The same, with new epochs.
+    pub fn renew(&mut self, origin: u16) {
+        self.unplug();
+        let is_news = |it: &&Queue| origin != NOBODY || it.origin() != NOBODY;
+        self.queues().filter(is_news).for_each(|it| it.renew(origin, false));
+    }
+
+    /// For a crane whose epochs are this desk's already: gives it those that the desk begins for it from now on.
+    pub fn obey(&mut self, desk: &Self) {
+        for (name, output) in &mut self.outputs {
+            desk.sources.get(name).into_iter().for_each(|it| output.plug(it, Some(self.number)));
+        }
+    }
+
+    /// For a desk: gives it those of the crane's streams that it does not have yet, in new epochs.
+    pub fn watch(&mut self, crane: &Self) {
+        for (name, output) in &mut self.outputs {
+            let is_new =
+                |it: &&Arc<_>| output.from.as_ref().is_none_or(|old| !Arc::ptr_eq(old, it));
+            if let Some(source) = crane.sources.get(name).filter(is_new) {
+                output.unplug();
+                output.queue.renew(crane.number, true);
+                output.plug(source, None);
+            }
+        }
+    }
+
+    pub fn ask_for_keyframes(&self) {
+        let (now, valid_until) = (now(), Time::from_nanos(u64::MAX));
+        let request = (Item::Message { sent_at: now, valid_until, queued_at: now }, &[][..]);
+        let cameras = self.outputs.values().filter(|it| it.is_rtcp);
+        cameras.for_each(|it| it.queue.push([request].into_iter()));
+    }
+
+    fn queues(&self) -> impl Iterator<Item = &Queue> {
+        self.outputs.values().map(|it| &*it.queue)
+    }
+}
+
+impl Output {
+    pub fn new(queue: Arc<Queue>, is_rtcp: bool) -> Self {
+        Self { queue, is_rtcp, from: None }
+    }
+
+    fn plug(&mut self, source: &Arc<Source>, wanted: Option<u16>) {
+        self.unplug();
+        self.from.insert(source.clone()).plug(&self.queue, wanted);
+    }
+
+    fn unplug(&mut self) {
+        self.from.take().into_iter().for_each(|source| source.unplug(&self.queue));
+    }
+}
+
+impl Drop for Output {
+    fn drop(&mut self) {
+        self.unplug();
+    }
+}

@@ -1,0 +1,302 @@
+//! One worker's switched streams, at a host: those of its cranes and of its desks.
+
+use std::io;
+use std::sync::Arc;
+
+use hawser::config::{PeerSettings, Rtp, StreamSettings, Switched};
+use hawser::runtime::backlog::StreamEvent;
+use hawser::runtime::packed::Packed;
+use hawser::runtime::{Adapter, Luggage, PeerKey, SendStream, StreamKey, Watcher};
+use hawser::stats::Failures;
+use hawser::{Direction, Error, now};
+use hawser_io::Waker;
+use hawser_proto::{ConnectionEvent, Event, Time};
+use rustc_hash::FxHashMap;
+
+use super::Switchboard;
+use super::board::Board;
+use super::ends::{Ends, Output};
+use super::note::{self, NoteReader};
+use super::queue::{Bell, Item, Queue};
+use super::source::Source;
+use crate::log::{Logger, Losses, StreamLog};
+
+pub(crate) struct HostAdapter {
+    board: Switchboard,
+    logger: Logger,
+    bell: Arc<Bell>,
+    streams: FxHashMap<StreamKey, Stream>,
+    batch: Packed<Item>,
+    /// Whose items are in the batch, and since when. It has no source if no desk wants them.
+    unflushed: Option<(StreamKey, Option<Arc<Source>>, Time)>,
+}
+
+struct Stream {
+    peer: String,
+    name: String,
+    is_of_crane: bool,
+    role: Role,
+    log: StreamLog,
+}
+
+enum Role {
+    /// With the time that it was last told of the clock's check.
+    Source(Arc<Source>, Option<Time>),
+    Output(Arc<Queue>),
+    Offers(Arc<Queue>),
+    Answers(NoteReader),
+}
+
+impl HostAdapter {
+    pub fn new(board: Switchboard, logger: Logger) -> io::Result<Self> {
+        let bell = Arc::new(Bell { waker: Waker::new()?, streams: Default::default() });
+        let (streams, batch, unflushed) = Default::default();
+        Ok(Self { board, logger, bell, streams, batch, unflushed })
+    }
+
+    fn insert(&mut self, key: StreamKey, stream: Stream) {
+        stream.queue().into_iter().for_each(|it| it.set_bell(Some((self.bell.clone(), key))));
+        self.streams.insert(key, stream);
+    }
+
+    /// Adds to the batch, if that is this stream's. Returns whether it is.
+    fn gather(&mut self, key: StreamKey, event: &Event<'_>) -> bool {
+        let Some((_, source, queued_at)) = self.unflushed.as_ref().filter(|it| it.0 == key) else {
+            return false;
+        };
+        let (item, bytes) = match *event {
+            Event::Delivered { payload, sent_at, valid_until, .. } => {
+                (Item::Message { sent_at, valid_until, queued_at: *queued_at }, payload)
+            }
+            Event::Lost(ref numbers) => (Item::Lost(numbers.end.0 - numbers.start.0), &[][..]),
+            _ => return false,
+        };
+        if source.is_some() {
+            self.batch.push(item, |out| out.extend_from_slice(bytes));
+        }
+        true
+    }
+}
+
+impl Adapter for HostAdapter {
+    fn start(&mut self, watcher: Watcher<'_>) -> io::Result<()> {
+        watcher.watch_shared(&self.bell.waker, 0)
+    }
+
+    fn carries(&self, stream: &StreamSettings) -> bool {
+        stream.switched.is_some_and(|it| it != Switched::Host)
+    }
+
+    fn add_stream(
+        &mut self,
+        key: StreamKey,
+        peer: &PeerSettings,
+        settings: &StreamSettings,
+        _: Watcher<'_>,
+    ) -> Result<(), Error> {
+        let stream = Stream {
+            peer: peer.name.clone(),
+            name: settings.name.clone(),
+            is_of_crane: settings.switched == Some(Switched::Crane),
+            role: match (settings.direction, settings.carries_notes()) {
+                (Direction::Receive, false) => Role::Source(Arc::default(), None),
+                (Direction::Send, false) => Role::Output(Queue::new(settings.deadline).into()),
+                (Direction::Send, true) => Role::Offers(Queue::for_notes().into()),
+                (Direction::Receive, true) => Role::Answers(NoteReader::default()),
+            },
+            log: StreamLog::of_stream(&self.logger, peer, settings, Losses::Summarised),
+        };
+        stream.join(&mut self.board.0.lock(), peer, settings);
+        self.insert(key, stream);
+        Ok(())
+    }
+
+    fn can_move(&self, _: bool) -> bool {
+        true
+    }
+
+    fn pack(&mut self, _: PeerKey, keys: &[StreamKey], _: Watcher<'_>) -> Luggage {
+        let streams = Vec::from_iter(keys.iter().filter_map(|it| self.streams.remove_entry(it)));
+        streams.iter().filter_map(|it| it.1.queue()).for_each(|it| it.set_bell(None));
+        Box::new(streams)
+    }
+
+    fn unpack(&mut self, peer: PeerKey, luggage: Luggage, _: Watcher<'_>) {
+        let streams = luggage.downcast::<Vec<(StreamKey, Stream)>>().expect("it is this adapter's");
+        streams.into_iter().for_each(|(old, stream)| self.insert(old.with_peer(peer), stream));
+    }
+
+    fn close_stream(&mut self, stream: &mut SendStream<'_>, _: Watcher<'_>) {
+        self.feed(stream);
+        self.streams[&stream.key].leave(&mut self.board.0.lock());
+    }
+
+    fn remove_stream(&mut self, key: StreamKey, _: Watcher<'_>) {
+        self.streams.remove(&key).into_iter().for_each(|it| it.leave(&mut self.board.0.lock()));
+    }
+
+    fn read(&mut self, _: u32, _: Option<Time>, waiting: &mut Vec<StreamKey>) {
+        self.bell.waker.clear();
+        let mut rung = self.bell.streams.lock();
+        let sends = |key: &StreamKey| self.streams.get(key).is_some_and(|it| it.queue().is_some());
+        waiting.extend(rung.drain(..).filter(sends));
+    }
+
+    fn feed(&mut self, SendStream { key, sink, .. }: &mut SendStream<'_>) {
+        let Stream { peer, role, .. } = &self.streams[key];
+        if let Role::Output(queue) = role {
+            return queue.feed(sink, &mut self.batch);
+        }
+        let as_of = now();
+        let offer = self.board.0.lock().offer(as_of, peer);
+        offer.iter().for_each(|offer| note::send(sink, as_of, offer));
+    }
+
+    fn handle_event(&mut self, key: StreamKey, event: Event<'_>) {
+        if matches!(event, Event::Delivered { .. }) && self.gather(key, &event) {
+            return;
+        }
+        self.flush();
+        let stream = self.streams.get_mut(&key).expect("it was added");
+        if let Event::Lost(numbers) = &event {
+            stream.log.write(StreamEvent::lost(numbers.clone()));
+        }
+        match (event, &mut stream.role) {
+            (Event::Connection(event), _) => stream.handle_change(event, &self.board),
+            (Event::Corrected(correction), Role::Source(source, _)) => source.correct(correction),
+            (event, Role::Source(source, _)) => {
+                self.batch.clear();
+                self.unflushed = Some((key, source.is_wanted().then(|| source.clone()), now()));
+                self.gather(key, &event);
+            }
+            (Event::Delivered { seq, payload, .. }, Role::Answers(reader)) => {
+                if let Some(answer) = reader.read(seq, payload) {
+                    self.board.0.lock().handle_answer(now(), &stream.peer, answer);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn flush(&mut self) {
+        if let Some((_, Some(source), _)) = self.unflushed.take() {
+            source.pass_on(&self.batch);
+        }
+    }
+
+    fn note_unchecked(&mut self, key: StreamKey, since: Option<Time>) {
+        if let Some(Role::Source(source, told)) = self.streams.get_mut(&key).map(|it| &mut it.role)
+            && std::mem::replace(told, since) != since
+        {
+            source.set_unchecked(since);
+        }
+    }
+
+    fn maintain(&mut self, waiting: &mut Vec<StreamKey>) {
+        for (&key, Stream { peer, role, log, .. }) in &mut self.streams {
+            log.poll();
+            let is_due = match role {
+                Role::Output(queue) => queue.has_news(),
+                Role::Offers(_) => {
+                    self.board.0.lock().desks.get(peer).is_some_and(|it| it.is_behind())
+                }
+                Role::Source(..) | Role::Answers(_) => false,
+            };
+            waiting.extend(is_due.then_some(key));
+        }
+    }
+
+    fn failures(&self, _: StreamKey) -> Failures {
+        Failures::default()
+    }
+}
+
+impl Stream {
+    fn queue(&self) -> Option<&Arc<Queue>> {
+        match &self.role {
+            Role::Output(queue) | Role::Offers(queue) => Some(queue),
+            Role::Source(..) | Role::Answers(_) => None,
+        }
+    }
+
+    fn join(&self, board: &mut Board, peer: &PeerSettings, settings: &StreamSettings) {
+        let (peer_name, name) = (self.peer.clone(), self.name.clone());
+        let ends = if self.is_of_crane {
+            board.cranes.entry(peer_name).or_default()
+        } else {
+            let desk = board.desks.entry(peer_name).or_default();
+            desk.may_control = settings.switched == Some(Switched::Desk);
+            if let Role::Offers(queue) = &self.role {
+                desk.offers = Some(queue.clone());
+            }
+            &mut desk.ends
+        };
+        ends.number = peer.number();
+        match &self.role {
+            Role::Source(source, _) => _ = ends.sources.insert(name, source.clone()),
+            Role::Output(queue) => {
+                let is_rtcp = settings.rtp == Some(Rtp::Control);
+                ends.outputs.insert(name, Output::new(queue.clone(), is_rtcp));
+            }
+            Role::Offers(_) | Role::Answers(_) => {}
+        }
+        self.follow(board, false);
+    }
+
+    /// A stream of the same name may have taken its place already.
+    fn leave(&self, board: &mut Board) {
+        if let Role::Offers(queue) = &self.role
+            && let Some(desk) = board.desks.get_mut(&self.peer)
+            && desk.offers.take_if(|it| Arc::ptr_eq(it, queue)).is_some()
+        {
+            board.forget(&self.peer);
+        }
+        let Some(ends) = self.ends(board) else { return };
+        let before = ends.outputs.len();
+        match &self.role {
+            Role::Source(source, _) => ends.sources.retain(|_, it| !Arc::ptr_eq(it, source)),
+            Role::Output(queue) => ends.outputs.retain(|_, it| !Arc::ptr_eq(&it.queue, queue)),
+            Role::Offers(_) | Role::Answers(_) => {}
+        }
+        let has_broken = self.is_of_crane && ends.outputs.len() < before;
+        self.follow(board, has_broken);
+    }
+
+    fn ends<'a>(&self, board: &'a mut Board) -> Option<&'a mut Ends> {
+        match self.is_of_crane {
+            true => board.cranes.get_mut(&self.peer),
+            false => board.desks.get_mut(&self.peer).map(|it| &mut it.ends),
+        }
+    }
+
+    fn handle_change(&mut self, event: ConnectionEvent, board: &Switchboard) {
+        use ConnectionEvent::{EpochEnded, NewEpoch, Refused};
+        self.log.write(StreamEvent::Connection(event));
+        let is_end = matches!(event, EpochEnded { .. });
+        // Held throughout, so that no assignment starts between an epoch's end and its consequence.
+        let mut board = (is_end || matches!(event, NewEpoch(_) | Refused)).then(|| board.0.lock());
+        let has_broken = match &mut self.role {
+            Role::Source(source, _) => source.handle_event(event) && !self.is_of_crane,
+            Role::Output(queue) | Role::Offers(queue) => {
+                queue.handle_event(event) && self.is_of_crane
+            }
+            Role::Answers(reader) if is_end => {
+                *reader = NoteReader::default();
+                false
+            }
+            Role::Answers(_) => false,
+        };
+        let Some(board) = &mut board else { return };
+        if is_end && matches!(self.role, Role::Offers(_) | Role::Answers(_)) {
+            board.forget(&self.peer);
+        }
+        self.follow(board, has_broken);
+    }
+
+    fn follow(&self, board: &mut Board, has_broken: bool) {
+        match self.is_of_crane {
+            true => board.follow_crane(now(), &self.peer, has_broken),
+            false => board.follow_desk(now(), &self.peer, has_broken),
+        }
+    }
+}

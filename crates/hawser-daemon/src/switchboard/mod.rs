@@ -1,0 +1,178 @@
+//! A centre's host as a switchboard between cranes and desks. `docs/desks.md` is the guide.
+//!
+//! | | is |
+//! | --- | --- |
+//! | `board` | the assignments of one host, behind one lock. No message passes it |
+//! | `source`, `queue`, `ends` | the way of a message from one worker to another |
+//! | `host` | the adapter that joins those to a worker's streams |
+//! | `desk` | the adapter at a desk, which joins its fixed ports to one of its hosts |
+//! | `note` | what the two tell each other |
+
+mod board;
+mod desk;
+mod ends;
+mod host;
+mod note;
+mod queue;
+mod source;
+
+use std::collections::HashMap;
+use std::sync::{Arc, mpsc};
+
+use hawser::now;
+use hawser_proto::{Time, TimeDelta};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use self::board::Board;
+pub(crate) use self::desk::DeskAdapter;
+pub(crate) use self::host::HostAdapter;
+pub(crate) use self::note::Assignment;
+pub use self::note::Mode;
+use crate::log::{Event, Logger};
+
+/// An assignment that is not in force after this long fails, and can have no effect later.
+const ASSIGN_WITHIN: TimeDelta = TimeDelta::from_secs(2);
+
+/// Reads and changes one host's assignments, from any thread.
+#[derive(Clone)]
+pub(crate) struct Switchboard(Arc<Mutex<Board>>);
+
+/// A desk, as one host knows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct DeskState {
+    /// What the host calls it.
+    pub name: String,
+    /// The first 16 bits of the epochs that bring its messages to a crane.
+    pub number: u16,
+    /// The most that it may do.
+    pub may: Mode,
+    /// Whether the host hears it.
+    pub connected: bool,
+    /// Its crane, if it has one of this host's.
+    pub crane: Option<String>,
+    /// What it does with that.
+    pub mode: Option<Mode>,
+    /// The person whom the assignment has named.
+    pub operator: Option<String>,
+}
+
+/// Why a desk's assignment has changed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[non_exhaustive]
+pub enum Cause {
+    /// A command has given it the crane.
+    #[error("it was assigned")]
+    #[default]
+    Assigned,
+    /// A command has released it.
+    #[error("another command has released the desk")]
+    Released,
+    /// Another desk has got control of its crane.
+    #[error("another command has taken the crane or the desk")]
+    Displaced,
+    /// The crane has restarted, has gone to another host, or has left this one's file.
+    #[error("the crane has restarted or left this host")]
+    CraneGone,
+    /// The desk has restarted, has taken another host's crane, or has left this one's file.
+    #[error("the desk has restarted or gone to another host")]
+    DeskGone,
+    /// Only at a desk: its host has restarted, or a reload has changed their streams.
+    #[error("the host has restarted")]
+    HostGone,
+    /// The crane or the desk has not confirmed an assignment in time.
+    #[error("the crane or the desk has not answered in time")]
+    Unconfirmed,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Refusal {
+    #[error("this host has no desk `{0}`")]
+    NoDesk(String),
+    #[error("this host has no crane `{0}` with streams for desks")]
+    NoCrane(String),
+    #[error("desk `{0}` may only watch")]
+    OnlyWatches(String),
+    #[error("this host does not hear desk `{0}`")]
+    DeskUnheard(String),
+    #[error("this host does not have crane `{0}`, or does not hear it")]
+    CraneUnheard(String),
+    #[error("desk `{desk}` controls crane `{crane}`")]
+    NotFree { crane: String, desk: String },
+    #[error("the command has waited too long to be started; give it again")]
+    TooOld,
+    /// The only one after which something has changed: the desk has lost its former crane here.
+    #[error("{0}")]
+    Ended(Cause),
+}
+
+impl Switchboard {
+    pub fn new(logger: Logger) -> Self {
+        Self(Arc::new(Board::new(logger).into()))
+    }
+
+    /// Sorted by name.
+    pub fn desks(&self) -> Vec<DeskState> {
+        self.0.lock().desks.iter().map(|(name, desk)| desk.state(name)).collect()
+    }
+
+    pub fn desk(&self, name: &str) -> Result<DeskState, Refusal> {
+        let state = self.0.lock().desks.get(name).map(|desk| desk.state(name));
+        state.ok_or_else(|| Refusal::NoDesk(name.into()))
+    }
+
+    /// The desk that controls each crane, by the crane's name.
+    pub fn controllers(&self) -> HashMap<String, DeskState> {
+        let desks = self.desks().into_iter().filter(|it| it.mode == Some(Mode::Control));
+        desks.filter_map(|it| Some((it.crane.clone()?, it))).collect()
+    }
+
+    /// Returns when every stream between the two has its new epoch.
+    pub fn assign(
+        &self,
+        desk: &str,
+        assignment: Assignment,
+        if_free: bool,
+        start_by: Time,
+    ) -> Result<(), Refusal> {
+        let (reply, outcome) = mpsc::sync_channel(1);
+        let (mut board, began) = (self.0.lock(), now());
+        if began > start_by {
+            return Err(Refusal::TooOld);
+        }
+        board.assign(began, desk, (assignment, if_free), reply)?;
+        drop(board);
+        loop {
+            match outcome.recv_timeout((began + ASSIGN_WITHIN - now()).into()) {
+                Ok(outcome) => return outcome,
+                Err(_) => self.0.lock().advance(now(), desk),
+            }
+        }
+    }
+
+    /// Nothing that the desk sends after this reaches its crane. It waits for neither.
+    pub fn release(&self, desk: &str, start_by: Time) -> Result<(), Refusal> {
+        let mut board = self.0.lock();
+        (now() <= start_by).then(|| board.release(desk, Cause::Released)).ok_or(Refusal::TooOld)
+    }
+}
+
+impl Cause {
+    pub(crate) fn is_command(self) -> bool {
+        matches!(self, Self::Assigned | Self::Released | Self::Displaced)
+    }
+}
+
+impl Event {
+    fn of_desk(desk: &str, assignment: Option<&Assignment>, cause: Cause) -> Self {
+        Self::Desk {
+            desk: desk.into(),
+            crane: assignment.map(|it| it.crane.clone()),
+            mode: assignment.map(|it| it.mode),
+            operator: assignment.and_then(|it| it.operator.clone()),
+            cause,
+        }
+    }
+}

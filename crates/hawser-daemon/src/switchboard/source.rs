@@ -1,0 +1,92 @@
+//! One switched receive stream, and the queues that get a copy of all that it brings.
+
+use std::sync::Arc;
+
+use hawser::runtime::packed::Packed;
+use hawser_proto::{ConnectionEvent, Correction, Time};
+use parking_lot::Mutex;
+
+use super::queue::{Item, Queue};
+
+#[derive(Default)]
+pub(super) struct Source(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    queues: Vec<Arc<Queue>>,
+    /// A desk's epoch is passed on only if it began for this crane.
+    wanted: Option<u16>,
+    /// It has an epoch that is passed on.
+    is_live: bool,
+    is_down: bool,
+    unchecked_since: Option<Time>,
+}
+
+impl Source {
+    /// Gives `queue` the present epoch from now on, or with `wanted` only a later one that has this origin.
+    pub fn plug(&self, queue: &Arc<Queue>, wanted: Option<u16>) {
+        let mut state = self.0.lock();
+        (state.wanted, state.is_live) = (wanted, state.is_live && wanted.is_none());
+        queue.set_source(state.is_down, state.unchecked_since);
+        state.queues.push(queue.clone());
+    }
+
+    /// Once this returns, `queue` gets nothing more from here.
+    pub fn unplug(&self, queue: &Arc<Queue>) {
+        self.0.lock().queues.retain(|it| !Arc::ptr_eq(it, queue));
+    }
+
+    pub fn is_heard(&self) -> bool {
+        let state = self.0.lock();
+        state.is_live && !state.is_down
+    }
+
+    pub fn is_wanted(&self) -> bool {
+        !self.0.lock().queues.is_empty()
+    }
+
+    pub fn pass_on(&self, batch: &Packed<Item>) {
+        self.0.lock().live().for_each(|queue| queue.push(batch.iter()));
+    }
+
+    pub fn correct(&self, correction: Correction) {
+        self.0.lock().live().for_each(|queue| queue.correct(correction));
+    }
+
+    pub fn set_unchecked(&self, since: Option<Time>) {
+        let mut state = self.0.lock();
+        state.unchecked_since = since;
+        state.tell_queues();
+    }
+
+    /// Takes in an event of the stream. Returns whether that ended an epoch which was passed on.
+    pub fn handle_event(&self, event: ConnectionEvent) -> bool {
+        let (mut state, mut has_ended) = (self.0.lock(), false);
+        match event {
+            ConnectionEvent::NewEpoch(_) | ConnectionEvent::EpochEnded { .. } => {
+                for queue in state.live() {
+                    queue.renew(queue.origin(), false);
+                    has_ended = true;
+                }
+                state.is_live = matches!(event, ConnectionEvent::NewEpoch(epoch)
+                    if state.wanted.is_none_or(|it| it == epoch.origin()));
+                state.is_down = has_ended && matches!(event, ConnectionEvent::EpochEnded { .. });
+            }
+            ConnectionEvent::LinkDown => state.is_down = true,
+            ConnectionEvent::LinkUp => state.is_down = false,
+            _ => return false,
+        }
+        state.tell_queues();
+        has_ended
+    }
+}
+
+impl State {
+    fn live(&self) -> impl Iterator<Item = &Arc<Queue>> {
+        self.queues.iter().filter(|_| self.is_live)
+    }
+
+    fn tell_queues(&self) {
+        self.queues.iter().for_each(|it| it.set_source(self.is_down, self.unchecked_since));
+    }
+}

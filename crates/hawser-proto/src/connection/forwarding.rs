@@ -1,0 +1,40 @@
+//! The calls with which an application passes one connection's messages on to another, and keeps their promises.
+//!
+//! A message keeps its deadline by its `sent_at`, and a loss its number by [`skip`](Connection::skip). These calls
+//! add the rest: whose messages an epoch has, and what the first connection finds out later.
+
+use hawser_wire::{StreamId, Time, Upstream};
+
+use super::{BUSY_AFTER_CHANGE, Connection};
+
+impl Connection {
+    /// Ends a send stream's epoch at once, with no word on its last messages. Its later epochs have this
+    /// [origin](crate::Epoch::origin), and the peer delivers nothing of this one once it has accepted the next.
+    pub fn renew(&mut self, now: Time, stream: StreamId, origin: u16) {
+        self.senders.renew(stream, origin, &mut self.events);
+        self.tell_soon(now);
+    }
+
+    /// Sets what the receiver of a [renewed](Self::renew) stream is told. It reports that as its own `LinkDown` and
+    /// `Corrected`, and names what is still unchecked when the epoch ends.
+    pub fn set_upstream(&mut self, now: Time, stream: StreamId, upstream: Upstream) {
+        if self.senders.set_upstream(stream, upstream) {
+            self.note_message(now, stream);
+            self.tell_soon(now);
+        }
+    }
+
+    /// A receive stream's deliveries from this time on may yet be corrected. There is none if a claim about the clocks
+    /// replaces that check. It holds once all events have been polled.
+    pub fn unchecked_since(&self, now: Time, stream: StreamId) -> Option<Time> {
+        let has_clock = self.session.as_ref().is_some_and(|it| it.clock.is_known());
+        if has_clock { self.receivers.unchecked_since(stream) } else { Some(now) }
+    }
+
+    fn tell_soon(&mut self, now: Time) {
+        // Somebody waits for it, so it must not be paced.
+        self.session.iter_mut().for_each(|it| it.used_at = it.used_at.max(now));
+        self.keep_busy(now, BUSY_AFTER_CHANGE);
+        self.activity.tick_now(now);
+    }
+}

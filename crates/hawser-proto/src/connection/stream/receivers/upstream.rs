@@ -1,0 +1,110 @@
+//! What an epoch's sender says of the connection that it forwards from, on this end's clock.
+
+use hawser_wire::format::packet::StreamNumber;
+use hawser_wire::{StreamId, Time, TimeDelta, Upstream};
+
+use super::{Receiver, Receivers};
+use crate::Correction;
+use crate::clock::ClockBound;
+use crate::event_queue::EventQueue;
+
+/// A frame's times are rounded by up to this much.
+const ROUNDING: TimeDelta = TimeDelta::from_millis(1);
+/// With no frame for so long, the forwarder may be dead, and its epoch may never end.
+const PATIENCE: TimeDelta = TimeDelta::from_millis(800);
+const END_OF_TIME: Time = Time::from_nanos(u64::MAX);
+
+pub(super) struct Forwarded {
+    /// The newest frame, and when it was written.
+    told: (Upstream, Time),
+    /// On the forwarder's clock and on this end's. It is converted only once, since a later pause of the forwarder
+    /// would move it.
+    unchecked_since: Option<(Time, Time)>,
+    /// A correction is also for the messages that were on their way, so it waits until then.
+    waiting: Option<(Correction, Time)>,
+    /// What is still unchecked is named then.
+    gives_up_at: Option<Time>,
+}
+
+impl Forwarded {
+    pub fn new(now: Time) -> Self {
+        Self {
+            told: Default::default(),
+            unchecked_since: Some((Time::default(), now)),
+            waiting: None,
+            gives_up_at: Some(now + PATIENCE),
+        }
+    }
+
+    pub fn is_down(&self) -> bool {
+        self.told.0.is_down
+    }
+}
+
+impl Receivers {
+    /// Takes in an Upstream frame that was `written` by the sender's clock.
+    pub fn handle_upstream(
+        &mut self,
+        now: Time,
+        (number, new, written): (StreamNumber, Upstream, Time),
+        clock: &ClockBound,
+        events: &mut EventQueue,
+    ) {
+        let Some(receiver) = self.receivers.iter_mut().find(|it| it.number() == Some(number))
+        else {
+            return;
+        };
+        let Some(state) = receiver.forwarded.as_mut().filter(|it| it.told.1 < written) else {
+            return;
+        };
+        let local = |time| clock.earliest(now, time, TimeDelta::ZERO).unwrap_or_default();
+        let (old, _) = std::mem::replace(&mut state.told, (new, written));
+        let known = state.unchecked_since;
+        (state.gives_up_at, self.awaits_upstream) = (Some(now + PATIENCE), true);
+        state.unchecked_since = new.unchecked_since.map(|since| {
+            known.filter(|it| since <= it.0 + ROUNDING).unwrap_or_else(|| (since, local(since)))
+        });
+        if new.corrected_by > old.corrected_by {
+            // The frames of earlier corrections may have been lost.
+            let since = local(new.corrected_since).min(known.map_or(now, |it| it.1));
+            let mut all =
+                Correction { since, until: END_OF_TIME, by: new.corrected_by - old.corrected_by };
+            let earlier = state.waiting.map(|it| it.0);
+            earlier
+                .iter()
+                .for_each(|it| (all.since, all.by) = (since.min(it.since), all.by + it.by));
+            state.waiting = Some((all, now + receiver.deadline));
+            earlier.into_iter().for_each(|it| receiver.correct(it, events));
+        }
+    }
+
+    /// Passes on the corrections that have waited long enough.
+    pub(super) fn follow_upstream(&mut self, now: Time, events: &mut EventQueue) {
+        if !std::mem::take(&mut self.awaits_upstream) {
+            return;
+        }
+        for receiver in &mut self.receivers {
+            let Some(state) = &mut receiver.forwarded else { continue };
+            let due = state.waiting.take_if(|it| it.1 <= now);
+            let given_up = state.gives_up_at.take_if(|it| *it <= now).and(state.unchecked_since);
+            self.awaits_upstream |= state.waiting.is_some() || state.gives_up_at.is_some();
+            let all = [due.map(|it| it.0), given_up.map(|it| Correction::of_all(it.1))];
+            all.into_iter().flatten().for_each(|it| receiver.correct(it, events));
+        }
+    }
+
+    /// See [`Connection::unchecked_since`](crate::Connection::unchecked_since).
+    pub fn unchecked_since(&self, stream: StreamId) -> Option<Time> {
+        let upstream = self.position(stream).map(|it| self.receivers[it].unchecked_upstream());
+        let all = self.unchecked.into_iter().chain(upstream.into_iter().flatten());
+        all.flatten().map(|it| it.since).min()
+    }
+}
+
+impl Receiver {
+    /// The corrections for an epoch that cannot wait for more Upstream frames.
+    pub(super) fn unchecked_upstream(&self) -> [Option<Correction>; 2] {
+        let Some(state) = &self.forwarded else { return [None; 2] };
+        [state.waiting.map(|it| it.0), state.unchecked_since.map(|it| Correction::of_all(it.1))]
+    }
+}

@@ -1,0 +1,99 @@
+//! What the receiver of a forwarded stream is told.
+
+use super::*;
+
+const WAY: TimeDelta = TimeDelta::from_millis(8);
+
+impl Ends {
+    fn forwarding() -> Self {
+        let entropy = [[3; 32], [4; 32]].map(Entropy::new);
+        let mut ends =
+            Self { delay: |_, _| Some(WAY), ..Self::unconnected(1, 1, DEADLINE, entropy) };
+        ends.run(2_000, false);
+        ends.renew(7);
+        ends
+    }
+
+    /// One round trip must do, also on an idle connection.
+    fn renew(&mut self, origin: u16) {
+        self.ends[0].renew(self.now, self.streams[0], origin);
+        self.run(20, false);
+        let sent = self.ends[0].stats().senders[0].epoch;
+        assert_eq!(
+            (sent.map(Epoch::origin), sent),
+            (Some(origin), self.ends[1].stats().receivers[0].epoch)
+        );
+    }
+
+    /// Sends for 300 ms, and returns the corrections that begin at about `since` or before.
+    fn tell(&mut self, upstream: Upstream, since: Time) -> Vec<Correction> {
+        self.told.clear();
+        self.ends[0].set_upstream(self.now, self.streams[0], upstream);
+        self.run(300, true);
+        self.corrections(since)
+    }
+
+    fn corrections(&self, since: Time) -> Vec<Correction> {
+        let all = self
+            .told
+            .iter()
+            .filter_map(|it| if let Event::Corrected(it) = it { Some(*it) } else { None });
+        all.filter(|it| it.since <= since).inspect(|it| assert!(it.since > since - TICK)).collect()
+    }
+}
+
+#[test]
+fn what_the_forwarder_has_not_checked_is_named_at_the_end_and_nothing_earlier() {
+    let mut ends = Ends::forwarding();
+    ends.run(500, true);
+    let since = ends.now;
+    assert_eq!(
+        ends.tell(Upstream { unchecked_since: Some(since), ..Upstream::default() }, since),
+        []
+    );
+    ends.renew(8);
+    let [correction] = ends.corrections(since)[..] else { panic!("{:?}", ends.told) };
+    assert!(correction.by > DEADLINE && correction.until >= ends.now);
+}
+
+#[test]
+fn it_is_also_named_if_the_forwarder_dies_and_the_epoch_never_ends() {
+    let mut ends = Ends::forwarding();
+    ends.run(500, true);
+    let since = ends.now;
+    ends.tell(Upstream { unchecked_since: Some(since), ..Upstream::default() }, since);
+    ends.delay = |_, _| None;
+    ends.run(1_200, false);
+    assert!(matches!(ends.corrections(since)[..], [it] if it.by > DEADLINE), "{:?}", ends.told);
+}
+
+#[test]
+fn a_correction_is_passed_on_once_and_also_if_its_own_frames_were_lost() {
+    let mut ends = Ends::forwarding();
+    ends.run(500, true);
+    let since = ends.now;
+    ends.tell(Upstream { unchecked_since: Some(since), ..Upstream::default() }, since);
+    // It has the sum of two corrections, and only the second one's time.
+    let (corrected_by, corrected_since) = (TICK * 2, ends.now);
+    let upstream =
+        Upstream { corrected_by, corrected_since, unchecked_since: Some(ends.now), is_down: false };
+    let [correction] = ends.tell(upstream, since)[..] else { panic!("{:?}", ends.told) };
+    assert_eq!(correction.by, corrected_by);
+    assert!(correction.until >= corrected_since + DEADLINE);
+}
+
+#[test]
+fn the_link_is_down_while_the_forwarder_does_not_hear_the_first_sender() {
+    let mut ends = Ends::forwarding();
+    for (is_down, event) in [(true, ConnectionEvent::LinkDown), (false, ConnectionEvent::LinkUp)] {
+        ends.run(5_000, false);
+        ends.told.clear();
+        ends.ends[0].set_upstream(
+            ends.now,
+            ends.streams[0],
+            Upstream { is_down, ..Upstream::default() },
+        );
+        ends.run(12, false);
+        assert_eq!(ends.told, [Event::Connection(event)]);
+    }
+}

@@ -1,0 +1,136 @@
+//! The peers of a switchboard: at a host its cranes and desks, and at a desk its hosts. See `docs/desks.md`.
+
+use std::collections::{HashMap, HashSet};
+use std::num::NonZeroUsize;
+
+use hawser_proto::{Delivery, Policy, Priority, Redundancy, TimeDelta};
+use serde::{Deserialize, Serialize};
+
+use super::error::{ConfigError, Table};
+use super::settings::{Direction, PeerSettings, StreamSettings};
+
+/// No note between a host and a desk arrives later than this.
+pub const NOTE_DEADLINE: TimeDelta = TimeDelta::from_millis(500);
+/// The streams of those notes, from the host and from the desk.
+const NOTES: [&str; 2] = ["switchboard.offers", "switchboard.answers"];
+
+/// What a peer is to the switchboard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[non_exhaustive]
+pub enum Switched {
+    /// At a host: a crane, whose streams go to desks unless they have a gateway or a ring.
+    Crane,
+    /// At a host: a desk that may control cranes.
+    Desk,
+    /// At a host: a desk that may only watch.
+    Watcher,
+    /// At a desk: one of its hosts.
+    Host,
+}
+
+impl Switched {
+    /// Marks those of a peer's streams that are switched, and adds those for notes.
+    pub(super) fn apply(self, streams: &mut Vec<StreamSettings>) {
+        for stream in streams.iter_mut().filter(|it| it.ring.is_none()) {
+            let has_port = self == Self::Host && stream.two_way_entry().is_none();
+            stream.switched = (has_port || stream.gateway.is_none()).then_some(self);
+        }
+        let offers = if self == Self::Host { Direction::Receive } else { Direction::Send };
+        let notes = NOTES.into_iter().zip([offers, offers.reverse()]).map(|(name, direction)| {
+            let mut stream = StreamSettings::new(name, direction);
+            (stream.deadline, stream.switched) = (NOTE_DEADLINE, Some(self));
+            match direction {
+                Direction::Receive => stream.delivery = Delivery::Unordered,
+                Direction::Send => {
+                    stream.priority = Priority::High;
+                    stream.redundancy =
+                        Redundancy { policy: Some(Policy::Copies), ..stream.redundancy };
+                }
+            }
+            stream
+        });
+        streams.extend(notes.filter(|_| self != Self::Crane));
+    }
+}
+
+impl StreamSettings {
+    /// Whether it is one of the two in which a host and a desk agree on an assignment.
+    pub fn carries_notes(&self) -> bool {
+        self.switched.is_some_and(|it| it != Switched::Crane) && NOTES.contains(&&*self.name)
+    }
+}
+
+impl PeerSettings {
+    /// What it is to the switchboard, if any of its streams passes that.
+    pub fn switched(&self) -> Option<Switched> {
+        self.streams.iter().find_map(|it| it.switched)
+    }
+
+    /// The last 16 bits of its id. They are the [origin](hawser_proto::Epoch::origin) of the epochs in which a
+    /// switchboard passes its messages on.
+    pub fn number(&self) -> u16 {
+        self.config.id.0 as u16
+    }
+}
+
+/// Checks that the switched peers agree. Returns the file's threads, which at a desk is one.
+pub(super) fn check_switched(
+    peers: &[PeerSettings],
+    threads: Option<NonZeroUsize>,
+) -> Result<Option<NonZeroUsize>, ConfigError> {
+    let switched = peers.iter().filter(|it| it.switched().is_some());
+    let (hosts, others): (Vec<_>, Vec<_>) =
+        switched.partition(|it| it.switched() == Some(Switched::Host));
+    check_at_host(&others)?;
+    check_at_desk(&hosts)?;
+    match threads {
+        _ if hosts.is_empty() => Ok(threads),
+        None | Some(NonZeroUsize::MIN) => Ok(Some(NonZeroUsize::MIN)),
+        Some(_) => Err(ConfigError::new("threads", "a desk has one; remove this")),
+    }
+}
+
+fn check_at_host(peers: &[&PeerSettings]) -> Result<(), ConfigError> {
+    let mut numbers = HashMap::new();
+    for peer in peers {
+        let (table, number) = (Table::of_peer(&peer.name), peer.number());
+        let other = numbers.insert((peer.switched() == Some(Switched::Crane), number), &*peer.name);
+        if let Some(other) = other.or((number == u16::MAX).then_some("nobody")) {
+            let problem =
+                format!("its last 16 bits are its number, and {number} stands for {other}");
+            return Err(table.error("id", problem + "; choose another"));
+        }
+        let mut passed_on =
+            peer.streams.iter().filter(|it| it.switched.is_some() && !it.carries_notes());
+        if let Some(stream) = passed_on.find(|it| it.delivery != Delivery::Ordered) {
+            let message = "a switchboard keeps the order; set this at the desk or the crane";
+            return Err(stream.table(&table).error("delivery", message));
+        }
+    }
+    Ok(())
+}
+
+/// Each stream has its gateway at exactly one host.
+fn check_at_desk(hosts: &[&PeerSettings]) -> Result<(), ConfigError> {
+    let all = hosts.iter().flat_map(|host| host.streams.iter().map(move |it| (host, it)));
+    let all =
+        all.filter(|(_, it)| it.ring.is_some() || (it.switched.is_some() && !it.carries_notes()));
+    let (with, without): (Vec<_>, Vec<_>) = all.partition(|it| it.1.gateway.is_some());
+    let (mut names, mut ports) = (HashSet::new(), HashSet::new());
+    for (host, stream) in with.into_iter().chain(without) {
+        let (table, port) =
+            (stream.table(&Table::of_peer(&host.name)), (&stream.name, stream.direction));
+        let (key, message) = match stream.gateway {
+            _ if stream.ring.is_some() => ("ring", "a desk has no rings; give a `gateway`"),
+            Some(_) if names.insert(&stream.name) && ports.insert(port) => continue,
+            Some(_) => {
+                ("gateway", "another host's stream of this name has the desk's port; remove this")
+            }
+            None if ports.contains(&port) => continue,
+            None => ("gateway", "missing; give the desk's port at one of its hosts"),
+        };
+        return Err(table.error(key, message));
+    }
+    Ok(())
+}

@@ -1,0 +1,44 @@
+# Desks: the centre's host as a switchboard
+
+**The problem.** The promises ended at the centre's ports. Two desks behind one host both drove one crane, nobody could watch, and a second connection started the deadline again: 12% came late with no report.
+
+## The design
+
+A desk is an ordinary peer of every host. All streams stay open, and what changes is their epoch, whose first 16 bits (its *origin*) name the far end. An assignment takes three steps, and each waits for the one before.
+
+1. The host unplugs the old desk, and renews the crane's command streams with the new desk's number. The crane accepts them. A watcher needs no such step.
+2. The host offers the desk a ticket. The desk leaves whatever it had, at any host, and renews its command streams with the crane's number.
+3. The host renews the desk's video streams with the crane's number.
+
+## Why it is safe
+
+**No command from a desk without control.**
+- A crane has one session, and so one host. There one lock guards the assignments, and each command stream has at most one source.
+- The protocol delivers nothing of an epoch once it has accepted the next. The offer waits for that on every stream, so two desks never overlap, not even on different streams.
+- A host passes on only a desk's epoch that began after step 1, for that crane. The desk refuses what the kernel stamped before that epoch began. So a pause carries no command into a later assignment.
+- An assignment lives only in memory, and ends with the desk's session. Control also ends with any epoch of the crane's commands that the host has not renewed itself, as at a restart or a take.
+
+**No wrong crane's video.** A desk has one thread and one ticket. It shows an epoch only if that begins while it holds a ticket of that host, for the crane in its origin.
+A host fills an epoch from one source only, since a renewal empties the queue.
+
+**No stale offer.** A ticket is taken once, and only in its session. Offers travel in a stream with a deadline of 0.5 s, and none is sent after 1.5 s. So the clock bound proves that none arrives after the failure at 2 s.
+A later change of the ticket, such as the loss of control, cannot fetch a desk back from another host.
+
+**Nothing silently late.** A message goes on with the earliest time at which it can have been sent, so the two bounds add up. A loss goes on as a skipped number.
+The first connection may correct its bound later. So the Upstream frame says how far that is checked, and the sum of its corrections. It confirms rather than warns: if frames are lost or the host dies, the last receiver names what was never confirmed.
+
+**What is not promised.** A host that is cut off from a desk lists its old assignment until it hears otherwise. Commands that were written for the old crane may still reach it within their deadline, unless it has a new desk.
+
+## The choices
+
+The losing options were weighed by reasoning, and none was built.
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| new epochs | `Connection::renew`, one round trip | closing and adding the stream lingers for 210 ms. Epochs and numbers in a header of each message would repeat the marks, the losses and their timers above the protocol, and change every crane's gateway |
+| telling the crane its desk | in the epoch, so each frame, line, ring and binding has it | a new event, which each of those would need, and which a full socket can drop. The price is a number in place of a name, and 48 random bits |
+| corrections | times, through the existing `Corrected` | numbers, which need a new event in every adapter |
+| a change | ends the old epochs at once, and names their last 150 ms as late | a clean end waits for the clock's check on both hops, which alone is over the 100 ms |
+| a desk's ports | the UDP adapter, wrapped, so RTP and frames are written once | ports for each host |
+| a crane that restarts | its controller becomes a watcher | to keep control: a paused host cannot tell that from a crane that has meanwhile had another host and desk |
+| the right `watch` | only for desks that cannot control | for any desk: a host does not know whether it controls a crane elsewhere |
