@@ -60,6 +60,9 @@ struct PathConfig {
     // journal/decisions/clock-claims.md.
     min_delay: Option<f64>,
     min_delay_back: Option<f64>,
+    // Off by default: `PathEntry::metered` says why, and when to turn it on. See
+    // journal/decisions/metered-paths.md.
+    metered: bool,
     bind: Option<String>,
     interface: Option<String>,
     // Off by default: `PathEntry::shared_interface` says why, and when to turn it on. See
@@ -159,6 +162,7 @@ impl PathConfig {
         path = optional(self.bind, "bind")?.fold(path, PathBuilder::bind);
         path = self.interface.as_deref().into_iter().fold(path, PathBuilder::interface);
         path = self.dscp.into_iter().fold(path, PathBuilder::dscp).ecn(self.ecn);
+        path = if self.metered { path.metered() } else { path };
         Ok(if self.shared_interface { path.shared_interface() } else { path })
     }
 }

@@ -153,7 +153,7 @@ impl Peer {
             let path = fields! {
                 py, works = it.works, obstacle = it.obstacle, delay = it.delay.as_secs_f64(),
                 loss = it.loss, rate = it.rate, bytes_sent = it.bytes_sent,
-                bytes_received = it.bytes_received,
+                bytes_received = it.bytes_received, metered = it.metered,
             };
             paths.set_item(&it.name, path)?;
         }

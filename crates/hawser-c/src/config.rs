@@ -121,6 +121,10 @@ pub struct hawser_path_config {
     pub bind: *const c_char,
     /// The network interface to send through.
     pub interface: *const c_char,
+    /// Its bytes cost money, so it carries only what the promise needs.
+    // Off by default: `PathEntry::metered` says why, and when to turn it on. See
+    // journal/decisions/metered-paths.md.
+    pub metered: bool,
 }
 
 /// This end of one stream.
@@ -253,6 +257,7 @@ impl hawser_path_config {
                 .with(optional(self.bind, "bind")?, PathBuilder::bind)
                 .with(interface.transpose()?, PathBuilder::interface)
                 .with(self.shared_interface.then_some(()), |path, ()| path.shared_interface())
+                .with(self.metered.then_some(()), |path, ()| path.metered())
                 .with(self.no_ecn.then_some(false), PathBuilder::ecn)
                 .with(nonzero(self.dscp), PathBuilder::dscp))
         }

@@ -48,6 +48,8 @@ pub struct hawser_path_stats {
     pub bytes_sent: u64,
     /// The same for what has arrived.
     pub bytes_received: u64,
+    /// Whether either end has said that its bytes cost money.
+    pub metered: bool,
 }
 
 /// The counters of this end of one stream. They continue across epochs. Those of the other direction
@@ -133,6 +135,7 @@ pub unsafe extern "C" fn hawser_get_path_stats(
             rate_bps: path.rate,
             bytes_sent: path.bytes_sent,
             bytes_received: path.bytes_received,
+            metered: path.metered,
         };
         // SAFETY: the caller gives a structure of its stated size, or null.
         unsafe { sized::write(value, stats, "stats") }

@@ -27,7 +27,14 @@ pub fn connection(tape: &mut Tape<'_>) -> ConnectionConfig {
         let min_delay = TimeDelta::from_millis(tape.pick(&[0, 0, 1, 25]));
         let rate = Rate(tape.pick(&[40_000_000, 1_000_000, 64_000, 10_000_000_000]));
         let mtu = tape.pick(&[1_400, 576, 9_000]);
-        PathConfig { rate, mtu, min_delay, min_delay_back: min_delay, route: Route::Listen }
+        PathConfig {
+            rate,
+            mtu,
+            min_delay,
+            min_delay_back: min_delay,
+            metered: false,
+            route: Route::Listen,
+        }
     };
     ConnectionConfig {
         paths: (0..paths).map(path).collect(),

@@ -70,7 +70,11 @@ pub struct Handover {
 impl ConnectionConfig {
     /// What this end offers in a handshake.
     pub(crate) fn offer(&self) -> Offer {
-        let paths = self.paths.iter().map(|path| PathOffer { rate: path.rate, mtu: path.mtu });
+        let paths = self.paths.iter().map(|&PathConfig { rate, mtu, metered, .. }| PathOffer {
+            rate,
+            mtu,
+            metered,
+        });
         Offer { clock_error: self.clock_error, paths: paths.collect() }
     }
 

@@ -238,7 +238,8 @@ impl Agreement {
     pub fn example() -> Self {
         use hawser_wire::format::handshake::PathOffer;
 
-        let paths = vec![PathOffer { rate: hawser_wire::Rate(45_000_000), mtu: 1400 }];
+        let paths =
+            vec![PathOffer { rate: hawser_wire::Rate(45_000_000), mtu: 1400, metered: false }];
         let offer = Offer { clock_error: None, paths };
         Self { session: SessionId(1), secret: Secret::new([7; 32]), offer }
     }

@@ -40,6 +40,13 @@ pub struct ConnectionStats {
     pub receivers: Vec<RecvStats>,
 }
 
+impl ConnectionStats {
+    /// The bytes that this end has sent and received on metered paths.
+    pub fn metered_bytes(&self) -> u64 {
+        self.paths.iter().filter(|it| it.metered).map(|it| it.send.bytes + it.recv.bytes).sum()
+    }
+}
+
 /// The counters of a stream that this end sends.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct SendStats {
@@ -108,6 +115,8 @@ pub struct PathStats {
     pub obstacle: Option<Obstacle>,
     /// The relay or peer in use.
     pub next_hop: Option<SocketAddr>,
+    /// Whether either end has said that its bytes cost money.
+    pub metered: bool,
     /// From this end to the peer.
     pub send: SendPathStats,
     /// From the peer to this end.

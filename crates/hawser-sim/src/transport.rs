@@ -62,5 +62,6 @@ pub fn path_config(
     let [min_delay, min_delay_back] =
         Direction::BOTH.map(|way| TimeDelta::from_nanos(scenario.claimed_delay(path, way)));
     let mtu = keys.hop_mtu(Hop::beside(end)).min(*MTU_RANGE.end());
-    PathConfig { rate: rate(scenario, stream, path, end), mtu, min_delay, min_delay_back, route }
+    let rate = rate(scenario, stream, path, end);
+    PathConfig { rate, mtu, min_delay, min_delay_back, metered: keys.metered, route }
 }

@@ -18,6 +18,10 @@ pub struct PathConfig {
     pub min_delay: TimeDelta,
     /// The same from responder to initiator.
     pub min_delay_back: TimeDelta,
+    /// Its bytes cost money, so it carries only what the promise needs. It is enough that one end says so.
+    // Off by default: `PathEntry::metered` says why, and when to turn it on. See
+    // journal/decisions/metered-paths.md.
+    pub metered: bool,
     /// How this end reaches the other.
     pub route: Route,
 }

@@ -26,6 +26,8 @@ class Path:
     mtu: int | None = None
     min_delay: float | None = None
     min_delay_back: float | None = None
+    metered: bool = False
+    """Its bytes cost money, so it carries only what the promise needs."""
     bind: str | None = None
     interface: str | None = None
     shared_interface: bool = False

@@ -17,6 +17,8 @@ class PathStats:
     """What its congestion controller lets this end send, in bits per second."""
     bytes_sent: int
     bytes_received: int
+    metered: bool
+    """Whether either end has said that its bytes cost money."""
 
 
 @dataclass(frozen=True, kw_only=True)

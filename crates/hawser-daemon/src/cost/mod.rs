@@ -48,8 +48,9 @@ pub fn alike(peers: &[PeerSettings]) -> Vec<Vec<&PeerSettings>> {
     let mut groups = Vec::<(_, Vec<_>)>::new();
     for peer in peers {
         let paths = peer.config.paths.iter().zip(&peer.sockets);
-        let paths = paths
-            .map(|(it, socket)| (&socket.name, it.rate, it.mtu, it.min_delay, it.min_delay_back));
+        let paths = paths.map(|(it, socket)| {
+            (&socket.name, it.rate, it.mtu, it.min_delay, it.min_delay_back, it.metered)
+        });
         let sent = peer.streams.iter().filter(|stream| stream.direction == Direction::Send);
         let sent = sent.map(|it| (&it.name, it.deadline, it.priority, it.redundancy));
         let tried =

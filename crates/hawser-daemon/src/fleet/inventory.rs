@@ -74,6 +74,9 @@ pub struct Pool {
     // journal/decisions/clock-claims.md.
     #[serde(default, with = "text::optional")]
     pub min_delay: Option<TimeDelta>,
+    // Off by default: `PathEntry::metered` says why, and when to turn it on. See
+    // journal/decisions/metered-paths.md.
+    pub metered: Option<bool>,
     // Off by default: `PathEntry::dscp` says why, and when to turn it on. No journal entry is about
     // it.
     #[serde(default, deserialize_with = "text::dscp")]

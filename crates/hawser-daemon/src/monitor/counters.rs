@@ -134,6 +134,8 @@ counters! {
 
     /// Packets and equations that were dropped because they would take too much of the thread.
     over_budget as "over_budget_total" { Receiver: stats.over_budget }
+    /// Bytes sent and received on metered paths, with IP and UDP headers.
+    metered_bytes as "metered_bytes_total" { Receiver: stats.metered_bytes() }
 }
 
 counters! {

@@ -214,6 +214,9 @@ pub struct PathStatus {
     /// Whether ECN has passed its test on this end's own hop.
     #[serde(default)]
     pub uses_ecn: bool,
+    /// Whether either end has said that its bytes cost money.
+    #[serde(default)]
+    pub metered: bool,
     /// Towards the peer.
     pub send: OneWay,
     /// From the peer.

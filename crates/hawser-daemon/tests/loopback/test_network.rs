@@ -120,6 +120,7 @@ pub fn peer(id: u32, role: Role, paths: &[Path]) -> PeerSettings {
         mtu: 1400,
         min_delay: TimeDelta::ZERO,
         min_delay_back: TimeDelta::ZERO,
+        metered: false,
         route: path.route(id, role),
     };
     let socket = |(place, path): (usize, &Path)| PathSocket {

@@ -165,6 +165,7 @@ impl ConfigWriter<'_> {
             mtu: Some(told.mtu),
             min_delay: Some(told.min_delay),
             min_delay_back: Some(told.min_delay_back),
+            metered: Some(told.metered),
             relays: Some(relays.collect()),
             token: Some(Secret::Inline(self.pool_secret(path).issue(claims))),
             bind: Some(home.into()),

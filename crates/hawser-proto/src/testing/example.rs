@@ -19,6 +19,7 @@ pub fn example_config(role: Role) -> ConnectionConfig {
         mtu,
         min_delay: TimeDelta::ZERO,
         min_delay_back: TimeDelta::ZERO,
+        metered: false,
         route: Route::Listen,
     };
     ConnectionConfig {

@@ -41,6 +41,8 @@ pub struct PathEstimate {
     pub index: usize,
     /// A path that is too slow to deliver anything in time counts as down.
     pub state: PathState,
+    /// Its bytes cost money.
+    pub is_metered: bool,
     /// The ratio that it can carry, and the ratio up to which repairs may fill it.
     pub capacity: f64,
     pub repair_capacity: f64,
@@ -170,6 +172,7 @@ impl PathEstimate {
         Self {
             index,
             state: PathState::Active,
+            is_metered: false,
             capacity: 3.0,
             repair_capacity: 3.0,
             kept: 0.0,

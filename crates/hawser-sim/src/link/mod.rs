@@ -224,12 +224,22 @@ impl<Tag: Copy> Link<Tag> {
 
     /// When a datagram of `bytes` leaves the hop's own rate limit, or why it goes no further.
     fn limit_rate(&mut self, now: Nanos, bytes: usize) -> Result<Nanos, Dropped> {
-        if self.idle_at > now + self.plan.queue {
+        let Conditions { nanos_per_byte, bucket_bytes, .. } = self.conditions;
+        let time_for = |bytes: f64| (bytes * nanos_per_byte) as Nanos;
+        let idle_at = self.idle_at.max(now) + time_for(bytes as f64);
+        let is_full = match bucket_bytes {
+            Some(bucket) => idle_at > now + time_for(bucket.into()),
+            None => self.idle_at > now + self.plan.queue,
+        };
+        if is_full {
             return Err(Dropped::QueueFull);
         }
-        let on_the_wire = (bytes as f64 * self.conditions.nanos_per_byte) as Nanos;
-        self.idle_at = self.idle_at.max(now) + on_the_wire;
-        if self.loss.takes(now) { Err(Dropped::Lost) } else { Ok(self.last_departure()) }
+        self.idle_at = idle_at;
+        if self.loss.takes(now) {
+            return Err(Dropped::Lost);
+        }
+        // A policer delays nothing.
+        Ok(if bucket_bytes.is_some() { now } else { self.last_departure() })
     }
 
     /// When the last queued datagram leaves, if the queue is served at the rate of each moment.

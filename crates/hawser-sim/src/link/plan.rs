@@ -21,6 +21,8 @@ pub(super) struct Conditions {
     /// Longer datagrams are dropped silently.
     pub(super) real_mtu: usize,
     pub(super) nanos_per_byte: f64,
+    /// The size of a policer's token bucket.
+    pub(super) bucket_bytes: Option<u32>,
     pub(super) delay: Nanos,
     pub(super) jitter: Nanos,
     pub(super) reorder: bool,
@@ -103,6 +105,7 @@ impl Plan {
             cut: self.cuts.iter().any(in_force),
             real_mtu: keys.real_mtu.map_or(usize::MAX, usize::from),
             nanos_per_byte: 8e3 / (keys.rate_mbit.unwrap_or(self.path_rate_mbit) * self.rate_times),
+            bucket_bytes: keys.bucket_bytes,
             delay: keys.delay(direction),
             jitter: time::millis(keys.jitter_ms.unwrap_or(0.0)),
             reorder: keys.reorder.unwrap_or(false),

@@ -311,6 +311,7 @@ fn check_hop(table: &Table, hop: &HopKeys) -> Checked {
     table.within("burst_packets", hop.burst_packets, 1.0..=1e6)?;
     let one_kind = hop.burst_ms.is_none() || hop.burst_packets.is_none();
     table.require("burst_ms", one_kind, "and `burst_packets` exclude each other; keep one")?;
+    table.within("bucket_bytes", hop.bucket_bytes.map(f64::from), 1500.0..=1e9)?;
     table.within("real_mtu", hop.real_mtu.map(f64::from), 68.0..=65535.0)?;
     table.within("duplicate", hop.duplicate, SHARE)?;
     table.within("corrupt", hop.corrupt, SHARE)

@@ -90,6 +90,8 @@ pub struct HopKeys {
     pub back_delay_ms: Option<f64>,
     /// This hop's own rate, in place of the path's.
     pub rate_mbit: Option<f64>,
+    /// A policer with a token bucket of this size keeps that rate, in place of a queue.
+    pub bucket_bytes: Option<u32>,
     /// The most uniform extra delay.
     pub jitter_ms: Option<f64>,
     /// Datagrams may pass one another.
@@ -133,6 +135,7 @@ impl HopKeys {
             delay_ms: set.delay_ms.or(self.delay_ms),
             back_delay_ms: set.back_delay_ms.or(self.back_delay_ms),
             rate_mbit: set.rate_mbit.or(self.rate_mbit),
+            bucket_bytes: set.bucket_bytes.or(self.bucket_bytes),
             jitter_ms: set.jitter_ms.or(self.jitter_ms),
             reorder: set.reorder.or(self.reorder),
             loss: set.loss.or(self.loss),

@@ -37,6 +37,9 @@ pub struct Path {
     pub unknown_delay: bool,
     /// The operator tells it this delay for each direction, in place of the true least delay.
     pub min_delay_ms: Option<f64>,
+    /// The operator says that its bytes cost money.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub metered: bool,
     /// From the sender to the relay.
     pub near: HopKeys,
     /// From the relay to the receiver.

@@ -91,6 +91,7 @@ fn path(dice: &mut Dice, index: usize, group: &Group, deadline_ms: f64) -> Path 
         ipv6: false,
         unknown_delay: false,
         min_delay_ms: None,
+        metered: false,
         near,
         far,
         radio: dice.maybe(0.6, |dice| radio(dice, radio_hop, rate_mbit, group.count)),

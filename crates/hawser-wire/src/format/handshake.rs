@@ -14,6 +14,7 @@ use crate::{Console, DropReason, MTU_RANGE, Rate, TimeDelta};
 /// The types of an offer's fields.
 const CLOCK_ERROR: u8 = 1;
 const PATH: u8 = 2;
+const METERED: u8 = 3;
 /// In the place of the controller, it marks a Wait.
 const WAIT: u8 = 254;
 
@@ -218,6 +219,7 @@ pub struct Offer {
 pub struct PathOffer {
     pub rate: Rate,
     pub mtu: u16,
+    pub metered: bool,
 }
 
 impl Offer {
@@ -231,8 +233,9 @@ impl Offer {
     pub fn negotiate(mut self, theirs: &Self) -> Self {
         self.clock_error = self.clock_error.zip(theirs.clock_error).map(|(a, b)| a + b);
         for (path, their_path) in theirs.paths.iter().enumerate() {
-            if let Some(PathOffer { rate, .. }) = self.paths.get_mut(path) {
+            if let Some(PathOffer { rate, metered, .. }) = self.paths.get_mut(path) {
                 *rate = their_path.rate.min(*rate);
+                *metered |= their_path.metered;
             }
             // Both ends must compute the same largest symbol size. So the MTU of a path that this
             // end does not have limits all of this end's paths.
@@ -252,11 +255,14 @@ impl Offer {
             let error = duration_bytes(error + TimeDelta::from_nanos(999));
             write_field(CLOCK_ERROR, &mut out, |out| out.extend(error));
         }
-        for PathOffer { rate, mtu } in &self.paths {
+        for PathOffer { rate, mtu, metered } in &self.paths {
             write_field(PATH, &mut out, |out| {
                 out.extend(rate.0.to_be_bytes());
                 out.extend(mtu.to_be_bytes());
             });
+            if *metered {
+                write_field(METERED, &mut out, |_| {});
+            }
         }
         out
     }
@@ -267,7 +273,11 @@ impl Offer {
         while let Some((kind, mut value)) = reader.field()? {
             match kind {
                 CLOCK_ERROR => offer.clock_error = Some(value.duration()?),
-                PATH => offer.paths.push(PathOffer { rate: Rate(value.u64()?), mtu: value.u16()? }),
+                PATH => {
+                    let (rate, mtu) = (Rate(value.u64()?), value.u16()?);
+                    offer.paths.push(PathOffer { rate, mtu, metered: false });
+                }
+                METERED => offer.paths.last_mut().into_iter().for_each(|it| it.metered = true),
                 _ => {}
             }
         }

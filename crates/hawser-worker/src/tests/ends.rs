@@ -67,6 +67,7 @@ impl Ends {
                 mtu: *MTU_RANGE.start(),
                 min_delay: TimeDelta::ZERO,
                 min_delay_back: TimeDelta::ZERO,
+                metered: false,
                 route: if end == 0 { Route::Connect(address(1, path)) } else { Route::Listen },
             };
             let config = ConnectionConfig {

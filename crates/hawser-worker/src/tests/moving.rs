@@ -51,6 +51,7 @@ impl Port {
                 mtu: 1_400,
                 min_delay: DELAY,
                 min_delay_back: DELAY,
+                metered: false,
                 route,
             }];
             let handle = threads[thread].add(now, config, &[thread], [thread as u8; 32]);

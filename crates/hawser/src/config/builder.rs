@@ -229,6 +229,14 @@ impl PathBuilder {
         self
     }
 
+    /// Says that its bytes cost money, so that it carries only what the promise needs.
+    // Off by default: `PathEntry::metered` says why, and when to turn it on. See
+    // journal/decisions/metered-paths.md.
+    pub fn metered(mut self) -> Self {
+        self.entry.metered = Some(true);
+        self
+    }
+
     /// The local address to send from.
     pub fn bind(mut self, address: IpAddr) -> Self {
         self.entry.bind = Some(address);

@@ -374,6 +374,11 @@ pub struct PathEntry {
     /// The same from responder to initiator; by default `min_delay`.
     #[serde(default, with = "text::optional")]
     pub min_delay_back: Option<TimeDelta>,
+    /// Its bytes cost money, so it carries only what the promise needs, in both directions.
+    // On, the port's 5G carried GAIN in the simulator. It is
+    // off by default, because a cut must then be noticed before that path helps, and so costs more
+    // messages. Turn it on for a link that is paid by the byte. See journal/decisions/metered-paths.md.
+    pub metered: Option<bool>,
     /// Go through a relay of this `[pool.NAME]`.
     pub pool: Option<String>,
     /// Go through one of these relays.
@@ -414,6 +419,7 @@ impl PathEntry {
             mtu: None,
             min_delay: None,
             min_delay_back: None,
+            metered: None,
             pool: None,
             relays: None,
             token: None,

@@ -42,9 +42,9 @@ impl<H: Host> Resolver<'_, H> {
             _ => DEFAULT_RATE,
         });
         let has_token_rate = path.rate.is_none() && matches!(route, Route::Relays { .. });
-        let ecn = path.ecn.unwrap_or(true);
+        let (ecn, metered) = (path.ecn.unwrap_or(true), path.metered.unwrap_or(false));
         Ok((
-            PathConfig { rate, mtu, min_delay, min_delay_back, route: route.clone() },
+            PathConfig { rate, mtu, min_delay, min_delay_back, metered, route: route.clone() },
             PathSocket {
                 name,
                 bind,

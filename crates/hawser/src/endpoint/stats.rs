@@ -53,6 +53,8 @@ pub struct PathStats {
     pub bytes_sent: u64,
     /// The same for what has arrived.
     pub bytes_received: u64,
+    /// Whether either end has said that its bytes cost money.
+    pub metered: bool,
 }
 
 /// The counters of this end of one stream. Those of the other direction are zero.
@@ -117,6 +119,7 @@ impl PathStats {
             rate: path.send.rate.0,
             bytes_sent: path.send.bytes,
             bytes_received: path.recv.bytes,
+            metered: path.metered,
         }
     }
 }

@@ -48,6 +48,7 @@ impl PathHistory {
             shares_interface: uplink.is_shared,
             mtu: stats.send.mtu,
             uses_ecn: stats.send.uses_ecn,
+            metered: stats.metered,
             send: self.send.sending(now, &stats.send),
             receive: self.receive.receiving(now, &stats.recv),
         }

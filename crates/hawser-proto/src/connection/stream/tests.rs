@@ -27,6 +27,7 @@ impl Fixture {
             mtu: 1400,
             min_delay: TimeDelta::ZERO,
             min_delay_back: TimeDelta::ZERO,
+            metered: false,
             route: Route::Listen,
         };
         let config = ConnectionConfig {
