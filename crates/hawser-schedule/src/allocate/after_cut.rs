@@ -39,7 +39,7 @@ pub fn cover_a_cut(goal: Goal, paths: &[PathEstimate], allocations: &mut [Alloca
 
         // Where bursts are short, dense repairs do better than a repeat.
         let has_long_bursts = RepairProfile::of(path).dense_share == 0.0;
-        if has_long_bursts && has_room(goal, path) && !allocation.repeats {
+        if k!("p.slowlong", has_long_bursts, true) && has_room(goal, path) && !allocation.repeats {
             let repeats = (allocation.ratio() - 1.0).max(1.0);
             (allocation.copies, allocation.staggered) = (Share::ALL, false);
             (allocation.sparse, allocation.dense, allocation.recoded) = (repeats, 0.0, 0.0);
@@ -61,14 +61,15 @@ fn has_cut(paths: &[PathEstimate]) -> bool {
 /// A slow stream sees few bursts, so a path that has lost nothing yet may still be lossy.
 fn lose_too_much(goal: Goal, paths: &[PathEstimate]) -> bool {
     let losses = relied_on(paths).map(|path| path.plausible_loss);
-    let usual = if losses.clone().count() >= 3 { TARGET } else { 0.0 };
-    losses.clone().all(|loss| loss >= SURELY_CLEAN)
+    let usual = if losses.clone().count() >= 3 { k!("p.slowtarget", TARGET, 0.0) } else { 0.0 };
+    losses.clone().all(|loss| loss >= k!("p.surely", SURELY_CLEAN, 0.001))
         && losses.product::<f64>() > goal.redundancy.target_miss.unwrap_or(usual)
 }
 
 /// Whether a repeat of each symbol takes nothing that the other streams need.
 fn has_room(goal: Goal, path: &PathEstimate) -> bool {
-    let all_fit = path.capacity.min(path.capacity_alone * goal.share) >= DOUBLING_CAPACITY;
+    let all_fit = path.capacity.min(path.capacity_alone * goal.share)
+        >= k!("p.doubling", DOUBLING_CAPACITY, 3.0);
     let is_spare = path.capacity >= CHEAP_CAPACITY || path.reserved >= 2.0;
     (all_fit || is_spare) && path.room_for_repairs() >= 2.0
 }

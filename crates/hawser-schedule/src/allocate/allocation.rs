@@ -114,11 +114,14 @@ impl Allocation {
 
 /// Each path's allocation, by its index in the configuration. `paths` are quickest first.
 pub fn allocate(goal: Goal, paths: &[PathEstimate]) -> [Allocation; MAX_PATHS] {
+    crate::knob::shadow(|| allocate_once(goal, paths))
+}
+fn allocate_once(goal: Goal, paths: &[PathEstimate]) -> [Allocation; MAX_PATHS] {
     let mut paths: ArrayVec<_, MAX_PATHS> = paths.iter().copied().collect();
-    if goal.allowance.ratio < 2.0 && !goal.urgent {
+    if k!("p.thinlast", goal.allowance.ratio < 2.0) && !goal.urgent {
         put_thin_lossy_paths_last(&mut paths);
     }
-    if goal.allowance.ratio < ONLY_ONE_COPY && !goal.urgent {
+    if k!("p.safest", goal.allowance.ratio < ONLY_ONE_COPY) && !goal.urgent {
         put_the_safest_first(&mut paths);
     }
     with_droppers_cut(goal, &paths, |paths| allocate_trusting(goal, paths))
@@ -211,13 +214,14 @@ fn assign_sources(paths: &[PathEstimate], ratios: &Ratios, allocations: &mut [Al
     for path in relied_on(paths) {
         share = share.next(ratios[path.index] / total.clamp(f64::EPSILON, 1.0));
         allocations[path.index].sources = share;
-        allocations[path.index].newest_first = path.congested && share.size() > path.capacity;
+        allocations[path.index].newest_first =
+            k!("p.newest", path.congested && share.size() > path.capacity);
     }
 }
 
 /// Layer 2.
 fn assign_copies(paths: &[PathEstimate], ratios: &Ratios, allocations: &mut [Allocation]) {
-    if has_time_but_no_room(paths) {
+    if k!("p.timenoroom", has_time_but_no_room(paths)) {
         for path in paths {
             let allocation = &mut allocations[path.index];
             (allocation.copies, allocation.is_short) = (allocation.sources, true);
@@ -230,10 +234,14 @@ fn assign_copies(paths: &[PathEstimate], ratios: &Ratios, allocations: &mut [All
         // A path that stalls or is congested has no steady capacity. If only that keeps it from a whole
         // copy, it is given every symbol, and sends what it can.
         let ratio = ratios[path.index];
-        let whole = if path.stalls() || path.congested {
+        let whole = if k!("p.stallwhole", path.stalls() || path.congested) {
             ratio > 0.0 && ratio >= path.capacity.min(1.0)
         } else {
-            ratio >= 1.0 && !path.bursts_overflow
+            k!(
+                "p.allwhole",
+                ratio >= 1.0 && !k!("p.overwhole", path.bursts_overflow),
+                ratio > 0.0 && ratio >= path.capacity.min(1.0)
+            )
         };
         allocation.copies = if whole { Share::ALL } else { allocation.sources };
     }
@@ -271,24 +279,31 @@ fn assign_repairs(
     for path in paths {
         let (allocation, profile) = (&mut allocations[path.index], RepairProfile::of(path));
         let whole = allocation.copies == Share::ALL;
-        allocation.is_tight = path.capacity < SPARE_CAPACITY || path.bursts_overflow;
+        allocation.is_tight = k!("p.tight", path.capacity < SPARE_CAPACITY || path.bursts_overflow);
         allocation.is_reliable = path.is_clean() && !path.may_stall();
         let repairs = (ratios[path.index] - allocation.copies.size()).max(0.0);
         // A staggered copy is of use only if a quicker path brings its older symbol. If that path drops the stream,
         // one more loss leaves all later copies unsolved. It would soon be suspect, unless other streams hide that.
         // They cannot hide a stream that takes much of the path, which has no room for repairs instead.
-        let is_hidden = goal.is_minority && path.capacity_alone >= CHEAP_CAPACITY;
-        allocation.staggered = whole && stagger;
+        let is_hidden = k!("p.hidden", goal.is_minority && path.capacity_alone >= CHEAP_CAPACITY);
+        allocation.staggered = k!("p.stagger", whole && stagger);
         stagger |= path.is_active()
-            && path.loss < MAX_LOSS_TO_STAGGER
+            && k!("p.staggerloss", path.loss < MAX_LOSS_TO_STAGGER, true)
             && !is_hidden
-            && allocation.sources == Share::ALL
-            && repairs < profile.stagger_below;
+            && k!(
+                "p.staggerstall",
+                allocation.sources == Share::ALL,
+                allocation.sources == Share::ALL
+                    && !path.has_queued
+                    && !path.stalls()
+                    && !allocation.is_tight
+            )
+            && k!("p.staggerbelow", repairs < profile.stagger_below, true);
 
-        let sparse = whole && !overflow && repairs >= MIN_SPARSE_RATIO;
+        let sparse = whole && !k!("p.overdense", overflow) && repairs >= MIN_SPARSE_RATIO;
         allocation.dense = if sparse { repairs * profile.dense_share } else { repairs };
         allocation.sparse = repairs - allocation.dense;
-        if sparse && path.fade_excess() > 1.0 {
+        if sparse && k!("p.punctual", path.fade_excess() > 1.0) {
             allocation.window = path.window.punctual();
         }
         if whole && !allocation.staggered && !path.congested {
@@ -297,7 +312,7 @@ fn assign_repairs(
             let added = path.recoded * ratios[path.index] - allocation.recoded;
             if allocation.dense == 0.0 && allocation.sparse > 0.0 && may_delegate(path) {
                 // The relay's packets are counted against the sender's, which are now far fewer than the ratio.
-                let made = RECODED_ALLOWANCE * added / (1.0 + path.recoded);
+                let made = k!("p.allowance", RECODED_ALLOWANCE, 1.0) * added / (1.0 + path.recoded);
                 allocation.delegated = Some(made.clamp(0.0, allocation.sparse));
             }
             allocation.recoded += allocation.dense;
@@ -321,9 +336,10 @@ fn stand_alone(paths: &[PathEstimate], allocations: &mut [Allocation]) {
     let mut steady = paths.iter().filter(|path| !path.is_down() && !path.may_stall());
     let (Some(path), None) = (steady.next(), steady.next()) else { return };
     let fades = path.proven_loss >= Some(LOSSY) && RepairProfile::of(path).dense_share == 0.0;
-    if fades && path.capacity >= 1.0 {
+    if k!("p.alone", fades) && path.capacity >= 1.0 {
         let allocation = &mut allocations[path.index];
-        (allocation.copies, allocation.staggered, allocation.repeats) = (Share::ALL, false, true);
+        (allocation.copies, allocation.staggered, allocation.repeats) =
+            (Share::ALL, false, k!("p.alonefill", true));
         let spare = (path.room_for_repairs() - 1.0).clamp(0.0, 1.0);
         (allocation.sparse, allocation.dense, allocation.recoded) = (spare, 0.0, 0.0);
         allocation.delegated = None;
@@ -347,8 +363,11 @@ fn repeat_where_cheap(goal: Goal, paths: &[PathEstimate], allocations: &mut [All
             other.index != it.index && other.is_active() && other.failure() < COVER_FAILURE
         };
         let is_sole = has_no_limit && !it.is_clean() && !paths.iter().any(covers);
-        let least =
-            if is_sole || stands_alone[it.index] { SOLE_PATH_CAPACITY } else { CHEAP_CAPACITY };
+        let least = if k!("p.sole", is_sole || k!("p.sole2", stands_alone[it.index])) {
+            SOLE_PATH_CAPACITY
+        } else {
+            k!("p.cheap", CHEAP_CAPACITY, SOLE_PATH_CAPACITY)
+        };
         it.capacity_alone >= least && it.capacity > MAX_RATIO
     };
     let cheap = paths.iter().filter(|path| !path.is_down() && is_cheap(path));
@@ -361,7 +380,7 @@ fn repeat_where_cheap(goal: Goal, paths: &[PathEstimate], allocations: &mut [All
         };
         (allocation.copies, allocation.staggered) = (Share::ALL, false);
         (allocation.repeats, allocation.is_exempt) = (false, true);
-        allocation.extra_repeat = goal.is_minority;
+        allocation.extra_repeat = k!("p.extra", goal.is_minority);
         // On the quickest path they do not wait for a proven rate, or the first messages would have none.
         let room = if rank == 0 && !path.congested { path.capacity } else { path.repair_capacity };
         let repeats = (room - 1.0).clamp(0.0, repeats);

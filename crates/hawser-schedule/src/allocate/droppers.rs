@@ -63,7 +63,8 @@ pub fn with_droppers_cut(
     if has_one_plan {
         let holds =
             sound.any(|it| can_carry(it) && !it.is_clean() && it.failing_for < BRIEF_FAILURE);
-        if !holds || goal.urgent || goal.allowance.ratio >= TIGHT_BUDGET {
+        if k!("p.tightbudget", !holds, true) || goal.urgent || goal.allowance.ratio >= TIGHT_BUDGET
+        {
             // The budget is spent on the active paths first.
             return allocate_as(PathState::Suspect);
         }
@@ -76,6 +77,9 @@ pub fn with_droppers_cut(
             }
         }
         return allocations;
+    }
+    if !k!("p.twoplans") {
+        return allocate_as(PathState::Suspect);
     }
     let (mut allocations, usual) = (allocate_as(PathState::Down), allocate(paths));
     let is_covered = sound.any(PathEstimate::is_active);

@@ -44,7 +44,7 @@ pub fn use_hop_receipts(goal: Goal, paths: &[PathEstimate], allocations: &mut [A
         // A hop has time for only a repair or two. That is enough if another path must have lost the symbol too.
         if has_partner
             && allocation.copies == Share::ALL
-            && path.failure() < HEAVY_FAILURE
+            && path.failure() < k!("p.heavy", HEAVY_FAILURE, 0.1)
             && path.hop_timeout.is_some_and(|it| it <= path.window.last_chance)
             && goal.redundancy.target_miss.is_none()
         {

@@ -179,14 +179,21 @@ impl Planner<'_> {
     fn copies(&self, paths: &[&PathEstimate]) -> usize {
         let [first, second, _, ..] = paths else { return paths.len() };
         // A path that is short of room cannot be counted on, whatever it has lost so far.
-        if first.congested || second.congested {
+        if k!("p.congall", first.congested || second.congested) {
             return paths.len();
         }
         let target = self.goal.redundancy.target_miss.unwrap_or(DEFAULT_TARGET);
         // A path that is new, or may be flapping, counts as lossy.
         let loss = first.proven_loss.filter(|_| !first.may_flap).unwrap_or(first.loss.max(LOSSY));
         let failure = loss + first.late;
-        if failure * second.failure().max(ONE_COPY_LEAST_FAILURE) * ONE_COPY_GAIN <= target {
+        if k!(
+            "p.onecopy",
+            failure
+                * second.failure().max(k!("p.leastfail", ONE_COPY_LEAST_FAILURE, 0.0))
+                * ONE_COPY_GAIN
+                <= target,
+            failure * LOSSY <= target
+        ) {
             return 1;
         }
         let mut miss = failure * second.failure();
@@ -206,8 +213,12 @@ impl Planner<'_> {
             let has_just_failed = it.failing_for > TimeDelta::ZERO && it.failing_for < MARGIN_AFTER;
             !it.is_active() && has_just_failed && it.delay < paths[0].delay
         };
-        let excess = if self.paths.iter().any(is_new) { 1.0 } else { paths[0].fade_excess() };
-        let margin = excess.powi(MARGIN_GROWTH);
+        let excess = if k!("p.marginafter", self.paths.iter().any(is_new)) {
+            1.0
+        } else {
+            paths[0].fade_excess()
+        };
+        let margin = k!("p.margin", excess.powi(MARGIN_GROWTH), 1.0);
         let repairs = match self.goal.redundancy.target_miss {
             Some(target) => repairs_for(paths, target),
             None => repairs_for(paths, DEFAULT_TARGET)
@@ -219,7 +230,7 @@ impl Planner<'_> {
             && repairs > MIN_REPAIRS
             && paths.iter().any(|path| path.bursts_overflow)
             && RepairProfile::of(paths[0]).dense_share == 0.0;
-        repairs + if forced_dense { FORCED_DENSE_REPAIRS } else { 0.0 }
+        repairs + if k!("p.forced", forced_dense) { FORCED_DENSE_REPAIRS } else { 0.0 }
     }
 
     /// Raises the `needs` towards shares in proportion to the paths' capacities.
@@ -227,10 +238,16 @@ impl Planner<'_> {
         let capacity: f64 = paths.iter().map(|path| path.capacity).sum();
         let share = |path: &PathEstimate| path.capacity / capacity;
         let needed: f64 = needs.iter().sum();
-        let least = if paths.len() >= 3 { needed.max(ONE_COPY_TOTAL) } else { needed };
+        let least = if paths.len() >= 3 {
+            k!("p.total", needed.max(ONE_COPY_TOTAL), needed)
+        } else {
+            needed
+        };
         let total = paths
             .iter()
-            .map(|path| needs[path.index] / (share(path) * PROPORTION_TOLERANCE))
+            .map(|path| {
+                needs[path.index] / (share(path) * k!("p.tolerance", PROPORTION_TOLERANCE, 1.0))
+            })
             .filter(|&total| total <= MAX_PROPORTIONAL_TOTAL)
             .fold(least, f64::max)
             .min(self.goal.allowance.ratio);
@@ -278,7 +295,7 @@ impl Planner<'_> {
 pub fn fit_to_capacity(paths: &[PathEstimate], ratios: &mut Ratios) -> Ratios {
     // The margin that protects a congested path from repairs does not apply to its first copy.
     let limit = |path: &PathEstimate| {
-        let useful = if path.may_stall() {
+        let useful = if k!("p.stalling", path.may_stall()) {
             1.0 + path.proven_loss.unwrap_or(path.loss) * STALLING_REPAIRS_PER_LOSS
         } else {
             MAX_RATIO
@@ -294,7 +311,7 @@ pub fn fit_to_capacity(paths: &[PathEstimate], ratios: &mut Ratios) -> Ratios {
     for path in relied_on(paths) {
         // More than a path would need if it were alone is only in the way of its sources.
         let most = limit(path).min(1.0 + repairs_for(&[path], PROMISE_TARGET));
-        let taken = (most - ratios[path.index]).clamp(0.0, excess);
+        let taken = k!("p.excess", (most - ratios[path.index]).clamp(0.0, excess), 0.0);
         ratios[path.index] += taken;
         excess -= taken;
     }

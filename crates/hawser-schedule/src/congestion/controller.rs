@@ -181,7 +181,7 @@ impl Controller {
         let Conditions { slack, rtt, loss } = conditions;
         let of_slack = |share| slack.scaled(share).max(MIN_QUEUE);
         // What was measured on a longer route says nothing of this one (RFC 9000, section 9.4).
-        if interval.base_fell > of_slack(USUAL_QUEUE.end) {
+        if k!("c.basefell", interval.base_fell > of_slack(USUAL_QUEUE.end)) {
             self.start_again(now);
         }
         // A limit grows only on evidence, so a longer time between two intervals counts as a tick.
@@ -190,11 +190,17 @@ impl Controller {
         self.rates.push(interval.delivery_rate);
         self.best_rate = self.best_rate.max(interval.delivery_rate);
 
-        let tolerant = loss < LOSSY && self.has_room_for(self.mean_rate(0..LONG_FILTER));
-        let allowed = if tolerant { TOLERATED_QUEUE..TOLERATED_QUEUE } else { USUAL_QUEUE };
+        let tolerant =
+            k!("c.tolerant", loss < LOSSY && self.has_room_for(self.mean_rate(0..LONG_FILTER)));
+        let allowed = if k!("c.alltolerant", tolerant, true) {
+            TOLERATED_QUEUE..TOLERATED_QUEUE
+        } else {
+            USUAL_QUEUE
+        };
         self.max_queue = of_slack(allowed.end);
         // Repairs are worth little on a path that loses little, so there they give way to any queue.
-        let threshold = if loss < LOSSY { MIN_QUEUE } else { of_slack(USUAL_QUEUE.start) };
+        let threshold =
+            if k!("c.threshold", loss < LOSSY) { MIN_QUEUE } else { of_slack(USUAL_QUEUE.start) };
         self.queue = self.classify(threshold, loss);
 
         let standing = self.standing();
@@ -204,7 +210,7 @@ impl Controller {
                 // A jump of a clock looks like a queue, but does not change the RTT.
                 self.deepest_queue = self.deepest_queue.max(standing.min(rtt));
                 self.repair_limit.lower_to(self.present_rate());
-                if standing > of_slack(allowed.start) {
+                if k!("c.lower", standing > of_slack(allowed.start)) {
                     self.lower_capacity();
                 }
             }
@@ -254,7 +260,8 @@ impl Controller {
     fn classify(&self, threshold: TimeDelta, loss: f64) -> Queue {
         let now = self.intervals.get(0).unwrap_or_default();
         // The network says that the delay is a queue. A mark with no delay is false.
-        if self.overflows(loss) || (now.is_marked && now.peak_queue > MIN_QUEUE) {
+        if k!("c.overflows", self.overflows(loss)) || (now.is_marked && now.peak_queue > MIN_QUEUE)
+        {
             return Queue::Congested;
         }
         let height = match self.queue {
@@ -271,10 +278,13 @@ impl Controller {
             self.capacity < self.ceiling && !self.has_room_for(self.mean_rate(0..LONG_FILTER));
         let has_lasted = self.updated_at - self.clear_at >= FULL_DRAIN.start;
         let has_own_bytes = self.present_rate() / 8.0 * now.queue.as_secs_f64() > MIN_QUEUED_BYTES;
-        if (now.queue > height + MIN_QUEUE && has_own_bytes) || is_full || has_lasted {
+        if (now.queue > height + MIN_QUEUE && k!("c.ownbytes", has_own_bytes, true))
+            || k!("c.isfull", is_full)
+            || has_lasted
+        {
             Queue::Congested
         } else {
-            Queue::Step(height)
+            k!("c.nostep", Queue::Step(height), Queue::Congested)
         }
     }
 
@@ -317,14 +327,21 @@ impl Controller {
         // while after congestion, unless that was a passing fault.
         let lasted = self.congested_at.map_or(TimeDelta::ZERO, |at| at - self.congested_since);
         let is_unused = self.has_room_for(self.mean_rate(0..RECENT_FILTER));
-        if is_unused && lasted > PASSING_FAULT && self.congested_within(FAULT_MEMORY) {
+        if k!(
+            "c.unused",
+            is_unused && lasted > PASSING_FAULT && self.congested_within(FAULT_MEMORY)
+        ) {
             return;
         }
         // A passing fault is over if the path carries what it carried then, and no packet waits.
         let is_over = lasted <= PASSING_FAULT
             && self.intervals.newest(RECENT_FILTER).all(|it| it.peak_queue < DELAY_NOISE)
             && self.mean_rate(0..RECENT_FILTER) > self.measured * BACKOFF;
-        let fast_above = if is_over { BACKOFF } else { FAST_GROWTH_ABOVE };
+        let fast_above = if k!("c.isover", is_over && self.capacity < self.ceiling) {
+            BACKOFF
+        } else {
+            FAST_GROWTH_ABOVE
+        };
         let beyond = (self.capacity - self.measured * fast_above).max(0.0);
         let slow = self.measured * SLOW_GROWTH + MIN_CAPACITY;
         self.capacity += (slow + beyond * FAST_GROWTH) * elapsed.as_secs_f64();
@@ -344,11 +361,12 @@ impl Controller {
     /// Sets the window and the drain factor.
     fn drain(&mut self, queue: TimeDelta) {
         let is_too_long = self.queue == Queue::Congested && self.standing() > self.max_queue;
-        let window_rate = if is_too_long { self.present_rate() } else { self.capacity };
+        let window_rate =
+            if k!("c.toolong", is_too_long) { self.present_rate() } else { self.capacity };
         self.window_rate = window_rate.max(MIN_CAPACITY).min(self.capacity);
         let excess = queue - self.max_queue;
         let full_drain = self.updated_at - self.clear_at >= FULL_DRAIN.start;
-        let most = match (self.level.wants_drain(), full_drain) {
+        let most = match (k!("c.level", self.level.wants_drain()), full_drain) {
             (true, _) => MIN_DRAIN_FACTOR,
             (false, true) => BACKOFF,
             (false, false) => 1.0,
@@ -362,8 +380,8 @@ impl Controller {
     pub fn base_delay_is_stale(&self) -> bool {
         let drain_time = self.deepest_queue.scaled(1.0 / (1.0 - MIN_DRAIN_FACTOR));
         self.updated_at - self.clear_at >= FULL_DRAIN.end + drain_time
-            || self.is_flat_step()
-            || self.level.has_survived_drain(self.rtt)
+            || k!("c.flatstep", self.is_flat_step())
+            || k!("c.level", self.level.has_survived_drain(self.rtt))
     }
 
     /// Whether every recent packet has arrived, and with the same extra delay. In a queue, the last
@@ -383,7 +401,10 @@ impl Controller {
     pub fn route_is_longer(&self) -> bool {
         let least = self.standing();
         let is_flat = |it: Interval| it.peak_queue - least < DELAY_NOISE;
-        self.base_delay_is_stale() && self.intervals.newest(RECENT_FILTER).all(is_flat)
+        k!(
+            "c.longer",
+            self.base_delay_is_stale() && self.intervals.newest(RECENT_FILTER).all(is_flat)
+        )
     }
 
     /// Whether it was congested in this time before the last interval.
@@ -410,11 +431,13 @@ impl Controller {
     }
 
     pub fn pacing_rate(&self) -> Rate {
-        Rate((self.fit_to_queue(self.capacity) * self.drain_factor) as u64)
+        Rate((self.fit_to_queue(self.capacity) * k!("c.drain", self.drain_factor, 1.0)) as u64)
     }
 
     fn fit_to_queue(&self, rate: f64) -> f64 {
-        self.short_queue.limit().map_or(self.burst_limit.apply(rate), |limit| limit.min(rate))
+        self.short_queue
+            .limit()
+            .map_or(k!("c.burstlimit", self.burst_limit.apply(rate), rate), |limit| limit.min(rate))
     }
 
     /// Whether the link is paced at its very rate, because of a short queue.
@@ -431,7 +454,7 @@ impl Controller {
 
     /// Whether the link's queue has been found too short for bursts at the configured rate.
     pub fn limits_bursts(&self) -> bool {
-        self.burst_limit.is_set()
+        k!("c.burstlimit", self.burst_limit.is_set())
     }
 
     /// The mean rate up to which repairs may fill the path.
@@ -448,7 +471,7 @@ impl Controller {
     /// The most bytes that may be in flight, if the path has `time` to deliver them. There is no limit on a path that has not been congested lately: its
     /// missing packets are lost, and not waiting in a queue.
     pub fn window(&self, now: Time, time: TimeDelta) -> Option<usize> {
-        self.congested_at.filter(|&at| now - at < FAULT_MEMORY)?;
+        self.congested_at.filter(|&at| k!("c.window", now - at < FAULT_MEMORY))?;
         Some((self.window_rate / 8.0 * time.as_secs_f64()) as usize)
     }
 }

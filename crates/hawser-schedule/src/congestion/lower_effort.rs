@@ -54,7 +54,10 @@ impl LowerEffort {
         let is_at_best = delivered > *best_rate * BACKOFF * BACKOFF;
         if !is_full {
             rate.take_if(|rate| self.limit > *rate * OUTGROWN);
-        } else if is_at_best && *best_rate < configured.0 as f64 * BELIEVED_SHARE {
+        } else if k!(
+            "c.lecapacity",
+            is_at_best && *best_rate < configured.0 as f64 * BELIEVED_SHARE
+        ) {
             let highest = self.delivery_rates.newest(usize::MAX).fold(delivered, f64::max);
             *rate = Some(highest);
             if self.limit > highest * OUTGROWN {

@@ -163,7 +163,8 @@ impl Pacing {
             return RESUME_AT;
         }
         let frame = self.link.time_for(FRAME_BYTES);
-        let saves_sends = frame <= BURST * 2 && self.bursts_cut_short < SHORT_QUEUE_AFTER;
+        let saves_sends =
+            frame <= BURST * 2 && k!("c.cutshort", self.bursts_cut_short < SHORT_QUEUE_AFTER, true);
         if saves_sends { frame.clamp(SHORT_BURST, BURST) } else { SHORT_BURST }
     }
 

@@ -72,14 +72,21 @@ impl RepairLimit {
     /// intervals, and `sustained` the least of many more.
     pub fn grow(&mut self, elapsed: TimeDelta, recent: f64, sustained: f64, loss: f64) {
         self.proven = self.proven.max(recent * (1.0 + loss));
-        self.backoff.take_if(|backoff| recent > backoff.limit * OUT_OF_DATE);
+        self.backoff.take_if(|backoff| k!("c.outofdate", recent > backoff.limit * OUT_OF_DATE));
         if let Some(Backoff { limit, failed, grown_for, is_first_attempt }) = &mut self.backoff {
             let is_near_failure =
                 !*is_first_attempt && (*failed * BACKOFF..*failed).contains(limit);
-            let fastest = if is_near_failure { GROWTH_NEAR_FAILURE } else { SLOW_GROWTH };
+            let fastest =
+                if k!("c.nearfail", is_near_failure) { GROWTH_NEAR_FAILURE } else { SLOW_GROWTH };
             let slow = (MIN_CAPACITY / *limit).min(fastest);
-            let growth = slow + if *is_first_attempt { GROWTH_PER_LOSS * loss } else { 0.0 };
-            *limit = limit.max(sustained * BACKOFF) * (1.0 + growth * elapsed.as_secs_f64());
+            let growth = slow
+                + if k!("c.firstattempt", *is_first_attempt) {
+                    GROWTH_PER_LOSS * loss
+                } else {
+                    0.0
+                };
+            *limit = k!("c.sustained", limit.max(sustained * BACKOFF), *limit)
+                * (1.0 + growth * elapsed.as_secs_f64());
             *grown_for = *grown_for + elapsed;
         }
     }

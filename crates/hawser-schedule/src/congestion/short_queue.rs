@@ -95,7 +95,7 @@ impl ShortQueue {
             None => self.link_rate().map(|rate| Limit { rate, measured: rate, ..Limit::default() }),
         };
         let limit = limit.filter(|it| {
-            self.deep_for == 0
+            k!("c.shortqueue", self.deep_for == 0)
                 && it.rate < ceiling * SLOW_LINK
                 && self.best_rate <= it.measured * DIP
         });

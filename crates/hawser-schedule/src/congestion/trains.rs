@@ -43,7 +43,8 @@ impl Trains {
             && recent().filter(|it| it.train_rate > rate * JITTER_FACTOR).count() >= JITTER_TRAINS;
         let [dismissed, dismissed_in_jitter] = &mut self.dismissed_rates;
         let proof = if is_faster { dismissed } else { dismissed_in_jitter };
-        let is_over = (is_faster || is_far_faster) && !proof.is_some_and(is_same);
+        let is_over =
+            (is_faster || k!("c.jittertrains", is_far_faster)) && !proof.is_some_and(is_same);
         if is_over {
             *proof = self.queued_at_rate.take();
         }
