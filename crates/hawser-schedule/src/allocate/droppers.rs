@@ -11,9 +11,9 @@
 use arrayvec::ArrayVec;
 use hawser_wire::{MAX_PATHS, TimeDelta};
 
-use super::allocation::{Allocation, Share};
-use super::estimate::{COVER_FAILURE, LOSSY, PathEstimate, Standing};
-use super::ratios::Goal;
+use super::allocation::{Allocations, Share};
+use super::estimate::{COVER_FAILURE, PathEstimate, Standing};
+use super::goal::Goal;
 use crate::PathState;
 
 /// A path's loss rate marks it only if it is this many times that of the best path. Otherwise they need each other.
@@ -26,8 +26,6 @@ const BRIEF_FAILURE: TimeDelta = TimeDelta::from_millis(10);
 /// The repairs for each symbol that probe a path which has lost its share.
 const PROBE_RATIO: f64 = 0.1;
 
-type Allocations = [Allocation; MAX_PATHS];
-
 /// `allocate` gives the allocations for some estimates.
 pub fn with_droppers_cut(
     goal: Goal,
@@ -39,7 +37,7 @@ pub fn with_droppers_cut(
     let heavy = COVER_FAILURE.max(least * MUCH_WORSE);
     let is_marked =
         |it: &PathEstimate| it.is_singled_out || it.has_dropped || it.proven_loss >= Some(heavy);
-    let mut replacements = usable.clone().filter(|it| !is_marked(it) && can_carry(it));
+    let mut replacements = usable.clone().filter(|it| !is_marked(it) && it.can_carry());
     let is_replaced = replacements.clone().next().is_some();
     let is_needed = !replacements.any(PathEstimate::is_clean);
     let has_one_plan = goal.redundancy.budget.is_some() && (is_replaced || !goal.urgent);
@@ -62,9 +60,8 @@ pub fn with_droppers_cut(
     };
     if has_one_plan {
         let holds =
-            sound.any(|it| can_carry(it) && !it.is_clean() && it.failing_for < BRIEF_FAILURE);
-        if k!("p.tightbudget", !holds, true) || goal.urgent || goal.allowance.ratio >= TIGHT_BUDGET
-        {
+            sound.any(|it| it.can_carry() && !it.is_clean() && it.failing_for < BRIEF_FAILURE);
+        if !holds || goal.urgent || goal.allowance.ratio >= TIGHT_BUDGET {
             // The budget is spent on the active paths first.
             return allocate_as(PathState::Suspect);
         }
@@ -78,9 +75,6 @@ pub fn with_droppers_cut(
         }
         return allocations;
     }
-    if !k!("p.twoplans") {
-        return allocate_as(PathState::Suspect);
-    }
     let (mut allocations, usual) = (allocate_as(PathState::Down), allocate(paths));
     let is_covered = sound.any(PathEstimate::is_active);
     for path in paths.iter().filter(|it| drops(it)) {
@@ -93,14 +87,9 @@ pub fn with_droppers_cut(
     allocations
 }
 
-/// Whether a path could carry the stream alone, and well.
-fn can_carry(path: &PathEstimate) -> bool {
-    path.capacity >= 1.0 && path.failure() < COVER_FAILURE && path.late < LOSSY
-}
-
 #[cfg(test)]
 mod tests {
-    use super::super::allocation::allocate;
+    use super::super::allocate;
     use super::*;
     use crate::Redundancy;
 

@@ -118,6 +118,16 @@ impl PathEstimate {
         self.loss + self.late
     }
 
+    /// Whether it could carry the stream alone, and well.
+    pub fn can_carry(&self) -> bool {
+        self.capacity >= 1.0 && self.failure() < COVER_FAILURE && self.late < LOSSY
+    }
+
+    /// Whether its sources have no time to wait behind repairs.
+    pub fn is_tight(&self) -> bool {
+        self.capacity < SPARE_CAPACITY || self.bursts_overflow
+    }
+
     /// Whether it fails by delivering late. A repair on such a path would only wait in the same
     /// queue as the packet that it should replace.
     pub fn stalls(&self) -> bool {
@@ -146,13 +156,6 @@ impl PathEstimate {
         let is_full = self.is_overloaded || self.has_queued;
         if is_full { 1.0 } else { (LONG_FADES / self.window_to_burst()).max(1.0) }
     }
-}
-
-/// The paths that a symbol may depend on: the active ones or, if there are none, all that are not
-/// down.
-pub fn relied_on(paths: &[PathEstimate]) -> impl Iterator<Item = &PathEstimate> + Clone {
-    let any_active = paths.iter().any(PathEstimate::is_active);
-    paths.iter().filter(move |path| path.is_active() || !(any_active || path.is_down()))
 }
 
 /// Whether the paths have no room for the `offered` ratio of the stream and the least repairs, so that it loses messages.

@@ -3,9 +3,8 @@
 use hawser_wire::format::hop_receipt::KnownSymbols;
 use hawser_wire::{Time, TimeDelta};
 
-use super::allocation::{Allocation, LONG_WINDOW, Share};
 use super::estimate::PathEstimate;
-use super::ratios::Goal;
+use super::planner::{LONG_WINDOW, Loads, Planner};
 use crate::hop_repair::{CLEAN_HOP, MAX_OPEN};
 
 /// A path that fails more often than this keeps its blind repairs, and is no reason for another to give them up.
@@ -19,47 +18,50 @@ pub fn is_rate_test(now: Time) -> bool {
     now.as_nanos() % RATE_TEST_PERIOD.as_nanos() < RATE_TEST.as_nanos()
 }
 
-/// Asks for hop receipts on the lossy paths, and takes the blind repairs from those on which they come in time.
-pub fn use_hop_receipts(goal: Goal, paths: &[PathEstimate], allocations: &mut [Allocation]) {
-    // A budget could not hold back a relay's repairs.
-    if goal.redundancy.budget.is_some() || goal.redundancy.hop_receipts == Some(false) {
-        return;
-    }
-    let mut usable = paths.iter().filter(|path| !path.is_down());
-    let stand_in = usable.nth(1).filter(|_| paths[0].is_active()).map(|path| path.index);
-    for path in paths.iter().filter(|path| may_use_receipts(goal, path)) {
-        let is_tested = stand_in == Some(path.index) && (goal.tests_rate || path.has_queued);
-        let has_partner = paths.iter().any(|other| {
-            other.index != path.index
-                && !other.is_down()
-                && other.failure() < HEAVY_FAILURE
-                && allocations[other.index].copies == Share::ALL
-        });
-        // A relay knows nothing of congestion. With no other copy it could skip nothing, and would only add to the queue.
-        if !has_partner && (path.congested || path.has_queued) {
-            continue;
-        }
-        let allocation = &mut allocations[path.index];
-        (allocation.hop_receipts, allocation.may_skip) = (true, !is_tested);
-        // A hop has time for only a repair or two. That is enough if another path must have lost the symbol too.
-        if has_partner
-            && allocation.copies == Share::ALL
-            && path.failure() < k!("p.heavy", HEAVY_FAILURE, 0.1)
-            && path.hop_timeout.is_some_and(|it| it <= path.window.last_chance)
-            && goal.redundancy.target_miss.is_none()
-        {
-            (allocation.sparse, allocation.dense, allocation.recoded) = (0.0, 0.0, 0.0);
-            (allocation.staggered, allocation.repeats) = (false, false);
-            (allocation.delegated, allocation.packet_gap) = (None, None);
-        }
-    }
+/// What a path does with its hop receipts.
+#[derive(Clone, Copy)]
+pub struct Receipts {
+    pub may_skip: bool,
+    /// They come in time, so the path needs no blind repairs.
+    pub replace_repairs: bool,
 }
 
-/// The path must lose packets, and a receipt and a relay must have room for the stream's live symbols.
-fn may_use_receipts(goal: Goal, path: &PathEstimate) -> bool {
-    let symbols_in = |time: TimeDelta| goal.symbol_rate * time.as_secs_f64();
-    path.loss >= CLEAN_HOP
-        && path.window.duration <= LONG_WINDOW
-        && symbols_in(path.window.duration) <= MAX_OPEN as f64
-        && symbols_in(path.window.duration + path.delay) <= f64::from(KnownSymbols::SPAN)
+impl Planner<'_> {
+    /// The hop receipts that `path` asks for, if any.
+    pub fn receipts(&self, loads: &Loads, path: &PathEstimate) -> Option<Receipts> {
+        if !self.may_use_receipts(path) {
+            return None;
+        }
+        let has_copy =
+            |it: &PathEstimate| it.failure() < HEAVY_FAILURE && loads[it.index].is_whole();
+        let has_partner = self.usable().any(|other| other.index != path.index && has_copy(other));
+        // A relay knows nothing of congestion. With no other copy it could skip nothing, and would only add to the queue.
+        if !has_partner && (path.congested || path.has_queued) {
+            return None;
+        }
+        let is_stand_in = self.paths[0].is_active()
+            && self.usable().nth(1).is_some_and(|it| it.index == path.index);
+        Some(Receipts {
+            may_skip: !(is_stand_in && (self.goal.tests_rate || path.has_queued)),
+            // A hop has time for only a repair or two. That is enough if another path must have lost the symbol too.
+            replace_repairs: has_partner
+                && has_copy(path)
+                && path.hop_timeout.is_some_and(|it| it <= path.window.last_chance)
+                && self.goal.redundancy.target_miss.is_none(),
+        })
+    }
+
+    /// The path must lose packets, and a receipt and a relay must have room for the stream's live symbols. A budget could
+    /// not hold back a relay's repairs.
+    fn may_use_receipts(&self, path: &PathEstimate) -> bool {
+        let symbols_in = |time: TimeDelta| self.goal.symbol_rate * time.as_secs_f64();
+        k!("n.norec")
+            && (k!("n.stallrec") || !path.may_stall())
+            && path.loss >= CLEAN_HOP
+            && self.goal.redundancy.budget.is_none()
+            && self.goal.redundancy.hop_receipts != Some(false)
+            && path.window.duration <= LONG_WINDOW
+            && symbols_in(path.window.duration) <= MAX_OPEN as f64
+            && symbols_in(path.window.duration + path.delay) <= f64::from(KnownSymbols::SPAN)
+    }
 }

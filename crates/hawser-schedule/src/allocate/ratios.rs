@@ -1,23 +1,22 @@
-//! The first half of the allocation: the ratio that each path carries.
+//! The ratio that each path carries.
 //!
 //! The sender lists the cases that it has to survive. For each case it fills the paths that work in
 //! that case, quickest first. Each path then takes its largest ratio over all the cases.
 
 use arrayvec::ArrayVec;
-use hawser_wire::{GUARD, MAX_PATHS, TimeDelta};
+use hawser_wire::{MAX_PATHS, TimeDelta};
 
-use super::budget::Allowance;
-use super::estimate::{CLEAN_LOSS, LOSSY, PathEstimate, relied_on};
+use super::estimate::{LOSSY, PathEstimate};
 use super::forecast::repairs_for;
-use super::profile::RepairProfile;
-use crate::{Policy, Redundancy};
+use super::planner::Planner;
+use super::reserve::FAILOVER_CAPACITY;
 
 /// With no `target_miss`, the sender aims for this miss rate while that is cheaper than three
 /// copies, which allows so many repairs for each symbol beside two copies...
 const DEFAULT_TARGET: f64 = 2e-5;
-const CHEAP_REPAIRS: f64 = 0.485;
+pub const CHEAP_REPAIRS: f64 = 0.485;
 /// ...and for this one at any cost. It leaves some margin under the promised 0.1%.
-const PROMISE_TARGET: f64 = 6e-4;
+pub const PROMISE_TARGET: f64 = 6e-4;
 /// Long fades are few, so their estimate is rough, and each costs many messages. So that margin grows with this power
 /// of their length. From `journal/bugs/open/K10-video-misses-in-fades-of-15-ms.md`.
 const MARGIN_GROWTH: i32 = 6;
@@ -46,58 +45,9 @@ pub const MAX_RATIO: f64 = 3.0;
 /// A path that may stall gets repairs only for what it loses: so many for each lost packet.
 const STALLING_REPAIRS_PER_LOSS: f64 = 10.0;
 
-/// The capacity that a path needs to carry a stream alone, and to resend its live window as well.
-const FAILOVER_CAPACITY: f64 = 1.25;
-
 /// A ratio for each path, by its index in the configuration.
 pub type Ratios = [f64; MAX_PATHS];
-type Paths<'a> = ArrayVec<&'a PathEstimate, MAX_PATHS>;
-
-/// What one stream asks of the allocation.
-#[derive(Clone, Copy, Debug)]
-pub struct Goal {
-    pub redundancy: Redundancy,
-    /// It has high priority.
-    pub urgent: bool,
-    /// The other streams together send more than it does.
-    pub is_minority: bool,
-    /// Its part of all the streams' rate.
-    pub share: f64,
-    /// It has too few symbols for them to share their repairs.
-    pub is_slow: bool,
-    /// Its symbols in a second.
-    pub symbol_rate: f64,
-    /// See [`is_rate_test`](super::is_rate_test).
-    pub tests_rate: bool,
-    pub allowance: Allowance,
-    /// How long after its RTT a path with fast reports is known to be cut.
-    pub detection_delay: TimeDelta,
-}
-
-#[cfg(test)]
-impl Goal {
-    /// A fast stream of normal priority that has its connection to itself.
-    pub fn example(redundancy: Redundancy) -> Self {
-        Self {
-            redundancy,
-            urgent: false,
-            is_minority: false,
-            share: 1.0,
-            is_slow: false,
-            symbol_rate: 2_000.0,
-            tests_rate: false,
-            allowance: Allowance::UNLIMITED,
-            detection_delay: TimeDelta::from_millis(6),
-        }
-    }
-}
-
-/// Works out the ratios of one stream.
-pub struct Planner<'a> {
-    pub goal: Goal,
-    /// Quickest first.
-    pub paths: &'a [PathEstimate],
-}
+pub type Paths<'a> = ArrayVec<&'a PathEstimate, MAX_PATHS>;
 
 impl Planner<'_> {
     /// The ratios for the case that every path works that is not down.
@@ -113,9 +63,9 @@ impl Planner<'_> {
         let mut survive = |case: Ratios| {
             ratios.iter_mut().zip(case).for_each(|(ratio, needed)| *ratio = ratio.max(needed));
         };
-        if !self.paths.iter().any(PathEstimate::is_active) {
+        if !self.any_active {
             self.paths.iter().for_each(|cut| survive(self.fill(|path| path.index != cut.index)));
-        } else if self.paths.iter().any(|path| !path.is_active() && !path.is_down()) {
+        } else if !self.usable().all(PathEstimate::is_active) {
             survive(self.fill(PathEstimate::is_active));
         }
         self.probe(&mut ratios);
@@ -144,13 +94,16 @@ impl Planner<'_> {
 
     /// The ratios for the case that exactly the paths work for which `works` is true.
     fn fill(&self, works: impl Fn(&PathEstimate) -> bool) -> Ratios {
-        let paths: Paths<'_> = self.paths.iter().filter(|it| !it.is_down() && works(it)).collect();
+        let mut paths: Paths<'_> = self.usable().filter(|it| works(it)).collect();
         let mut ratios = Ratios::default();
-        let Some(first) = paths.first() else { return ratios };
-        if self.goal.redundancy.policy == Some(Policy::Lean) && self.can_lean(&paths) {
-            ratios[first.index] = 1.0 + MIN_REPAIRS;
+        if paths.is_empty() {
             return ratios;
         }
+        if let Some(path) = self.lean_path(&paths) {
+            ratios[path.index] = 1.0 + MIN_REPAIRS;
+            return ratios;
+        }
+        self.spare_metered(&mut paths);
 
         // Each path that carries a copy needs all of it: a path with less than the whole stream
         // cannot cover for another. A budget cuts the last copy short, and never the first.
@@ -170,6 +123,7 @@ impl Planner<'_> {
 
         // With two paths left after a cut, bytes beyond the needs would buy little.
         if paths.len() >= 3 || paths.len() == self.paths.len() {
+            paths.retain(|path| !path.is_metered);
             self.spread_in_proportion(&paths, &mut ratios);
         }
         ratios
@@ -179,21 +133,17 @@ impl Planner<'_> {
     fn copies(&self, paths: &[&PathEstimate]) -> usize {
         let [first, second, _, ..] = paths else { return paths.len() };
         // A path that is short of room cannot be counted on, whatever it has lost so far.
-        if k!("p.congall", first.congested || second.congested) {
+        if first.congested || second.congested {
             return paths.len();
         }
         let target = self.goal.redundancy.target_miss.unwrap_or(DEFAULT_TARGET);
         // A path that is new, or may be flapping, counts as lossy.
         let loss = first.proven_loss.filter(|_| !first.may_flap).unwrap_or(first.loss.max(LOSSY));
         let failure = loss + first.late;
-        if k!(
-            "p.onecopy",
-            failure
-                * second.failure().max(k!("p.leastfail", ONE_COPY_LEAST_FAILURE, 0.0))
-                * ONE_COPY_GAIN
-                <= target,
-            failure * LOSSY <= target
-        ) {
+        let is_free = !paths.iter().any(|path| path.is_metered);
+        if is_free
+            && failure * second.failure().max(ONE_COPY_LEAST_FAILURE) * ONE_COPY_GAIN <= target
+        {
             return 1;
         }
         let mut miss = failure * second.failure();
@@ -207,18 +157,18 @@ impl Planner<'_> {
 
     /// The repairs for each symbol, beside a whole copy on each of `paths`.
     fn repairs(&self, paths: &[&PathEstimate]) -> f64 {
-        let cheap = if paths.len() <= 2 { CHEAP_REPAIRS } else { 0.0 };
+        let cheap = if paths.len() <= 2 {
+            CHEAP_REPAIRS.min(k!("n.cheap" = 1e12) * paths[0].loss)
+        } else {
+            0.0
+        };
         let is_new = |it: &PathEstimate| {
             // A path that is healthy again, and not yet active, has not just failed.
             let has_just_failed = it.failing_for > TimeDelta::ZERO && it.failing_for < MARGIN_AFTER;
             !it.is_active() && has_just_failed && it.delay < paths[0].delay
         };
-        let excess = if k!("p.marginafter", self.paths.iter().any(is_new)) {
-            1.0
-        } else {
-            paths[0].fade_excess()
-        };
-        let margin = k!("p.margin", excess.powi(MARGIN_GROWTH), 1.0);
+        let excess = if self.paths.iter().any(is_new) { 1.0 } else { paths[0].fade_excess() };
+        let margin = excess.powi(MARGIN_GROWTH);
         let repairs = match self.goal.redundancy.target_miss {
             Some(target) => repairs_for(paths, target),
             None => repairs_for(paths, DEFAULT_TARGET)
@@ -229,8 +179,9 @@ impl Planner<'_> {
         let forced_dense = paths.len() <= 2
             && repairs > MIN_REPAIRS
             && paths.iter().any(|path| path.bursts_overflow)
-            && RepairProfile::of(paths[0]).dense_share == 0.0;
-        repairs + if k!("p.forced", forced_dense) { FORCED_DENSE_REPAIRS } else { 0.0 }
+            && paths[0].fades()
+            && k!("n.forced");
+        repairs + if forced_dense { FORCED_DENSE_REPAIRS } else { 0.0 }
     }
 
     /// Raises the `needs` towards shares in proportion to the paths' capacities.
@@ -238,16 +189,10 @@ impl Planner<'_> {
         let capacity: f64 = paths.iter().map(|path| path.capacity).sum();
         let share = |path: &PathEstimate| path.capacity / capacity;
         let needed: f64 = needs.iter().sum();
-        let least = if paths.len() >= 3 {
-            k!("p.total", needed.max(ONE_COPY_TOTAL), needed)
-        } else {
-            needed
-        };
+        let least = if paths.len() >= 3 { needed.max(ONE_COPY_TOTAL) } else { needed };
         let total = paths
             .iter()
-            .map(|path| {
-                needs[path.index] / (share(path) * k!("p.tolerance", PROPORTION_TOLERANCE, 1.0))
-            })
+            .map(|path| needs[path.index] / (share(path) * PROPORTION_TOLERANCE))
             .filter(|&total| total <= MAX_PROPORTIONAL_TOTAL)
             .fold(least, f64::max)
             .min(self.goal.allowance.ratio);
@@ -280,40 +225,53 @@ impl Planner<'_> {
         }
     }
 
-    /// Whether the first path can carry the stream alone, and the second has the time and the room to
-    /// resend the live window after a cut is detected. The oldest symbol may use half of the guard time.
-    fn can_lean(&self, paths: &[&PathEstimate]) -> bool {
-        let [first, second, ..] = paths else { return false };
-        first.proven_loss.is_some_and(|loss| loss + first.late < CLEAN_LOSS)
-            && first.capacity.min(second.capacity) > FAILOVER_CAPACITY
-            && first.rtt + self.goal.detection_delay <= second.window.duration + GUARD / 2
-    }
-}
-
-/// Cuts each ratio to what its path can carry, and moves the excess to the quickest paths that
-/// have room. Returns what each path could not take.
-pub fn fit_to_capacity(paths: &[PathEstimate], ratios: &mut Ratios) -> Ratios {
-    // The margin that protects a congested path from repairs does not apply to its first copy.
-    let limit = |path: &PathEstimate| {
-        let useful = if k!("p.stalling", path.may_stall()) {
-            1.0 + path.proven_loss.unwrap_or(path.loss) * STALLING_REPAIRS_PER_LOSS
-        } else {
-            MAX_RATIO
+    /// Cuts each ratio to what its path can carry, and moves the excess to the quickest paths that
+    /// have room. Also returns what each path could not take.
+    pub fn fit_to_capacity(&self, mut ratios: Ratios) -> (Ratios, Ratios) {
+        // The margin that protects a congested path from repairs does not apply to its first copy.
+        let limit = |path: &PathEstimate| {
+            let useful = if !k!("n.late")
+                && (path.has_queued || path.bursts_overflow)
+                && path.late + if path.bursts_overflow { LOSSY } else { 0.0 }
+                    > path.proven_loss.unwrap_or(0.0)
+            {
+                1.0
+            } else if path.may_stall()
+                || (!k!("n.lowloss")
+                    && path.proven_loss.is_some_and(|it| it < LOSSY)
+                    && self.usable().count() > 1)
+            {
+                1.0 + path.proven_loss.unwrap_or(if k!("n.unproven") {
+                    path.loss
+                } else {
+                    path.short_term_loss
+                }) * k!("n.stallrep" = STALLING_REPAIRS_PER_LOSS)
+            } else {
+                MAX_RATIO
+            };
+            path.capacity.min(path.room_for_repairs().max(1.0)).min(useful)
         };
-        path.capacity.min(path.room_for_repairs().max(1.0)).min(useful)
-    };
-    let mut excesses = Ratios::default();
-    for path in paths {
-        excesses[path.index] = (ratios[path.index] - limit(path)).max(0.0);
-        ratios[path.index] = ratios[path.index].min(limit(path));
+        let mut excesses = Ratios::default();
+        for path in self.paths {
+            excesses[path.index] = (ratios[path.index] - limit(path)).max(0.0);
+            ratios[path.index] = ratios[path.index].min(limit(path));
+        }
+        let mut excess: f64 = self.relied_on().map(|path| excesses[path.index]).sum();
+        for path in self.relied_on() {
+            if excess <= 0.0 {
+                break;
+            }
+            // More than a path would need if it were alone is only in the way of its sources.
+            let most = limit(path).min(1.0 + repairs_for(&[path], PROMISE_TARGET));
+            let taken = (if !k!("n.excess") && (path.has_queued || path.is_tight()) {
+                most.min(1.0)
+            } else {
+                most
+            } - ratios[path.index])
+                .clamp(0.0, excess);
+            ratios[path.index] += taken;
+            excess -= taken;
+        }
+        (ratios, excesses)
     }
-    let mut excess: f64 = relied_on(paths).map(|path| excesses[path.index]).sum();
-    for path in relied_on(paths) {
-        // More than a path would need if it were alone is only in the way of its sources.
-        let most = limit(path).min(1.0 + repairs_for(&[path], PROMISE_TARGET));
-        let taken = k!("p.excess", (most - ratios[path.index]).clamp(0.0, excess), 0.0);
-        ratios[path.index] += taken;
-        excess -= taken;
-    }
-    excesses
 }

@@ -3,14 +3,15 @@
 //! The configured rate is only a ceiling. Loss alone is no sign of congestion, because radios lose
 //! packets anyway, and neither is a missing report. The sign is a standing queue. While one stands, the
 //! delivery rate is the path's capacity, as in BBR. An ECN mark (RFC 3168) shows a queue sooner. A queue
-//! that is too short to stand shows only by what it drops: see [`BurstLimit`] and [`ShortQueue`].
+//! that is too short to stand shows only by what it drops: see [`TrainLimit`] and [`ShortQueue`].
 //!
 //! Queues are measured against the path's *slack*: the queueing delay at which its packets would be
-//! late. There are three limits, from the mildest to the hardest:
+//! late. There are four limits, from the mildest to the hardest:
 //!
 //! | limit | applies to | follows |
 //! | --- | --- | --- |
 //! | [repair limit](super::repair_limit) | repairs | any recent queue; it recovers slowly |
+//! | [lower effort](super::lower_effort) | low priority beside a higher one | the first sign of a queue |
 //! | pacing rate | all data | the best delivery rate of the last half second |
 //! | congestion window | all data | a stall, within one report |
 //!
@@ -21,12 +22,15 @@ use std::ops::Range;
 
 use hawser_wire::{LINK_DOWN_AFTER, Rate, TICK, Time, TimeDelta};
 
-use super::burst_limit::BurstLimit;
+use super::history::{History, LONG_FILTER};
 use super::level::{DRAIN_AFTER, Level};
+use super::lower_effort::LowerEffort;
 use super::repair_limit::{RepairLimit, UNPROVEN_FACTOR};
 use super::short_queue::{HEAVY_LOSS, ShortQueue};
+use super::train_limit::TrainLimit;
+use super::trains::Trains;
 use crate::allocate::{LOSSY, SPARE_CAPACITY};
-use crate::estimate::{FAULT_MEMORY, Interval, Recent};
+use crate::estimate::{FAULT_MEMORY, Interval};
 
 /// A queue *stands* if it lasts for two intervals, and is longer than the bursts of the sender and the
 /// relay can explain.
@@ -65,8 +69,6 @@ const LEVEL_INTERVALS: usize = 10;
 const SHORT_FILTER: usize = 3;
 /// A mean over this many evens out the frames of a video.
 const RECENT_FILTER: usize = 6;
-/// The capacity is the highest of this many, so that a stall does not lower it.
-pub const LONG_FILTER: usize = 24;
 /// Sources are never held below this rate, which is QUIC's minimum window of two full packets
 /// (RFC 9002, section 7.2) in an RTT of 40 ms. At much less, control packets would take the whole rate,
 /// and no data would go out to show that the path has recovered.
@@ -78,6 +80,9 @@ pub(super) const SLOW_GROWTH: f64 = 0.12;
 /// ...and by e^10 a second once it is so many times higher, as in CUBIC (RFC 9438).
 const FAST_GROWTH: f64 = 10.0;
 const FAST_GROWTH_ABOVE: f64 = 1.1;
+
+/// Repairs wait while the queue would be longer than this share of the slack, at the repair limit.
+const REPAIR_BACKLOG: f64 = 0.15;
 
 /// Congestion that is over within this time is taken for a passing fault.
 const PASSING_FAULT: TimeDelta = TimeDelta::from_secs(3);
@@ -92,10 +97,27 @@ const MIN_INITIAL_WINDOW: usize = 14_720;
 /// What the controller needs to know beside an [`Interval`].
 #[derive(Clone, Copy, Debug)]
 pub struct Conditions {
+    /// The slack that a queue may take, and that of the most urgent stream.
     pub slack: TimeDelta,
+    pub whole_slack: TimeDelta,
     pub rtt: TimeDelta,
     /// The path's usual loss rate.
     pub loss: f64,
+    /// What the relay adds, as a share of what it is sent.
+    pub recoded: f64,
+}
+
+/// What the controller allows.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Rates {
+    /// The pacing rate.
+    pub data: Rate,
+    /// The mean rate up to which repairs may fill the path. After congestion they also wait while it has this backlog.
+    pub repairs: Rate,
+    pub repair_backlog: Option<TimeDelta>,
+    pub lower_effort: Option<Rate>,
+    /// The link is paced at its very rate, because of a short queue.
+    pub has_short_queue: bool,
 }
 
 /// The bytes in flight up to which sources may be sent, and repairs. Repairs get none on trust, and leave
@@ -119,7 +141,9 @@ enum Queue {
 /// Sets one path's rates from its queueing delay. All rates are in bits a second.
 #[derive(Debug)]
 pub struct Controller {
-    /// The configured rate.
+    rates: Rates,
+    /// The rate that the ends have agreed on, and the highest that may be used now.
+    link_rate: Rate,
     ceiling: f64,
     /// The capacity, and the measurement that last lowered it.
     capacity: f64,
@@ -127,8 +151,10 @@ pub struct Controller {
     /// The highest delivery rate of any interval.
     best_rate: f64,
     repair_limit: RepairLimit,
-    burst_limit: BurstLimit,
+    train_limit: TrainLimit,
     short_queue: ShortQueue,
+    lower_effort: LowerEffort,
+    trains: Trains,
     /// The rate that the congestion window is sized for, and the queue that it allows.
     window_rate: f64,
     max_queue: TimeDelta,
@@ -143,24 +169,29 @@ pub struct Controller {
     /// The deepest queue since `clear_at`.
     deepest_queue: TimeDelta,
     level: Level,
-    rtt: TimeDelta,
-    intervals: Recent<Interval, LONG_FILTER>,
-    /// Their delivery rates again. Each interval reads all of these, and only the newest of those.
-    rates: Recent<f64, LONG_FILTER>,
+    history: History,
     updated_at: Time,
 }
 
 impl Controller {
-    pub fn new(now: Time, ceiling: Rate) -> Self {
-        let ceiling = ceiling.0 as f64;
+    pub fn new(now: Time, link_rate: Rate) -> Self {
+        let ceiling = link_rate.0 as f64;
         Self {
+            rates: Rates {
+                data: link_rate,
+                repairs: link_rate.min(Rate(MIN_CAPACITY as u64)),
+                ..Rates::default()
+            },
+            link_rate,
             ceiling,
             capacity: ceiling,
             measured: ceiling,
             best_rate: 0.0,
             repair_limit: RepairLimit::default(),
-            burst_limit: BurstLimit::default(),
+            train_limit: TrainLimit::default(),
             short_queue: ShortQueue::default(),
+            lower_effort: LowerEffort::default(),
+            trains: Trains::default(),
             window_rate: ceiling,
             max_queue: TimeDelta::ZERO,
             drain_factor: 1.0,
@@ -170,37 +201,67 @@ impl Controller {
             congested_since: now,
             deepest_queue: TimeDelta::ZERO,
             level: Level::default(),
-            rtt: TimeDelta::ZERO,
-            intervals: Recent::default(),
-            rates: Recent::default(),
+            history: History::default(),
             updated_at: now,
         }
     }
 
-    pub fn handle_interval(&mut self, now: Time, interval: Interval, conditions: Conditions) {
-        let Conditions { slack, rtt, loss } = conditions;
+    pub fn rates(&self) -> &Rates {
+        &self.rates
+    }
+
+    /// Returns whether the base delay must be measured again.
+    #[must_use]
+    pub fn handle_interval(
+        &mut self,
+        now: Time,
+        interval: Interval,
+        conditions: Conditions,
+    ) -> bool {
+        self.follow_queue(now, interval, conditions);
+        let is_faster = self.trains.update(&self.history) && self.is_limited();
+        let is_stale = self.base_delay_is_stale(conditions.rtt);
+        if is_faster || (is_stale && self.route_is_longer()) {
+            self.start_again(now);
+        }
+        self.set_rates(conditions);
+        is_stale
+    }
+
+    fn set_rates(&mut self, Conditions { slack, whole_slack, loss, recoded, .. }: Conditions) {
+        let data = self.fit_to_queue(self.capacity);
+        self.lower_effort.measure_capacity(&self.history, self.is_full(), self.link_rate);
+        let lower_effort = self.lower_effort.update(&self.history, (data, loss, whole_slack));
+        self.rates = Rates {
+            data,
+            repairs: self.fit_to_queue(self.repair_limit.rate(MIN_CAPACITY).min(self.ceiling)),
+            repair_backlog: self
+                .is_limited()
+                .then(|| slack.scaled(REPAIR_BACKLOG))
+                .or((k!("n.backlog" = 0.0) > 0.0)
+                    .then(|| whole_slack.scaled(k!("n.backlog" = 0.0)))),
+            lower_effort: lower_effort.map(|it| it.scaled(1.0 / (1.0 + recoded))),
+            has_short_queue: self.short_queue.limit().is_some(),
+        };
+    }
+
+    fn follow_queue(&mut self, now: Time, interval: Interval, conditions: Conditions) {
+        let Conditions { slack, rtt, loss, .. } = conditions;
         let of_slack = |share| slack.scaled(share).max(MIN_QUEUE);
         // What was measured on a longer route says nothing of this one (RFC 9000, section 9.4).
-        if k!("c.basefell", interval.base_fell > of_slack(USUAL_QUEUE.end)) {
+        if interval.base_fell > of_slack(USUAL_QUEUE.end) {
             self.start_again(now);
         }
         // A limit grows only on evidence, so a longer time between two intervals counts as a tick.
         let elapsed = (now - std::mem::replace(&mut self.updated_at, now)).min(TICK);
-        self.intervals.push(interval);
-        self.rates.push(interval.delivery_rate);
+        self.history.push(interval);
         self.best_rate = self.best_rate.max(interval.delivery_rate);
 
-        let tolerant =
-            k!("c.tolerant", loss < LOSSY && self.has_room_for(self.mean_rate(0..LONG_FILTER)));
-        let allowed = if k!("c.alltolerant", tolerant, true) {
-            TOLERATED_QUEUE..TOLERATED_QUEUE
-        } else {
-            USUAL_QUEUE
-        };
+        let tolerant = loss < LOSSY && self.has_room_for(self.history.mean_rate(0..LONG_FILTER));
+        let allowed = if tolerant { TOLERATED_QUEUE..TOLERATED_QUEUE } else { USUAL_QUEUE };
         self.max_queue = of_slack(allowed.end);
         // Repairs are worth little on a path that loses little, so there they give way to any queue.
-        let threshold =
-            if k!("c.threshold", loss < LOSSY) { MIN_QUEUE } else { of_slack(USUAL_QUEUE.start) };
+        let threshold = if loss < LOSSY { MIN_QUEUE } else { of_slack(USUAL_QUEUE.start) };
         self.queue = self.classify(threshold, loss);
 
         let standing = self.standing();
@@ -210,44 +271,43 @@ impl Controller {
                 // A jump of a clock looks like a queue, but does not change the RTT.
                 self.deepest_queue = self.deepest_queue.max(standing.min(rtt));
                 self.repair_limit.lower_to(self.present_rate());
-                if k!("c.lower", standing > of_slack(allowed.start)) {
+                if standing > of_slack(allowed.start) {
                     self.lower_capacity();
                 }
             }
             Queue::Clear => {
                 (self.clear_at, self.deepest_queue) = (now, TimeDelta::ZERO);
                 self.grow_capacity(elapsed);
-                let recent = self.mean_rate(0..RECENT_FILTER);
-                let lower = |least: f64, rate: f64| if rate < least { rate } else { least };
-                let least = self.rates.newest(LONG_FILTER).fold(f64::MAX, lower);
-                self.repair_limit.grow(elapsed, recent, least, loss);
+                let recent = self.history.mean_rate(0..RECENT_FILTER);
+                self.repair_limit.grow(elapsed, recent, loss);
                 if !self.congested_within(FAULT_MEMORY) {
                     self.repair_limit.forget_congestion();
                 }
             }
             Queue::Step(_) => {}
         }
-        self.capacity = self.capacity.max(self.mean_rate(0..2)).min(self.ceiling);
-        self.burst_limit.handle_interval(interval, self.ceiling);
-        self.short_queue.handle_interval(interval, self.ceiling);
-        (self.level, self.rtt) = (self.next_level(loss), rtt);
+        self.capacity = self.capacity.max(self.history.mean_rate(0..2)).min(self.ceiling);
+        self.train_limit.update(&self.history, self.ceiling);
+        self.short_queue.update(&self.history, self.ceiling);
+        self.level = self.next_level(loss);
         self.drain(interval.queue);
     }
 
     pub fn set_ceiling(&mut self, ceiling: Rate) {
         self.ceiling = ceiling.0 as f64;
         self.capacity = self.capacity.min(self.ceiling);
+        self.rates.data = self.fit_to_queue(self.capacity);
+        self.rates.repairs = self.rates.repairs.min(ceiling);
     }
 
     /// Forgets all congestion. Repairs still go only a little beyond a proven rate.
-    pub fn start_again(&mut self, now: Time) {
+    fn start_again(&mut self, now: Time) {
         self.repair_limit.forget_congestion();
-        *self = Self {
-            repair_limit: self.repair_limit,
-            short_queue: std::mem::take(&mut self.short_queue),
-            best_rate: self.best_rate,
-            ..Self::new(now, Rate(self.ceiling as u64))
-        };
+        self.history.start_again();
+        [self.capacity, self.measured, self.window_rate] = [self.ceiling; 3];
+        [self.clear_at, self.congested_since, self.updated_at] = [now; 3];
+        (self.queue, self.congested_at, self.drain_factor) = (Queue::Clear, None, 1.0);
+        (self.max_queue, self.deepest_queue, self.level, self.train_limit) = Default::default();
     }
 
     fn note_congestion(&mut self) {
@@ -258,10 +318,9 @@ impl Controller {
     }
 
     fn classify(&self, threshold: TimeDelta, loss: f64) -> Queue {
-        let now = self.intervals.get(0).unwrap_or_default();
+        let now = self.history.last();
         // The network says that the delay is a queue. A mark with no delay is false.
-        if k!("c.overflows", self.overflows(loss)) || (now.is_marked && now.peak_queue > MIN_QUEUE)
-        {
+        if self.overflows(loss) || (now.is_marked && now.peak_queue > MIN_QUEUE) {
             return Queue::Congested;
         }
         let height = match self.queue {
@@ -269,53 +328,44 @@ impl Controller {
             Queue::Congested => return Queue::Congested,
             Queue::Step(height) => height,
             Queue::Clear => {
-                let before = self.intervals.newest(SHORT_FILTER).skip(1);
+                let before = self.history.fresh(SHORT_FILTER).skip(1);
                 before.map(|it| it.peak_queue).max().unwrap_or_default()
             }
         };
         // On a path that is known to be full, any queue is probably this sender's.
-        let is_full =
-            self.capacity < self.ceiling && !self.has_room_for(self.mean_rate(0..LONG_FILTER));
+        let is_full = self.capacity < self.ceiling
+            && !self.has_room_for(self.history.mean_rate(0..LONG_FILTER));
         let has_lasted = self.updated_at - self.clear_at >= FULL_DRAIN.start;
         let has_own_bytes = self.present_rate() / 8.0 * now.queue.as_secs_f64() > MIN_QUEUED_BYTES;
-        if (now.queue > height + MIN_QUEUE && k!("c.ownbytes", has_own_bytes, true))
-            || k!("c.isfull", is_full)
-            || has_lasted
-        {
+        if (now.queue > height + MIN_QUEUE && has_own_bytes) || is_full || has_lasted {
             Queue::Congested
         } else {
-            k!("c.nostep", Queue::Step(height), Queue::Congested)
+            Queue::Step(height)
         }
     }
 
     /// The least queueing delay of the last two intervals.
     fn standing(&self) -> TimeDelta {
-        self.intervals.newest(2).map(|interval| interval.queue).min().unwrap_or_default()
+        self.history.fresh(2).map(|interval| interval.queue).min().unwrap_or_default()
     }
 
     fn overflows(&self, usual_loss: f64) -> bool {
         let overflowed =
             |it: &Interval| it.loss > usual_loss + OVERFLOW_LOSS && it.peak_queue > MIN_QUEUE;
-        self.intervals.newest(OVERFLOW_INTERVALS).take_while(overflowed).count()
-            == OVERFLOW_INTERVALS
+        self.history.fresh(OVERFLOW_INTERVALS).take_while(overflowed).count() == OVERFLOW_INTERVALS
     }
 
     fn has_room_for(&self, rate: f64) -> bool {
         self.capacity > rate * SPARE_CAPACITY
     }
 
-    /// The mean delivery rate of the intervals with these ages.
-    fn mean_rate(&self, ages: Range<usize>) -> f64 {
-        self.rates.newest(ages.end).skip(ages.start).sum::<f64>() / ages.len() as f64
-    }
-
     fn present_rate(&self) -> f64 {
-        self.rates.newest(SHORT_FILTER).fold(0.0, f64::max)
+        self.history.highest_rate(self.history.fresh_of(SHORT_FILTER))
     }
 
     fn lower_capacity(&mut self) {
         // The mean of two intervals halves the error that jitter causes.
-        let rates = (0..LONG_FILTER).map(|age| self.mean_rate(age..age + 2));
+        let rates = (0..LONG_FILTER).map(|age| self.history.mean_rate(age..age + 2));
         let measured = rates.fold(MIN_CAPACITY, f64::max);
         if measured < self.capacity {
             (self.capacity, self.measured) = (measured, measured);
@@ -326,22 +376,15 @@ impl Controller {
         // A capacity that is not being used is not tested by growing (RFC 7661). So it is kept for a
         // while after congestion, unless that was a passing fault.
         let lasted = self.congested_at.map_or(TimeDelta::ZERO, |at| at - self.congested_since);
-        let is_unused = self.has_room_for(self.mean_rate(0..RECENT_FILTER));
-        if k!(
-            "c.unused",
-            is_unused && lasted > PASSING_FAULT && self.congested_within(FAULT_MEMORY)
-        ) {
+        let is_unused = self.has_room_for(self.history.mean_rate(0..RECENT_FILTER));
+        if is_unused && lasted > PASSING_FAULT && self.congested_within(FAULT_MEMORY) {
             return;
         }
         // A passing fault is over if the path carries what it carried then, and no packet waits.
         let is_over = lasted <= PASSING_FAULT
-            && self.intervals.newest(RECENT_FILTER).all(|it| it.peak_queue < DELAY_NOISE)
-            && self.mean_rate(0..RECENT_FILTER) > self.measured * BACKOFF;
-        let fast_above = if k!("c.isover", is_over && self.capacity < self.ceiling) {
-            BACKOFF
-        } else {
-            FAST_GROWTH_ABOVE
-        };
+            && self.history.fresh(RECENT_FILTER).all(|it| it.peak_queue < DELAY_NOISE)
+            && self.history.mean_rate(0..RECENT_FILTER) > self.measured * BACKOFF;
+        let fast_above = if is_over { BACKOFF } else { FAST_GROWTH_ABOVE };
         let beyond = (self.capacity - self.measured * fast_above).max(0.0);
         let slow = self.measured * SLOW_GROWTH + MIN_CAPACITY;
         self.capacity += (slow + beyond * FAST_GROWTH) * elapsed.as_secs_f64();
@@ -354,19 +397,18 @@ impl Controller {
         {
             return Level::default();
         }
-        let is_full = |age| !self.has_room_for(self.mean_rate(age..age + DRAIN_AFTER));
-        self.level.count(self.intervals.newest(LONG_FILTER), usual_loss, is_full)
+        let is_full = |age| !self.has_room_for(self.history.mean_rate(age..age + DRAIN_AFTER));
+        self.level.count(self.history.fresh(LONG_FILTER), usual_loss, is_full)
     }
 
     /// Sets the window and the drain factor.
     fn drain(&mut self, queue: TimeDelta) {
         let is_too_long = self.queue == Queue::Congested && self.standing() > self.max_queue;
-        let window_rate =
-            if k!("c.toolong", is_too_long) { self.present_rate() } else { self.capacity };
+        let window_rate = if is_too_long { self.present_rate() } else { self.capacity };
         self.window_rate = window_rate.max(MIN_CAPACITY).min(self.capacity);
         let excess = queue - self.max_queue;
         let full_drain = self.updated_at - self.clear_at >= FULL_DRAIN.start;
-        let most = match (k!("c.level", self.level.wants_drain()), full_drain) {
+        let most = match (self.level.wants_drain(), full_drain) {
             (true, _) => MIN_DRAIN_FACTOR,
             (false, true) => BACKOFF,
             (false, false) => 1.0,
@@ -377,11 +419,11 @@ impl Controller {
 
     /// Whether the queue has not gone although the path was drained. It is then a longer route, other
     /// traffic or a jump of a clock. A deep queue is given longer to drain.
-    pub fn base_delay_is_stale(&self) -> bool {
+    fn base_delay_is_stale(&self, rtt: TimeDelta) -> bool {
         let drain_time = self.deepest_queue.scaled(1.0 / (1.0 - MIN_DRAIN_FACTOR));
         self.updated_at - self.clear_at >= FULL_DRAIN.end + drain_time
-            || k!("c.flatstep", self.is_flat_step())
-            || k!("c.level", self.level.has_survived_drain(self.rtt))
+            || self.is_flat_step()
+            || self.level.has_survived_drain(rtt)
     }
 
     /// Whether every recent packet has arrived, and with the same extra delay. In a queue, the last
@@ -390,7 +432,7 @@ impl Controller {
         if self.queue != Queue::Congested {
             return false;
         }
-        let recent = || self.intervals.newest(LEVEL_INTERVALS);
+        let recent = || self.history.fresh(LEVEL_INTERVALS);
         let least = recent().map(|it| it.queue).min().unwrap_or_default();
         let is_flat =
             |it: &Interval| it.peak_queue - least < DELAY_NOISE && it.loss == 0.0 && !it.is_marked;
@@ -398,13 +440,10 @@ impl Controller {
     }
 
     /// Whether that delay is also the same for all packets, which another sender's queue is not.
-    pub fn route_is_longer(&self) -> bool {
+    fn route_is_longer(&self) -> bool {
         let least = self.standing();
         let is_flat = |it: Interval| it.peak_queue - least < DELAY_NOISE;
-        k!(
-            "c.longer",
-            self.base_delay_is_stale() && self.intervals.newest(RECENT_FILTER).all(is_flat)
-        )
+        self.history.fresh(RECENT_FILTER).all(is_flat)
     }
 
     /// Whether it was congested in this time before the last interval.
@@ -430,37 +469,33 @@ impl Controller {
         self.capacity < self.ceiling || self.repair_limit.is_below(self.ceiling)
     }
 
-    pub fn pacing_rate(&self) -> Rate {
-        Rate((self.fit_to_queue(self.capacity) * k!("c.drain", self.drain_factor, 1.0)) as u64)
+    fn fit_to_queue(&self, rate: f64) -> Rate {
+        let rate =
+            self.short_queue.limit().map_or(self.train_limit.apply(rate), |limit| limit.min(rate));
+        Rate((rate * self.drain_factor) as u64)
     }
 
-    fn fit_to_queue(&self, rate: f64) -> f64 {
-        self.short_queue
-            .limit()
-            .map_or(k!("c.burstlimit", self.burst_limit.apply(rate), rate), |limit| limit.min(rate))
+    /// The share of the pacing rate that the bottleneck can carry, as far as packet trains show.
+    pub fn bottleneck_share(&self) -> f64 {
+        let share = |rate: f64| (rate / self.rates.data.0 as f64).min(1.0);
+        self.trains.bottleneck(&self.history).map_or(1.0, share)
     }
 
-    /// Whether the link is paced at its very rate, because of a short queue.
-    pub fn has_short_queue(&self) -> bool {
-        self.short_queue.limit().is_some()
+    /// As much of this `rate` as the link is believed to have.
+    pub fn believed(&self, rate: f64) -> f64 {
+        self.lower_effort.believed(rate)
     }
 
     /// Whether the last interval had a queue that lowered the rate, or overflowed a short one.
-    pub fn is_full(&self) -> bool {
-        let overflowed = self.intervals.get(0).is_some_and(|it| it.loss > HEAVY_LOSS);
+    fn is_full(&self) -> bool {
+        let overflowed = self.history.fresh(1).any(|it| it.loss > HEAVY_LOSS);
         (self.queue == Queue::Congested && self.capacity < self.ceiling)
-            || (overflowed && self.has_short_queue())
+            || (overflowed && self.short_queue.limit().is_some())
     }
 
     /// Whether the link's queue has been found too short for bursts at the configured rate.
     pub fn limits_bursts(&self) -> bool {
-        k!("c.burstlimit", self.burst_limit.is_set())
-    }
-
-    /// The mean rate up to which repairs may fill the path.
-    pub fn repair_limit(&self) -> Rate {
-        let limit = self.repair_limit.rate(MIN_CAPACITY).min(self.ceiling);
-        Rate((self.fit_to_queue(limit) * self.drain_factor) as u64)
+        self.train_limit.is_set()
     }
 
     /// The longest queue that is not drained.
@@ -471,7 +506,7 @@ impl Controller {
     /// The most bytes that may be in flight, if the path has `time` to deliver them. There is no limit on a path that has not been congested lately: its
     /// missing packets are lost, and not waiting in a queue.
     pub fn window(&self, now: Time, time: TimeDelta) -> Option<usize> {
-        self.congested_at.filter(|&at| k!("c.window", now - at < FAULT_MEMORY))?;
+        self.congested_at.filter(|&at| now - at < FAULT_MEMORY)?;
         Some((self.window_rate / 8.0 * time.as_secs_f64()) as usize)
     }
 }

@@ -11,7 +11,7 @@
 use hawser_wire::{Rate, TICK, TimeDelta};
 
 use super::controller::{BACKOFF, DELAY_NOISE, DRAIN_TIME, MIN_QUEUE, OVERFLOW_LOSS};
-use crate::estimate::{Interval, Recent};
+use super::history::{History, MEDIUM_FILTER};
 
 /// After a queue, the limit is [`BACKOFF`] of the delivery rate. It is back at that rate after this
 /// time, on the curve of CUBIC (RFC 9438).
@@ -35,7 +35,6 @@ struct Capacity {
 /// All rates are in bits a second.
 #[derive(Debug, Default)]
 pub struct LowerEffort {
-    delivery_rates: Recent<f64>,
     /// The delivery rate at the last interval with a queue.
     queued_at_rate: Option<f64>,
     /// For how long the limit has been in use since then. A silence proves no higher rate (RFC 9438, section 5.8).
@@ -45,20 +44,17 @@ pub struct LowerEffort {
 }
 
 impl LowerEffort {
-    /// Call it before [`Self::handle_interval`]. `is_full` is the controller's verdict on the link.
-    pub fn measure_capacity(&mut self, interval: Interval, is_full: bool, configured: Rate) {
+    /// Call it before [`Self::update`]. `is_full` is the controller's verdict on the link.
+    pub fn measure_capacity(&mut self, history: &History, is_full: bool, configured: Rate) {
         let (Capacity { rate, best_rate }, delivered) =
-            (&mut self.capacity, interval.delivery_rate);
+            (&mut self.capacity, history.last().delivery_rate);
         *best_rate = best_rate.max(delivered);
         // A link that has carried much more is only in a dip.
         let is_at_best = delivered > *best_rate * BACKOFF * BACKOFF;
         if !is_full {
             rate.take_if(|rate| self.limit > *rate * OUTGROWN);
-        } else if k!(
-            "c.lecapacity",
-            is_at_best && *best_rate < configured.0 as f64 * BELIEVED_SHARE
-        ) {
-            let highest = self.delivery_rates.newest(usize::MAX).fold(delivered, f64::max);
+        } else if is_at_best && *best_rate < configured.0 as f64 * BELIEVED_SHARE {
+            let highest = history.highest_rate(MEDIUM_FILTER + 1);
             *rate = Some(highest);
             if self.limit > highest * OUTGROWN {
                 (self.queued_at_rate, self.used_for) = (Some(highest), TimeDelta::ZERO);
@@ -74,14 +70,14 @@ impl LowerEffort {
 
     /// Returns the limit, if there is one. `rate` is the controller's, `loss` the path's usual loss rate, and
     /// `slack` that of the most urgent stream.
-    pub fn handle_interval(
+    pub fn update(
         &mut self,
-        interval: Interval,
+        history: &History,
         (rate, loss, slack): (Rate, f64, TimeDelta),
     ) -> Option<Rate> {
-        self.delivery_rates.push(interval.delivery_rate);
+        let interval = history.last();
         // The highest counts, so that a short stall does not lower the limit for long.
-        let delivered = self.delivery_rates.newest(usize::MAX).fold(0.0, f64::max);
+        let delivered = history.highest_rate(MEDIUM_FILTER);
         // A short queue drops packets before it can stand. Those drops soon become the usual loss.
         let overflows = interval.loss > loss.min(OVERFLOW_LOSS) + OVERFLOW_LOSS;
         // Jitter spreads the delays, and a full queue does not.
@@ -112,15 +108,17 @@ impl LowerEffort {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::estimate::Interval;
 
     /// What is believed of 100 Mbit/s after so many intervals, each with this delivery rate and full or not.
     fn believed_mbit(intervals: &[(usize, f64, bool)]) -> f64 {
+        let mut history = History::default();
         let (mut limiter, rate) = (LowerEffort::default(), Rate(100_000_000));
         for &(count, mbit, is_full) in intervals {
             let interval = Interval { delivery_rate: mbit * 1e6, ..Interval::default() };
             for _ in 0..count {
-                limiter.measure_capacity(interval, is_full, rate);
-                limiter.handle_interval(interval, (rate, 0.0, TICK));
+                limiter.measure_capacity(history.push(interval), is_full, rate);
+                limiter.update(&history, (rate, 0.0, TICK));
             }
         }
         (limiter.believed(100e6) / 1e6).round()
@@ -138,13 +136,14 @@ mod tests {
 
     #[test]
     fn it_gives_way_at_once_but_not_without_end_and_returns_when_the_queue_is_gone() {
+        let mut history = History::default();
         let (mut limiter, mut mbit) = (LowerEffort::default(), 10);
         let mut after = |intervals, queue_ms| {
             for _ in 0..intervals {
                 let (queue, delivery_rate) = (TimeDelta::from_millis(queue_ms), mbit as f64 * 1e6);
                 let interval =
                     Interval { queue, peak_queue: queue * 2, delivery_rate, ..Interval::default() };
-                let limit = limiter.handle_interval(interval, (Rate(10_000_000), 0.0, TICK));
+                let limit = limiter.update(history.push(interval), (Rate(10_000_000), 0.0, TICK));
                 mbit = limit.map_or(10, |limit| (limit.0 / 1_000_000).min(10));
             }
             mbit

@@ -7,24 +7,13 @@
 use hawser_wire::pacer::{ControlBudget, Pacer};
 use hawser_wire::{Priority, Rate, Time, TimeDelta};
 
-use crate::estimate::Feedback;
+use super::burst::{Burst, FRAME_BYTES, RESUME_AT, SHORT_BURST};
+use super::controller::Rates;
 
 /// The most queueing delay that the controller plans with, however long the deadlines are. Control
 /// frames and the first messages of a new stream wait in the same queue.
 pub const MAX_SLACK: TimeDelta = TimeDelta::from_millis(60);
 
-/// How far ahead of its rate a path may get. A video frame then leaves in one system call, and waits no
-/// longer in the link's queue than it would have waited here.
-pub const BURST: TimeDelta = TimeDelta::from_millis(4);
-/// That risks a short queue, so a path has this burst unless the longer one saves sends.
-const SHORT_BURST: TimeDelta = TimeDelta::from_millis(2);
-/// A frame with its repairs. A fast path needs no long burst for it, and a slow one cannot send half of it in one.
-const FRAME_BYTES: usize = 23_000;
-/// A shorter queue drops the end of every such burst. The burst is halved once the reports' evidence
-/// for that adds up to this.
-const SHORT_QUEUE_AFTER: i32 = 8;
-/// A path that has used its burst goes on when this much of it is left.
-pub const RESUME_AT: TimeDelta = TimeDelta::from_micros(500);
 /// An urgent packet waits in the link's queue behind the burst of a less urgent stream. So that burst is at
 /// most one part in this many of the urgent stream's slack.
 const BURST_PARTS: u64 = 16;
@@ -59,10 +48,9 @@ pub struct Headroom {
 
 #[derive(Debug)]
 pub struct Pacing {
-    /// See [`SHORT_QUEUE_AFTER`].
-    bursts_cut_short: i32,
+    pub burst: Burst,
     /// The link is paced at its very rate, and even a short burst may overflow its queue.
-    pub has_short_queue: bool,
+    has_short_queue: bool,
     /// The first hop's queue, at the configured rate.
     link: Pacer,
     /// The same at the controller's rate.
@@ -73,7 +61,6 @@ pub struct Pacing {
     repair_backlog: Option<TimeDelta>,
     /// The same at the limit for [lower effort](super::lower_effort), if there is one.
     lower_effort: Pacer,
-    lower_effort_limit: Option<Rate>,
     /// One for each priority.
     pub restraints: [Option<Restraint>; Priority::ALL.len()],
     /// The earliest time for the next control packet.
@@ -83,38 +70,26 @@ pub struct Pacing {
 }
 
 impl Pacing {
-    pub fn new(rate: Rate) -> Self {
+    pub fn new(rate: Rate, is_only_path: bool) -> Self {
         Self {
-            bursts_cut_short: 0,
+            burst: Burst::new(Pacer::new(rate).time_for(FRAME_BYTES), is_only_path),
             has_short_queue: false,
             link: Pacer::new(rate),
             controlled: Pacer::new(rate.scaled(CLOCK_MARGIN)),
             repairs: Pacer::new(rate),
             repair_backlog: None,
             lower_effort: Pacer::new(rate),
-            lower_effort_limit: None,
             restraints: Default::default(),
             control_at: Time::default(),
             frames_budget: ControlBudget::new(rate),
         }
     }
 
-    pub fn set_rate(&mut self, rate: Rate) {
-        self.controlled.set_rate(rate.scaled(CLOCK_MARGIN));
-    }
-
-    pub fn set_repair_limit(&mut self, rate: Rate, backlog: Option<TimeDelta>) {
-        self.repairs.set_rate(rate);
-        self.repair_backlog = backlog;
-    }
-
-    pub fn set_lower_effort_limit(&mut self, limit: Option<Rate>) {
-        self.lower_effort_limit = limit;
-        self.lower_effort.set_rate(limit.unwrap_or(Rate(u64::MAX)));
-    }
-
-    pub fn lower_effort_limit(&self) -> Option<Rate> {
-        self.lower_effort_limit
+    pub fn set_rates(&mut self, rates: &Rates) {
+        self.controlled.set_rate(rates.data.scaled(CLOCK_MARGIN));
+        self.repairs.set_rate(rates.repairs);
+        self.lower_effort.set_rate(rates.lower_effort.unwrap_or(Rate(u64::MAX)));
+        (self.repair_backlog, self.has_short_queue) = (rates.repair_backlog, rates.has_short_queue);
     }
 
     /// A stream of some `priority` may have to wait, although the path has room for more urgent ones.
@@ -159,26 +134,7 @@ impl Pacing {
 
     #[inline]
     fn burst(&self) -> TimeDelta {
-        if self.has_short_queue {
-            return RESUME_AT;
-        }
-        let frame = self.link.time_for(FRAME_BYTES);
-        let saves_sends =
-            frame <= BURST * 2 && k!("c.cutshort", self.bursts_cut_short < SHORT_QUEUE_AFTER, true);
-        if saves_sends { frame.clamp(SHORT_BURST, BURST) } else { SHORT_BURST }
-    }
-
-    pub fn handle_feedback(&mut self, feedback: &Feedback, is_failing: bool) {
-        let count = self.bursts_cut_short
-            + match (feedback.ends_burst, feedback.has_loss) {
-                (true, true) => 2,
-                (true, false) => -1,
-                // A path that loses packets anyway says little about its queue.
-                (false, true) if !is_failing && self.bursts_cut_short < SHORT_QUEUE_AFTER => -1,
-                (false, _) => 0,
-            };
-        // The losses of a fault are not the path's usual ones.
-        self.bursts_cut_short = count.max(if is_failing { 0 } else { -4 * SHORT_QUEUE_AFTER });
+        if self.has_short_queue { RESUME_AT } else { self.burst.length() }
     }
 
     /// When to wake up for more data. Waiting for room for several packets makes fewer wake-ups.

@@ -68,25 +68,17 @@ impl RepairLimit {
         self.proven = self.proven.min(limit);
     }
 
-    /// Call it after each interval with no queue. `recent` is the mean delivery rate of the last few
-    /// intervals, and `sustained` the least of many more.
-    pub fn grow(&mut self, elapsed: TimeDelta, recent: f64, sustained: f64, loss: f64) {
+    /// Call it after each interval with no queue. `recent` is the mean delivery rate of the last few.
+    pub fn grow(&mut self, elapsed: TimeDelta, recent: f64, loss: f64) {
         self.proven = self.proven.max(recent * (1.0 + loss));
-        self.backoff.take_if(|backoff| k!("c.outofdate", recent > backoff.limit * OUT_OF_DATE));
+        self.backoff.take_if(|backoff| recent > backoff.limit * OUT_OF_DATE);
         if let Some(Backoff { limit, failed, grown_for, is_first_attempt }) = &mut self.backoff {
             let is_near_failure =
                 !*is_first_attempt && (*failed * BACKOFF..*failed).contains(limit);
-            let fastest =
-                if k!("c.nearfail", is_near_failure) { GROWTH_NEAR_FAILURE } else { SLOW_GROWTH };
+            let fastest = if is_near_failure { GROWTH_NEAR_FAILURE } else { SLOW_GROWTH };
             let slow = (MIN_CAPACITY / *limit).min(fastest);
-            let growth = slow
-                + if k!("c.firstattempt", *is_first_attempt) {
-                    GROWTH_PER_LOSS * loss
-                } else {
-                    0.0
-                };
-            *limit = k!("c.sustained", limit.max(sustained * BACKOFF), *limit)
-                * (1.0 + growth * elapsed.as_secs_f64());
+            let growth = slow + if *is_first_attempt { GROWTH_PER_LOSS * loss } else { 0.0 };
+            *limit *= 1.0 + growth * elapsed.as_secs_f64();
             *grown_for = *grown_for + elapsed;
         }
     }
@@ -100,7 +92,7 @@ mod tests {
     fn seconds_to_recover(limit: &mut RepairLimit, rate: f64) -> f64 {
         let mut intervals = 0.0;
         while limit.rate(1.0) < rate {
-            limit.grow(TimeDelta::from_millis(20), limit.rate(1.0), 0.0, 0.05);
+            limit.grow(TimeDelta::from_millis(20), limit.rate(1.0), 0.05);
             intervals += 1.0;
         }
         intervals * 0.02
@@ -110,7 +102,7 @@ mod tests {
     fn a_rate_that_has_failed_twice_is_approached_slowly() {
         for rate in [100e6, 20e6, 10e6, 5e6, 1e6, 100.0] {
             let mut limit = RepairLimit::default();
-            limit.grow(TimeDelta::ZERO, rate / 2.0, 0.0, 0.0);
+            limit.grow(TimeDelta::ZERO, rate / 2.0, 0.0);
             assert_eq!(limit.rate(1.0), 0.65 * rate);
             let [first, second] = [(); 2].map(|()| {
                 limit.lower_to(rate);

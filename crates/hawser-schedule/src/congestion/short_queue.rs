@@ -1,6 +1,6 @@
 //! The rate of a link that is far slower than configured, and whose queue is too short for the controller.
 //!
-//! Such a queue overflows before it makes any packet late. The [burst limit](super::burst_limit) only spreads the
+//! Such a queue overflows before it makes any packet late. The [train limit](super::train_limit) only spreads the
 //! bursts, which is not enough for streams that need most of the link. But a bottleneck gives all that it holds back
 //! the same rate, and jitter does not. So if loss lasts and the measurements agree, the path is paced at their rate.
 //!
@@ -10,11 +10,12 @@
 use hawser_wire::TimeDelta;
 
 use super::controller::{BACKOFF, DELAY_NOISE, MIN_CAPACITY, OVERFLOW_LOSS};
-use crate::estimate::{Interval, Recent};
+use super::history::{History, LOSS_FILTER};
+use super::train_limit::LEAST_BURST;
+use crate::estimate::Interval;
 
-/// Loss lasts if so many of the last [`FILTER`] intervals lose over this share.
+/// Loss lasts if so many of the last [`LOSS_FILTER`] intervals lose over this share.
 const LOSSY_INTERVALS: usize = 3;
-const FILTER: usize = 12;
 pub(super) const HEAVY_LOSS: f64 = 0.1;
 /// So many intervals must agree on the rate, within this factor.
 const AGREEING: usize = 4;
@@ -25,9 +26,8 @@ const MAJORITY: f64 = 0.7;
 const NEAR_DELIVERY: f64 = 0.9;
 /// Two trains of one interval differ by less than this share, unless there is jitter.
 const SAME_TRAIN: f64 = 0.7;
-/// Under this rate an interval has under four full packets, so it may have only one sample, which hides jitter.
+/// Under [`LEAST_BURST`] an interval may have only one sample, which hides jitter.
 /// Then so many intervals must agree within this factor, on at most so many times the highest delivery rate.
-const LIGHT_DELIVERY: f64 = 2_400_000.0;
 const LIGHT_AGREEING: usize = 8;
 const LIGHT_AGREEMENT: f64 = 1.15;
 const LIGHT_FACTOR: f64 = 4.0;
@@ -44,7 +44,7 @@ const UNUSED: f64 = 0.25;
 const STEP: f64 = 0.002;
 const MAX_STEP: f64 = 0.1;
 /// It takes the largest step if no packet has waited, and a train was so many times as fast. If it is needed
-/// but not in use, [`FILTER`] intervals in a row must show that.
+/// but not in use, [`LOSS_FILTER`] intervals in a row must show that.
 const FASTER_TRAIN: f64 = 1.2;
 /// Rates within this factor of each other cannot be told apart.
 const SAME_RATE: f64 = 1.05;
@@ -58,9 +58,8 @@ const MEMORY: u32 = 500;
 /// Rates are in bits a second.
 #[derive(Debug, Default)]
 pub struct ShortQueue {
-    intervals: Recent<Interval, FILTER>,
-    /// One bit for each of them that had heavy loss.
-    lossy: u64,
+    /// How many of the newest intervals count.
+    count: usize,
     limit: Option<Limit>,
     /// For how many more intervals a deep queue is remembered.
     deep_for: u32,
@@ -84,24 +83,27 @@ struct Limit {
 }
 
 impl ShortQueue {
-    pub fn handle_interval(&mut self, interval: Interval, ceiling: f64) {
-        self.intervals.push(interval);
-        self.lossy = (self.lossy << 1 | u64::from(interval.loss > HEAVY_LOSS)) % (1 << FILTER);
+    pub fn update(&mut self, history: &History, ceiling: f64) {
+        self.count = (self.count + 1).min(LOSS_FILTER);
+        let (interval, evidence) = (history.last(), Evidence { history, count: self.count });
+        let sustained = evidence.sustained_rate();
         self.deep_for =
             if interval.queue > DEEP_QUEUE { MEMORY } else { self.deep_for.saturating_sub(1) };
-        self.best_rate = self.best_rate.max(self.sustained_rate());
+        self.best_rate = self.best_rate.max(sustained);
         let limit = match self.limit {
-            Some(limit) => limit.after(interval, self.sustained_rate()),
-            None => self.link_rate().map(|rate| Limit { rate, measured: rate, ..Limit::default() }),
+            Some(limit) => limit.after(interval, sustained),
+            None => {
+                evidence.link_rate().map(|rate| Limit { rate, measured: rate, ..Limit::default() })
+            }
         };
         let limit = limit.filter(|it| {
-            k!("c.shortqueue", self.deep_for == 0)
+            self.deep_for == 0
                 && it.rate < ceiling * SLOW_LINK
                 && self.best_rate <= it.measured * DIP
         });
         // What was measured under a limit shows the limit, and not the link.
         if self.limit.is_some() && limit.is_none() {
-            (self.intervals, self.lossy) = Default::default();
+            self.count = 0;
         }
         self.limit = limit;
     }
@@ -109,18 +111,26 @@ impl ShortQueue {
     pub fn limit(&self) -> Option<f64> {
         self.limit.map(|limit| limit.rate)
     }
+}
 
+/// The newest `count` intervals.
+struct Evidence<'a> {
+    history: &'a History,
+    count: usize,
+}
+
+impl Evidence<'_> {
     fn recent(&self) -> impl Iterator<Item = Interval> {
-        self.intervals.newest(FILTER)
+        self.history.newest(self.count)
     }
 
     fn sustained_rate(&self) -> f64 {
-        self.intervals.newest(AGREEING).map(|it| it.delivery_rate).sum::<f64>() / AGREEING as f64
+        self.recent().take(AGREEING).map(|it| it.delivery_rate).sum::<f64>() / AGREEING as f64
     }
 
     /// The link's rate, if loss lasts and a queue shows it.
     fn link_rate(&self) -> Option<f64> {
-        let loss_lasts = self.lossy.count_ones() as usize >= LOSSY_INTERVALS;
+        let loss_lasts = self.history.lossy(self.count, HEAVY_LOSS) >= LOSSY_INTERVALS;
         loss_lasts.then(|| self.rate_of_full_link().or_else(|| self.rate_of_trains()))?
     }
 
@@ -133,7 +143,7 @@ impl ShortQueue {
                 && it.peak_queue - it.queue < it.queue / 2
                 && (rate * BACKOFF..rate / BACKOFF).contains(&it.delivery_rate)
         };
-        let agree = self.intervals.newest(AGREEING).filter(is_full).count() == AGREEING;
+        let agree = self.recent().take(AGREEING).filter(is_full).count() == AGREEING;
         (agree && rate > MIN_CAPACITY).then_some(rate)
     }
 
@@ -145,7 +155,7 @@ impl ShortQueue {
             it.peak_queue > DELAY_NOISE
                 && it.peak_train_rate > (delivered * NEAR_DELIVERY).max(it.train_rate * SAME_TRAIN)
         };
-        let (agreeing, agreement, most) = if delivered < LIGHT_DELIVERY {
+        let (agreeing, agreement, most) = if delivered < LEAST_BURST {
             (LIGHT_AGREEING, LIGHT_AGREEMENT, delivered * LIGHT_FACTOR)
         } else {
             (AGREEING, AGREEMENT, f64::MAX)
@@ -173,10 +183,10 @@ impl Limit {
         self.age += 1;
         self.measured = self.measured.max(sustained / SAME_RATE);
         // The first reports are of packets that left before the limit.
-        if interval.loss > OVERFLOW_LOSS && self.age > FILTER {
+        if interval.loss > OVERFLOW_LOSS && self.age > LOSS_FILTER {
             self.doubts += u32::from(self.rate <= self.measured * SAME_RATE);
             (self.rate, self.steps) = ((self.rate * BACKOFF).max(self.measured), 0);
-        } else if is_used || (self.unused_for == 0 && self.faster_for >= FILTER) {
+        } else if is_used || (self.unused_for == 0 && self.faster_for >= LOSS_FILTER) {
             self.steps += 1;
             let step = if is_faster { MAX_STEP } else { f64::from(self.steps) * STEP };
             self.rate *= 1.0 + step.min(MAX_STEP);
@@ -204,9 +214,9 @@ mod tests {
 
     /// The limit in Mbit/s after so many of each interval, on a link that is configured at 100.
     fn after(intervals: &[(usize, Interval)]) -> Option<f64> {
-        let mut queue = ShortQueue::default();
+        let (mut queue, mut history) = (ShortQueue::default(), History::default());
         for &(count, interval) in intervals {
-            (0..count).for_each(|_| queue.handle_interval(interval, 100e6));
+            (0..count).for_each(|_| queue.update(history.push(interval), 100e6));
         }
         queue.limit().map(|rate| (rate / 1e6).round())
     }
@@ -261,12 +271,12 @@ mod tests {
     fn a_limit_that_is_not_filled_grows_once_no_packet_has_waited_for_a_while() {
         let healed = Interval { peak_queue: TimeDelta::ZERO, train_rate: 30e6, ..CLEAN };
         let then = |count| after(&[(4, BURSTS), (count, healed)]);
-        assert_eq!([FILTER - 1, FILTER + 1].map(then), [Some(15.0), Some(18.0)]);
+        assert_eq!([LOSS_FILTER - 1, LOSS_FILTER + 1].map(then), [Some(15.0), Some(18.0)]);
     }
 
     #[test]
     fn the_limit_does_not_outlast_its_cause() {
-        let then = |count, interval| after(&[(4, BURSTS), (FILTER, CLEAN), (count, interval)]);
+        let then = |count, interval| after(&[(4, BURSTS), (LOSS_FILTER, CLEAN), (count, interval)]);
         assert_eq!(then(1_000, CLEAN), Some(15.0));
         let busy = Interval { delivery_rate: 15e6, ..CLEAN };
         assert_eq!(then(100, busy), Some(19.0));

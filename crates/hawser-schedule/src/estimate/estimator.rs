@@ -13,16 +13,15 @@ use super::bottleneck::{Bottleneck, Passage};
 use super::by_stream::CoveredByStream;
 use super::control::TICK_JITTER;
 use super::delay::{DelayEstimator, Delivered, Interval};
+use super::fast_reports::{FAST_REPORT_INTERVAL, FastReports};
 use super::loss::LossEstimator;
 use super::probation::Probation;
 use super::recent::Recent;
 use super::sent::{SentPacket, SentPackets};
 use super::state::DOWN_AFTER;
 use crate::allocate::COVER_FAILURE;
-use crate::congestion::{BURST, MIN_QUEUE};
+use crate::congestion::MIN_QUEUE;
 
-/// The time between reports on a path that has fast reports. See [`Estimator::set_fast_reports`].
-pub const FAST_REPORT_INTERVAL: TimeDelta = TimeDelta::from_millis(3);
 /// A path that loses more than this share of about this many packets is failing.
 const FAILING_LOSS: f64 = 0.5;
 const FAILING_LOSS_MEMORY: f64 = 128.0;
@@ -64,7 +63,7 @@ pub struct Estimator {
     in_burst: bool,
     /// How many data packets in a row may have been lost, and when the last of them was reported.
     lost_data: (u64, Time),
-    fast_reports_since: Option<Time>,
+    pub fast_reports: FastReports,
     /// The time between the peer's reports that is expected. It is longer while the peer is idle.
     pub peer_interval: TimeDelta,
     /// The path is not trusted until a packet that left after this time is reported.
@@ -93,8 +92,8 @@ pub struct DataSent {
 pub struct Feedback {
     /// The departure time of the newest packet that it covers.
     pub newest_departure: Option<Time>,
-    /// Whether it covers the end of a whole burst, and whether it shows a loss.
-    pub ends_burst: bool,
+    /// The furthest ahead of the configured rate that one of those packets was sent, and whether it shows a loss.
+    pub longest_burst: TimeDelta,
     pub has_loss: bool,
     /// Whether over one in `GAP_PARTS` of the packets that it covers have not arrived. They may still come, out of order.
     pub has_gap: bool,
@@ -123,7 +122,7 @@ impl Estimator {
             short_term_loss: 0.0,
             in_burst: false,
             lost_data: (0, now),
-            fast_reports_since: None,
+            fast_reports: FastReports::default(),
             peer_interval: TICK,
             unverified_since: None,
             counters: LossCounters { next: FIRST_NUMBER, ..LossCounters::default() },
@@ -169,6 +168,7 @@ impl Estimator {
         carrying_data: bool,
     ) -> Feedback {
         let mut feedback = Feedback::default();
+        let overdue_at = self.fast_reports.are_wanted().then(|| self.overdue_at()).flatten();
         self.reported_at =
             report.clock_offset.map_or(now, |offset| control.at.minus_nanos(offset)).min(now);
         // A peer that stood still has counted few packets in a long time. The bursts among them would seem to be long fades.
@@ -206,11 +206,12 @@ impl Estimator {
         }
         let counters = path.counters;
         let oldest = self.sent.oldest_in_flight();
-        let (mut data_packets, mut ends_burst, link_rate) = (0, false, self.link_rate);
+        let (mut data_packets, link_rate) = (0, self.link_rate);
         self.sent.cover(counters.next, |packet| {
             data_packets += u64::from(packet.stream.is_some());
             self.covered_by_stream.add(packet);
-            ends_burst |= packet.queued() > BURST * 3 / 4 + link_rate.time_for(packet.size);
+            let ahead = packet.queued() - link_rate.time_for(packet.size);
+            feedback.longest_burst = feedback.longest_burst.max(ahead);
             feedback.newest_departure = Some(packet.departure);
         });
         if let Some(departure) = feedback.newest_departure {
@@ -237,8 +238,14 @@ impl Estimator {
         let before = std::mem::replace(&mut self.counters, counters);
         let absent = |counters: LossCounters| counters.next.wrapping_sub(counters.arrived);
         let covered = counters.next.saturating_sub(before.next);
-        feedback.has_gap = absent(counters).saturating_sub(absent(before)) > covered / GAP_PARTS;
-        (feedback.ends_burst, feedback.has_loss) = (ends_burst, counters.missing > before.missing);
+        // A fast report covers so few packets that those which a hop has swapped would seem to be a gap.
+        let stray = if self.fast_reports.are_wanted() { MAX_UNCOVERED_BURST } else { 0 };
+        feedback.has_gap =
+            absent(counters).saturating_sub(absent(before)) > stray.max(covered / GAP_PARTS);
+        feedback.has_loss = counters.missing > before.missing;
+        if let Some(overdue_at) = overdue_at.filter(|_| covered > 0 && !feedback.has_gap) {
+            self.fast_reports.handle_report(now, overdue_at);
+        }
         self.in_burst = counters.missing > before.missing + MAX_UNCOVERED_BURST;
         if data_packets > 0 {
             let all_lost = counters.missing >= before.missing + data_packets;
@@ -317,7 +324,7 @@ impl Estimator {
         } else if self.delay.standing().is_some_and(|delay| delay >= max_delay) {
             Some(Failure::Late)
         } else {
-            let is_uncovered = self.in_burst && self.fast_reports_since.is_some();
+            let is_uncovered = self.in_burst && self.fast_reports.are_wanted();
             (self.loses_too_much(now) || is_uncovered).then_some(Failure::Lossy)
         }
     }
@@ -336,21 +343,10 @@ impl Estimator {
     /// When a report of the oldest packet in flight will be overdue.
     pub fn overdue_at(&self) -> Option<Time> {
         let (sent, rtt) = (self.sent.unreported_since()?, self.min_rtt()?);
-        // The peer reads the request in a control packet, and follows it from its next tick.
-        let fast = self.fast_reports_since.is_some_and(|since| sent > since + TICK * 2);
         // One lost keep-alive is allowed for.
         let idle = (self.peer_interval - TICK) * 3;
         let usual = TICK + (rtt / 2).max(MIN_QUEUE + TICK_JITTER);
-        Some(sent + rtt + self.backlog + idle + if fast { FAST_REPORT_INTERVAL * 2 } else { usual })
-    }
-
-    /// Asks for reports often enough to notice a cut while other paths can still repair it.
-    pub fn set_fast_reports(&mut self, now: Time, wanted: bool) {
-        self.fast_reports_since = wanted.then(|| self.fast_reports_since.unwrap_or(now));
-    }
-
-    pub fn report_interval(&self) -> TimeDelta {
-        if self.fast_reports_since.is_some() { FAST_REPORT_INTERVAL } else { TICK }
+        Some(sent + rtt + self.backlog + idle + self.fast_reports.timeout(sent).unwrap_or(usual))
     }
 
     /// The least of the last few RTTs. A report may come back over any path.

@@ -6,6 +6,7 @@ mod control;
 mod deadlines;
 mod delay;
 mod estimator;
+mod fast_reports;
 mod loss;
 mod one_way;
 mod probation;
@@ -19,7 +20,9 @@ pub use deadlines::{
     DeadlineState, LIGHT_SHARE, STALLS_RECUR_WITHIN, StreamSummary, more_urgent, most_urgent,
 };
 pub use delay::Interval;
-pub use estimator::{Estimator, FAST_REPORT_INTERVAL, Feedback};
+pub use estimator::{Estimator, Feedback};
+pub(crate) use fast_reports::FAST_DETECTION;
+pub use fast_reports::FAST_REPORT_INTERVAL;
 pub use one_way::OneWayDetector;
 pub use recent::Recent;
 pub use sent::SentPacket;

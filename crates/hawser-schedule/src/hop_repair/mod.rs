@@ -264,6 +264,9 @@ impl HopRepairs {
         if open.is_lost {
             return Some(open.departure);
         }
+        if self.round_trip.is_some_and(|it| open.departure < it.queues_until) {
+            return None;
+        }
         let last = (open.departure < open.last_chance).then(|| open.overdue.max(open.last_chance));
         let probe = self.probe_at().map(|at| at.max(open.overdue));
         last.into_iter().chain(probe).min().filter(|&due| due <= open.expires)

@@ -20,6 +20,9 @@ pub struct RoundTrip {
     /// The mean of the last few dozen samples, and their mean deviation (RFC 6298).
     mean: TimeDelta,
     deviation: TimeDelta,
+    /// The last two samples.
+    latest: [TimeDelta; 2],
+    pub queues_until: Time,
     sampled_at: Time,
 }
 
@@ -30,6 +33,8 @@ impl RoundTrip {
             high: sample,
             mean: sample,
             deviation: TimeDelta::ZERO,
+            latest: [sample; 2],
+            queues_until: Time::default(),
             sampled_at: now,
         }
     }
@@ -38,6 +43,10 @@ impl RoundTrip {
         let step = (now - std::mem::replace(&mut self.sampled_at, now)).min(LONGEST_STEP);
         self.least = sample.min(self.least + step / LEAST_RISE);
         self.high = sample.clamp(self.high - step / HIGH_FALL, self.high + step / HIGH_RISE);
+        self.latest = [sample, self.latest[0]];
+        if sample > self.least + TimeDelta::from_millis(k!("n.q" = 1e6) as u64) {
+            self.queues_until = now + TimeDelta::from_millis(k!("n.hold" = 2000.0) as u64);
+        }
         let error = (sample - self.mean).max(self.mean - sample);
         self.deviation = self.deviation + error / MEAN_PARTS - self.deviation / MEAN_PARTS;
         self.mean = self.mean + sample / MEAN_PARTS - self.mean / MEAN_PARTS;
@@ -45,6 +54,8 @@ impl RoundTrip {
 
     /// What the next one will seldom exceed. It follows a spell of jitter, and forgets it as quickly.
     pub fn likely(&self) -> TimeDelta {
-        (self.mean + self.deviation * 2).min(self.high)
+        let usual = (self.mean + self.deviation * 2).min(self.high);
+        // A queue that both of the last samples show may still be growing, and needless repairs would feed it.
+        usual + (self.latest[0].min(self.latest[1]) - usual) * k!("n.rise" = 0.0) as u64
     }
 }

@@ -19,7 +19,7 @@ fn first() -> Allocation {
 /// Admits a source at each of these times.
 fn admitted(allocation: Allocation, times: &[u64]) -> (Lane, Labels) {
     let (mut lane, mut labels) = (Lane::default(), Labels::new(0));
-    lane.set_plan(Plan::new(&allocation, &Pacing::new(Rate(40_000_000))), &labels);
+    lane.set_plan(Plan::new(&allocation, &Pacing::new(Rate(40_000_000), false)), &labels);
     for (number, &time) in (0..).zip(times) {
         labels.push(at(time), 1_000);
         lane.admit(&labels, number, true, false);

@@ -124,8 +124,7 @@ impl Path {
         let rtt = self.is_alone.then(|| self.estimator.min_rtt())??;
         let feedback = (self.least_delay() * 2 + TICK).clamp(rtt, rtt + TICK);
         let is_answered = now - self.estimator.reported_at() < rtt + LINK_DOWN_AFTER;
-        hawser_schedule::k!("c.untried", is_answered)
-            .then(|| self.controller.untried_window(feedback, self.estimator.max_delay()))
+        is_answered.then(|| self.controller.untried_window(feedback, self.estimator.max_delay()))
     }
 
     /// The credit for filler and the number of its packets, if some must leave now.

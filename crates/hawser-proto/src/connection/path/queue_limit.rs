@@ -59,7 +59,7 @@ pub fn assign_trust(now: Time, paths: &mut [Path], order: &[usize], reports_arri
     let (mut quicker_rate, mut first_state) = (0.0, None);
     for &index in order {
         let path = &mut paths[index];
-        let rate = path.controller.pacing_rate().0 as f64;
+        let rate = path.controller.rates().data.0 as f64;
         path.queue_limit.trust = if !is_covered {
             Trust::Sole
         } else if quicker_rate <= path.queue_limit.demand.max(rate) * AMPLE_CAPACITY {

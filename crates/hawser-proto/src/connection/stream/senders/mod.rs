@@ -447,8 +447,8 @@ impl Senders {
         drop(awake);
         for (index, path) in session.paths.iter_mut().enumerate() {
             let wanted =
-                self.streams(self.live).any(|stream| stream.wants_fast_reports(now, index));
-            path.estimator.set_fast_reports(now, wanted);
+                self.streams(self.live).filter_map(|it| it.wants_fast_reports(now, index)).min();
+            path.estimator.fast_reports.set(now, wanted);
         }
         let mut basis = std::mem::take(&mut self.basis);
         let streams = self.streams(self.awake).map(|stream| stream.basis(now));

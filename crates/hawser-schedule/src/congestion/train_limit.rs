@@ -7,44 +7,38 @@
 //! The limit is the rate of those trains, and is always above what the path delivers. So it spreads the bursts,
 //! and does little harm if the losses have another cause.
 
+use super::history::{History, LOSS_FILTER};
 use crate::allocate::SPARE_CAPACITY;
-use crate::estimate::{Interval, Recent};
 
-/// Loss lasts if so many of the last [`FILTER`] intervals lose over this share. Radios lose far less.
+/// Loss lasts if so many of the last [`LOSS_FILTER`] intervals lose over this share. Radios lose far less.
 const LOSSY_INTERVALS: usize = 4;
-const FILTER: usize = 12;
 const HEAVY_LOSS: f64 = 0.25;
 /// The rate of an interval with four full packets. Any queue holds that many. A path that passes less has
 /// another fault, such as a small MTU, and its few short packets say nothing of its rate.
-const LEAST_BURST: f64 = 2_400_000.0;
+pub const LEAST_BURST: f64 = 2_400_000.0;
 /// Trains are slow if they arrive at under this share of the configured rate. They understate a link's rate
 /// by up to a half.
 const SLOW_TRAINS: f64 = 0.25;
 
 /// Rates are in bits a second.
 #[derive(Debug, Default)]
-pub struct BurstLimit {
-    intervals: Recent<Interval, FILTER>,
-    /// One bit for each of them that had heavy loss.
-    lossy: u32,
+pub struct TrainLimit {
     limit: Option<f64>,
 }
 
-impl BurstLimit {
+impl TrainLimit {
     /// No queue would warn that the limit is too high. So it does not grow with time, but only with what
     /// the link is seen to carry.
-    pub fn handle_interval(&mut self, interval: Interval, ceiling: f64) {
-        self.intervals.push(interval);
-        self.lossy = (self.lossy << 1 | u32::from(interval.loss > HEAVY_LOSS)) % (1 << FILTER);
-        let loss_lasts = self.lossy.count_ones() as usize >= LOSSY_INTERVALS;
+    pub fn update(&mut self, history: &History, ceiling: f64) {
+        let count = history.fresh_of(LOSS_FILTER);
+        let loss_lasts = history.lossy(count, HEAVY_LOSS) >= LOSSY_INTERVALS;
         if !loss_lasts && self.limit.is_none() {
             return;
         }
-        let recent = || self.intervals.newest(FILTER);
-        let highest = |rate: fn(Interval) -> f64| recent().map(rate).fold(0.0, f64::max);
-        let trains = highest(|it| it.train_rate);
-        let needed = highest(|it| it.delivery_rate) * SPARE_CAPACITY;
-        let overflows = loss_lasts && highest(|it| it.delivery_rate) > LEAST_BURST;
+        let trains = history.newest(count).map(|it| it.train_rate).fold(0.0, f64::max);
+        let delivered = history.highest_rate(count);
+        let (needed, overflows) =
+            (delivered * SPARE_CAPACITY, loss_lasts && delivered > LEAST_BURST);
         let limit = if overflows && trains > needed {
             Some(trains)
         } else {
@@ -65,13 +59,14 @@ impl BurstLimit {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::estimate::Interval;
 
     #[test]
     fn lasting_loss_and_slow_trains_set_a_limit_that_only_a_faster_link_lifts() {
-        let mut limit = BurstLimit::default();
+        let (mut limit, mut history) = (TrainLimit::default(), History::default());
         let mut rate_after = |count, loss, delivery_rate, train_rate| {
             let interval = Interval { loss, delivery_rate, train_rate, ..Interval::default() };
-            (0..count).for_each(|_| limit.handle_interval(interval, 1e9));
+            (0..count).for_each(|_| limit.update(history.push(interval), 1e9));
             limit.apply(1e9) / 1e6
         };
         assert_eq!(rate_after(50, 0.5, 10e6, 500e6), 1_000.0);
