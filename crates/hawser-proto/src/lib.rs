@@ -61,4 +61,3 @@ pub mod for_worker {
     pub use crate::connection::{Demand, MIN_PAUSED_RATE, MessageCounts, Taken, Worth};
     pub use crate::relay_budgets::RelayBudgets;
 }
-pub use hawser_schedule::knob;

@@ -13,8 +13,6 @@
 
 #![forbid(unsafe_code)]
 
-#[macro_use]
-pub mod knob;
 mod policy;
 
 // Only the protocol's own crates use these, so an item whose name says all needs no comment.

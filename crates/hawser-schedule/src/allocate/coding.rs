@@ -75,12 +75,7 @@ impl Planner<'_> {
 
     pub fn coding(&self, loads: &Loads, path: &PathEstimate, allows_sparse: bool) -> Coding {
         let load = &loads[path.index];
-        let tail = 1.0 / (1.0 + self.goal.symbol_rate * path.window.last_chance.as_secs_f64());
-        let repairs = if !k!("n.tail") && load.is_whole() && path.capacity < 1.0 + tail * 2.0 {
-            0.0
-        } else {
-            load.repairs()
-        };
+        let repairs = load.repairs();
         let dense = repairs * if allows_sparse { Profile::of(path).dense_share } else { 1.0 };
         // The relay's hop may have room for what the sender's hop has not, unless it is the bottleneck.
         let relay_has_room =
@@ -107,14 +102,12 @@ impl Planner<'_> {
             // If that path drops the stream, one more loss leaves all later copies unsolved. It would soon be suspect,
             // unless other streams hide that. They cannot hide a stream that takes much of the path.
             let is_hidden = self.goal.is_minority && first.capacity_alone >= CHEAP_CAPACITY;
+            // Nor is it of use if that symbol comes late. Where little is lost and room is short, that is the greater risk.
+            let may_be_late = first.may_stall()
+                || (first.measured_loss() < LOSSY && (first.is_tight() || path.is_tight()));
             first.is_active()
                 && first.loss < COVER_FAILURE
-                && (k!("n.stag1") || !first.may_stall())
-                && (k!("n.stag2")
-                    || first.proven_loss.unwrap_or(first.loss) >= LOSSY
-                    || !(first.has_queued || first.is_tight() || path.is_tight()))
-                && (k!("n.stag3") || path.capacity >= 1.1)
-                && (k!("n.stag4") || !(first.bursts_overflow || first.capacity < 1.0))
+                && !may_be_late
                 && !is_hidden
                 && loads[first.index].repairs() < Profile::of(first).stagger_below
         })

@@ -118,6 +118,11 @@ impl PathEstimate {
         self.loss + self.late
     }
 
+    /// Its recent loss rate or, until that is proven, the cautious one.
+    pub fn measured_loss(&self) -> f64 {
+        self.proven_loss.unwrap_or(self.loss)
+    }
+
     /// Whether it could carry the stream alone, and well.
     pub fn can_carry(&self) -> bool {
         self.capacity >= 1.0 && self.failure() < COVER_FAILURE && self.late < LOSSY
@@ -131,7 +136,7 @@ impl PathEstimate {
     /// Whether it fails by delivering late. A repair on such a path would only wait in the same
     /// queue as the packet that it should replace.
     pub fn stalls(&self) -> bool {
-        self.late > self.proven_loss.unwrap_or(self.loss).max(CLEAN_LOSS) * MIN_LATE_PER_LOST
+        self.late > self.measured_loss().max(CLEAN_LOSS) * MIN_LATE_PER_LOST
     }
 
     /// Whether it is known to lose almost nothing.
@@ -142,7 +147,7 @@ impl PathEstimate {
     /// Whether it stalls, or looks like a radio that turns its losses into delay. Stalls may be too
     /// rare to be counted, and still cause all of the misses.
     pub fn may_stall(&self) -> bool {
-        self.stalls() || (self.has_queued && self.proven_loss.unwrap_or(self.loss) < LOSSY)
+        self.stalls() || (self.has_queued && self.measured_loss() < LOSSY)
     }
 
     /// Encoding window duration divided by the mean remaining burst duration.

@@ -55,9 +55,7 @@ impl Planner<'_> {
     /// not hold back a relay's repairs.
     fn may_use_receipts(&self, path: &PathEstimate) -> bool {
         let symbols_in = |time: TimeDelta| self.goal.symbol_rate * time.as_secs_f64();
-        k!("n.norec")
-            && (k!("n.stallrec") || !path.may_stall())
-            && path.loss >= CLEAN_HOP
+        path.loss >= CLEAN_HOP
             && self.goal.redundancy.budget.is_none()
             && self.goal.redundancy.hop_receipts != Some(false)
             && path.window.duration <= LONG_WINDOW

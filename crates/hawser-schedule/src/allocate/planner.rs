@@ -133,10 +133,7 @@ impl<'a> Planner<'a> {
                 sources,
                 fast_reports,
                 newest_first: congested && sources.size() > path.capacity,
-                is_tight: is_planned
-                    && (path.is_tight()
-                        || (!k!("n.tight") && (path.may_stall() || congested))
-                        || !k!("n.tightall")),
+                is_tight: is_planned && path.is_tight(),
                 is_short,
                 is_reliable: is_planned && path.is_clean() && !path.may_stall(),
                 state,
@@ -204,9 +201,10 @@ impl<'a> Planner<'a> {
 /// A path that stalls or is congested has no steady capacity. If only that keeps it from a whole copy, it is given every
 /// symbol, and sends what it can.
 fn has_whole_copy(path: &PathEstimate, ratio: f64) -> bool {
-    if path.stalls() || path.congested || (!k!("n.allwhole") && path.loss < LOSSY) {
+    if path.stalls() || path.congested {
         ratio > 0.0 && ratio >= path.capacity.min(1.0)
     } else {
-        ratio >= 1.0 && !path.bursts_overflow
+        // Dense repairs do more for a burst that overflows, but only where the path loses its copies too.
+        ratio >= 1.0 && !(path.bursts_overflow && path.loss >= LOSSY)
     }
 }

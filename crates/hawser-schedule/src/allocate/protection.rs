@@ -95,7 +95,7 @@ impl Protection {
                 Allocation { is_exempt: true, extra_repeat: goal.is_minority, ..repeated(repeats) }
             }
             Repairs::None => plain,
-            Repairs::Alone(spare) => Allocation { repeats: k!("n.alonefill"), ..repeated(spare) },
+            Repairs::Alone(spare) => Allocation { repeats: true, ..repeated(spare) },
             Repairs::Slow(repeats) => repeated(repeats),
             Repairs::Coded(Coding { staggered, sparse, dense, recoded, delegated }) => {
                 Allocation { staggered, sparse, dense, recoded, delegated, ..plain }

@@ -30,12 +30,9 @@ const MIN_REPAIRS: f64 = 0.02;
 /// What three or more paths carry together while the quickest is clean: the sources, and enough dense
 /// repairs on the others for the time between a cut and its detection.
 const ONE_COPY_TOTAL: f64 = 2.4;
-/// Those repairs leave this share of the misses that a whole copy on the second path would leave.
-/// From `journal/decisions/repair-shape.md`, "A cut that nobody has noticed".
-const ONE_COPY_GAIN: f64 = 0.2;
-/// That was measured with a second path that loses about this much. A cleaner one does no better, since it has only
-/// a part of the symbols, and the rest of a burst waits for repairs on all the others.
-const ONE_COPY_LEAST_FAILURE: f64 = 0.03;
+/// Those repairs leave about this share of the quickest path's losses missing. From `journal/decisions/repair-shape.md`,
+/// "A cut that nobody has noticed".
+const ONE_COPY_MISSES: f64 = 0.01;
 /// The total may be raised to this, so that proportional shares meet the paths' needs...
 const MAX_PROPORTIONAL_TOTAL: f64 = 3.0;
 /// ...and a share counts as proportional if it is within this factor.
@@ -141,9 +138,7 @@ impl Planner<'_> {
         let loss = first.proven_loss.filter(|_| !first.may_flap).unwrap_or(first.loss.max(LOSSY));
         let failure = loss + first.late;
         let is_free = !paths.iter().any(|path| path.is_metered);
-        if is_free
-            && failure * second.failure().max(ONE_COPY_LEAST_FAILURE) * ONE_COPY_GAIN <= target
-        {
+        if is_free && failure * ONE_COPY_MISSES <= target {
             return 1;
         }
         let mut miss = failure * second.failure();
@@ -157,11 +152,7 @@ impl Planner<'_> {
 
     /// The repairs for each symbol, beside a whole copy on each of `paths`.
     fn repairs(&self, paths: &[&PathEstimate]) -> f64 {
-        let cheap = if paths.len() <= 2 {
-            CHEAP_REPAIRS.min(k!("n.cheap" = 1e12) * paths[0].loss)
-        } else {
-            0.0
-        };
+        let cheap = if paths.len() <= 2 { CHEAP_REPAIRS } else { 0.0 };
         let is_new = |it: &PathEstimate| {
             // A path that is healthy again, and not yet active, has not just failed.
             let has_just_failed = it.failing_for > TimeDelta::ZERO && it.failing_for < MARGIN_AFTER;
@@ -179,8 +170,7 @@ impl Planner<'_> {
         let forced_dense = paths.len() <= 2
             && repairs > MIN_REPAIRS
             && paths.iter().any(|path| path.bursts_overflow)
-            && paths[0].fades()
-            && k!("n.forced");
+            && paths[0].fades();
         repairs + if forced_dense { FORCED_DENSE_REPAIRS } else { 0.0 }
     }
 
@@ -230,22 +220,8 @@ impl Planner<'_> {
     pub fn fit_to_capacity(&self, mut ratios: Ratios) -> (Ratios, Ratios) {
         // The margin that protects a congested path from repairs does not apply to its first copy.
         let limit = |path: &PathEstimate| {
-            let useful = if !k!("n.late")
-                && (path.has_queued || path.bursts_overflow)
-                && path.late + if path.bursts_overflow { LOSSY } else { 0.0 }
-                    > path.proven_loss.unwrap_or(0.0)
-            {
-                1.0
-            } else if path.may_stall()
-                || (!k!("n.lowloss")
-                    && path.proven_loss.is_some_and(|it| it < LOSSY)
-                    && self.usable().count() > 1)
-            {
-                1.0 + path.proven_loss.unwrap_or(if k!("n.unproven") {
-                    path.loss
-                } else {
-                    path.short_term_loss
-                }) * k!("n.stallrep" = STALLING_REPAIRS_PER_LOSS)
+            let useful = if path.may_stall() {
+                1.0 + path.measured_loss() * STALLING_REPAIRS_PER_LOSS
             } else {
                 MAX_RATIO
             };
@@ -263,12 +239,7 @@ impl Planner<'_> {
             }
             // More than a path would need if it were alone is only in the way of its sources.
             let most = limit(path).min(1.0 + repairs_for(&[path], PROMISE_TARGET));
-            let taken = (if !k!("n.excess") && (path.has_queued || path.is_tight()) {
-                most.min(1.0)
-            } else {
-                most
-            } - ratios[path.index])
-                .clamp(0.0, excess);
+            let taken = (most - ratios[path.index]).clamp(0.0, excess);
             ratios[path.index] += taken;
             excess -= taken;
         }

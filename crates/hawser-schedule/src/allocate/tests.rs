@@ -261,3 +261,47 @@ fn repeats_need_room() {
     assert_eq!(microwave(|goal, _| goal.share = 0.5), ONLY_FILLER);
     assert_eq!(microwave(|goal, paths| (goal.share, paths[2].capacity) = (0.1, 20.0)), COVERED);
 }
+
+/// Which of the port's paths carry anything, after `change`, if those with these indices are metered.
+fn used(metered: &[usize], change: impl FnOnce(&mut Goal, &mut Paths)) -> [bool; 3] {
+    let (mut goal, mut paths) = (Goal::example(Redundancy::default()), port());
+    metered.iter().for_each(|&index| paths[index].is_metered = true);
+    change(&mut goal, &mut paths);
+    let allocations = allocate(goal, &paths);
+    assert_eq!(allocations.iter().map(|it| it.sources.size()).sum::<f64>(), 1.0);
+    [0, 1, 2].map(|index| allocations[index].ratio() > 0.0)
+}
+
+#[test]
+fn a_metered_path_is_in_reserve_while_the_others_keep_the_promise() {
+    assert_eq!(used(&[1], |_, _| {}), [true, false, true]);
+    assert_eq!(used(&[1, 2], |_, _| {}), [true, false, false]);
+    assert_eq!(used(&[1], |_, paths| paths[2].state = PathState::Down), [true, false, false]);
+    assert_eq!(used(&[0], |_, paths| paths[1] = PATH(1, 25, 0.001)), [false, true, true]);
+    let urgent = used(&[1], |goal, paths| {
+        goal.urgent = true;
+        paths.iter_mut().for_each(|it| (it.capacity, it.capacity_alone) = (100.0, 100.0));
+    });
+    assert_eq!(urgent, [true, false, true]);
+}
+
+#[test]
+fn a_metered_path_is_used_as_soon_as_the_promise_needs_it() {
+    assert_eq!(used(&[1], |_, paths| paths[0].state = PathState::Suspect), [true; 3]);
+    assert_eq!(used(&[1, 2], |_, paths| paths[0].state = PathState::Down), [false, true, true]);
+    assert!(used(&[1], |_, paths| paths[0].congested = true)[1]);
+    assert!(used(&[1, 2], |_, paths| paths[0] = PATH(0, 8, 0.02))[1]);
+    // It is too slow to resend what a cut has taken.
+    let slow = PathEstimate { is_metered: true, ..PATH(1, 39, 0.05) };
+    assert_eq!(used(&[2], |_, paths| paths[1] = slow), [true, true, false]);
+}
+
+#[test]
+fn copies_are_plain_behind_a_path_that_is_more_likely_late_than_lossy() {
+    let [fibre, radio, _] = port();
+    let is_staggered = |fibre| by_default(&[fibre, radio])[1].staggered;
+    let fibre = PathEstimate { burst_left: TimeDelta::from_millis(1), ..fibre };
+    assert!(is_staggered(fibre));
+    assert!(!is_staggered(PathEstimate { has_queued: true, ..fibre }));
+    assert!(!is_staggered(PathEstimate { capacity: 1.2, ..fibre }));
+}

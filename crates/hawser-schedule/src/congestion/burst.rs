@@ -47,7 +47,7 @@ impl Burst {
         Self {
             wanted: if frame <= BURST * 2 { frame.clamp(SHORT_BURST, BURST) } else { SHORT_BURST },
             evidence: 0,
-            trial: (is_only_path && k!("n.trial")).then_some(Trial {
+            trial: is_only_path.then_some(Trial {
                 length: RESUME_AT,
                 has_failed: false,
                 lossy_reports: 0,
@@ -68,7 +68,7 @@ impl Burst {
         }
         self.evidence += match (ends(BURST), feedback.has_loss) {
             (true, true) => 2,
-            (true, false) => -1,
+            (true, false) => -2,
             // A path that loses packets anyway says little about its queue.
             (false, true) if !is_failing && self.evidence < SHORT_QUEUE_AFTER => -1,
             (false, _) => 0,

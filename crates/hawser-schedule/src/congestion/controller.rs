@@ -235,11 +235,7 @@ impl Controller {
         self.rates = Rates {
             data,
             repairs: self.fit_to_queue(self.repair_limit.rate(MIN_CAPACITY).min(self.ceiling)),
-            repair_backlog: self
-                .is_limited()
-                .then(|| slack.scaled(REPAIR_BACKLOG))
-                .or((k!("n.backlog" = 0.0) > 0.0)
-                    .then(|| whole_slack.scaled(k!("n.backlog" = 0.0)))),
+            repair_backlog: self.is_limited().then(|| slack.scaled(REPAIR_BACKLOG)),
             lower_effort: lower_effort.map(|it| it.scaled(1.0 / (1.0 + recoded))),
             has_short_queue: self.short_queue.limit().is_some(),
         };

@@ -7,7 +7,8 @@
 //! 3. as a *probe*, while its receipt is overdue and the hop has nothing else to send. A slow stream has no later packet
 //!    to end a burst of loss, or to show that it has ended.
 //!
-//! A repair at each timeout would feed a queue. `journal/decisions/hop-receipts.md` has the measurements.
+//! A repair at each timeout would feed a queue, and a hop that has lately had one uses only the first rule.
+//! `journal/decisions/hop-receipts.md` has the measurements.
 
 mod round_trip;
 #[cfg(test)]
@@ -264,9 +265,7 @@ impl HopRepairs {
         if open.is_lost {
             return Some(open.departure);
         }
-        if self.round_trip.is_some_and(|it| open.departure < it.queues_until) {
-            return None;
-        }
+        self.round_trip.filter(|it| open.departure >= it.queues_until)?;
         let last = (open.departure < open.last_chance).then(|| open.overdue.max(open.last_chance));
         let probe = self.probe_at().map(|at| at.max(open.overdue));
         last.into_iter().chain(probe).min().filter(|&due| due <= open.expires)

@@ -11,6 +11,9 @@ const HIGH_FALL: u64 = 200;
 const MEAN_PARTS: u64 = 32;
 /// A sample counts for the time since the last one, but for no more than this.
 const LONGEST_STEP: TimeDelta = TimeDelta::from_millis(100);
+/// A sample this far above the least shows a queue or a stall, and not jitter. That is remembered for the second time.
+const QUEUE: TimeDelta = TimeDelta::from_millis(12);
+const QUEUE_MEMORY: TimeDelta = TimeDelta::from_secs(2);
 
 #[derive(Clone, Copy, Debug)]
 pub struct RoundTrip {
@@ -20,8 +23,7 @@ pub struct RoundTrip {
     /// The mean of the last few dozen samples, and their mean deviation (RFC 6298).
     mean: TimeDelta,
     deviation: TimeDelta,
-    /// The last two samples.
-    latest: [TimeDelta; 2],
+    /// Until this time a late receipt is no sign of a loss.
     pub queues_until: Time,
     sampled_at: Time,
 }
@@ -33,7 +35,6 @@ impl RoundTrip {
             high: sample,
             mean: sample,
             deviation: TimeDelta::ZERO,
-            latest: [sample; 2],
             queues_until: Time::default(),
             sampled_at: now,
         }
@@ -43,9 +44,8 @@ impl RoundTrip {
         let step = (now - std::mem::replace(&mut self.sampled_at, now)).min(LONGEST_STEP);
         self.least = sample.min(self.least + step / LEAST_RISE);
         self.high = sample.clamp(self.high - step / HIGH_FALL, self.high + step / HIGH_RISE);
-        self.latest = [sample, self.latest[0]];
-        if sample > self.least + TimeDelta::from_millis(k!("n.q" = 1e6) as u64) {
-            self.queues_until = now + TimeDelta::from_millis(k!("n.hold" = 2000.0) as u64);
+        if sample > self.least + QUEUE {
+            self.queues_until = now + QUEUE_MEMORY;
         }
         let error = (sample - self.mean).max(self.mean - sample);
         self.deviation = self.deviation + error / MEAN_PARTS - self.deviation / MEAN_PARTS;
@@ -54,8 +54,6 @@ impl RoundTrip {
 
     /// What the next one will seldom exceed. It follows a spell of jitter, and forgets it as quickly.
     pub fn likely(&self) -> TimeDelta {
-        let usual = (self.mean + self.deviation * 2).min(self.high);
-        // A queue that both of the last samples show may still be growing, and needless repairs would feed it.
-        usual + (self.latest[0].min(self.latest[1]) - usual) * k!("n.rise" = 0.0) as u64
+        (self.mean + self.deviation * 2).min(self.high)
     }
 }

@@ -64,6 +64,16 @@ fn a_symbol_that_a_receipt_names_is_not_repaired_and_an_overdue_one_only_once() 
 }
 
 #[test]
+fn behind_a_queue_only_a_proven_loss_is_repaired() {
+    let mut hop = Hop::new();
+    hop.send(10_000, 1, 1_200);
+    hop.hear(35_000, 1, 2);
+    (2..=4).for_each(|number| hop.send(40_000 + 250 * u64::from(number), number, 1_200));
+    hop.hear(60_000, 3, 2);
+    assert_eq!(hop.repairs(60_000, 100_000), [(60_000, 2)]);
+}
+
+#[test]
 fn a_slow_stream_is_probed_from_its_timeout_to_its_deadline() {
     let mut hop = Hop::new();
     for number in 1..100 {
