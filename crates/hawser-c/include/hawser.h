@@ -141,6 +141,8 @@ typedef struct hawser_path_config {
   const char *bind;
   // The network interface to send through.
   const char *interface;
+  // Its bytes cost money, so it carries only what the promise needs.
+  bool metered;
 } hawser_path_config;
 
 // This end of one stream.
@@ -313,6 +315,8 @@ typedef struct hawser_path_stats {
   uint64_t bytes_sent;
   // The same for what has arrived.
   uint64_t bytes_received;
+  // Whether either end has said that its bytes cost money.
+  bool metered;
 } hawser_path_stats;
 
 // The counters of this end of one stream. They continue across epochs. Those of the other direction

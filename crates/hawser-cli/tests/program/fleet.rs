@@ -151,6 +151,13 @@ fn new_keys_for_a_crane_touch_only_it_and_its_host() {
 }
 
 #[test]
+fn a_metered_pool_is_metered_in_the_cranes_files() {
+    let fixture = small_fleet();
+    change(&fixture, "mtu = 1500", "mtu = 1500\nmetered = true");
+    assert_eq!(fixture.read("out/cranes/crane-0001.toml").matches("metered = true").count(), 1);
+}
+
+#[test]
 fn a_pools_secret_is_rotated_in_three_steps() {
     let fixture = small_fleet();
     let relays_and_all = |from, to| {

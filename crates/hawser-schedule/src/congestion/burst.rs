@@ -2,7 +2,6 @@
 //!
 //! A long burst saves sends. But a short queue or a policer's token bucket drops its end, and adds no delay that would warn
 //! of that. So the length follows the losses in the reports that cover the end of a burst.
-//! See `journal/decisions/one-planner.md`.
 
 use hawser_wire::TimeDelta;
 
@@ -68,7 +67,7 @@ impl Burst {
         }
         self.evidence += match (ends(BURST), feedback.has_loss) {
             (true, true) => 2,
-            (true, false) => -2,
+            (true, false) => -1,
             // A path that loses packets anyway says little about its queue.
             (false, true) if !is_failing && self.evidence < SHORT_QUEUE_AFTER => -1,
             (false, _) => 0,

@@ -523,7 +523,8 @@ mod tests {
             ..Interval::default()
         };
         let (slack, rtt) = (TimeDelta::from_millis(33), TimeDelta::from_millis(50));
-        controller.handle_interval(now, interval, Conditions { slack, rtt, loss: 0.05 });
+        let conditions = Conditions { slack, whole_slack: slack, rtt, loss: 0.05, recoded: 0.0 };
+        assert!(!controller.handle_interval(now, interval, conditions));
         controller.is_limited()
     }
 

@@ -82,6 +82,17 @@ fn totals_never_fall_though_peers_and_streams_come_and_go() {
 }
 
 #[test]
+fn metered_bytes_are_those_of_metered_paths_in_both_directions() {
+    let cranes = [("free", false), ("paying", true)].map(|(name, metered)| {
+        peer(name, |it, _| {
+            let path = &mut it.paths[0];
+            (path.send.bytes, path.recv.bytes, path.metered) = (300, 7_000, metered);
+        })
+    });
+    assert_eq!(History::default().update(at(1), &cranes).counts.metered_bytes, 7_300);
+}
+
+#[test]
 fn a_path_is_counted_once_in_each_direction_however_many_streams_share_it() {
     let mut crane = peer("crane", |it, _| {
         (it.paths[0].send.bytes, it.paths[0].recv.bytes, it.over_budget) = (300, 7_000, 4);
