@@ -136,6 +136,8 @@ pub struct SendPathStats {
     pub sources: u64,
     /// Repairs sent, with filler.
     pub repairs: u64,
+    /// Hop receipts sent.
+    pub hop_receipts: u64,
     /// How often it has raised [`Alarm::StreamDropped`](crate::Alarm).
     pub dropped_streams: u64,
     /// How often it has raised [`Alarm::RelaySick`](crate::Alarm).
@@ -176,6 +178,8 @@ pub struct RecvPathStats {
     pub bursts: u64,
     /// The one-way delay, by the clock bound.
     pub delay: TimeDelta,
+    /// Hop receipts from the relay that were used.
+    pub hop_receipts: u64,
     /// Repair and recoded packets that arrived.
     pub repairs: u64,
     /// Repair and recoded packets that were innovative (increased the decoder's rank).

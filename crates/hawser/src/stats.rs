@@ -11,6 +11,7 @@ pub use hawser_proto::{
 };
 
 use crate::config::{Direction, PeerSettings, Prefix, StreamSettings};
+pub use crate::recorder::ServiceSeconds;
 
 /// An endpoint, whether library or gateway.
 #[derive(Clone, Debug, Default)]
@@ -52,6 +53,10 @@ pub struct PeerSnapshot {
     pub tokens_expire: Option<u64>,
     /// The name of the console that is in control, if the connection lists its consoles and one is.
     pub controller: Option<String>,
+    /// Its time since it was opened, by quality.
+    pub seconds: ServiceSeconds,
+    /// Its incidents that are over.
+    pub incidents: u64,
     /// The names of its paths, in the order of `connection.paths`.
     pub paths: Vec<String>,
     /// Where each of those paths leaves this host.

@@ -152,6 +152,9 @@ counters! {
     useful_repairs as "path_useful_repairs_total" { Receiver: path.useful_repairs }
     /// Received repair symbols that included a symbol past its deadline.
     late_repairs as "path_late_repairs_total" { Receiver: path.late_repairs }
+    /// Hop receipts sent to the relay, or received from it. They flow only on a lossy hop.
+    hop_receipts as "path_hop_receipts_total"
+        { Sender: path.hop_receipts, Receiver: path.hop_receipts }
     /// The peer's packets that arrived.
     arrived as "path_arrived_total" { Receiver: path.arrived }
     /// The peer's packets that were lost.

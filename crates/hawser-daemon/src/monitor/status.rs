@@ -8,6 +8,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use hawser::Direction;
 use hawser::config::text;
+use hawser::stats::ServiceSeconds;
 use hawser_proto::{Delays, Role};
 use serde::{Deserialize, Serialize};
 
@@ -82,6 +83,9 @@ pub struct RelayStatus {
 pub struct EndpointStatus {
     /// How many peers it has.
     pub connections: usize,
+    /// For how many of them it is a console that stands by.
+    #[serde(default)]
+    pub standing_by: usize,
     /// How many streams send.
     pub senders: usize,
     /// How many streams receive.
@@ -134,6 +138,18 @@ pub struct PeerStatus {
     pub idle: bool,
     /// How far the bound on a received message's age may be above its true age.
     pub clock_uncertainty_ms: Option<f64>,
+    /// Its time since it was opened, by quality.
+    #[serde(default)]
+    pub seconds: ServiceSeconds,
+    /// Its incidents that are over.
+    #[serde(default)]
+    pub incidents: u64,
+    /// The peer's messages that missed their deadline, with those of streams since removed.
+    #[serde(default)]
+    pub lost: u64,
+    /// The same for this end's, with those that were never confirmed.
+    #[serde(default)]
+    pub sent_lost: u64,
     /// The counters of the whole connection.
     #[serde(flatten)]
     pub counts: ConnectionCounts,
@@ -353,7 +369,7 @@ impl Status {
     pub(super) fn with_worst(&self, most: usize) -> Self {
         let mut status = self.clone();
         if let Service::Endpoint(endpoint) = &mut status.service {
-            endpoint.keep_worst(most);
+            endpoint.peers = endpoint.worst(most).cloned().collect();
         }
         status
     }
@@ -368,10 +384,12 @@ impl StreamStatus {
 }
 
 impl PeerStatus {
-    /// Orders peers by their worst streams. Those that have none come last.
+    /// Orders peers by their worst streams. Those that have none come last, and so do standbys among equals.
     pub fn worst_first(&self, other: &Self) -> Ordering {
         match (self.streams.first(), other.streams.first()) {
-            (Some(ours), Some(theirs)) => ours.worst_first(theirs),
+            (Some(ours), Some(theirs)) => {
+                ours.worst_first(theirs).then(self.standing_by.cmp(&other.standing_by))
+            }
             (ours, theirs) => ours.is_none().cmp(&theirs.is_none()),
         }
     }
@@ -392,9 +410,9 @@ impl EndpointStatus {
         self.troubles.get(&trouble).copied().unwrap_or(0)
     }
 
-    /// Keeps `most` peers, selected round-robin by fault, so that a common fault cannot hide a
+    /// At `most` so many peers, selected round-robin by fault, so that a common fault cannot hide a
     /// rare one. Peers with no fault come last.
-    pub(super) fn keep_worst(&mut self, most: usize) {
+    pub(super) fn worst(&self, most: usize) -> impl Iterator<Item = &PeerStatus> {
         let kinds = self.peers.chunk_by(|a, b| a.worst_trouble() == b.worst_trouble());
         let ranks = kinds.flat_map(|kind| kind.iter().enumerate());
         let ranks = ranks.map(|(rank, peer)| (peer.worst_trouble().is_none(), rank));
@@ -402,6 +420,6 @@ impl EndpointStatus {
         order.sort_unstable();
         let mut kept: Vec<_> = order.into_iter().take(most).map(|(_, index)| index).collect();
         kept.sort_unstable();
-        self.peers = kept.into_iter().map(|index| self.peers[index].clone()).collect();
+        kept.into_iter().map(|index| &self.peers[index])
     }
 }

@@ -83,6 +83,7 @@ impl Connection {
             streams: streams.map(|(stream, ..)| stream.known_symbols()).collect(),
         };
         let bytes = link.send(Kind::HopReceipt, false, trunks, |out| receipt.write(out));
+        self.hops[index].stats.send.hop_receipts += 1;
         self.count_hop_packets(now, index, bytes);
     }
 
@@ -106,6 +107,7 @@ impl Connection {
         let is_active = self.hops[index].link.arrived_via_active_relay();
         let repairs = path.hop_repairs.as_mut().filter(|_| is_active).ok_or(DropReason::Stale)?;
         repairs.handle_receipt(arrived, receipt);
+        self.hops[index].stats.recv.hop_receipts += 1;
         self.timers.data = repairs.next_due().into_iter().fold(self.timers.data, Time::min);
         Ok(())
     }

@@ -5,6 +5,7 @@
 
 mod cause;
 mod paths;
+mod seconds;
 mod step;
 mod tape;
 #[cfg(test)]
@@ -21,6 +22,8 @@ pub use self::cause::Cause;
 use self::cause::Evidence;
 pub use self::paths::PathChange;
 use self::paths::PathWatch;
+use self::seconds::Meter;
+pub use self::seconds::ServiceSeconds;
 pub use self::step::{Packets, PathStep, Step, Trace};
 use self::step::{increase, millis};
 use self::tape::Tape;
@@ -31,6 +34,8 @@ const STEP: TimeDelta = TimeDelta::from_millis(50);
 const STALL: TimeDelta = TimeDelta::from_millis(15);
 /// Packets that go unanswered for so long begin an incident, although their losses are not known yet.
 const UNANSWERED: TimeDelta = TimeDelta::from_millis(50);
+/// From this time on that is an outage of one direction.
+const ONE_WAY: TimeDelta = TimeDelta::from_millis(200);
 /// An incident ends after so long with no trouble.
 const QUIET: TimeDelta = TimeDelta::from_millis(700);
 /// Losses that go on while the peer is heard are reported this often.
@@ -83,6 +88,9 @@ pub(crate) struct Recorder {
     paths: Box<[PathWatch]>,
     tape: Tape,
     open: Option<Box<Open>>,
+    meter: Meter,
+    /// How many it has told of.
+    pub incidents: u64,
     /// The tunnel's streams. A TCP transfer makes its own losses, so only those of high priority count.
     pub elastic: Vec<StreamId>,
 }
@@ -106,8 +114,14 @@ impl Recorder {
             paths: vec![PathWatch::default(); paths].into(),
             tape: Tape::default(),
             open: None,
+            meter: Meter::default(),
+            incidents: 0,
             elastic: Vec::new(),
         }
+    }
+
+    pub fn seconds(&self) -> ServiceSeconds {
+        self.meter.seconds
     }
 
     #[inline]
@@ -172,6 +186,13 @@ impl Recorder {
         }
 
         let is_unanswered = step.unanswered_ms > 0 && vitals.unanswered >= UNANSWERED;
+        let is_cut_off =
+            is_unanswered && vitals.contact == Contact::Up && vitals.unanswered >= ONE_WAY;
+        self.meter.add(
+            step,
+            now - began,
+            if is_cut_off { Contact::Silent } else { vitals.contact },
+        );
         // A restart can be over before the link counts as down.
         let has_restarted = was_in_use
             && is_new_session
@@ -200,6 +221,7 @@ impl Recorder {
                 || (flows && now - *open.flows_since.get_or_insert(now) >= LONGEST)
         };
         if let Some(incident) = self.open.take_if(is_over).and_then(|open| self.close(*open)) {
+            self.incidents += 1;
             tell(News::Incident(incident.into()));
         }
     }

@@ -149,3 +149,27 @@ fn only_a_lasting_change_of_a_path_is_news() {
         bench.news.iter().map(|it| if let &News::Path(1, it) = it { Some(it) } else { None });
     assert!(changes.eq([PathChange::Down, moved, PathChange::Up].map(Some)), "{:?}", bench.news);
 }
+
+#[test]
+fn each_second_is_good_bad_unavailable_or_on_standby() {
+    let mut bench = Bench::new();
+    let seconds = |bench: &Bench| {
+        let ServiceSeconds { good, bad, unavailable, standby } = bench.recorder.seconds();
+        [good, bad, unavailable, standby].map(|it| it.round() as u32)
+    };
+    bench.vitals.sent_lost += 1;
+    bench.flow(20, |_| ());
+    bench.vitals.sent_lost += 2;
+    bench.flow(20, |_| ());
+    assert_eq!(seconds(&bench), [6, 1, 0, 0]);
+    bench.silence(600, 0);
+    assert_eq!(seconds(&bench), [6, 1, 30, 0]);
+    // The peer is heard, but nothing reaches it.
+    bench.flow(60, |it| it.vitals.unanswered = it.vitals.unanswered + STEP);
+    assert_eq!(seconds(&bench), [6, 1, 33, 0]);
+    // A standby that loses its own links knows nothing of the crane.
+    for contact in [Contact::Standby, Contact::Searching, Contact::Waiting] {
+        bench.flow(40, |it| it.vitals.contact = contact);
+    }
+    assert_eq!(seconds(&bench), [6, 1, 35, 4]);
+}

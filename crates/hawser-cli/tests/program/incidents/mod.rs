@@ -1,7 +1,7 @@
 //! After a gap: the `incident` line, the lines about paths, and `hawser explain`.
 
 mod random;
-mod site;
+pub mod site;
 
 use hawser_daemon::log::{Cause, Event};
 use hawser_testkit::eventually;

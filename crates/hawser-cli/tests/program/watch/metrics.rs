@@ -15,8 +15,9 @@ use hawser_testkit::{TIMEOUT, reserve_ports};
 use rustix::process::Uid;
 use rustix::thread::set_thread_res_uid;
 
-use super::{GUIDE, endpoint_status, eventually, metric_names, output, traffic};
+use super::{MONITORING, endpoint_status, eventually, output, traffic};
 use crate::fixture::{Fixture, Program};
+use crate::incidents::site::{Link, Site};
 use crate::quickstart::{FIBRE, Quickstart, RECEIVER, SENDER};
 
 fn samples(page: &str) -> impl Iterator<Item = (&str, f64)> {
@@ -80,7 +81,7 @@ fn the_time_for_which_a_peer_was_dead_shows_at_the_end_that_survives() {
 }
 
 #[test]
-fn promtool_finds_no_fault_and_the_guide_lists_every_metric() {
+fn promtool_finds_no_fault_and_the_list_has_every_metric() {
     let quickstart = Quickstart::new();
     let _services = quickstart.start();
     let _traffic = traffic(&quickstart);
@@ -93,19 +94,19 @@ fn promtool_finds_no_fault_and_the_guide_lists_every_metric() {
         quickstart.fixture.write("page", &page);
         let input = File::open(quickstart.fixture.path("page")).unwrap();
         output(Command::new("promtool").args(["check", "metrics"]).stdin(input));
-        let headings = page.lines().filter(|line| line.starts_with("# TYPE"));
-        served.extend(headings.flat_map(metric_names).map(str::to_owned));
+        served.extend(page.lines().filter_map(|it| Some(it.strip_prefix("# HELP ")?.to_owned())));
     }
-    let listed: BTreeSet<_> = metric_names(GUIDE).collect();
-    for name in &served {
-        let whole =
-            name.replacen("hawser_stream_", "hawser_", 1).replacen("hawser_peer_", "hawser_", 1);
-        assert!(listed.contains(&**name) || listed.contains(&*whole), "{name} is not in the guide");
-    }
+    let listed = fs::read_to_string(format!("{MONITORING}/metrics.txt")).unwrap();
+    served.retain(|line| !listed.lines().any(|it| it == line));
+    assert!(
+        served.is_empty(),
+        "monitoring/metrics.txt lacks:\n{}",
+        Vec::from_iter(served).join("\n")
+    );
 }
 
 #[test]
-fn four_thousand_peers_have_no_more_series_than_forty() {
+fn each_peer_beyond_the_worst_adds_eleven_series() {
     let (fixture, port) = (Fixture::new(), reserve_ports());
     fixture.run("keygen own.key");
     let (key, peer) = (fixture.read("own.key"), fixture.run("keygen other.key"));
@@ -132,9 +133,20 @@ fn four_thousand_peers_have_no_more_series_than_forty() {
         assert_eq!(every.matches("\nhawser_stream_miss_ratio").count(), count);
         let page = eventually("it answers", || target.get("/metrics").ok());
         assert!(page.contains(&format!("hawser_troubled_streams{{trouble=\"down\"}} {count}\n")));
-        samples(&page).count()
+        let of_cranes = samples(&page).filter(|it| it.0.starts_with("hawser_crane_")).count();
+        assert_eq!(of_cranes, 11 * count);
+        samples(&page).count() - of_cranes
     });
     assert!(many == few && many < 1_500, "{few} series, and then {many}");
+}
+
+#[test]
+fn the_receipts_of_a_lossy_hop_are_counted_in_both_directions() {
+    let site = Site::start([[Link { delay_ms: 2, loss: 0.05 }; 2]; 3], [500, 500]);
+    for direction in ["send", "receive"] {
+        let series = format!("hawser_path_hop_receipts_total{{direction=\"{direction}");
+        eventually(&series, || (sum(&site.quickstart.target(SENDER), &series) > 0.0).then_some(()));
+    }
 }
 
 #[test]

@@ -17,7 +17,9 @@ fn shipped(name: &str) -> String {
 #[test]
 fn every_alert_passes_its_test_and_has_a_runbook() {
     output(
-        Command::new("promtool").args(["test", "rules", "alerts.test.yml"]).current_dir(MONITORING),
+        Command::new("promtool")
+            .args(["test", "rules", "alerts.test.yml", "service-level.test.yml"])
+            .current_dir(MONITORING),
     );
     let after = |text: &str, mark| -> BTreeSet<String> {
         let name = |rest: &str| rest.split(|c: char| !c.is_alphabetic()).next().map(str::to_owned);
@@ -57,6 +59,8 @@ impl Prometheus {
         quickstart
             .fixture
             .write("alerts.yml", &shipped("alerts.yml").replace("for: 30s", "for: 1s"));
+        let rules = shipped("service-level.yml").replace("interval: ", "# ");
+        quickstart.fixture.write("service-level.yml", &rules);
         let address = quickstart.address(9).to_string();
         let process = Command::new("prometheus")
             .args(["--config.file=prometheus.yml", "--storage.tsdb.path=data"])
@@ -83,7 +87,7 @@ fn dashboard_queries() -> Vec<String> {
     let panels = list(&dashboard["panels"]).into_iter().flat_map(|panel| list(&panel["targets"]));
     let panels = panels.map(|target| {
         let query = target["expr"].as_str().unwrap().replace("$__rate_interval", "1m");
-        query.replace("$instance", ".+").replace("$peer", ".+")
+        query.replace("$instance", ".+").replace("$peer", ".+").replace("$__range", "30d")
     });
     let menus = list(&dashboard["templating"]["list"]).into_iter().filter_map(|menu| {
         let inner = menu["query"].as_str()?.strip_prefix("label_values(")?.strip_suffix(')')?;
@@ -116,6 +120,9 @@ fn prometheus_answers_every_query_of_the_dashboard_and_alerts_on_real_faults() {
     fires("StreamDown");
     services.relays.push(quickstart.start_relay("fibre"));
     fires("DeadlineMissed");
+    has_answer("peer:hawser_crane_available:ratio30d{peer='console'} > 0 < 1");
+    has_answer("hawser_crane_seconds_total{role='initiator',quality='unavailable'} >= 1");
+    has_answer("hawser_crane_lost_messages_total{role='initiator',direction='send'} > 0");
 
     // The rules that have not fired at least speak of series that exist.
     let rules = shipped("alerts.yml");

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use anyhow::bail;
 
 use super::{Answer, Targets, ask, or_local, table, view};
+use crate::monitor::Service;
 use crate::{errln, outln};
 
 /// The peers in a table, unless the operator says.
@@ -22,17 +23,27 @@ pub struct Args {
     /// The most peers to show of each process [default: 20, or all with --json]
     #[arg(long, value_name = "N")]
     peers: Option<usize>,
+    /// Show only this peer, with its streams
+    #[arg(long, value_name = "NAME", conflicts_with = "peers")]
+    crane: Option<String>,
     #[command(flatten)]
     targets: Targets,
 }
 
-pub fn run(Args { targets, json, peers }: Args) -> anyhow::Result<ExitCode> {
+pub fn run(Args { targets, json, peers, crane }: Args) -> anyhow::Result<ExitCode> {
     let targets = or_local(targets.named()?)?;
     if targets.is_empty() {
         bail!("no endpoint or relay is running on this machine; start one, or give an address");
     }
-    let answers = ask(targets, peers.unwrap_or(if json { usize::MAX } else { USUAL_PEERS }));
-    let (answered, silent): (Vec<_>, Vec<_>) = answers.into_iter().partition(|it| it.1.is_ok());
+    let usual = if json || crane.is_some() { usize::MAX } else { USUAL_PEERS };
+    let answers = ask(targets, peers.unwrap_or(usual));
+    let (mut answered, silent): (Vec<_>, Vec<_>) = answers.into_iter().partition(|it| it.1.is_ok());
+    if let Some(name) = crane
+        && keep_only(&name, &mut answered) == 0
+        && silent.is_empty()
+    {
+        bail!("no process that was asked has a peer named `{name}`");
+    }
     print(&answered, json)?;
     for (target, error) in silent.iter().filter_map(|it| Some((&it.0, it.1.as_ref().err()?))) {
         let remedy = match error.kind() {
@@ -44,6 +55,18 @@ pub fn run(Args { targets, json, peers }: Args) -> anyhow::Result<ExitCode> {
         errln!("error: {target}: {}{remedy}", error.to_string().escape_debug());
     }
     Ok(if silent.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Returns how many endpoints have the peer.
+fn keep_only(name: &str, answers: &mut [Answer]) -> usize {
+    let mut count = 0;
+    for status in answers.iter_mut().flat_map(|(_, status)| status) {
+        if let Service::Endpoint(endpoint) = &mut status.service {
+            endpoint.peers.retain(|peer| peer.name == name);
+            count += endpoint.peers.len();
+        }
+    }
+    count
 }
 
 fn print(answers: &[Answer], json: bool) -> anyhow::Result<()> {

@@ -92,13 +92,12 @@ pub fn height(tables: &[Table]) -> usize {
     tables.iter().map(lines).sum::<usize>().saturating_sub(1)
 }
 
-/// Leaves rows out until the stack is at most `height` lines. The last table keeps the most.
-pub fn fit(tables: &mut [Table], height: usize) {
-    const LAST_TABLES_SHARE: usize = 3;
+/// Leaves rows out until the stack is at most `height` lines. The table with the index `main` keeps the most.
+pub fn fit(tables: &mut [Table], main: usize, height: usize) {
+    const MAIN_TABLES_SHARE: usize = 4;
     while self::height(tables) > height {
-        let last = tables.len() - 1;
         let excess = |(index, table): &(usize, &mut Table)| {
-            table.rows.len() * if *index == last { 1 } else { LAST_TABLES_SHARE }
+            table.rows.len() * if *index == main { 1 } else { MAIN_TABLES_SHARE }
         };
         if tables.iter_mut().enumerate().max_by_key(excess).and_then(|it| it.1.rows.pop()).is_none()
         {

@@ -1,7 +1,7 @@
-//! What is shown of some processes: themselves, their paths, and their peers with the streams beneath,
-//! each worst first.
+//! What is shown of some processes: themselves, their paths, and one row for each crane, each worst first.
+//! If there is only one connection, its streams follow.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fmt::Display;
 
 use hawser_proto::MAX_PATHS;
@@ -14,11 +14,14 @@ use crate::monitor::{
     StreamStatus,
 };
 
-pub fn tables(answers: &[Answer]) -> [Table; 3] {
+/// The place of the peers among the [`tables`].
+pub const PEERS: usize = 2;
+
+pub fn tables(answers: &[Answer]) -> [Table; 4] {
     let endpoints: Vec<_> = endpoints(answers).collect();
     let all_paths =
         endpoints.iter().flat_map(|&(pid, it)| it.paths.iter().map(move |path| (pid, path)));
-    [processes(answers), paths(all_paths), peers(&endpoints)]
+    [processes(answers), paths(all_paths), peers(&endpoints), streams(&endpoints)]
 }
 
 /// The second of the [`tables`] in half the rows: each path in its worse direction, or else its busier.
@@ -82,6 +85,9 @@ fn endpoint_state(endpoint: &EndpointStatus) -> Cell {
     let streams = endpoint.senders + endpoint.receivers;
     let mut text =
         format!("{}, {}", counted(endpoint.connections, "peer"), counted(streams, "stream"));
+    if endpoint.standing_by > 0 {
+        text += &format!(", standby for {}", endpoint.standing_by);
+    }
     for (&trouble, count) in &endpoint.troubles {
         text += &format!(", {count} {}", words(trouble.name()));
     }
@@ -127,61 +133,89 @@ fn paths<'a>(paths: impl Iterator<Item = (u32, &'a PathSummary)>) -> Table {
     Table::new(headings.split(' '), worst_first(rows))
 }
 
+/// A crane that several centres know has the row of the one at which it is worst, or else of its controller.
 fn peers(endpoints: &[(u32, &EndpointStatus)]) -> Table {
-    let mut peers: Vec<_> = endpoints.iter().flat_map(|(_, it)| &it.peers).collect();
-    peers.sort_by(|a, b| a.worst_first(b));
+    let (mut peers, mut shown) = (Vec::from_iter(each_peer(endpoints)), HashSet::new());
+    peers.sort_by(|(_, one), (_, other)| one.worst_first(other));
+    peers.retain(|(_, peer)| shown.insert((&peer.name, peer.id, peer.role)));
     // A column for each name of a path.
     let mut columns = Vec::new();
-    for path in peers.iter().flat_map(|peer| &peer.paths) {
+    for path in peers.iter().flat_map(|(_, peer)| &peer.paths) {
         if columns.len() < MAX_PATHS && !columns.contains(&&*path.name) {
             columns.push(&*path.name);
         }
     }
-    let mut rows = Vec::new();
-    for peer in peers {
-        rows.push(peer_row(peer, &columns));
-        rows.extend(peer.streams.iter().map(|stream| stream_row(stream, &columns)));
-    }
-    let headings = "PEER/STREAM DIRECTION STATE >MSG/S >TARGET >MISSED >P99 >CLOCK".split(' ');
-    let mut table = Table::new(headings.chain(columns), rows);
-    table.whole = endpoints.iter().map(|(_, it)| it.connections + it.senders + it.receivers).sum();
+    let rows = peers.iter().map(|&(pid, peer)| peer_row(pid, peer, &columns)).collect();
+    let headings = "PEER STATE >MISSED >GAPS".split(' ').chain(columns);
+    let mut table = Table::new(headings.chain(">MSG/S >P99 >CLOCK >PID CONTROL".split(' ')), rows);
+    // Each of the others is counted at the process that does not stand by for it.
+    let unlisted = |it: &EndpointStatus| {
+        let listed = it.peers.iter().filter(|peer| !peer.standing_by).count();
+        it.connections.saturating_sub(it.standing_by + listed)
+    };
+    table.whole += endpoints.iter().map(|(_, it)| unlisted(it)).sum::<usize>();
+    table.whole = endpoints.iter().map(|(_, it)| it.connections).fold(table.whole, usize::max);
     table
 }
 
-fn peer_row(peer: &PeerStatus, columns: &[&str]) -> Vec<Cell> {
-    let state = match (peer.link_up, peer.idle) {
+fn each_peer<'a>(
+    endpoints: &[(u32, &'a EndpointStatus)],
+) -> impl Iterator<Item = (u32, &'a PeerStatus)> {
+    endpoints.iter().flat_map(|&(pid, it)| it.peers.iter().map(move |peer| (pid, peer)))
+}
+
+fn peer_row(pid: u32, peer: &PeerStatus, columns: &[&str]) -> Vec<Cell> {
+    let worst = peer.streams.first().and_then(|it| Some((&it.name, *it.troubles.first()?)));
+    let is_on_all = |trouble| peer.streams.iter().all(|it| it.troubles.contains(&trouble));
+    let state = match worst {
         _ if peer.standing_by => Cell::new("standby", Tone::Good),
-        (false, _) => Cell::new("down", Tone::Bad),
-        (true, true) => Cell::new("idle", Tone::Good),
-        (true, false) => Cell::new("up", Tone::Good),
+        _ if !peer.link_up => Cell::new("down", Tone::Bad),
+        Some((stream, trouble)) => {
+            let which = if is_on_all(trouble) { String::new() } else { format!("{stream}: ") };
+            let idle = if peer.idle { "idle, " } else { "" };
+            Cell::new(format!("{idle}{which}{}", words(trouble.name())), tone(trouble))
+        }
+        None => Cell::new(if peer.idle { "idle" } else { "ok" }, Tone::Good),
     };
-    let controller =
-        plain(peer.controller.as_ref().map(|name| format!("held by {name}")).unwrap_or_default());
-    let clock = maybe(peer.clock_uncertainty_ms.map(millis));
-    let mut row = vec![plain(&peer.name), controller, state];
-    row.extend(["", "", "", ""].map(plain).into_iter().chain([clock]));
+    let streams = || peer.streams.iter();
+    let missed = percent(streams().map(|it| it.miss_ratio).fold(0.0, f64::max), 2);
+    let mut row = vec![plain(&peer.name), state, plain(missed), plain(peer.incidents)];
     let named = |name| peer.paths.iter().find(|path| path.name == name);
-    row.extend(columns.iter().map(|&name| named(name).map_or(plain(""), path_health)));
+    let health = |&name| named(name).filter(|_| !peer.standing_by).map_or(plain("-"), path_health);
+    row.extend(columns.iter().map(health));
+    row.extend([
+        plain(amount(streams().fold(0.0, |sum, it| sum + it.messages_per_s))),
+        maybe(streams().filter_map(|it| it.delay_p99_ms).reduce(f64::max).map(millis)),
+        maybe(peer.clock_uncertainty_ms.map(millis)),
+        plain(pid),
+        maybe(peer.controller.as_ref().map(|name| format!("held by {name}"))),
+    ]);
     row
 }
 
-fn stream_row(stream: &StreamStatus, columns: &[&str]) -> Vec<Cell> {
+fn streams(endpoints: &[(u32, &EndpointStatus)]) -> Table {
+    let ids = BTreeSet::from_iter(each_peer(endpoints).map(|(_, peer)| peer.id));
+    let peers = each_peer(endpoints).filter(|(_, peer)| ids.len() == 1 && !peer.standing_by);
+    let rows = peers.flat_map(|(pid, peer)| peer.streams.iter().map(move |it| stream_row(pid, it)));
+    let headings = ">PID STREAM DIRECTION STATE >MSG/S >TARGET >MISSED >P99";
+    Table::new(headings.split(' '), worst_first(rows))
+}
+
+fn stream_row(pid: u32, stream: &StreamStatus) -> Vec<Cell> {
     let state = match stream.troubles.first() {
         Some(&worst) => Cell::new(words(worst.name()), tone(worst)),
         None => Cell::new("ok", Tone::Good),
     };
-    let mut row = vec![
-        plain(format_args!("  {}", stream.name)),
+    vec![
+        plain(pid),
+        plain(&stream.name),
         plain(stream.direction),
         state,
         plain(amount(stream.messages_per_s)),
         maybe(stream.target_bits_per_s.map(|rate| amount(rate as f64))),
         plain(percent(stream.miss_ratio, 2)),
         maybe(stream.delay_p99_ms.map(millis)),
-        plain(""),
-    ];
-    row.extend(columns.iter().map(|_| plain("")));
-    row
+    ]
 }
 
 /// The worse of the two directions' states, or else the higher loss and the longer delay.
@@ -250,5 +284,29 @@ fn amount(count: f64) -> String {
         ..1e6 => format!("{:.0}k", count / 1e3),
         ..1e9 => format!("{:.1}M", count / 1e6),
         _ => format!("{:.1}G", count / 1e9),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::table::stack;
+    use super::*;
+
+    #[test]
+    fn a_crane_that_two_centres_know_has_one_row_and_is_counted_once() {
+        let statuses = serde_json::from_str::<Vec<Status>>(include_str!("snapshot/harbour.json"));
+        let centre = statuses.unwrap().into_iter().find_map(|it| match it.service {
+            Service::Endpoint(centre) => {
+                Some(EndpointStatus { connections: 30, standing_by: 10, ..*centre })
+            }
+            Service::Relay(_) => None,
+        });
+        let north = centre.unwrap();
+        let mut south = EndpointStatus { standing_by: 20, ..north.clone() };
+        south.peers.iter_mut().for_each(|peer| peer.standing_by = true);
+        let lines = stack(&[peers(&[(777, &south), (888, &north)])], usize::MAX);
+        let lines = Vec::from_iter(lines.iter().map(ToString::to_string));
+        assert!(lines[1..4].iter().all(|row| row.contains("888")), "{lines:#?}");
+        assert_eq!(lines[4..], ["and 27 more"]);
     }
 }

@@ -8,7 +8,7 @@ use serde::Deserialize;
 use super::{Options, Problem, Shared, aside, json};
 use crate::monitor::{Status, metrics};
 
-/// The peers that have series of their own, unless a scrape asks for another number.
+/// The peers that have all their series, unless a scrape asks for another number.
 const NAMED_PEERS: usize = 20;
 
 #[derive(Deserialize)]
@@ -18,8 +18,8 @@ pub struct Worst {
 
 pub async fn metrics(api: Shared, Options(Worst { peers }): Options<Worst>) -> Response {
     page(api, move |status| {
-        let kind = [(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")];
-        (kind, metrics::render(&status.with_worst(peers.unwrap_or(NAMED_PEERS)))).into_response()
+        let kind = [(header::CONTENT_TYPE, metrics::CONTENT_TYPE)];
+        (kind, metrics::render(status, peers.unwrap_or(NAMED_PEERS))).into_response()
     })
     .await
 }

@@ -51,9 +51,11 @@ impl History {
     pub fn depart(&mut self, now: Time, departure: Departure) {
         match departure {
             Departure::Stream(peer, last) => {
-                let known = self.peers.get_mut(&peer).and_then(|peer| peer.take_stream(&last));
+                let mut peer = self.peers.get_mut(&peer);
+                let known = peer.as_mut().and_then(|peer| peer.take_stream(&last));
                 let mut history = known.unwrap_or_else(|| StreamHistory::new(last.opened));
-                history.update(now, &last, false, &mut self.totals);
+                let messages = history.update(now, &last, false, &mut self.totals);
+                peer.into_iter().for_each(|peer| peer.messages.add(&messages));
             }
             Departure::Peer(last) => {
                 let known = self.peers.remove(&(last.name.clone(), last.opened));
@@ -77,6 +79,7 @@ impl History {
         let count = |direction| streams().filter(|stream| stream.direction == direction).count();
         EndpointStatus {
             connections: peers.len(),
+            standing_by: peers.iter().filter(|peer| peer.standing_by).count(),
             senders: count(Direction::Send),
             receivers: count(Direction::Receive),
             troubles: count_each(streams().flat_map(|stream| stream.troubles.iter().copied())),

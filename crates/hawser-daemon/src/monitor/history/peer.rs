@@ -8,11 +8,13 @@ use hawser_proto::Time;
 use super::path::PathHistory;
 use super::stream::StreamHistory;
 use super::{Totals, millis};
-use crate::monitor::counters::{ConnectionCounts, Source};
+use crate::monitor::counters::{ConnectionCounts, Messages, Source};
 use crate::monitor::status::{PeerStatus, StreamStatus};
 
 pub struct PeerHistory {
     counts: ConnectionCounts,
+    /// With those of streams since removed.
+    pub messages: Messages,
     paths: Vec<PathHistory>,
     streams: HashMap<(String, Time), StreamHistory>,
 }
@@ -21,6 +23,7 @@ impl PeerHistory {
     pub fn new(peer: &PeerSnapshot) -> Self {
         Self {
             counts: ConnectionCounts::default(),
+            messages: Messages::default(),
             paths: peer.paths.iter().map(|name| PathHistory::new(name, peer.opened)).collect(),
             streams: HashMap::new(),
         }
@@ -38,15 +41,12 @@ impl PeerHistory {
             paths.map(|((path, stats), uplink)| path.update(now, stats, uplink, &mut totals.paths)),
         );
 
-        peer.closing.iter().for_each(|stream| {
-            self.stream(stream).update(now, stream, connection.standing_by, totals)
-        });
-        let mut streams = Vec::with_capacity(peer.streams.len());
-        for stream in &peer.streams {
-            let history = self.stream(stream);
-            history.update(now, stream, connection.standing_by, totals);
-            streams.push(history.status(now, stream, connection, &paths));
+        for stream in peer.closing.iter().chain(&peer.streams) {
+            let messages = self.stream(stream).update(now, stream, connection.standing_by, totals);
+            self.messages.add(&messages);
         }
+        let status = |stream| self.stream(stream).status(now, stream, connection, &paths);
+        let mut streams = Vec::from_iter(peer.streams.iter().map(status));
         streams.sort_by(StreamStatus::worst_first);
 
         PeerStatus {
@@ -58,6 +58,10 @@ impl PeerHistory {
             standing_by: connection.standing_by,
             idle: connection.idle,
             clock_uncertainty_ms: connection.clock_uncertainty.map(millis),
+            seconds: peer.seconds,
+            incidents: peer.incidents,
+            lost: self.messages.missed() - self.messages.shed,
+            sent_lost: self.messages.peer_lost + self.messages.unconfirmed,
             counts: self.counts,
             paths,
             streams,

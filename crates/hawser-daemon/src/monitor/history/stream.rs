@@ -35,14 +35,14 @@ impl StreamHistory {
         Self { messages, delays, availability, recent, misses: [Default::default()].into() }
     }
 
-    /// Adds what is new in the snapshot to `totals`.
+    /// Adds what is new in the snapshot to `totals`, and returns the new messages.
     pub fn update(
         &mut self,
         now: Time,
         stream: &StreamSnapshot,
         standing_by: bool,
         totals: &mut Totals,
-    ) {
+    ) -> Messages {
         let (source, delays) = match &stream.protocol {
             ProtocolStats::Sender(it) => (Source::Sender((it, stream.failures)), Delays::default()),
             ProtocolStats::Receiver(it) => (Source::Receiver((it, stream.failures)), it.delays),
@@ -61,6 +61,7 @@ impl StreamHistory {
                 self.misses.pop_front();
             }
         }
+        messages
     }
 
     pub fn status(

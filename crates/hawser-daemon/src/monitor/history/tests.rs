@@ -24,6 +24,8 @@ fn peer(name: &str, change: impl FnOnce(&mut ConnectionStats, &mut RecvStats)) -
     let mut video = RecvStats { epoch: Some(Epoch(1)), ..Default::default() };
     change(&mut connection, &mut video);
     PeerSnapshot {
+        seconds: Default::default(),
+        incidents: 0,
         controller: None,
         uplinks: vec![Default::default(); connection.paths.len()],
         name: name.to_owned(),
@@ -281,7 +283,7 @@ fn peers_are_told_worst_first_and_one_trouble_does_not_hide_another() {
         [Some(4), None, None, Some(2), Some(1)]
     );
 
-    endpoint.keep_worst(6);
+    endpoint.peers = endpoint.worst(6).cloned().collect();
     assert_eq!(names(&endpoint).join(" "), "off-1 off-2 lossier last-path boastful cut");
 }
 

@@ -1,14 +1,17 @@
-//! A status in Prometheus's text format. `docs/monitoring.md` lists the names, and a test compares.
+//! Every metric's name, help text and source. The counters' are in [`counters`](super::counters). A test holds
+//! `monitoring/metrics.txt` to them.
 //!
-//! Most figures come twice: as `hawser_X` for the whole endpoint, and as `hawser_peer_X` or
-//! `hawser_stream_X` for each of the few peers that the status lists, or for each of their streams.
+//! Most figures come twice: as `hawser_X` for the whole endpoint, and as `hawser_peer_X` or `hawser_stream_X` for each of
+//! the worst peers, or for each of their streams. Every peer has the few `hawser_crane_X`.
 
-use std::collections::BTreeMap;
-use std::fmt::{Display, Write};
+mod families;
 
 use hawser::Direction;
-use hawser_proto::Delays;
+use hawser::config::text::Text;
+use hawser::stats::ServiceSeconds;
+pub(super) use prometheus_client::encoding::prometheus_text::CONTENT_TYPE;
 
+use self::families::{Families, Labels, Value};
 use super::counters::{Kind, Sample};
 use super::status::{
     DIRECTIONS, EndpointStatus, PathFigures, PathState, PeerStatus, RelayStatus, Service, Status,
@@ -16,31 +19,33 @@ use super::status::{
 };
 use crate::diagnosis::Fault;
 
-pub(super) fn render(status: &Status) -> String {
-    let mut families = BTreeMap::new();
-    let mut page = Page { families: &mut families, prefix: "hawser_", labels: String::new() };
+/// The counters of a path that a peer has only in its status, to keep the number of series down.
+const ONLY_AS_TOTALS: [&str; 1] = ["path_hop_receipts_total"];
+
+/// So many of the `worst` peers get all their series.
+pub(super) fn render(status: &Status, worst: usize) -> String {
+    let mut families = Families::default();
+    let mut page = Page { families: &mut families, prefix: "hawser_", labels: Labels::new() };
     let kind = match &status.service {
-        Service::Endpoint(endpoint) => page.endpoint(endpoint),
+        Service::Endpoint(endpoint) => page.endpoint(endpoint, worst),
         Service::Relay(relay) => page.relay(relay),
     };
-    page.with("kind", kind).with("version", &status.version).put("info", "Always 1.", 1);
+    page.with("kind", kind).with("version", &status.version).put("info", "Always 1.", 1_u64);
     page.put("uptime_seconds", "Time since it started.", status.uptime_s);
     for (way, count) in [("in", status.datagrams_received), ("out", status.datagrams_sent)] {
         page.with("direction", way).put("datagrams_total", "Datagrams on the paths.", count);
     }
     for (reason, count) in &status.datagrams_dropped {
-        page.with("reason", reason).put("dropped_datagrams_total", "Datagrams dropped.", count);
+        page.with("reason", reason).put("dropped_datagrams_total", "Datagrams dropped.", *count);
     }
-    families.into_values().collect()
+    families.into_text()
 }
 
 /// Collects samples, and gives each of them the prefix and the labels.
 struct Page<'a> {
-    /// The text of each family, whose samples must stand together.
-    families: &'a mut BTreeMap<String, String>,
+    families: &'a mut Families,
     prefix: &'static str,
-    /// The labels so far, each with a comma before it.
-    labels: String,
+    labels: Labels,
 }
 
 impl Page<'_> {
@@ -57,13 +62,13 @@ impl Page<'_> {
         self.put(
             "relay_draining",
             "1 while it asks its connections to move.",
-            u8::from(relay.draining),
+            u64::from(relay.draining),
         );
         self.counters(Kind::Relay, &relay.counts.samples());
         "relay"
     }
 
-    fn endpoint(&mut self, endpoint: &EndpointStatus) -> &'static str {
+    fn endpoint(&mut self, endpoint: &EndpointStatus, worst: usize) -> &'static str {
         self.put("peers", "Peers held.", endpoint.connections);
         for (direction, count) in DIRECTIONS.into_iter().zip([endpoint.senders, endpoint.receivers])
         {
@@ -79,7 +84,8 @@ impl Page<'_> {
             self.with("trouble", trouble.name()).put("troubled_streams", help, count);
         }
         self.seconds(endpoint.seconds);
-        self.delays(&endpoint.delays);
+        let help = "The proven bound on a message's age when it was delivered.";
+        self.put("delay_seconds", help, Value::Histogram(endpoint.delays.into()));
         self.clock(endpoint.clock_uncertainty_ms);
         self.maybe(
             "token_expiry_timestamp_seconds",
@@ -91,22 +97,48 @@ impl Page<'_> {
             let mut page = page.with("path", &path.name);
             page.path(path.direction, &path.figures);
             for state in PathState::ALL {
-                let count = path.states.get(&state).unwrap_or(&0);
+                let count = path.states.get(&state).copied().unwrap_or(0);
                 let help = "Peers, of those that are heard, whose path is in the state.";
                 page.with("state", state.name()).put("path_peers", help, count);
             }
         }
         for peer in &endpoint.peers {
+            let mut page = Page { prefix: "hawser_crane_", ..self.with("peer", &peer.name) };
+            page.with("role", &peer.role.to_text()).crane(peer);
+        }
+        for peer in endpoint.worst(worst) {
             Page { prefix: "hawser_peer_", ..self.with("peer", &peer.name) }.peer(peer);
         }
         "endpoint"
+    }
+
+    fn crane(&mut self, peer: &PeerStatus) {
+        let controller = peer.controller.as_deref().unwrap_or_default();
+        self.with("controller", controller).put("info", "Always 1.", 1_u64);
+        let ServiceSeconds { good, bad, unavailable, standby } = peer.seconds;
+        let all =
+            [("good", good), ("bad", bad), ("unavailable", unavailable), ("standby", standby)];
+        for (quality, seconds) in all {
+            let help = "Seconds that were good, bad (an outage, or over 0.1% lost), unavailable (mostly an outage) or on standby.";
+            self.with("quality", quality).put("seconds_total", help, seconds);
+        }
+        self.put("incidents_total", "Incidents that are over.", peer.incidents);
+        for (direction, lost) in DIRECTIONS.into_iter().zip([peer.sent_lost, peer.lost]) {
+            let help = "Messages that missed their deadline, or that the receiver never confirmed.";
+            self.with("direction", direction.name()).put("lost_messages_total", help, lost);
+        }
+        for path in &peer.paths {
+            let bytes = path.send.figures.counts.bytes + path.receive.figures.counts.bytes;
+            let help = "Bytes sent and received, with IP and UDP headers.";
+            self.with("path", &path.name).put("bytes_total", help, bytes);
+        }
     }
 
     fn peer(&mut self, peer: &PeerStatus) {
         self.put(
             "up",
             "1 while the peer is heard on any path.",
-            u8::from(peer.link_up || peer.standing_by),
+            u64::from(peer.link_up || peer.standing_by),
         );
         self.counters(Kind::Receiver, &peer.counts.samples());
         self.clock(peer.clock_uncertainty_ms);
@@ -116,7 +148,7 @@ impl Page<'_> {
                 let (mut page, path) = (page.with("path", &path.name), path.one_way(direction));
                 page.path(direction, &path.figures);
                 let help = "1 for the state it is in.";
-                page.with("state", path.state.name()).put("path_state", help, 1);
+                page.with("state", path.state.name()).put("path_state", help, 1_u64);
             }
         }
         for stream in &peer.streams {
@@ -140,7 +172,7 @@ impl Page<'_> {
             self.with("trouble", trouble.name()).put(
                 "trouble",
                 "1 for each trouble that it has.",
-                1,
+                1_u64,
             );
         }
     }
@@ -172,49 +204,26 @@ impl Page<'_> {
     }
 
     fn path(&mut self, direction: Direction, figures: &PathFigures) {
-        self.counters(direction.into(), &figures.counts.samples());
+        let mut samples = figures.counts.samples();
+        samples.retain(|it| self.prefix == "hawser_" || !ONLY_AS_TOTALS.contains(&it.metric));
+        self.counters(direction.into(), &samples);
         self.maybe("path_loss_ratio", "The recent share lost, before repair.", figures.loss);
         self.maybe("path_burst_length", "The recent mean number lost in a row.", figures.burst);
         self.maybe("path_delay_seconds", "One-way delay.", figures.delay_ms.map(|ms| ms / 1e3));
     }
 
-    fn delays(&mut self, delays: &Delays) {
-        let help = "The proven bound on a message's age when it was delivered.";
-        let text = self.family("hawser_delay_seconds", "histogram", help);
-        let mut count = 0;
-        for (bound, within) in delays.buckets() {
-            let bound = bound.map_or("+Inf".into(), |it| (it.as_micros() as f64 / 1e6).to_string());
-            count += within;
-            *text += &format!("hawser_delay_seconds_bucket{{le=\"{bound}\"}} {count}\n");
-        }
-        *text += &format!("hawser_delay_seconds_sum {}\n", delays.total_seconds());
-        *text += &format!("hawser_delay_seconds_count {count}\n");
+    fn with(&mut self, label: &'static str, value: &str) -> Page<'_> {
+        let labels = self.labels.iter().cloned().chain([(label, value.to_owned().into())]);
+        Page { families: self.families, prefix: self.prefix, labels: labels.collect() }
     }
 
-    fn with(&mut self, label: &str, value: &str) -> Page<'_> {
-        // A file's names are plain, but a program that links the library may use any.
-        let value = value.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
-        let labels = format!("{},{label}=\"{value}\"", self.labels);
-        Page { families: self.families, prefix: self.prefix, labels }
+    fn put(&mut self, name: &'static str, help: &str, value: impl Into<Value>) {
+        self.families.add([self.prefix, name], help, self.labels.clone(), value.into());
     }
 
-    /// As Prometheus's conventions have it, a name that ends in `_total` is a counter's.
-    fn put(&mut self, name: &str, help: &str, value: impl Display) {
-        let name = format!("{}{name}", self.prefix);
-        let labels =
-            self.labels.strip_prefix(',').map_or(String::new(), |all| format!("{{{all}}}"));
-        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-        writeln!(self.family(&name, kind, help), "{name}{labels} {value}").expect("a string grows");
-    }
-
-    fn maybe(&mut self, name: &str, help: &str, value: Option<impl Display>) {
+    fn maybe(&mut self, name: &'static str, help: &str, value: Option<impl Into<Value>>) {
         if let Some(value) = value {
             self.put(name, help, value);
         }
-    }
-
-    fn family(&mut self, name: &str, kind: &str, help: &str) -> &mut String {
-        let heading = || format!("# HELP {name} {help}\n# TYPE {name} {kind}\n");
-        self.families.entry(name.to_owned()).or_insert_with(heading)
     }
 }
