@@ -20,22 +20,24 @@ has 0.25% in all. (`perf record`, 64 cranes of `250-cranes-trunked`, 8 s, the te
 ## The cause
 
 `incidents::random` plays 200 faults of 0.1 to 3 s at 20 random sites, a third of them with the fibre already cut: cuts both ways and one way, killed relays, 70 to 300 ms more delay,
-60 to 85% loss, floods, SIGSTOP and restarts. Both ends' lines are judged. Each row is a fresh seed, and all but the last ran on a busy machine.
+60 to 85% loss, floods, SIGSTOP and restarts. Both ends' lines are judged. Each row is a fresh seed, and only the last two ran on quiet cores.
 
 | rules | right | unknown | wrong | no line |
 | --- | --- | --- | --- | --- |
 | sums over the whole incident | 323 | 24 | 26 | 0 |
 | the step in which the longest silence ended | 365 | 0 | 12 | 3 |
 | and a cut needs an empty step on every path; at a load average of 200 or more | 200 | 3 | 43 | 125 |
-| **and only a stall as long as the silence explains it; on ten quiet cores** | **367** | 0 | 1 | 0 |
+| and only a stall as long as the silence explains it | 367 | 0 | 1 | 0 |
+| **and a feed counts as a visit; a third of the sites send only one way** | **350** | 0 | 3 | 0 |
 
-The wrong one called 65 ms of heavy loss a cut. For cuts and stalls, `gap_ms` was off by 14 ms at the median, and 46 ms at worst.
+The three wrong ones called heavy loss a cut. For cuts and stalls, `gap_ms` was off by 14 ms at the median, and 44 ms at worst.
 
 Wrong guesses:
 
 - *That missing packets could be summed around the gap.* A radio's ordinary 5% over a second is as much as a short cut takes, so stalls looked like cuts. A relay also drops what has waited, so delays did too.
 - *That a pause in control packets is a silence.* At 70% loss they pause for 100 ms while data still arrives.
 - *That a flood shows as shed messages.* Two thirds of them expire in the lanes, and are not counted as shed.
+- *That the worker takes a connection's events at each tick.* If it only sends, its ticks ride with its messages, and it seemed to be stalled all the time. The random sites missed that, since all sent both ways.
 - *That a sender learns of its losses at once.* The tally can come 300 ms later, so an incident now begins when packets go unanswered.
 
 The third row measures the machine: the sites lost messages all the time, so the faults ran together into incidents of ten seconds, each with one cause. That is a real limit.

@@ -1,6 +1,6 @@
 //! Keeps each connection's last seconds, and explains each of its gaps.
 //!
-//! The worker calls [`Recorder::visit`] whenever it serves a connection, whose state is then in the cache. So an idle
+//! The worker calls [`Recorder::visit`] whenever it serves or feeds a connection, whose state is then in the cache. So an idle
 //! connection costs next to nothing, and a call that comes late shows a stall of the thread.
 
 mod cause;
@@ -126,6 +126,7 @@ impl Recorder {
 
     #[inline]
     pub fn visit(&mut self, now: Time, connection: &Connection, tell: impl FnMut(News)) {
+        let now = now.max(self.visited);
         let away = now - std::mem::replace(&mut self.visited, now);
         if now - self.stepped >= STEP || away >= self.last.tick + STALL {
             self.look((now, away), connection, tell);

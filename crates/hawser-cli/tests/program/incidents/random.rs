@@ -88,7 +88,10 @@ fn accounts_at_a_site(seed: u64) -> Vec<Account> {
     let fibre_loss = if rng.u8(..3) == 0 { 1.0 } else { 0.0 };
     let links = [(2..12, fibre_loss), (15..30, 0.05 * rng.f64()), (25..42, 0.05 * rng.f64())];
     let links = links.map(|(delays, loss)| [Link { delay_ms: rng.u64(delays), loss }; 2]);
-    let rates = [(); 2].map(|()| rng.choice([20, 100, 300, 1_000]).unwrap());
+    let mut rates = [(); 2].map(|()| rng.choice([20, 100, 300, 1_000]).unwrap());
+    if rng.u8(..3) == 0 {
+        rates[rng.usize(..2)] = 0;
+    }
     let (mut site, mut accounts) = (Site::start(links, rates), Vec::new());
     sleep(Duration::from_secs(2));
     for _ in 0..FAULTS_AT_EACH {

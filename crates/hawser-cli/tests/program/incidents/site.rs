@@ -69,7 +69,8 @@ impl Site {
         let relays = quickstart.start_relays().into();
         let mut site = Self { ends: [None, None], relays, loads, links, _hops: hops, quickstart };
         [1, 0].into_iter().for_each(|end| site.start_end(end));
-        site.flows();
+        let busy = site.loads.iter().zip(per_second).filter(|it| it.1 > 0);
+        busy.for_each(|(it, _)| eventually("messages flow", || it.received().delivered > 3));
         site
     }
 
@@ -77,14 +78,6 @@ impl Site {
         let (name, fixture) = (ENDS[end], &self.quickstart.fixture);
         self.ends[end] =
             Some(fixture.start_logging(&format!("endpoint {name}.toml"), &format!("{name}.log")));
-    }
-
-    /// Waits for more messages in both directions.
-    pub fn flows(&self) {
-        for load in &self.loads {
-            let before = load.received().delivered;
-            eventually("messages flow", || load.received().delivered > before + 3);
-        }
     }
 
     /// The log of all of an end's lives.

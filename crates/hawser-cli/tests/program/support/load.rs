@@ -104,12 +104,15 @@ impl Source {
         let per_second = Arc::new(AtomicU32::new(per_second));
         let rate = per_second.clone();
         let send = move || {
+            let Some(interval) = Duration::from_secs(1).checked_div(rate.load(Relaxed)) else {
+                return thread::sleep(Duration::from_millis(10));
+            };
             let route = sending.lock();
             route.0.send_to(&author.message(index, len(index)), route.1).ok();
             drop(route);
             index += 1;
             // A thread that was held up does not make up for it, or the reader would overflow.
-            due = Instant::now().max(due + Duration::from_secs(1) / rate.load(Relaxed));
+            due = Instant::now().max(due + interval);
             thread::sleep(due.saturating_duration_since(Instant::now()));
         };
         Self { route, per_second, author, len, _thread: Background::repeat(send) }
