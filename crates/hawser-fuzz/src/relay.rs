@@ -83,6 +83,7 @@ fn secret(number: u8) -> PoolSecret {
 fn config(tape: &mut Tape<'_>) -> RelayConfig {
     let window = tape.pick(&[64, 1, 256]);
     RelayConfig {
+        revoked: Vec::new(),
         secrets: tape.pick(&[&[0][..], &[1, 0], &[0], &[1]]).iter().copied().map(secret).collect(),
         max_connections: tape.pick(&[100, 100, 1, 0]),
         max_rate: tape.pick(&[None, Some(Rate(50_000_000))]),

@@ -51,6 +51,15 @@ impl From<PublicKey> for PeerKey {
     }
 }
 
+/// The keys that a handshake may use besides those of a [`ConnectionConfig`], while keys are rotated.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct SecondKeys {
+    /// This end's.
+    pub own: Option<PrivateKey>,
+    /// The other end's, at most one for each console.
+    pub peers: Vec<PeerKey>,
+}
+
 /// How an end takes part in hand-overs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Handover {

@@ -8,13 +8,13 @@ use hawser_wire::crypto::Secret;
 use hawser_wire::format::handshake::{ControlState, Initiation, Offer, Request, Response, Wait};
 use hawser_wire::format::packet::SessionId;
 use hawser_wire::format::split_tag;
-use hawser_wire::{Console, DropReason, PoolSecret, PublicKey};
+use hawser_wire::{Console, DropReason, PoolSecret, PrivateKey, PublicKey};
 use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::{CryptoResolver, DefaultResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, HandshakeState};
 
-use crate::{ConnectionConfig, PeerKey};
+use crate::{ConnectionConfig, PeerKey, SecondKeys};
 
 const NOISE: &str = "Noise_KK_25519_ChaChaPoly_BLAKE2s";
 /// Key-derivation labels of the outer MACs. They are part of the wire format.
@@ -26,6 +26,7 @@ const NOISE_ROOM: usize = 256;
 /// What the responder and one console share before any handshake.
 pub struct Pair {
     pub console: Console,
+    own: PrivateKey,
     /// The other end's key.
     pub peer: PublicKey,
     pub secret: Secret,
@@ -34,12 +35,19 @@ pub struct Pair {
 impl Pair {
     /// One for each of an end's peers.
     pub fn all(config: &ConnectionConfig) -> Vec<Self> {
-        let pair = |&PeerKey { console, key }| Self {
-            console,
-            peer: key,
-            secret: config.key.pair_secret(&key, config.id),
-        };
-        config.peers.iter().map(pair).collect()
+        Self::with_second_keys(config, &SecondKeys::default())
+    }
+
+    /// The same, and then one for each other choice of the two ends' keys.
+    pub fn with_second_keys(config: &ConnectionConfig, second: &SecondKeys) -> Vec<Self> {
+        let mut pairs = Vec::new();
+        for own in [&config.key].into_iter().chain(&second.own) {
+            for &PeerKey { console, key: peer } in config.peers.iter().chain(&second.peers) {
+                let secret = own.pair_secret(&peer, config.id);
+                pairs.push(Self { console, own: own.clone(), peer, secret });
+            }
+        }
+        pairs
     }
 
     /// Issues tokens on a path with no relay, in place of a pool secret.
@@ -173,7 +181,7 @@ pub fn noise(
     let prologue = [b"hawser 4", &config.id.0.to_be_bytes()[..], initiation_head].concat();
     let params = NOISE.parse().expect("a Noise protocol name");
     Builder::with_resolver(params, Box::new(Ephemeral(ephemeral)))
-        .local_private_key(config.key.0.bytes())
+        .local_private_key(pair.own.0.bytes())
         .and_then(|builder| builder.remote_public_key(&pair.peer.0))
         .and_then(|builder| builder.prologue(&prologue))
         .and_then(build)

@@ -42,7 +42,8 @@ pub use handover::{ControlRecord, CraneControl, Desk, HandoverError, Standing, T
 pub use hawser_codec::Work;
 pub use hawser_schedule::{PathState, Policy, Redundancy, UnknownPolicy};
 pub use hawser_trunk::{
-    Backlog, Obstacle, PathConfig, Recode, Relay, RelayAddress, RelayConfig, RelayStats, Route,
+    Backlog, Obstacle, PathConfig, Recode, Relay, RelayAddress, RelayConfig, RelayStats,
+    Revocation, Route,
 };
 pub use hawser_wire::crypto::Entropy;
 pub use hawser_wire::{

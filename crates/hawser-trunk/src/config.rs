@@ -2,7 +2,8 @@
 
 use std::net::SocketAddr;
 
-use hawser_wire::{PoolSecret, Rate, Role, TimeDelta, Token};
+use hawser_wire::{ConnectionId, PoolSecret, Rate, Role, TimeDelta, Token};
+use rustc_hash::FxHashMap;
 
 /// The configuration of one path at one end.
 #[derive(Clone, Debug, PartialEq)]
@@ -67,12 +68,32 @@ pub struct RelayAddress {
 pub struct RelayConfig {
     /// A token issued under any of these is valid. There are two during a rotation of the secret.
     pub secrets: Vec<PoolSecret>,
+    /// The tokens that are not valid in spite of that.
+    pub revoked: Vec<Revocation>,
     /// Beyond this many connections, new ones are refused.
     pub max_connections: usize,
     /// New connections are refused beyond this sum of the rates in their tokens.
     pub max_rate: Option<Rate>,
     /// The recoding mode.
     pub recode: Recode,
+}
+
+impl RelayConfig {
+    pub(crate) fn least_versions(&self) -> FxHashMap<ConnectionId, u32> {
+        let mut revoked = self.revoked.clone();
+        // Of a connection's entries, the strictest comes last.
+        revoked.sort_by_key(|it| it.below_version);
+        revoked.iter().map(|it| (it.connection, it.below_version)).collect()
+    }
+}
+
+/// The tokens of one connection, at all its ends, that a relay refuses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Revocation {
+    /// The connection.
+    pub connection: ConnectionId,
+    /// Tokens of this [version](hawser_wire::TokenClaims::version) or a later one are valid.
+    pub below_version: u32,
 }
 
 /// What a relay adds to the packets that it forwards.

@@ -30,6 +30,9 @@ pub enum DropReason {
     /// Its token has expired.
     #[error("expired_token")]
     ExpiredToken,
+    /// The relay lists the token as revoked.
+    #[error("revoked_token")]
+    RevokedToken,
     /// Its connection is over its rate.
     #[error("over_rate")]
     OverRate,
@@ -55,7 +58,7 @@ pub enum DropReason {
 
 impl DropReason {
     /// Every reason, in the order of `reason as usize`. `Display` gives the name used in metrics.
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::Malformed,
         Self::UnknownConnection,
         Self::Forged,
@@ -65,6 +68,7 @@ impl DropReason {
         Self::Stale,
         Self::WrongToken,
         Self::ExpiredToken,
+        Self::RevokedToken,
         Self::OverRate,
         Self::OverMtu,
         Self::NoPeer,

@@ -110,6 +110,8 @@ faults! {
     WrongToken = "wrong_token",
     /// The client's token has expired.
     ExpiredToken = "expired_token",
+    /// The relay lists the client's token as revoked.
+    RevokedToken = "revoked_token",
 
     // Single events, which are logged when they happen.
     /// The ports of two-way clients cannot be saved, or what was saved is damaged.

@@ -102,6 +102,7 @@ impl Diagnosis {
             }
             DropReason::WrongToken => (Fault::WrongToken, "is not from any of its `secrets`"),
             DropReason::ExpiredToken => (Fault::ExpiredToken, "has expired, by this host's clock"),
+            DropReason::RevokedToken => (Fault::RevokedToken, "is `revoked`"),
             _ => return None,
         };
         let message = format!(

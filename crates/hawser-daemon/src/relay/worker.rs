@@ -181,6 +181,7 @@ mod tests {
         let options = Options { coalesce: false, ..Options::default() };
         let socket = Socket::bind(hawser_testkit::reserve_address(), &options).unwrap();
         let config = RelayConfig {
+            revoked: Vec::new(),
             secrets: Vec::new(),
             max_connections: 1,
             max_rate: None,

@@ -34,7 +34,13 @@ fn pool_secret() -> PoolSecret {
 
 pub fn relay_config() -> RelayConfig {
     let secrets = vec![pool_secret()];
-    RelayConfig { secrets, max_connections: 1_000, max_rate: None, recode: Recode::Fitted }
+    RelayConfig {
+        secrets,
+        revoked: Vec::new(),
+        max_connections: 1_000,
+        max_rate: None,
+        recode: Recode::Fitted,
+    }
 }
 
 pub fn start_relay(ip: IpAddr, threads: usize) -> Relay {
@@ -138,6 +144,7 @@ pub fn peer(id: u32, role: Role, paths: &[Path]) -> PeerSettings {
         file: None,
         name: name(id),
         consoles: Default::default(),
+        second_keys: Default::default(),
         config: ConnectionConfig {
             id: ConnectionId(id),
             role,

@@ -28,6 +28,7 @@ impl<'a> Provisioner<'a> {
 
     pub(super) fn relay(&self, path: usize) -> RelayConfig {
         RelayConfig {
+            revoked: Vec::new(),
             secrets: vec![self.secrets[path].clone()],
             max_connections: self.scenario.stream_count(),
             max_rate: None,

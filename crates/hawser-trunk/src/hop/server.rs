@@ -54,6 +54,8 @@ pub struct TrunkId {
 
 pub struct TrunkServer {
     pub secrets: Vec<PoolSecret>,
+    /// The lowest valid version of the tokens of each connection that has had some revoked.
+    pub least_versions: FxHashMap<ConnectionId, u32>,
     /// At a responder that listens: the only console that each secret admits.
     pub consoles: Vec<Console>,
     /// No client can ask for more. At an end that listens, these are its own path's limits.
@@ -115,6 +117,7 @@ impl TrunkServer {
     pub fn new(secrets: Vec<PoolSecret>, cookie_key: Secret, cookie_rate: Option<Rate>) -> Self {
         Self {
             secrets,
+            least_versions: FxHashMap::default(),
             consoles: Vec::new(),
             ceiling: HopLimits::MAX,
             cookie_key,
@@ -202,7 +205,14 @@ impl TrunkServer {
             |&index: &usize| self.consoles.get(index).is_none_or(|&it| it == claims.console);
         let secret = secret.filter(admits).filter(|_| (claims.connection, claims.role) == holder);
         let secret = secret.ok_or(DropReason::WrongToken)?;
+        if self.is_revoked(claims) {
+            return Err(DropReason::RevokedToken);
+        }
         if claims.expires <= unix_seconds { Err(DropReason::ExpiredToken) } else { Ok(secret) }
+    }
+
+    pub fn is_revoked(&self, claims: TokenClaims) -> bool {
+        self.least_versions.get(&claims.connection).is_some_and(|&it| claims.version() < it)
     }
 
     /// The other steps. `attachment` is the one that the caller's token has, if any.

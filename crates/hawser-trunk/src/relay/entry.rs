@@ -770,9 +770,9 @@ impl ForwardingEntry {
     ) -> bool {
         let forwarding = self.reservation.is_some();
         for End { attachment, .. } in &mut self.ends {
-            if let Some(old) =
-                attachment.take_if(|it| it.has_expired(now, unix_seconds, forwarding))
-            {
+            if let Some(old) = attachment.take_if(|it| {
+                it.has_expired(now, unix_seconds, forwarding) || server.is_revoked(it.claims)
+            }) {
                 server.detach(old.trunk, old.claims.connection.member());
             }
         }

@@ -108,11 +108,13 @@ impl Relay {
     /// `entropy` is 32 fresh random bytes.
     pub fn new(config: RelayConfig, entropy: [u8; 32], wall: WallOffset) -> Self {
         let mut entropy = Entropy::new(entropy);
+        let mut server = TrunkServer::new(config.secrets.clone(), entropy.secret(), None);
+        server.least_versions = config.least_versions();
         Self {
             admission: Admission::new(&config),
             max_entries: config.max_connections.saturating_add(STANDBY_ENTRIES),
             recode: config.recode,
-            server: TrunkServer::new(config.secrets, entropy.secret(), None),
+            server,
             entries: FxHashMap::default(),
             tokens: Tokens::default(),
             due: Vec::new(),
@@ -433,10 +435,11 @@ impl Relay {
     }
 
     /// Changes the configuration. Active connections stay. Tokens under a removed secret stop working
-    /// when their trunks are next renewed, within twenty minutes.
+    /// when their trunks are next renewed, within twenty minutes, and revoked ones at the next sweep.
     pub fn reconfigure(&mut self, config: RelayConfig) {
         self.admission.set_limits(&config);
         self.max_entries = config.max_connections.saturating_add(STANDBY_ENTRIES);
+        self.server.least_versions = config.least_versions();
         (self.recode, self.server.secrets) = (config.recode, config.secrets);
     }
 

@@ -27,6 +27,12 @@ impl TokenClaims {
         Self { connection, role, console: Console::default(), rate, expires }
     }
 
+    /// The seconds from midnight UTC to its expiry. A fleet's tokens expire at midnight, so each that replaces a revoked
+    /// one lasts a second longer, and a relay can tell them apart whatever their days.
+    pub fn version(&self) -> u32 {
+        (self.expires % 86_400) as u32
+    }
+
     #[doc(hidden)]
     pub fn bytes(&self) -> [u8; Self::LEN] {
         let mut bytes = [0; Self::LEN];

@@ -74,6 +74,7 @@ impl PeerBuilder {
     /// `number` is 0 to 7, and is also in that console's tokens. The first that is listed gets control at the start.
     pub fn console(mut self, number: u8, name: &str, public_key: PublicKey) -> Self {
         self.entry.consoles.push(ConsoleEntry {
+            second_public_key: None,
             name: name.to_owned(),
             public_key,
             number: Some(number),

@@ -54,6 +54,7 @@ fn name_in(names: &[(Console, String)], console: Console) -> Option<String> {
 /// What a peer's entry says about who is at the other end.
 pub(super) struct Consoles {
     pub peers: Vec<PeerKey>,
+    pub second_keys: Vec<PeerKey>,
     pub handover: Option<Handover>,
     pub names: ConsoleNames,
 }
@@ -114,7 +115,17 @@ impl Consoles {
             takeover_after,
             capacity,
         });
-        Ok(Self { peers, handover, names })
+        let second_keys = match (entry.public_key, entry.second_public_key) {
+            (None, Some(_)) => {
+                let message = "`consoles` has the other ends' keys; move this there";
+                return Err(table.error("second_public_key", message));
+            }
+            (None, None) => entry.consoles.iter().map(|it| it.second_public_key).collect(),
+            (Some(_), second) => vec![second],
+        };
+        let second = |(first, key): (&PeerKey, Option<_>)| Some(PeerKey { key: key?, ..*first });
+        let second_keys = peers.iter().zip(second_keys).filter_map(second).collect();
+        Ok(Self { peers, second_keys, handover, names })
     }
 }
 
@@ -123,7 +134,7 @@ fn check_list(
     entries: &[ConsoleEntry],
 ) -> Result<(Vec<PeerKey>, ConsoleNames), ConfigError> {
     let (mut keys, mut names) = (Vec::new(), ConsoleNames::default());
-    for (index, ConsoleEntry { name, public_key, number }) in entries.iter().enumerate() {
+    for (index, ConsoleEntry { name, public_key, number, .. }) in entries.iter().enumerate() {
         let table = table.entry("consoles", name);
         table.check_name(name)?;
         if names.0.iter().any(|(_, earlier)| earlier == name) {
@@ -154,12 +165,24 @@ fn check_keys(table: &Table, keys: &[PeerKey]) -> Result<(), ConfigError> {
 }
 
 impl PeerSettings {
+    /// Every key by which it knows the other end.
+    pub fn peer_keys(&self) -> impl Iterator<Item = PeerKey> + Clone {
+        self.config.peers.iter().chain(&self.second_keys.peers).copied()
+    }
+
     pub(super) fn check_consoles(&self, table: &Table) -> Result<(), ConfigError> {
         let (config, count) = (&self.config, self.config.peers.len());
         if count == 0 || (count > 1 && config.role == Role::Initiator) {
             return Err(table.error("public_key", format!("there are {count}; give one")));
         }
         check_keys(table, &config.peers)?;
+        for &PeerKey { console, key } in &self.second_keys.peers {
+            let of_console = self.peer_keys().filter(|it| it.console == console).count();
+            if of_console != 2 || self.peer_keys().filter(|it| it.key == key).count() > 1 {
+                let message = "give each end at most one, which differs from every other key";
+                return Err(table.error("second_public_key", message));
+            }
+        }
         if config.handover.and_then(|it| it.takeover_after).is_some_and(|it| it < SHORTEST_TAKEOVER)
         {
             let problem = "a console would lose the crane whenever it restarts";

@@ -83,9 +83,14 @@ pub struct PeerEntry {
     pub id: u32,
     /// This end's private key; by default [`EndpointFile::key`].
     pub key: Option<Secret<PrivateKey>>,
+    /// Another key of this end's, while the two are rotated. A handshake may use either.
+    pub second_key: Option<Secret<PrivateKey>>,
     /// The other end's public key. A responder that lists `consoles` has none.
     #[serde(default, with = "text::optional")]
     pub public_key: Option<PublicKey>,
+    /// Another key of the other end's, while the two are rotated.
+    #[serde(default, with = "text::optional")]
+    pub second_public_key: Option<PublicKey>,
     /// The consoles that may control the responder. It is the same list at the responder and at each of them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub consoles: Vec<ConsoleEntry>,
@@ -159,7 +164,9 @@ impl PeerEntry {
             role,
             id,
             key: None,
+            second_key: None,
             public_key: public_key.into(),
+            second_public_key: None,
             consoles: Vec::new(),
             standby: None,
             take_waiting: false,
@@ -189,6 +196,9 @@ pub struct ConsoleEntry {
     /// Its public key.
     #[serde(with = "text")]
     pub public_key: PublicKey,
+    /// Another key of its, while the two are rotated.
+    #[serde(default, with = "text::optional")]
+    pub second_public_key: Option<PublicKey>,
     /// The number in its tokens, 0 to 7; by default its place in the list.
     pub number: Option<u8>,
 }
@@ -496,6 +506,9 @@ pub struct RelayFile {
     pub api: Option<ApiEntry>,
     /// The pool's secret, or two while it is being rotated.
     pub secrets: Vec<Secret<PoolSecret>>,
+    /// The connections whose tokens it refuses.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub revoked: Vec<RevokedEntry>,
     /// Beyond this many connections, new ones are refused; by default [`DEFAULT_MAX_CONNECTIONS`].
     pub max_connections: Option<NonZeroUsize>,
     /// Beyond this sum of the rates in their tokens, new connections are refused.
@@ -528,6 +541,7 @@ impl RelayFile {
             metrics: None,
             api: None,
             secrets,
+            revoked: Vec::new(),
             max_connections: None,
             max_rate: None,
             recode: None,
@@ -536,6 +550,16 @@ impl RelayFile {
             drain: None,
         }
     }
+}
+
+/// One entry of a relay's `revoked` list.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RevokedEntry {
+    /// The connection's id.
+    pub id: u32,
+    /// Its tokens are valid from this [version](super::TokenClaims::version) on; by default none is.
+    pub below_version: Option<u32>,
 }
 
 /// A [`Recode`](hawser_proto::Recode) as a file has it.

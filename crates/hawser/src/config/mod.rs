@@ -51,13 +51,13 @@ pub use error::ConfigError;
 pub use file::{
     ConsoleEntry, DEFAULT_DEADLINE, DEFAULT_DRAIN, DEFAULT_LOOK_UP_EVERY, DEFAULT_MAX_CONNECTIONS,
     DEFAULT_MTU, EndpointFile, PathEntry, PeerEntry, PoolEntry, ReceiveEntry, RecodeEntry,
-    RelayEntry, RelayFile, Secret, SendEntry, TwoWayEntry,
+    RelayEntry, RelayFile, RevokedEntry, Secret, SendEntry, TwoWayEntry,
 };
 pub use hawser_proto::{
     ConnectionConfig, ConnectionId, DEFAULT_KEEP_ALIVE, DIRECT_KEEP_ALIVE, Delivery,
     KEEP_ALIVE_RANGE, MAX_PATHS, MAX_STREAMS, MTU_RANGE, PathConfig, Policy, PoolSecret, Priority,
-    PrivateKey, PublicKey, Rate, Recode, Redundancy, RelayAddress, RelayConfig, Role, Route, Token,
-    TokenClaims,
+    PrivateKey, PublicKey, Rate, Recode, Redundancy, RelayAddress, RelayConfig, Revocation, Role,
+    Route, SecondKeys, Token, TokenClaims,
 };
 pub use host::{Host, Isolated, System};
 pub use prefix::{Prefix, PrefixMap};

@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 
-use hawser_proto::{Recode, RelayConfig};
+use hawser_proto::{ConnectionId, Recode, RelayConfig, Revocation};
 
 use super::error::Table;
 use super::settings::RelaySettings;
@@ -23,7 +23,12 @@ impl RelayFile {
                 Recode::All { window }
             }
         };
+        let revoked = self.revoked.iter().map(|it| Revocation {
+            connection: ConnectionId(it.id),
+            below_version: it.below_version.unwrap_or(u32::MAX),
+        });
         let config = RelayConfig {
+            revoked: revoked.collect(),
             secrets: secrets.collect::<Result<_, _>>()?,
             max_connections: self
                 .max_connections

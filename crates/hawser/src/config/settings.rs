@@ -6,7 +6,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use hawser_proto::{
-    ConnectionConfig, Delivery, Priority, Redundancy, RelayConfig, Role, TimeDelta,
+    ConnectionConfig, Delivery, Priority, Redundancy, RelayConfig, Role, SecondKeys, TimeDelta,
 };
 
 use super::api::ApiEntry;
@@ -47,6 +47,8 @@ pub struct PeerSettings {
     pub name: String,
     /// The protocol's configuration.
     pub config: ConnectionConfig,
+    /// The other keys that a handshake may use.
+    pub second_keys: SecondKeys,
     /// The names of the consoles that may control the responder.
     pub consoles: ConsoleNames,
     /// The file that it is from, as an absolute path. A responder knows its own state by it when its id or key changes.

@@ -1,6 +1,6 @@
-//! Adds consoles to a running connection's list, or removes some, without ending its epochs.
+//! Adds consoles to a running connection's list, removes some, or rotates keys, without ending its epochs.
 
-use hawser_proto::Role;
+use hawser_proto::{PeerKey, Role};
 
 use super::control::EndpointControl;
 use super::handover::Handovers;
@@ -9,7 +9,7 @@ use crate::Error;
 use crate::config::PeerSettings;
 
 impl EndpointControl {
-    /// Gives each running peer the consoles of the peer of its name in `wanted`, unless that needs a new connection anyway.
+    /// Gives each running peer the consoles and keys of the peer of its name in `wanted`, unless that needs a new connection anyway.
     /// Returns how many changed.
     pub(super) fn relist_all(&self, wanted: &[PeerSettings]) -> Result<usize, Error> {
         let mut changed = 0;
@@ -34,28 +34,34 @@ impl EndpointControl {
 }
 
 impl PeerSettings {
-    /// These settings with the consoles of `new`, if those differ, and each that stays keeps its number, key and name.
+    /// These settings with the consoles and keys of `new`, if those differ, and each end that stays keeps its number,
+    /// its name and one of its keys. An end that keeps no key may have been stolen, so its session must end.
     fn relisted_like(&self, new: &Self) -> Option<Self> {
         let (old, wanted) = (&self.config, &new.config);
-        if (&old.peers, old.handover, &self.consoles)
-            == (&wanted.peers, wanted.handover, &new.consoles)
+        if (&old.key, &old.peers, &self.second_keys, old.handover, &self.consoles)
+            == (&wanted.key, &wanted.peers, &new.second_keys, wanted.handover, &new.consoles)
         {
             return None;
         }
         let has_names = old.handover.is_some() && wanted.handover.is_some();
-        let is_kept = |one: &_| {
-            wanted.peers.iter().all(|other: &hawser_proto::PeerKey| {
-                let hawser_proto::PeerKey { console, key } = *one;
-                let [before, after] = [self, new].map(|it| it.consoles.of(console));
-                *other == *one && (!has_names || before == after)
-                    || (other.console != console && other.key != key)
-            })
+        let is_kept = |&PeerKey { console, .. }: &PeerKey| {
+            let mut keys = self.peer_keys().filter(|it| it.console == console);
+            if wanted.peers.iter().any(|it| it.console == console) {
+                keys.any(|old| new.peer_keys().any(|it| it == old))
+                    && (!has_names || self.consoles.of(console) == new.consoles.of(console))
+            } else {
+                old.role == Role::Responder
+            }
         };
+        let has_moved = |old: PeerKey| new.peer_keys().any(|it| it.key == old.key && it != old);
+        let is_own = |key: &_| wanted.key == *key || new.second_keys.own.as_ref() == Some(key);
         let mut relisted = self.clone();
         (relisted.config.peers, relisted.config.handover) = (wanted.peers.clone(), wanted.handover);
+        (relisted.config.key, relisted.second_keys) = (wanted.key.clone(), new.second_keys.clone());
         relisted.consoles = new.consoles.clone();
         let is_possible = old.peers.iter().all(is_kept)
-            && (old.role == Role::Responder || old.peers == wanted.peers)
+            && !self.peer_keys().any(has_moved)
+            && [&old.key].into_iter().chain(&self.second_keys.own).any(is_own)
             && relisted.can_become(new)
             && relisted.validate().is_ok();
         is_possible.then_some(relisted)

@@ -61,6 +61,7 @@ impl PeerSettings {
         let Self {
             name,
             config,
+            second_keys,
             consoles,
             state_directory,
             same_host,
@@ -70,7 +71,7 @@ impl PeerSettings {
         } = self;
         (name, config, consoles, same_host, sockets)
             == (&other.name, &other.config, &other.consoles, &other.same_host, &other.sockets)
-            && *state_directory == other.state_directory
+            && (second_keys, state_directory) == (&other.second_keys, &other.state_directory)
     }
 
     /// Whether a running connection can be changed into `new` with no new handshake.

@@ -25,6 +25,7 @@ use hawser::runtime::packed::BatchQueue;
 use hawser_io::{Layer, Link, TunQueue};
 use hawser_proto::{Priority, Time};
 use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
 
 pub(crate) use self::adapter::TunnelAdapter;
 use self::memory::Memories;
@@ -60,6 +61,8 @@ struct Shared {
 
 /// Where packets go.
 struct Table {
+    /// What each peer goes by, for each of its keys. That stays the same for as long as it keeps one of them.
+    identities: FxHashMap<TunnelPeer, TunnelPeer>,
     owners: PrefixMap<TunnelPeer>,
     peers: Vec<TunnelPeer>,
     classes: Vec<ClassEntry>,
@@ -110,7 +113,7 @@ impl Tunnel {
             given.map_err(cannot(format!("give {device} its MAC address")))?;
         }
         let shared = Shared {
-            table: Arc::new(Table::new(settings)).into(),
+            table: Arc::new(Table::new(settings, peers, None)).into(),
             passed: RwLock::default(),
             device_drops: DeviceDrops::new(device).into(),
             memories: Memories::of(device, peers),
@@ -122,7 +125,7 @@ impl Tunnel {
             first_queue: Some(queue),
             shared: shared.into(),
         };
-        tunnel.update(settings)?;
+        tunnel.update(settings, peers)?;
         Ok(tunnel)
     }
 
@@ -150,7 +153,7 @@ impl Tunnel {
 
     /// Changes the MTU, the routes, the classes and the peers' addresses. After an error, an update to
     /// the old settings undoes what was done.
-    pub fn update(&mut self, new: &TunnelSettings) -> Result<(), Error> {
+    pub fn update(&mut self, new: &TunnelSettings, peers: &[PeerSettings]) -> Result<(), Error> {
         self.link.set_up(new.mtu).map_err(cannot(format!("set {} up", new.device)))?;
         let wanted = BTreeSet::from_iter(new.routes.iter().copied());
         // A device that was set down has lost its routes and its IPv6 addresses. Otherwise this changes nothing.
@@ -173,7 +176,8 @@ impl Tunnel {
                 address.ip().map_or(Ok(()), |ip| self.link.add_address(ip, address.prefix_len()));
             added.map_err(cannot(format!("give {} the address {address}", new.device)))?;
         }
-        *self.shared.table.write() = Table::new(new).into();
+        let table = Table::new(new, peers, Some(&self.shared.table.read()));
+        *self.shared.table.write() = table.into();
         self.settings = new.clone();
         Ok(())
     }
@@ -194,7 +198,17 @@ impl Tunnel {
 impl Table {
     fn new(
         TunnelSettings { allowed, classes, mtu, keep_tcp, addresses, .. }: &TunnelSettings,
+        peers: &[PeerSettings],
+        last: Option<&Self>,
     ) -> Self {
+        let mut identities = FxHashMap::default();
+        for peer in peers {
+            let keys = TunnelPeer::by_each_key(peer);
+            let known = keys.clone().find_map(|it| last?.identities.get(&it).copied());
+            identities.extend(keys.map(|it| (it, known.unwrap_or(TunnelPeer::of(&peer.config)))));
+        }
+        let identity = |peer| identities.get(&peer).copied().unwrap_or(peer);
+        let allowed = Vec::from_iter(allowed.iter().map(|&(it, peer)| (it, identity(peer))));
         // A peer's addresses stand together.
         let mut peers = Vec::from_iter(allowed.iter().map(|&(_, peer)| peer));
         peers.dedup();
@@ -205,6 +219,7 @@ impl Table {
             _ => None,
         });
         Self {
+            identities,
             owners: allowed.iter().copied().collect(),
             peers,
             classes: classes.clone(),

@@ -60,6 +60,8 @@ pub struct List(Vec<Listed>);
 struct Listed {
     console: Console,
     key: String,
+    /// A line from before a step of a rotation has this one.
+    second_key: Option<String>,
     name: u64,
 }
 
@@ -68,6 +70,8 @@ impl List {
         let listed = |&PeerKey { console, key }| Listed {
             console,
             key: key.to_string(),
+            second_key: (peer.second_keys.peers.iter())
+                .find_map(|it| (it.console == console).then(|| it.key.to_string())),
             name: peer.config.handover.map_or(UNLISTED, |_| hash(peer.consoles.of(console))),
         };
         Self(peer.config.peers.iter().map(listed).collect())
@@ -106,8 +110,10 @@ impl List {
         };
         let mut record = ControlRecord { term, standing, ..Default::default() };
         for listed in &self.0 {
+            let entry =
+                line.entry_of(&listed.key).or_else(|| line.entry_of(listed.second_key.as_ref()?));
             record.generations[usize::from(listed.console.number())] =
-                line.entry_of(&listed.key).map_or(0, |it| it.generation);
+                entry.map_or(0, |it| it.generation);
         }
         record
     }
@@ -116,7 +122,8 @@ impl List {
     fn successor(&self, key: &str, line: &Line) -> Option<Console> {
         let name = line.entry_of(key).map(|it| it.name).filter(|&it| it != UNLISTED);
         let has_new_key = |it: &&Listed| Some(it.name) == name && line.entry_of(&it.key).is_none();
-        let same_key = self.0.iter().find(|it| it.key == key);
+        let same_key =
+            self.0.iter().find(|it| it.key == key || it.second_key.as_deref() == Some(key));
         same_key.or_else(|| self.0.iter().find(has_new_key)).map(|it| it.console)
     }
 }
