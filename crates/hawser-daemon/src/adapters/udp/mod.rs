@@ -227,9 +227,11 @@ impl Adapter for UdpAdapter {
                 {
                     let session = self.sessions.get(&(key.peer(), entry.to_owned()));
                     let sender = session.and_then(|key| self.senders.get_mut(key));
-                    egress.put_rtcp(Message { seq, valid_until }, &mut self.batch, |player| {
-                        sender.is_some_and(|it| it.pass_rtcp(player, payload))
-                    });
+                    egress.put_rtcp(
+                        (Message { seq, valid_until }, payload),
+                        &mut self.batch,
+                        |player, bytes| sender.is_some_and(|it| it.pass_rtcp(player, bytes)),
+                    );
                 } else {
                     egress.put(event, &mut self.batch);
                 }
@@ -244,11 +246,12 @@ impl Adapter for UdpAdapter {
         let Some(key) = self.unflushed.take() else { return };
         let Some(egress) = self.receivers.get_mut(&key) else { return };
         egress.flush(&mut self.batch);
-        if let Some(entry) = egress.take_new_player()
+        if let Some(entry) = egress.has_news_for()
             && let Some(&sender) = self.sessions.get(&(key.peer(), entry.to_owned()))
-            && let Application::Player(player) = &mut self.sender(sender).application
+            && let Some(Application::Player(player)) =
+                self.senders.get_mut(&sender).map(|it| &mut it.application)
         {
-            player.wants_keyframe = true;
+            egress.tell(player);
             self.due.push_front((Time::default(), sender));
         }
     }

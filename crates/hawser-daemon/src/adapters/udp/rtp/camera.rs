@@ -64,7 +64,7 @@ impl Camera {
         if is_rtcp(bytes) {
             self.learnt = Some((from, Port::Rtp));
         } else {
-            self.source = packet::source(bytes).or(self.source);
+            self.source = packet::position(bytes).map(|it| it.source).or(self.source);
         }
     }
 

@@ -6,13 +6,16 @@
 
 mod camera;
 mod packet;
+mod splice;
 
+use std::borrow::Cow;
 use std::net::SocketAddr;
 
 use hawser_io::Socket;
 
 pub(super) use self::camera::Camera;
-pub(super) use self::packet::is_rtcp;
+pub(super) use self::packet::{Translation, is_rtcp};
+pub(super) use self::splice::Splice;
 
 /// The application of a send stream.
 pub(super) enum Application {
@@ -28,26 +31,37 @@ pub(super) struct Player {
     /// The gateway's port is in the file, so the player may send from any of its own.
     is_port_known: bool,
     pub wants_keyframe: bool,
+    /// From the camera to it.
+    pub translation: Translation,
 }
 
 impl Player {
     pub fn new(gateway: SocketAddr) -> Self {
-        Self { address: None, is_port_known: gateway.port() != 0, wants_keyframe: false }
+        Self {
+            address: None,
+            is_port_known: gateway.port() != 0,
+            wants_keyframe: false,
+            translation: Translation::default(),
+        }
     }
 }
 
 impl Application {
-    /// Whether a datagram at the stream's own port is to be sent.
-    pub fn admits(&mut self, from: SocketAddr, bytes: &[u8]) -> bool {
+    /// The message for a datagram at the stream's own port, if it is to be sent.
+    pub fn admit<'a>(&mut self, from: SocketAddr, bytes: &'a [u8]) -> Option<Cow<'a, [u8]>> {
+        let mut message = Cow::Borrowed(bytes);
         match self {
-            Self::Plain => true,
-            Self::Camera(camera) => {
-                camera.note(from, bytes);
-                true
-            }
+            Self::Plain => {}
+            Self::Camera(camera) => camera.note(from, bytes),
             // A player that has had no RTCP yet guesses a port, which may be another stream's.
-            Self::Player(it) => is_rtcp(bytes) && (it.is_port_known || it.address == Some(from)),
+            Self::Player(it)
+                if is_rtcp(bytes) && (it.is_port_known || it.address == Some(from)) =>
+            {
+                it.translation.reverse().apply_to_rtcp(message.to_mut())
+            }
+            Self::Player(_) => return None,
         }
+        Some(message)
     }
 
     /// Sends it an RTCP packet of the other end. `socket` is the stream's own, and a player reads at `player`.

@@ -1,10 +1,13 @@
 //! The little that a gateway reads and writes of RTP and RTCP (RFC 3550).
 
 const VERSION: u8 = 2;
+const SENDER_REPORT: u8 = 200;
 const RECEIVER_REPORT: u8 = 201;
 const SOURCE_DESCRIPTION: u8 = 202;
+const TRANSPORT_FEEDBACK: u8 = 205;
 const PAYLOAD_FEEDBACK: u8 = 206;
-/// The formats of payload feedback: RFC 4585, section 6.3.1, and RFC 5104, section 4.3.1.
+/// The formats of feedback: RFC 4585, section 6, and RFC 5104, section 4.3.1.
+const NACK: u8 = 1;
 const PICTURE_LOSS: u8 = 1;
 const FULL_INTRA_REQUEST: u8 = 4;
 /// The item CNAME, and the end of the list.
@@ -15,10 +18,18 @@ pub fn is_rtcp(packet: &[u8]) -> bool {
     matches!(packet, [first, 192..=223, _, _, ..] if first >> 6 == VERSION)
 }
 
-/// The SSRC of an RTP packet.
-pub fn source(packet: &[u8]) -> Option<[u8; 4]> {
-    let header = packet.first_chunk::<12>().filter(|it| it[0] >> 6 == VERSION)?;
-    header.last_chunk().copied()
+/// An RTP packet's SSRC, sequence number and timestamp.
+#[derive(Clone, Copy)]
+pub struct Position {
+    pub source: [u8; 4],
+    pub number: u16,
+    pub time: u32,
+}
+
+pub fn position(packet: &[u8]) -> Option<Position> {
+    let &[[first, _, number @ ..], time, source] = packet.as_chunks::<4>().0.first_chunk()?;
+    let (number, time) = (u16::from_be_bytes(number), u32::from_be_bytes(time));
+    (first >> 6 == VERSION).then_some(Position { source, number, time })
 }
 
 /// A compound packet with both kinds of request, since an encoder may know only one.
@@ -36,4 +47,74 @@ pub fn keyframe_request(camera: [u8; 4], number: u8) -> Vec<u8> {
     add(FULL_INTRA_REQUEST, PAYLOAD_FEEDBACK, &[&[0; 4], &camera, &[number, 0, 0, 0]]);
     add(PICTURE_LOSS, PAYLOAD_FEEDBACK, &[&camera]);
     packet
+}
+
+/// Turns one source's packets into another's, and leaves all others as they are.
+#[derive(Clone, Copy, Default)]
+pub struct Translation {
+    pub from: [u8; 4],
+    to: [u8; 4],
+    numbers: u16,
+    time: u32,
+}
+
+impl Translation {
+    pub fn between(from: Position, to: Position) -> Self {
+        let (numbers, time) =
+            (to.number.wrapping_sub(from.number), to.time.wrapping_sub(from.time));
+        Self { from: from.source, to: to.source, numbers, time }
+    }
+
+    pub fn reverse(self) -> Self {
+        let Self { from, to, numbers, time } = self;
+        Self { from: to, to: from, numbers: numbers.wrapping_neg(), time: time.wrapping_neg() }
+    }
+
+    /// Returns its new position, if it is of this source.
+    pub fn apply_to_rtp(self, packet: &mut [u8]) -> Option<Position> {
+        let [first, time, source] = packet.as_chunks_mut().0.first_chunk_mut()?;
+        self.rename(source).then(|| (self.shift_number(&mut first[2..]), self.shift_time(time)))?;
+        position(packet)
+    }
+
+    pub fn apply_to_rtcp(self, compound: &mut [u8]) {
+        let mut words = compound.as_chunks_mut::<4>().0;
+        while let Some((&mut [first, kind, len @ ..], rest)) = words.split_first_mut()
+            && let Some((body, rest)) = rest.split_at_mut_checked(u16::from_be_bytes(len).into())
+        {
+            words = rest;
+            let Some((sender, body)) = body.split_first_mut() else { continue };
+            match (self.rename(sender), kind, first & 0x1f, body) {
+                (true, SENDER_REPORT, _, [_, _, time, ..]) => self.shift_time(time),
+                (_, SENDER_REPORT, _, [_, _, _, _, _, blocks @ ..])
+                | (_, RECEIVER_REPORT, _, blocks) => {
+                    for [source, _, highest, ..] in blocks.as_chunks_mut::<6>().0 {
+                        self.rename(source).then(|| self.shift_number(&mut highest[2..]));
+                    }
+                }
+                (_, TRANSPORT_FEEDBACK, NACK, [source, lost @ ..]) => {
+                    self.rename(source)
+                        .then(|| lost.iter_mut().for_each(|it| self.shift_number(&mut it[..2])));
+                }
+                // A FIR and a bit rate name their sources further on.
+                (_, TRANSPORT_FEEDBACK | PAYLOAD_FEEDBACK, _, body) => {
+                    body.iter_mut().for_each(|it| _ = self.rename(it))
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn rename(self, source: &mut [u8; 4]) -> bool {
+        (*source == self.from).then(|| *source = self.to).is_some()
+    }
+
+    fn shift_number(self, bytes: &mut [u8]) {
+        let number = u16::from_be_bytes([bytes[0], bytes[1]]);
+        bytes.copy_from_slice(&number.wrapping_add(self.numbers).to_be_bytes());
+    }
+
+    fn shift_time(self, bytes: &mut [u8; 4]) {
+        *bytes = u32::from_be_bytes(*bytes).wrapping_add(self.time).to_be_bytes();
+    }
 }
