@@ -9,12 +9,40 @@ use crate::commands::service::warn;
 use crate::errln;
 use crate::fleet::{self, FleetKey, Inventory, Output};
 
+/// Each thread holds a centre's whole file, and more would only wait for the disk.
+const MOST_THREADS: usize = 4;
+
 /// Make the configuration of every centre, relay and crane from one inventory
 ///
 /// Run it again after any change to the inventory. It rewrites only the files that differ, and
 /// lists them. See examples/kestrel.toml for an inventory.
 #[derive(clap::Args)]
+#[command(
+    args_conflicts_with_subcommands = true,
+    subcommand_negates_reqs = true,
+    arg_required_else_help = true
+)]
 pub struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
+    #[command(flatten)]
+    make: Option<Make>,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// List the hosts that run an old file, and those that do not answer
+    ///
+    /// It asks each host where Prometheus would. The exit status is 0 only if all run their files.
+    Status {
+        /// The directory that `hawser fleet` has written
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+struct Make {
     /// The file that names the pools, the streams, the centres and their cranes
     inventory: PathBuf,
     /// Where to write one file for each host, with that host's secrets and no others
@@ -25,7 +53,16 @@ pub struct Args {
     key: Option<PathBuf>,
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub fn run(Args { command, make }: Args) -> anyhow::Result<ExitCode> {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
+    rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;
+    if let Some(Command::Status { out }) = command {
+        return Ok(if fleet::status(&out)? { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+    }
+    write_files(make.expect("they are required without a subcommand"))
+}
+
+fn write_files(args: Make) -> anyhow::Result<ExitCode> {
     let in_inventory = |error: config::ConfigError| error.in_file(&args.inventory);
     let inventory = Inventory::parse(&config::read(&args.inventory)?).map_err(in_inventory)?;
     let output = Output::survey(&args.out)?;
@@ -33,15 +70,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let key = FleetKey::open(&key_file, output.is_empty())?;
 
     let ports = inventory.compare_ports(output.ports(key.is_new())?).map_err(in_inventory)?;
-    let plan = fleet::plan(&inventory, &key).map_err(in_inventory)?;
-    let needs_take = output.check(&plan.files).map_err(in_inventory)?;
-    let warnings = plan.warnings.into_iter().chain(needs_take).chain(ports.warnings);
+    let plan = fleet::plan(&inventory, &key, &output).map_err(in_inventory)?;
+    let warnings = plan.warnings.iter().cloned().chain(ports.warnings);
     warn(&Vec::from_iter(warnings.map(in_inventory)));
     if key.keep(&key_file)? {
         let advice = "Back it up, and copy it to no host.";
         errln!("Every secret of the fleet comes from {}. {advice}", key_file.display());
     }
     output.retire(ports.retired)?;
-    output.update(&plan.files)?;
+    output.list_targets(&inventory)?;
+    output.update(&plan)?;
     Ok(ExitCode::SUCCESS)
 }

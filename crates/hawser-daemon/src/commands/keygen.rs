@@ -11,7 +11,8 @@ use crate::secrets::{self, PRIVATE};
 /// Write a new private key to a file, and print the public key that the other end needs
 #[derive(clap::Args)]
 pub struct Args {
-    /// Where to keep it; an existing file is never overwritten
+    /// Where to keep it; an existing file is never overwritten. In a directory, a key gets the name by which a
+    /// fleet's files know it
     file: PathBuf,
     /// Make the secret of a pool of relays instead, and print nothing
     #[arg(long)]
@@ -29,6 +30,7 @@ pub fn run(Args { file, pool, public }: Args) -> anyhow::Result<ExitCode> {
         outln!("{}", secrets::read::<PrivateKey>(&file)?.public())?;
     } else {
         let key = PrivateKey::from_bytes(secrets::random()?);
+        let file = if file.is_dir() { file.join(secrets::key_file(key.public())) } else { file };
         secrets::create(&file, &secrets::line(&key), PRIVATE)?;
         outln!("{}", key.public())?;
     }

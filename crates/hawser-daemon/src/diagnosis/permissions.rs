@@ -42,7 +42,11 @@ fn secret_places(file: &Path) -> BTreeSet<Option<PathBuf>> {
     }
     let text = config::read(file).unwrap_or_default();
     if let Ok(endpoint) = config::from_toml::<EndpointFile>(&text) {
-        let keys = endpoint.peers.iter().flat_map(|peer| &peer.key).chain(&endpoint.key);
+        let keys = endpoint
+            .peers
+            .iter()
+            .flat_map(|it| it.key.iter().chain(&it.second_key))
+            .chain(&endpoint.key);
         let tokens = endpoint.peers.iter().flat_map(|peer| &peer.paths).flat_map(|it| &it.token);
         let api_key = endpoint.api.iter().map(|it| Some(it.key.clone()));
         return keys.map(place).chain(tokens.map(place)).chain(api_key).collect();

@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 
 use hawser::config::{
-    self, ConfigError, PathEntry, PeerEntry, ReceiveEntry, Secret, SendEntry, Switched, text,
+    self, ConfigError, PathEntry, PeerEntry, ReceiveEntry, SendEntry, Switched, text,
 };
 use hawser_proto::{Rate, Role};
 use serde::Deserialize;
 
+use super::host_keys::KeyVersions;
 use super::inventory::{CentreHost, Inventory, Pool, Side, Stream};
 use super::keys::FleetKey;
+use super::machines::Machine;
 use super::numbers::Numbers;
 use crate::switchboard::Mode;
 
@@ -35,6 +37,7 @@ pub struct Desks {
     /// Raised to give them new keys.
     #[serde(default)]
     key_version: u32,
+    also_accept_key_version: Option<u32>,
 }
 
 /// One desk.
@@ -154,23 +157,32 @@ impl<'a> Desk<'a> {
             (End::Host, Mode::Watch) => (self.name(), Role::Initiator, Switched::Watcher),
             (End::Desk { .. }, _) => (host.to_string(), Role::Responder, Switched::Host),
         };
-        let key_of = |role| key.desk(self.number, host, role, self.like.key_version);
+        let versions = KeyVersions {
+            first: self.like.key_version,
+            second: self.like.also_accept_key_version,
+            revocations: self.inventory.revoked_desks.count(self.number),
+        };
+        let keys_of = |role| {
+            let machine =
+                if role == Role::Initiator { Machine::Centre(host) } else { Machine::Desk(self) };
+            self.inventory.keys_of(machine, versions, |it| key.desk(self.number, host, role, it))
+        };
         let mut peer = PeerEntry {
-            key: Some(Secret::Inline(key_of(role))),
             switched: Some(switched),
             keep_alive: self.inventory.keep_alive,
             clock_error: self.inventory.clock_error,
             paths: self.direct_path(end)?.into_iter().collect(),
-            ..PeerEntry::new(&name, role, id, key_of(role.peer()).public())
+            ..keys_of(role).peer(&name, role, id, Some(keys_of(role.peer())))
         };
         for stream in self.inventory.switched_streams() {
             let gateway = self.gateway(end, stream.desk_gateway)?;
             let rtcp_gateway = self.gateway(end, stream.desk_rtcp_gateway)?;
+            let silent_after = gateway.and(stream.silent_after);
             match (stream.from, end) {
                 (Side::Centre, _) if self.like.may == Mode::Watch => {}
                 (Side::Centre, End::Desk { .. }) | (Side::Crane, End::Host) => {
                     let entry = stream.send_entry(Side::Centre, 0);
-                    peer.send.push(SendEntry { gateway, rtcp_gateway, ..entry });
+                    peer.send.push(SendEntry { gateway, rtcp_gateway, silent_after, ..entry });
                 }
                 _ => {
                     let delivery = stream.delivery.filter(|_| end != End::Host);
@@ -179,6 +191,7 @@ impl<'a> Desk<'a> {
                     peer.receive.push(ReceiveEntry {
                         gateway,
                         rtcp_gateway,
+                        silent_after,
                         delivery,
                         frame_id,
                         ..entry

@@ -12,7 +12,10 @@ use hawser_proto::{Console, Delivery, Policy, Priority, Rate, TimeDelta};
 use serde::Deserialize;
 
 use super::desks::Desks;
+use super::host_keys::ListedKeys;
+use super::models::Model;
 use super::numbers::Numbers;
+use super::revoked::Revocations;
 use super::tunnel::Tunnel;
 
 /// The whole fleet.
@@ -55,6 +58,18 @@ pub struct Inventory {
     pub desks: Vec<Desks>,
     #[serde(default, rename = "exception")]
     pub exceptions: Vec<Exception>,
+    #[serde(default, rename = "model")]
+    pub models: BTreeMap<String, Model>,
+    /// Of the machines that have made their own.
+    #[serde(default)]
+    pub keys: BTreeMap<String, ListedKeys>,
+    #[serde(default)]
+    pub revoked_cranes: Revocations,
+    #[serde(default)]
+    pub revoked_desks: Revocations,
+    /// Where the metrics of a machine, or of a kind of them, are reached.
+    #[serde(default)]
+    pub targets: BTreeMap<String, String>,
 }
 
 /// One path between the centres and the cranes, and the relays that serve it.
@@ -62,7 +77,10 @@ pub struct Inventory {
 #[serde(deny_unknown_fields)]
 pub struct Pool {
     pub name: String,
+    #[serde(default)]
     pub relays: Vec<Relays>,
+    /// In place of relays, where each crane listens. `{n}` stands for its number.
+    pub direct: Option<String>,
     /// False if it is only for desks.
     pub cranes: Option<bool>,
     /// What each end of a crane's connection may send, for all its streams together.
@@ -109,7 +127,7 @@ pub struct Relays {
     pub listen: Option<String>,
 }
 
-/// A stream that every crane has.
+/// A stream that every crane has, unless the models say otherwise.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Stream {
@@ -292,6 +310,8 @@ pub struct Exception {
     pub generation: Option<u32>,
     /// Raised to give them and their consoles new keys.
     pub key_version: Option<u32>,
+    /// Their handshakes may use the keys of this version too.
+    pub also_accept_key_version: Option<u32>,
     /// Their consoles as `CENTRE.HOST`, each at the place of its number. `hawser fleet` asks for it when an edit
     /// would change a number.
     pub consoles: Option<Vec<String>>,
@@ -341,8 +361,34 @@ impl Inventory {
         inventory.check_standbys(&cranes)?;
         inventory.check_ports(&cranes)?;
         inventory.check_desks()?;
+        inventory.pools.iter().try_for_each(|pool| inventory.check_route(pool))?;
+        check_names("model", inventory.models.keys())?;
+        inventory.check_models(&cranes)?;
+        inventory.check_keys()?;
+        inventory.check_revoked()?;
+        inventory.check_targets()?;
         inventory.tunnel.iter().try_for_each(|tunnel| tunnel.check(&cranes))?;
         Ok(inventory)
+    }
+
+    fn check_route(&self, pool: &Pool) -> Result<(), ConfigError> {
+        let has_desks = || self.desks().any(|desk| desk.pools().any(|it| it.name == pool.name));
+        let (key, message) = match &pool.direct {
+            None if pool.relays.is_empty() => {
+                ("relays", "there is none; list some, or give `direct`")
+            }
+            Some(_) if !pool.relays.is_empty() => {
+                ("direct", "this takes the place of `relays`; remove one")
+            }
+            Some(it) if !it.contains("{n}") => {
+                ("direct", "each crane needs its own; put `{n}` for its number")
+            }
+            Some(_) if has_desks() => {
+                ("direct", "this is only for cranes; give the desks an `address`")
+            }
+            _ => return Ok(()),
+        };
+        Err(ConfigError::new(format!("pool[{}].{key}", pool.name), message))
     }
 
     /// The value from the last exception that sets this key for `crane`.

@@ -53,7 +53,7 @@ impl FleetKey {
 
     /// The key of a crane, or of its console. The console's goes with the crane from one centre to
     /// another, so that a hand-over changes nothing on the crane.
-    pub fn end(&self, crane: u16, side: Side, version: u32) -> PrivateKey {
+    pub fn end(&self, crane: u16, side: Side, version: u64) -> PrivateKey {
         let owner = match side {
             Side::Crane => "crane",
             Side::Centre => "console",
@@ -66,7 +66,7 @@ impl FleetKey {
         &self,
         crane: u16,
         CentreHost { centre, host }: CentreHost<'_>,
-        version: u32,
+        version: u64,
     ) -> PrivateKey {
         PrivateKey::from_bytes(self.derive(&format!("standby {crane} {centre} {host} {version}")))
     }
@@ -77,7 +77,7 @@ impl FleetKey {
         desk: u16,
         CentreHost { centre, host }: CentreHost<'_>,
         role: Role,
-        version: u32,
+        version: u64,
     ) -> PrivateKey {
         let owner = if role == Role::Initiator { "switchboard" } else { "desk" };
         PrivateKey::from_bytes(self.derive(&format!("{owner} {desk} {centre} {host} {version}")))

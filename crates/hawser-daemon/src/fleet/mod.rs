@@ -4,13 +4,20 @@
 //! of what was issued, and a change to the inventory rewrites exactly the files that it concerns.
 
 mod desks;
+mod files;
+mod host_keys;
 mod inventory;
 mod keys;
+mod machines;
+mod models;
 mod numbers;
 mod output;
 mod plan;
 mod ports;
+mod revoked;
+mod status;
 mod succession;
+mod targets;
 mod tunnel;
 mod wiring;
 
@@ -18,3 +25,4 @@ pub use inventory::Inventory;
 pub use keys::FleetKey;
 pub use output::Output;
 pub use plan::plan;
+pub use status::status;

@@ -7,33 +7,126 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
 
-use hawser::config::{self, ConfigError, ConsoleEntry, EndpointFile, PeerEntry, Secret};
-use hawser_proto::PublicKey;
+use hawser::config::{ConfigError, EndpointFile, Secret};
+use hawser_proto::{PrivateKey, PublicKey};
 
-type Files = BTreeMap<PathBuf, String>;
-/// Of each endpoint's file that has changed.
-type Peers<'a> = BTreeMap<&'a Path, Vec<PeerEntry>>;
+use crate::secrets;
+
+/// Of each file in which they have changed.
+type Peers = BTreeMap<PathBuf, Vec<End>>;
 /// A crane's consoles by their numbers. A number that none has is an empty name.
 type ConsoleNames = Vec<String>;
 
-/// `old` has the files of the last run, and `new` those of this one. Returns a warning if some cranes will need a `take`.
-pub fn check_succession(old: &Files, new: &Files) -> Result<Option<ConfigError>, ConfigError> {
-    let differs = |name: &PathBuf| old.get(name) != new.get(name);
-    let [old, new] = [old, new].map(|files| {
-        let changed = files.iter().filter(|(name, _)| differs(name) && !name.starts_with("relays"));
-        // An earlier version's file may not be readable. Then all is deployed anew.
-        let parsed = changed.filter_map(|(name, text)| {
-            Some((name.as_path(), config::from_toml::<EndpointFile>(text).ok()?.peers))
+/// What matters here of one endpoint's file.
+#[derive(PartialEq)]
+pub struct Ends(Vec<End>);
+
+#[derive(PartialEq)]
+struct End {
+    id: u32,
+    /// Its own, each by the name that its file has or would have.
+    keys: Vec<PathBuf>,
+    public_key: Option<PublicKey>,
+    consoles: Vec<Listed>,
+    may_be_taken_over: bool,
+    token_version: Option<u32>,
+}
+
+#[derive(PartialEq)]
+struct Listed {
+    name: String,
+    number: Option<u8>,
+    keys: Vec<PublicKey>,
+}
+
+impl Ends {
+    pub fn of(file: &EndpointFile) -> Self {
+        let key = |key: &Secret<PrivateKey>| match key {
+            Secret::Inline(key) => Some(secrets::key_file(key.public())),
+            Secret::File(name) => Some(name.clone()),
+            _ => None,
+        };
+        let ends = file.peers.iter().map(|peer| End {
+            id: peer.id,
+            keys: peer.key.iter().chain(&peer.second_key).filter_map(key).collect(),
+            public_key: peer.public_key,
+            consoles: Vec::from_iter(peer.consoles.iter().map(|it| Listed {
+                name: it.name.clone(),
+                number: it.number,
+                keys: [it.public_key].into_iter().chain(it.second_public_key).collect(),
+            })),
+            may_be_taken_over: peer.takeover_after.is_some(),
+            token_version: peer.paths.iter().find_map(|path| match &path.token {
+                Some(Secret::Inline(token)) => Some(token.claims().version()),
+                _ => None,
+            }),
         });
-        BTreeMap::from_iter(parsed)
-    });
-    check_numbers(&old, &new)?;
-    check_first_key(&old, &new)?;
-    check_cranes(&old, &new)
+        Self(ends.collect())
+    }
+}
+
+/// The ends that differ between the last run and this one.
+#[derive(Default)]
+pub struct Succession([Peers; 2]);
+
+impl Succession {
+    /// A file has none in a run that did not make it. Nor has one of an earlier version that cannot be read.
+    pub fn add(&mut self, name: &Path, old_and_new: [Option<Ends>; 2]) {
+        for (all, ends) in self.0.iter_mut().zip(old_and_new) {
+            all.extend(ends.map(|it| (name.to_owned(), it.0)));
+        }
+    }
+
+    /// Returns the warnings.
+    pub fn check(&self) -> Result<Vec<ConfigError>, ConfigError> {
+        let [old, new] = &self.0;
+        check_numbers(old, new)?;
+        check_first_key(old, new)?;
+        Ok(check_cranes(old, new)?.into_iter().chain(check_own_keys(old, new)?).collect())
+    }
+}
+
+/// While a step of a rotation is deployed, each end must accept the key that the other uses, both before and after it.
+/// Returns a warning if a revoked machine keeps its key.
+fn check_own_keys(old: &Peers, new: &Peers) -> Result<Option<ConfigError>, ConfigError> {
+    let mut warning = None;
+    for (file, ends) in old {
+        let later = BTreeMap::from_iter(new.get(file).into_iter().flatten().map(|it| (it.id, it)));
+        for (old, new) in ends.iter().filter_map(|it| Some((it, later.get(&it.id)?))) {
+            let (name, versions) = (file.display(), old.token_version.zip(new.token_version));
+            if versions.is_some_and(|(old, new)| new < old) {
+                let message = format!(
+                    "{name} would get secrets again that have been revoked; remove no entry of `revoked_cranes` or `revoked_desks`"
+                );
+                return Err(ConfigError::new("", message));
+            }
+            if !keeps_one(&old.keys, &new.keys) {
+                continue;
+            }
+            if !(old.keys.contains(&new.keys[0]) && new.keys.contains(&old.keys[0])) {
+                let message = format!(
+                    "this skips a step in the rotation of the key of {name}, so its next handshake could fail; deploy \
+                     the old key with the new one second, then the two swapped, and then only the new one"
+                );
+                return Err(ConfigError::new("keys", message));
+            }
+            if versions.is_some_and(|(old, new)| new > old) && !file.starts_with("centres") {
+                let message = format!(
+                    "{name} is revoked, but keeps its own key; if that machine was stolen, list only a new one, or `derived`"
+                );
+                warning.get_or_insert(ConfigError::new("keys", message));
+            }
+        }
+    }
+    Ok(warning)
+}
+
+fn keeps_one<T: PartialEq>(old: &[T], new: &[T]) -> bool {
+    old.iter().any(|it| new.contains(it))
 }
 
 /// A console's tokens and handshakes have its number, and its key follows from whether that is 0.
-fn check_numbers(old: &Peers<'_>, new: &Peers<'_>) -> Result<(), ConfigError> {
+fn check_numbers(old: &Peers, new: &Peers) -> Result<(), ConfigError> {
     let mut cranes = BTreeMap::<ConsoleNames, BTreeSet<u32>>::new();
     for (file, peers) in old {
         let (Some(own), Some(new_peers)) = (console_name(file), new.get(file)) else { continue };
@@ -67,7 +160,7 @@ fn console_name(file: &Path) -> Option<String> {
 }
 
 /// The consoles that the peer of console `own` has. With no list, that is the only one.
-fn names(peer: &PeerEntry, own: &str) -> ConsoleNames {
+fn names(peer: &End, own: &str) -> ConsoleNames {
     let mut names = vec![if peer.consoles.is_empty() { own.to_owned() } else { String::new() }];
     for (place, console) in peer.consoles.iter().enumerate() {
         let number = console.number.map_or(place, usize::from);
@@ -78,15 +171,15 @@ fn names(peer: &PeerEntry, own: &str) -> ConsoleNames {
 }
 
 /// The key of number 0 may pass only to the crane's own host. An old exception could give it to a standby.
-fn check_first_key(old: &Peers<'_>, new: &Peers<'_>) -> Result<(), ConfigError> {
+fn check_first_key(old: &Peers, new: &Peers) -> Result<(), ConfigError> {
     let known = BTreeSet::from_iter(old.values().flatten().map(|it| it.id));
     for (file, peers) in new {
         let Some(own) = console_name(file) else { continue };
-        let is_first = |peer: &&PeerEntry| names(peer, &own)[0] == own;
+        let is_first = |peer: &&End| names(peer, &own)[0] == own;
         let had = old.get(file).into_iter().flatten().filter(is_first).map(|it| it.id);
         let had = BTreeSet::from_iter(had);
-        let is_standby = |peer: &PeerEntry| peer.consoles.first().is_some_and(|it| it.name != own);
-        let is_new = |peer: &PeerEntry| known.contains(&peer.id) && !had.contains(&peer.id);
+        let is_standby = |peer: &End| peer.consoles.first().is_some_and(|it| it.name != own);
+        let is_new = |peer: &End| known.contains(&peer.id) && !had.contains(&peer.id);
         if let Some(peer) = peers.iter().filter(is_first).find(|it| is_standby(it) && is_new(it)) {
             let message = format!(
                 "the standby {own} would get the key of another console of crane {}; replace its name here by \"\"",
@@ -99,25 +192,28 @@ fn check_first_key(old: &Peers<'_>, new: &Peers<'_>) -> Result<(), ConfigError> 
 }
 
 /// Compares each crane's own file with its last.
-fn check_cranes(old: &Peers<'_>, new: &Peers<'_>) -> Result<Option<ConfigError>, ConfigError> {
+fn check_cranes(old: &Peers, new: &Peers) -> Result<Option<ConfigError>, ConfigError> {
     let files = old.iter().filter(|(file, _)| file.starts_with("cranes"));
     let cranes = files.filter_map(|(file, peers)| peers.first().zip(new.get(file)?.first()));
-    let those = |is_so: &dyn Fn(&PeerEntry, &PeerEntry) -> bool| {
+    let those = |is_so: &dyn Fn(&End, &End) -> bool| {
         let ids = cranes.clone().filter(|(old, new)| is_so(old, new)).map(|it| it.0.id.to_string());
         Some(Vec::from_iter(ids).join(", ")).filter(|it| !it.is_empty())
     };
-    let has_left =
-        |it: &ConsoleEntry, new: &PeerEntry| new.consoles.iter().all(|new| new.name != it.name);
+    let has_left = |it: &Listed, new: &End| new.consoles.iter().all(|new| new.name != it.name);
 
     // Between two reloads the controller may be unheard, while a standby is heard.
     if let Some(ids) = those(&|old, new| {
-        let is_replaced = old.consoles.first().is_some_and(|it| has_left(it, new))
+        let has_new_key = |old: &Listed| {
+            new.consoles.iter().any(|it| it.name == old.name && !keeps_one(&old.keys, &it.keys))
+        };
+        let is_replaced = old.consoles.iter().any(has_new_key)
+            || old.consoles.first().is_some_and(|it| has_left(it, new))
             || (old.consoles.iter().any(|it| has_left(it, new))
                 && new.consoles.iter().any(|it| has_left(it, old)));
-        old.takeover_after.is_some() && (key(old) != key(new) || is_replaced)
+        old.may_be_taken_over && (!keeps_one(&old.keys, &new.keys) || is_replaced)
     }) {
         let message = format!(
-            "a standby could take cranes {ids} over while a new `key_version`, or the replacement of a console, is rolled \
+            "a standby could take cranes {ids} over while a new key or `key_version`, or the replacement of a console, is rolled \
              out; undo this change, give them `takeover = false` in an [[exception]] and deploy that, then make the \
              change and deploy it, and then remove `takeover = false`"
         );
@@ -125,7 +221,7 @@ fn check_cranes(old: &Peers<'_>, new: &Peers<'_>) -> Result<Option<ConfigError>,
     }
     // With no list a console has no name, so the crane would know its controller by nothing.
     if let Some(ids) = those(&|old, new| {
-        key(old) != key(new) && old.consoles.is_empty() != new.consoles.is_empty()
+        !keeps_one(&old.keys, &new.keys) && old.consoles.is_empty() != new.consoles.is_empty()
     }) {
         let message = format!(
             "cranes {ids} get new keys as their first standby comes or their last goes; deploy these one after the other"
@@ -133,10 +229,10 @@ fn check_cranes(old: &Peers<'_>, new: &Peers<'_>) -> Result<Option<ConfigError>,
         return Err(ConfigError::new("exception.key_version", message));
     }
     let loses_its_host = those(&|old, new| {
-        let mut keys = new.consoles.iter().map(|it| it.public_key).chain(new.public_key);
+        let mut keys = new.consoles.iter().flat_map(|it| &it.keys).chain(&new.public_key);
         old.consoles
             .first()
-            .is_some_and(|host| has_left(host, new) && keys.all(|it| it != host.public_key))
+            .is_some_and(|host| has_left(host, new) && keys.all(|it| !host.keys.contains(it)))
     });
     Ok(loses_its_host.map(|ids| {
         let message = format!(
@@ -144,11 +240,4 @@ fn check_cranes(old: &Peers<'_>, new: &Peers<'_>) -> Result<Option<ConfigError>,
         );
         ConfigError::new("centre", message)
     }))
-}
-
-fn key(peer: &PeerEntry) -> Option<PublicKey> {
-    match &peer.key {
-        Some(Secret::Inline(key)) => Some(key.public()),
-        _ => None,
-    }
 }

@@ -4,6 +4,7 @@
 //! is written by hand may chain two streams on purpose, but an inventory cannot mean that.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use hawser::Direction;
 use hawser::config::{ConfigError, GatewaySettings, PeerSettings, TwoWayEnd, overlap};
@@ -17,7 +18,7 @@ pub struct Wiring {
 }
 
 struct Gateway {
-    file: String,
+    file: Arc<str>,
     /// Such as "`video` of crane-0017".
     stream: String,
     settings: GatewaySettings,
@@ -25,13 +26,14 @@ struct Gateway {
 
 impl Wiring {
     pub fn add(&mut self, file: &str, peers: &[PeerSettings]) {
+        let file = Arc::<str>::from(file);
         for (peer, stream) in peers.iter().flat_map(|it| it.streams.iter().map(move |s| (it, s))) {
             let Some(settings) = stream.gateway else { continue };
             let addresses = [settings.address].into_iter().chain(stream.rtcp_address());
             for address in addresses.filter(|it| it.port() != 0) {
                 let name = format!("`{}` of {}", stream.name, peer.name);
                 let settings = GatewaySettings { address, ..settings };
-                let gateway = Gateway { file: file.to_owned(), stream: name, settings };
+                let gateway = Gateway { file: file.clone(), stream: name, settings };
                 if stream.listens_at().is_some() {
                     self.inputs.entry(address.port()).or_default().push(gateway);
                 } else if stream.direction == Direction::Receive
@@ -41,6 +43,13 @@ impl Wiring {
                 }
             }
         }
+    }
+
+    pub fn join(&mut self, other: Self) {
+        for (port, inputs) in other.inputs {
+            self.inputs.entry(port).or_default().extend(inputs);
+        }
+        self.outputs.extend(other.outputs);
     }
 
     /// An inventory does not say which addresses a host has. So any address but loopback may be any host's.

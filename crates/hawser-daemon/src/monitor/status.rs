@@ -23,6 +23,9 @@ pub(super) const DIRECTIONS: [Direction; 2] = [Direction::Send, Direction::Recei
 pub struct Status {
     /// Hawser's version.
     pub version: String,
+    /// The hash of the file that a service runs.
+    #[serde(default)]
+    pub file_hash: Option<String>,
     /// The process's id.
     pub pid: u32,
     /// Where it serves its metrics.

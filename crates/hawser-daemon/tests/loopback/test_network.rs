@@ -51,6 +51,7 @@ pub fn start_relay_at(listen: SocketAddr, threads: usize) -> Relay {
     let threads = NonZeroUsize::new(threads);
     let (config, drain) = (relay_config(), hawser::config::DEFAULT_DRAIN);
     Relay::start(RelaySettings {
+        file_hash: None,
         listen,
         threads,
         metrics: None,

@@ -15,6 +15,7 @@ mod consoles;
 mod endpoint;
 mod error;
 mod file;
+mod file_hash;
 mod host;
 mod path;
 mod prefix;
@@ -53,6 +54,7 @@ pub use file::{
     DEFAULT_MTU, EndpointFile, PathEntry, PeerEntry, PoolEntry, ReceiveEntry, RecodeEntry,
     RelayEntry, RelayFile, RevokedEntry, Secret, SendEntry, TwoWayEntry,
 };
+pub use file_hash::FileHash;
 pub use hawser_proto::{
     ConnectionConfig, ConnectionId, DEFAULT_KEEP_ALIVE, DIRECT_KEEP_ALIVE, Delivery,
     KEEP_ALIVE_RANGE, MAX_PATHS, MAX_STREAMS, MTU_RANGE, PathConfig, Policy, PoolSecret, Priority,
@@ -100,10 +102,13 @@ impl Settings {
     /// Resolves text of either kind. With [`Isolated`] it touches neither disk nor network.
     pub fn parse(text: &str, host: &impl Host) -> Result<Self, ConfigError> {
         let document = parse_document(text)?;
+        let file_hash = Some(FileHash::of(text));
         if is_a_relays(&document) {
-            deserialize::<RelayFile>(&document)?.resolve(host).map(Self::Relay)
+            let settings = deserialize::<RelayFile>(&document)?.resolve(host)?;
+            Ok(Self::Relay(RelaySettings { file_hash, ..settings }))
         } else {
-            endpoint_file(&document)?.resolve(host).map(Self::Endpoint)
+            let settings = endpoint_file(&document)?.resolve(host)?;
+            Ok(Self::Endpoint(EndpointSettings { file_hash, ..settings }))
         }
     }
 }

@@ -39,8 +39,18 @@ impl RelayFile {
         let &Self { listen, threads, metrics, dscp, .. } = self;
         let (ecn, drain) = (self.ecn.unwrap_or(true), self.drain.unwrap_or(DEFAULT_DRAIN));
         let api = self.api.as_ref().map(|it| it.resolve(host)).transpose()?;
-        let settings =
-            RelaySettings { listen, threads, metrics, api, dscp, ecn, drain, config, warnings };
+        let settings = RelaySettings {
+            listen,
+            threads,
+            metrics,
+            api,
+            dscp,
+            ecn,
+            drain,
+            config,
+            file_hash: None,
+            warnings,
+        };
         settings.validate()?;
         Ok(settings)
     }

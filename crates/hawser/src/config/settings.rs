@@ -13,6 +13,7 @@ use super::api::ApiEntry;
 use super::consoles::ConsoleNames;
 use super::error::ConfigError;
 use super::file::DEFAULT_DEADLINE;
+use super::file_hash::FileHash;
 use super::rtp::Rtp;
 use super::switched::Switched;
 use super::tunnel::TunnelSettings;
@@ -35,6 +36,8 @@ pub struct EndpointSettings {
     pub state_directory: Option<PathBuf>,
     /// Their names differ, and so do their ids within a role.
     pub peers: Vec<PeerSettings>,
+    /// That of the text that they were read from, if there was one.
+    pub file_hash: Option<FileHash>,
     /// What will work, but probably not as meant, or not for long; and the
     /// [outages](ConfigError::is_outage).
     pub warnings: Vec<ConfigError>,
@@ -265,6 +268,8 @@ pub struct RelaySettings {
     pub api: Option<ApiEntry>,
     /// Its limits are for the whole process, not for each thread.
     pub config: RelayConfig,
+    /// That of the text that they were read from, if there was one.
+    pub file_hash: Option<FileHash>,
     /// What will work, but probably not as meant.
     pub warnings: Vec<ConfigError>,
 }

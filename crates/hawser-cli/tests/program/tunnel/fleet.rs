@@ -122,6 +122,33 @@ fn a_tcp_connection_outlives_a_relay_and_a_hand_over_and_the_old_console_is_shut
 }
 
 #[test]
+fn the_tunnel_works_through_a_rotation_of_keys() {
+    let Some(()) = may_make_devices() else { return };
+    hawser_testkit::outlast_boot();
+    wire(&["north", "south", "crane", "relays", "office", "plc"], NETWORK);
+    let fixture = Fixture::in_memory();
+    fixture.write("inventory.toml", INVENTORY);
+    fixture.run("fleet inventory.toml --out out");
+    let start = |host, command| within(host, || fixture.start(command));
+    let _relay = start("relays", "relay out/relays/fibre-1.toml");
+    let ends = [
+        start("north", "endpoint out/centres/north/a.toml"),
+        start("crane", "endpoint out/cranes/crane-0017.toml"),
+    ];
+    reaches("north", "10.88.0.17");
+    for (first, second) in [(0, 1), (1, 0), (1, 1)] {
+        let keys = format!("key_version = {first}\nalso_accept_key_version = {second}");
+        fixture
+            .write("inventory.toml", &format!("{INVENTORY}[[exception]]\ncranes = '17'\n{keys}"));
+        fixture.run("fleet inventory.toml --out out");
+        for end in &ends {
+            assert_eq!(end.reload().unwrap().stopped, 0);
+            reaches("north", "10.88.0.17");
+        }
+    }
+}
+
+#[test]
 fn a_mistake_in_a_fleets_tunnel_is_named() {
     for (from, to, words) in [
         ("255.254/16", "0.17/16", "this is crane 17's address"),

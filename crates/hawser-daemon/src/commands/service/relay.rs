@@ -13,7 +13,7 @@ use super::diagnose;
 use super::process::{self, Signals, Stop, warn, warn_of_relays_host};
 use crate::log::Changes;
 use crate::log::{Event, Log, Logger, Output, trace};
-use crate::monitor::{Hooks, Monitor, check_api};
+use crate::monitor::{Hooks, Monitor, check_api, set_file_in_force};
 use crate::relay::Relay;
 
 /// How often a draining relay counts its connections.
@@ -37,6 +37,7 @@ pub fn run(Args { config }: Args) -> anyhow::Result<ExitCode> {
     check_api(&config, settings.api.as_ref())?;
     warn(&settings.warnings);
     warn_of_relays_host(&config, &settings);
+    set_file_in_force(settings.file_hash);
     let relay = Relay::start(settings).with_context(|| config.display().to_string())?;
     let (log, writer) = Log::new();
     let hooks =
@@ -68,8 +69,10 @@ fn reload(relay: &Mutex<Relay>, monitor: &Monitor, config: &Path) -> anyhow::Res
     warn(&settings.warnings);
     let about = || config.display().to_string();
     let change_api = monitor.prepare(settings.api.as_ref()).with_context(about)?;
+    let file_hash = settings.file_hash;
     relay.lock().reload(settings).with_context(about)?;
     change_api();
+    set_file_in_force(file_hash);
     Ok(Changes::default())
 }
 

@@ -1,0 +1,253 @@
+//! A running fleet through rotations and revocations, with its models and its status.
+
+use std::fs;
+use std::process::Command;
+
+use hawser::config::{self, EndpointFile};
+use hawser_daemon::log::Event;
+use hawser_testkit::eventually;
+
+use crate::background::Background;
+use crate::direct::{Reader, keep_sending};
+use crate::docs::blocks;
+use crate::fixture::{Fixture, Service, output};
+use crate::namespace::rerun_in_namespaces;
+
+const PAGE: &str = include_str!("../../../../docs/fleet.md");
+const KESTREL: &str = include_str!("../../../../examples/kestrel.toml");
+const RUN: &str = "fleet inventory.toml --out out";
+const RELAYED: &str = "relays = [{ numbers = '1', address = '127.0.0.1:7100' }]";
+const DIRECT: &str = "direct = '127.0.0.{n}:7100'";
+const INVENTORY: &str = "tokens_expire = '2100-01-01'
+    centre.north.hosts.a = '17'
+    targets = { relays = '127.0.0.1:9001', centres = '127.0.0.1:9002', cranes = '127.0.0.1:90{n}' }
+    pool = [{ name = 'fibre', rate = '20Mbit/s', ROUTE }]
+    stream = [{ name = 'commands', from = 'centre', framed = true, deadline = '30s', \
+        centre_gateway_base = '127.0.0.1:5000', crane_gateway = '127.0.0.1:6000' }]\n";
+const STANDBY: &str = "take_waiting = true\ncentre.south.standby.b = '17'\n";
+
+const CRANE: usize = 0;
+const CENTRE: usize = 1;
+const RELAY: usize = 2;
+const FILES: [&str; 3] = ["cranes/crane-0017", "centres/north/a", "relays/fibre-1"];
+
+/// Each machine has a folder, which is named by its number. Commands flow all the time.
+struct Site {
+    services: Vec<Service>,
+    commands: Reader,
+    _sending: Background,
+    inventory: String,
+    fixture: Fixture,
+}
+
+impl Site {
+    fn start(route: &str, more: &str) -> Self {
+        let (fixture, inventory) = (Fixture::in_memory(), INVENTORY.replace("ROUTE", route) + more);
+        let commands = Reader::at("127.0.0.1:6000".parse().unwrap());
+        let _sending = keep_sending("127.0.0.1:5017".parse().unwrap());
+        let mut site = Self { services: Vec::new(), commands, _sending, inventory, fixture };
+        site.make("");
+        for machine in CRANE..=if route == DIRECT { CENTRE } else { RELAY } {
+            fs::create_dir(site.fixture.path(&machine.to_string())).unwrap();
+            site.copy(machine);
+            site.services.push(site.spawn(machine));
+        }
+        site.commands.flows_in(1);
+        site
+    }
+
+    fn make(&self, more: &str) -> String {
+        self.fixture.write("inventory.toml", &format!("{}{more}", self.inventory));
+        self.fixture.run(RUN)
+    }
+
+    fn copy(&self, machine: usize) {
+        let text = self.fixture.read(&format!("out/{}.toml", FILES[machine]));
+        self.fixture.write(&format!("{machine}/main.toml"), &text.replace('\n', "\r\n"));
+    }
+
+    fn spawn(&self, machine: usize) -> Service {
+        let kind = if machine == RELAY { "relay" } else { "endpoint" };
+        self.fixture.start(&format!("{kind} {machine}/main.toml"))
+    }
+
+    /// Returns how many streams it has stopped.
+    fn deploy(&self, machine: usize) -> usize {
+        self.copy(machine);
+        self.services[machine].reload().unwrap().stopped
+    }
+
+    /// Kills it, starts it, and waits for the commands of a new epoch.
+    fn restart(&mut self, machine: usize) {
+        let epochs = self.commands.flows_in(1).len();
+        self.services.remove(machine);
+        self.services.insert(machine, self.spawn(machine));
+        self.commands.flows_in(epochs + 1);
+    }
+
+    /// Moves both ends from derived keys to their own, and calls `check` after each reload.
+    fn rotate(&mut self, order: [usize; 2], check: impl Fn(&mut Self, usize)) {
+        let [crane, centre] = [CRANE, CENTRE].map(|it| self.fixture.run(&format!("keygen {it}")));
+        for step in ["derived NEW", "NEW derived", "NEW"] {
+            let [crane, centre] = [&crane, &centre].map(|it| step.replace("NEW", it.trim()));
+            self.make(&format!("keys = {{ crane-0017 = '{crane}', a = '{centre}' }}"));
+            for machine in order {
+                assert_eq!(self.deploy(machine), 0, "{step}");
+                check(self, machine);
+            }
+        }
+        for machine in order {
+            assert!(self.fixture.read(&format!("{machine}/main.toml")).contains("key = { file = "));
+        }
+    }
+
+    fn expect_status(&self, lines: &[(&str, usize)]) {
+        let expected =
+            String::from_iter(lines.iter().map(|(it, at)| format!("{it} {}.toml\n", FILES[*at])));
+        eventually(&format!("the status is {expected:?}"), || {
+            let status = self.fixture.command("fleet status --out out").output().unwrap();
+            status.stdout == expected.as_bytes() && status.status.success() == lines.is_empty()
+        });
+    }
+}
+
+#[test]
+fn keys_are_rotated_in_either_order_within_one_epoch() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    for (route, more) in [(RELAYED, STANDBY), (DIRECT, "")] {
+        for order in [[CRANE, CENTRE], [CENTRE, CRANE]] {
+            Site::start(route, more).rotate(order, |site, _| {
+                let delivered = || site.commands.flows_in(1).last().unwrap().delivered;
+                let before = delivered();
+                eventually("more come", || delivered() > before + 20);
+                let mut runs = site.commands.flows_in(1);
+                // A listed crane names its controller before the first epoch.
+                runs.retain(|it| it.epoch.0 != 0);
+                assert!(matches!(&runs[..], [only] if only.lost == 0), "{runs:?}");
+            });
+        }
+    }
+}
+
+#[test]
+fn either_end_may_restart_at_any_point_of_a_rotation_and_the_old_key_is_then_useless() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    for (route, more) in [(RELAYED, ""), (DIRECT, STANDBY)] {
+        for order @ [first, _] in [[CRANE, CENTRE], [CENTRE, CRANE]] {
+            let mut site = Site::start(route, more);
+            let old = site.fixture.read("1/main.toml");
+            site.rotate(order, |site, reloaded| site.restart(CRANE + CENTRE - reloaded));
+            if (route, first) == (RELAYED, CENTRE) {
+                site.services.remove(CENTRE);
+                site.fixture.write("1/main.toml", &old);
+                let _thief = site.spawn(CENTRE);
+                site.services[CRANE].wait_for(|it| format!("{it:?}").contains("BadHandshake"));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_relay_drops_a_revoked_crane_and_the_status_names_who_lacks_its_file() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let mut site = Site::start(RELAYED, "");
+    site.expect_status(&[]);
+    site.make("revoked_cranes = ['17']");
+    site.expect_status(&[("old", RELAY), ("old", CRANE), ("old", CENTRE)]);
+
+    site.deploy(RELAY);
+    site.services[CRANE].wait_for(|it| *it == Event::LinkDown);
+    site.services[RELAY].wait_for(|it| format!("{it:?}").contains("RevokedToken"));
+    // A file that is refused is not in force.
+    site.copy(CRANE);
+    site.fixture.edit("0/main.toml", "9017", "9018");
+    site.services[CRANE].reload().unwrap_err();
+    site.expect_status(&[("old", CRANE), ("old", CENTRE)]);
+
+    assert_eq!([CRANE, CENTRE].map(|it| site.deploy(it)), [1, 1]);
+    site.commands.flows_in(2);
+    site.expect_status(&[]);
+    site.services.remove(RELAY);
+    site.expect_status(&[("unreachable", RELAY)]);
+}
+
+/// Kestrel's inventory with fifty cranes and two hosts.
+fn port() -> (Fixture, String) {
+    let (fixture, (common, _)) = (Fixture::new(), KESTREL.split_once("[centre.").unwrap());
+    let centre = "[centre.north.hosts]\nnorth-1 = '1-25'\nnorth-2 = '26-50'\n";
+    let inventory = common.replace("2036", "2100") + centre;
+    fixture.write("inventory.toml", &inventory);
+    fixture.run(RUN);
+    (fixture, inventory)
+}
+
+#[test]
+fn a_revocation_touches_no_other_crane_or_host_and_cannot_be_undone() {
+    let (fixture, inventory) = port();
+    fixture.write("inventory.toml", &format!("{}{inventory}", blocks(PAGE, "toml")[2]));
+    let changes = fixture.run(RUN);
+    let others = Vec::from_iter(changes.lines().filter(|it| !it.contains("relays/")));
+    assert_eq!(others, ["changed centres/north/north-1.toml", "changed cranes/crane-0017.toml"]);
+    fixture.write("inventory.toml", &inventory);
+    fixture.refuses(RUN, &["have been revoked"]);
+}
+
+#[test]
+fn the_manuals_models_have_their_own_streams_and_paths_at_both_ends_and_in_the_targets() {
+    let (fixture, inventory) = port();
+    let camera = "[[stream]]\nname = 'boom-camera'\nfrom = 'crane'\nrtp = true\n\
+        crane_gateway = '127.0.0.1:7310'\ncentre_gateway_base = '127.0.0.1:9000'\n";
+    fixture.write("inventory.toml", &[&inventory, camera, blocks(PAGE, "toml")[0]].concat());
+    assert_eq!(fixture.run(RUN).lines().count(), 4 + 10 + 2);
+    let peer = |file: String, id| {
+        let file = config::from_toml::<EndpointFile>(&fixture.read(&file)).unwrap();
+        file.peers.into_iter().find(|it| it.id == id).unwrap()
+    };
+    for (id, host, streams, paths) in [(1, 1, 4, 3), (5, 1, 3, 3), (41, 2, 3, 2)] {
+        let crane = peer(format!("out/cranes/crane-{id:04}.toml"), id);
+        for end in [&crane, &peer(format!("out/centres/north/north-{host}.toml"), id)] {
+            assert_eq!((end.send.len() + end.receive.len(), end.paths.len()), (streams, paths));
+            assert_eq!(
+                end.paths[0].rate.unwrap().0,
+                if id == 41 { 10_000_000 } else { 45_000_000 }
+            );
+        }
+        let own = (crane.paths[0].interface.as_deref(), crane.send[0].gateway.unwrap().port());
+        assert_eq!(own, if id == 41 { (Some("usb0"), 5000) } else { (Some("eth0"), 7300) });
+    }
+
+    fixture.write(
+        "prometheus.yml",
+        &blocks(PAGE, "yaml")[0].replace("targets.json", "out/targets.json"),
+    );
+    let mut promtool = Command::new("promtool");
+    output(promtool.args(["check", "config", "prometheus.yml"]).current_dir(fixture.path("")));
+    let targets = fixture.read("out/targets.json");
+    let line = |name| targets.lines().find(|it| it.contains(name)).unwrap();
+    assert!(line("crane-0041:9740").contains(r#""model":"yard""#));
+    assert!(line("10.2.0.7:9740").contains(r#""instance":"5g-7""#));
+}
+
+#[test]
+fn mistakes_in_keys_models_and_targets_are_named() {
+    let (fixture, inventory) = port();
+    let key = fixture.run("keygen .");
+    for (more, words) in [
+        ("[keys]\ncrane-17 = 'KEY'", "keys.crane-17: no crane"),
+        ("[keys]\ncrane-0017 = 'KEY'\nnorth-1 = 'KEY'", "the same key"),
+        ("[keys]\ncrane-0017 = 'KEY KEY'", "two different ones"),
+        ("[keys]\ncrane-0017 = 'KEY derived'", "skips a step"),
+        (
+            "[[exception]]\ncranes = '3'\nkey_version = 1\nalso_accept_key_version = 0",
+            "skips a step",
+        ),
+        ("[model.a]\ncranes = '51'", "no centre has crane 51"),
+        ("[model.a]\ncranes = '1-5'\n[model.b]\ncranes = '5'", "crane 5 is also a `a`"),
+        ("[model.a]\ncranes = '1'\nwithout = ['fiber']", "model.a.without"),
+        ("[targets]\ncentres = '10.0.0.{n}'", "for north-1, only `{name}`"),
+        ("[targets]\nnorth-3 = '10.0.0.3'", "targets.north-3"),
+    ] {
+        fixture.write("inventory.toml", &(inventory.clone() + &more.replace("KEY", key.trim())));
+        fixture.refuses(RUN, &[words]);
+    }
+}
