@@ -51,6 +51,7 @@ fn the_terminal_switches_a_desk_and_leaves_nothing_behind() {
         assert!(read(file).lines().all(|it| it == command), "{file}: {}", read(file));
     }
 
+    drop(screen);
     terminal.signal(Signal::TERM);
     terminal.finish();
     assert_eq!(fs::read_dir(fixture.path("")).unwrap().count(), 0);

@@ -27,8 +27,8 @@ use serde::{Deserialize, Serialize};
 use self::board::Board;
 pub(crate) use self::desk::DeskAdapter;
 pub(crate) use self::host::HostAdapter;
-pub(crate) use self::note::Assignment;
 pub use self::note::Mode;
+pub(crate) use self::note::{Assignment, NOBODY};
 use crate::log::{Event, Logger};
 
 /// An assignment that is not in force after this long fails, and can have no effect later.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::Cause;
 
 /// The origin of an epoch that has no crane or no desk. It never has a message of either.
-pub(super) const NOBODY: u16 = u16::MAX;
+pub(crate) const NOBODY: u16 = u16::MAX;
 
 /// What a desk may do with its crane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
