@@ -251,6 +251,7 @@ mod tests {
         let listed = |(&(name, byte), number): (&(&str, u8), u8)| Listed {
             console: Console::new(number).unwrap(),
             key: key(byte),
+            second_key: None,
             name: if name.is_empty() { UNLISTED } else { hash(name) },
         };
         List(consoles.iter().zip(0..).map(listed).collect())
@@ -259,6 +260,13 @@ mod tests {
     fn held(term: u32, number: u8) -> ControlRecord {
         let standing = Console::new(number).map_or(Standing::Released, Standing::Held);
         ControlRecord { term: Term(term), standing, ..Default::default() }
+    }
+
+    #[test]
+    fn a_console_whose_keys_have_been_swapped_keeps_its_generation() {
+        let (mut swapped, mut record) = (list(&[("", 2)]), held(3, 0));
+        (swapped.0[0].second_key, record.generations[0]) = (Some(key(1)), 5);
+        assert_eq!(swapped.record(&list(&[("", 1)]).line(record)), record);
     }
 
     #[test]
