@@ -30,3 +30,4 @@ G.826 calls time unavailable after ten bad seconds in a row. Here one is enough,
 ## The screen
 
 A crane has one row, from the centre at which it is worst, so that a standby's broken links still show. Its streams follow only if it is the only one, or with `--crane`.
+12 cranes at two centres take 27 lines.

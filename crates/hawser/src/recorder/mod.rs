@@ -1,6 +1,6 @@
 //! Keeps each connection's last seconds, and explains each of its gaps.
 //!
-//! The worker calls [`Recorder::visit`] whenever it serves or feeds a connection, whose state is then in the cache. So an idle
+//! The worker visits a recorder whenever it serves or feeds its connection, whose state is then in the cache. So an idle
 //! connection costs next to nothing, and a call that comes late shows a stall of the thread.
 
 mod cause;
