@@ -39,4 +39,9 @@ In the simulator a drain costs each stream under 50 ms, and a controller that st
 
 A wrong guess: that naming the controller within an epoch is harmless. A gateway took it for a change of control, and refused a waiting message with no number.
 
-The crane does not ask whether the spare is any better. On cores so full that all processes stalled for up to 111 ms, every busy crane of 20 went to a spare that was as starved as its controller.
+## A spare that is no better
+
+At first the crane did not ask whether the spare was any better. On cores so full that all processes stalled for up to 111 ms, every busy crane of 20 went to a spare that was as starved as its controller.
+Now an endpoint with a tick that was over 40 ms late stands by as *stalling* for 3 s. It still follows a controller that is silent or drains, which is why it cannot just say *full*.
+It costs a limping controller's cranes up to 3 s more after one stall of their only spare. Stalls of under 40 ms are not seen.
+The test is `a_spare_that_limps_too_follows_only_a_controller_that_has_died`.

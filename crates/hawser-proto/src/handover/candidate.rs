@@ -29,8 +29,8 @@ pub struct Candidate {
     crane_waits: bool,
     /// It then asks for the crane with no command.
     takes_waiting: bool,
-    /// Its endpoint has no room for a takeover.
-    pub is_full: bool,
+    /// What it says while it stands by, which depends on how fit its endpoint is for a takeover.
+    pub stands_by_as: Intent,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -62,7 +62,7 @@ impl Candidate {
             needs_session: false,
             crane_waits: false,
             takes_waiting: take_waiting && !standby,
-            is_full: false,
+            stands_by_as: Intent::StandBy,
         }
     }
 
@@ -96,8 +96,8 @@ impl Candidate {
             None if self.crane_waits && self.takes_waiting && !self.has_released() => {
                 Request { intent: Intent::TakeWaiting, ..self.usual }
             }
-            None if self.is_full && self.usual.intent == Intent::StandBy => {
-                Request { intent: Intent::Full, ..self.usual }
+            None if self.usual.intent == Intent::StandBy => {
+                Request { intent: self.stands_by_as, ..self.usual }
             }
             None | Some(Command::AwaitDisk) => self.usual,
             Some(_) => Request { intent: Intent::Watch, ..self.usual },

@@ -1,13 +1,18 @@
-//! What the consoles of one endpoint share: how many cranes they control, and whether they are to give them up.
+//! What the consoles of one endpoint share: how many cranes they control, whether they stall, and whether they are to give them up.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
+use hawser_wire::format::handshake::Intent;
 use hawser_wire::{Time, TimeDelta};
 
 /// A drain hands over one crane in this time, so that the handshakes hold up neither each other nor the running streams.
 const DRAIN_EVERY: TimeDelta = TimeDelta::from_millis(10);
+/// A tick that is this late shows a stall. On average it has waited for half of that, so the stall is longer than the usual deadline.
+const STALL_FROM: TimeDelta = TimeDelta::from_millis(40);
+/// A stall counts for this long. A standby ticks four times a second, so it does not meet every one.
+const STALLING_FOR: TimeDelta = TimeDelta::from_secs(3);
 
 /// Its clones are the same desk, on any thread.
 #[derive(Clone, Debug, Default)]
@@ -19,6 +24,8 @@ struct Shared {
     is_draining: AtomicBool,
     /// In nanoseconds: the last turn to leave that a crane was given.
     last_turn: AtomicU64,
+    /// In nanoseconds too.
+    stalling_until: AtomicU64,
 }
 
 /// One crane that the endpoint controls, or is about to. It counts until it is dropped.
@@ -35,9 +42,21 @@ impl Desk {
         self.0.is_draining.load(Relaxed)
     }
 
-    /// Whether a takeover would get a [seat](Self::seat_within) just now.
-    pub(crate) fn has_room(&self, capacity: Option<u32>) -> bool {
-        !self.is_draining() && capacity.is_none_or(|it| self.0.seats.load(Relaxed) < it)
+    pub(crate) fn note_tick(&self, now: Time, due_at: Time) {
+        if now - due_at > STALL_FROM {
+            self.0.stalling_until.fetch_max((now + STALLING_FOR).as_nanos(), Relaxed);
+        }
+    }
+
+    /// What a standby with no [seat](Self::seat_within) says of this endpoint just now.
+    pub(crate) fn standby_intent(&self, now: Time, capacity: Option<u32>) -> Intent {
+        if self.is_draining() || capacity.is_some_and(|it| self.0.seats.load(Relaxed) >= it) {
+            Intent::Full
+        } else if now.as_nanos() < self.0.stalling_until.load(Relaxed) {
+            Intent::Stalling
+        } else {
+            Intent::StandBy
+        }
     }
 
     pub(crate) fn seat(&self) -> Seat {

@@ -66,6 +66,15 @@ pub enum Intent {
     TakeWaiting = 4,
     /// It stands by, but has no room for the crane.
     Full = 5,
+    /// It stands by, but has lately stalled. So it is no better than a controller that misses its deadlines.
+    Stalling = 6,
+}
+
+impl Intent {
+    /// Whether it would get the crane from a controller that is silent.
+    pub fn takes_over(self) -> bool {
+        matches!(self, Self::StandBy | Self::Stalling)
+    }
 }
 
 /// What a console asks for. The term is the one in which it had control, or else the last that it was told.
@@ -135,6 +144,7 @@ impl<'a> Initiation<'a> {
             2 => Intent::Take,
             4 => Intent::TakeWaiting,
             5 => Intent::Full,
+            6 => Intent::Stalling,
             _ => Intent::Watch,
         };
         let request = Request { intent, term: Term(reader.u32()?) };

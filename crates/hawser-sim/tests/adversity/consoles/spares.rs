@@ -83,6 +83,31 @@ fn a_controller_that_limps_loses_the_crane_and_one_that_stalls_now_and_then_does
 }
 
 #[test]
+fn a_spare_that_limps_too_follows_only_a_controller_that_has_died() {
+    for (stopped, running) in [(300, 30), (110, 60)] {
+        let limp = |port: &mut Port, ends: &[usize]| {
+            port.allows_yielding = true;
+            for _ in 0..5_000 / (stopped + running) {
+                for (change, millis) in [(Change::Pause, stopped), (Change::Wake, running)] {
+                    ends.iter().for_each(|&end| port.change_end(end, change));
+                    port.run(millis * MS);
+                }
+            }
+        };
+        let mut port = Port::open(lossless(stopped), 2, Some(500 * MS));
+        limp(&mut port, &[A, B]);
+        assert_eq!(port.controllers(CRANE), [Some(A)], "{stopped} ms");
+        port.change_end(A, Change::Kill);
+        limp(&mut port, &[B]);
+        assert_eq!(port.controllers(CRANE), [Some(A), Some(B)], "{stopped} ms");
+
+        let (mut port, [first, second]) = with_spares(stopped, Some(500 * MS));
+        limp(&mut port, &[A, first]);
+        assert_eq!(port.controllers(CRANE), [Some(A), Some(second)], "{stopped} ms");
+    }
+}
+
+#[test]
 fn a_radio_that_comes_and_goes_like_that_moves_nothing() {
     let (mut port, _) = with_spares(1, Some(500 * MS));
     for _ in 0..30 {
