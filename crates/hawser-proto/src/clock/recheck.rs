@@ -7,7 +7,7 @@
 //!
 //! Most echoes are short by jitter or a queue, so an interval waits for better ones than its first. A pause of the
 //! *sender* would make those look better than they are. It would raise the upper bounds as much, so any rise of
-//! these is taken off. A second pause of this end would take that rise back, so an echo counts only while the
+//! these is taken off, and for good if the echoes rose with them. A second pause of this end would take that rise back, so an echo counts only while the
 //! offset seems to stay: it falls with the later echoes, and one that is above the bound itself ends the wait.
 
 use std::collections::VecDeque;
@@ -25,6 +25,8 @@ pub const PATIENCE: TimeDelta = TimeDelta::from_millis(800);
 const SHORTEST_INTERVAL: TimeDelta = TimeDelta::from_millis(15);
 /// A sample that is better by less than this is not worth another round trip.
 pub const NOISE: Offset = TOLERANCE / 16;
+/// Three heartbeats in a row span this, by both clocks. One or two slow ones are only a stall.
+const LASTING: TimeDelta = TimeDelta::from_millis(30);
 /// While so many wait, the newest goes on growing, and its bound loosens by drift.
 const MAX_INTERVALS: usize = 64;
 /// Fewer echoes than this may all be short by jitter alone, so they do not lower the bound.
@@ -42,6 +44,12 @@ pub struct Recheck {
     silent_at: Time,
     ticks_unheard: u32,
     due: VecDeque<Correction>,
+}
+
+/// What enough echoes have shown of an interval that they did not confirm.
+pub struct Unconfirmed {
+    pub proven: Bound,
+    pub highest: Offset,
 }
 
 #[derive(Debug)]
@@ -62,6 +70,11 @@ struct Interval {
     /// When an echo first came that was clearly above the proven bound. The sender may have paused just before.
     rose_at: Option<Time>,
     echoes: u32,
+    /// The heartbeat since which all have shown a rise, and the least of those rises.
+    risen: Option<(Bound, Offset)>,
+    /// The greatest rise that has lasted while the echoes rose as much. The sender may have paused for so long, so a route that
+    /// becomes shorter does not take it back.
+    kept_rise: Offset,
     /// An echo was better than any drained queue explains. Nothing later can show how much of that was a pause.
     is_closed: bool,
     /// Each path's least upper bound since its start.
@@ -85,10 +98,33 @@ impl Interval {
             candidate: None,
             rose_at: None,
             echoes: 0,
+            risen: None,
+            kept_rise: 0,
             is_closed: false,
             least_upper,
             witnesses: 0,
             first_stamp: None,
+        }
+    }
+
+    /// A witness's heartbeat is so far above that path's least.
+    fn handle_rise(&mut self, upper: Bound, rise: Offset, jitter: Offset) {
+        let Some((offset, arrived)) = self.best else { return };
+        let (first, least) = self.risen.unwrap_or((upper, rise));
+        if upper.stamp() >= first.stamp() {
+            self.risen = (rise > TOLERANCE).then_some((first, least.min(rise)));
+            let both = least.min(rise).min(offset - self.proven.map_or(offset, |it| it.offset));
+            if (upper.at - first.at).min(upper.stamp() - first.stamp()) >= LASTING
+                && both > 2 * jitter
+            {
+                self.kept_rise = self.kept_rise.max(both);
+            }
+        }
+        let rise = rise.max(self.kept_rise);
+        let is_better =
+            |(old, old_rise): (Bound, Offset)| offset - rise > old.offset - old_rise + NOISE;
+        if upper.stamp() >= arrived && self.candidate.is_none_or(is_better) {
+            self.candidate = Some((Bound { offset, at: upper.at }, rise));
         }
     }
 
@@ -172,7 +208,13 @@ impl Recheck {
     }
 
     /// Takes in a heartbeat's upper bound. The sender has promised the next within `interval`.
-    pub fn handle_heartbeat(&mut self, path: usize, upper: Bound, interval: TimeDelta) {
+    pub fn handle_heartbeat(
+        &mut self,
+        path: usize,
+        upper: Bound,
+        interval: TimeDelta,
+        jitter: Offset,
+    ) {
         (self.silent_at, self.ticks_unheard) = (upper.at + interval + PATIENCE, 0);
         self.intervals.retain_mut(|interval| {
             let least = &mut interval.least_upper[path];
@@ -181,13 +223,8 @@ impl Recheck {
             let is_early = interval.first_stamp.is_none_or(|it| upper.stamp() <= it);
             interval.witnesses |= u16::from(interval.end.is_some() && is_early) << path;
             *least = upper.offset.min(*least);
-            let (rise, old) = (upper.offset - *least, interval.candidate);
-            if let Some((offset, _)) = interval.best.filter(|it| upper.stamp() >= it.1)
-                && is_comparable
-                && interval.witnesses >> path & 1 != 0
-                && old.is_none_or(|(old, old_rise)| offset - rise > old.offset - old_rise + NOISE)
-            {
-                interval.candidate = Some((Bound { offset, at: upper.at }, rise));
+            if is_comparable && interval.witnesses >> path & 1 != 0 {
+                interval.handle_rise(upper, upper.offset - interval.least_upper[path], jitter);
             }
             interval.end.is_none() || interval.unchecked() > TOLERANCE
         });
@@ -210,8 +247,8 @@ impl Recheck {
     }
 
     /// Corrects the oldest interval if it has waited in vain, and with it those that follow and are short too.
-    /// Returns the highest of its echoes, if there were enough for the bound to step down to that.
-    pub fn expire(&mut self, now: Time) -> Option<Offset> {
+    /// Returns what its echoes have shown, if there were enough for the bound to follow them.
+    pub fn expire(&mut self, now: Time) -> Option<Unconfirmed> {
         let oldest = self.intervals.front()?;
         let proven = oldest.proven.filter(|it| now - it.at > PATIENCE)?;
         let (since, by) = (oldest.start, oldest.shortfall(Some(proven)));
@@ -234,7 +271,7 @@ impl Recheck {
             let until = until.max(rose_at.unwrap_or(until));
             self.correct(Correction { since, until, by: duration(by) });
         }
-        highest.map(|(offset, _)| offset)
+        highest.map(|(highest, _)| Unconfirmed { proven, highest })
     }
 
     /// Gives up if the sender has been silent for too long.

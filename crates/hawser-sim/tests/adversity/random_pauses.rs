@@ -193,7 +193,8 @@ fn a_message_is_silently_late_only_by_a_pause_that_no_sample_could_show() {
 fn pauses_in_turn_do_not_cover_each_other() {
     // Each once showed a fault.
     for seed in [
-        5_040, 5_081, 5_086, 5_170, 5_242, 5_322, 5_378, 5_581, 5_619, 5_648, 6_170, 20_129, 20_256,
+        5_040, 5_081, 5_086, 5_170, 5_242, 5_322, 5_378, 5_581, 5_619, 5_648, 6_170, 20_129,
+        20_256, 41_800, 41_864, 51_340, 51_656,
     ] {
         Day::draw(seed).with_pauses_in_turn().expect_every_silence_excused();
     }
@@ -209,5 +210,5 @@ fn four_hidden_pauses_in_turn_make_nothing_silently_late() {
 fn pauses_in_turn_while_a_route_becomes_shorter_make_nothing_silently_late() {
     let rig = Day::draw(20_152).with_pauses_in_turn().play();
     let silent = late(&rig).filter(|it| !it.is_named_late).count();
-    hawser_testkit::known_bug("N18", "silently late", || assert_eq!(silent, 0, "silently late"));
+    assert_eq!(silent, 0, "silently late");
 }
