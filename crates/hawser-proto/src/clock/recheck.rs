@@ -7,7 +7,7 @@
 //!
 //! Most echoes are short by jitter or a queue, so an interval waits for better ones than its first. A pause of the
 //! *sender* would make those look better than they are. It would raise the upper bounds as much, so any rise of
-//! these is taken off, and for good if the echoes rose with them. A second pause of this end would take that rise back, so an echo counts only while the
+//! these is taken off, for good if it follows a sign of a pause. A second pause of this end would take that rise back, so an echo counts only while the
 //! offset seems to stay: it falls with the later echoes, and one that is above the bound itself ends the wait.
 
 use std::collections::VecDeque;
@@ -44,12 +44,6 @@ pub struct Recheck {
     silent_at: Time,
     ticks_unheard: u32,
     due: VecDeque<Correction>,
-}
-
-/// What enough echoes have shown of an interval that they did not confirm.
-pub struct Unconfirmed {
-    pub proven: Bound,
-    pub highest: Offset,
 }
 
 #[derive(Debug)]
@@ -108,14 +102,14 @@ impl Interval {
     }
 
     /// A witness's heartbeat is so far above that path's least.
-    fn handle_rise(&mut self, upper: Bound, rise: Offset, jitter: Offset) {
+    fn handle_rise(&mut self, upper: Bound, rise: Offset, keeps_from: Offset) {
         let Some((offset, arrived)) = self.best else { return };
         let (first, least) = self.risen.unwrap_or((upper, rise));
         if upper.stamp() >= first.stamp() {
             self.risen = (rise > TOLERANCE).then_some((first, least.min(rise)));
             let both = least.min(rise).min(offset - self.proven.map_or(offset, |it| it.offset));
             if (upper.at - first.at).min(upper.stamp() - first.stamp()) >= LASTING
-                && both > 2 * jitter
+                && both > keeps_from
             {
                 self.kept_rise = self.kept_rise.max(both);
             }
@@ -207,13 +201,14 @@ impl Recheck {
         }
     }
 
-    /// Takes in a heartbeat's upper bound. The sender has promised the next within `interval`.
+    /// Takes in a heartbeat's upper bound. The sender has promised the next within `interval`. A lasting rise of more
+    /// than `keeps_from` is taken for its pause.
     pub fn handle_heartbeat(
         &mut self,
         path: usize,
         upper: Bound,
         interval: TimeDelta,
-        jitter: Offset,
+        keeps_from: Offset,
     ) {
         (self.silent_at, self.ticks_unheard) = (upper.at + interval + PATIENCE, 0);
         self.intervals.retain_mut(|interval| {
@@ -224,7 +219,7 @@ impl Recheck {
             interval.witnesses |= u16::from(interval.end.is_some() && is_early) << path;
             *least = upper.offset.min(*least);
             if is_comparable && interval.witnesses >> path & 1 != 0 {
-                interval.handle_rise(upper, upper.offset - interval.least_upper[path], jitter);
+                interval.handle_rise(upper, upper.offset - interval.least_upper[path], keeps_from);
             }
             interval.end.is_none() || interval.unchecked() > TOLERANCE
         });
@@ -247,8 +242,8 @@ impl Recheck {
     }
 
     /// Corrects the oldest interval if it has waited in vain, and with it those that follow and are short too.
-    /// Returns what its echoes have shown, if there were enough for the bound to follow them.
-    pub fn expire(&mut self, now: Time) -> Option<Unconfirmed> {
+    /// Returns the highest of its echoes, if there were enough for the bound to step down to that.
+    pub fn expire(&mut self, now: Time) -> Option<Offset> {
         let oldest = self.intervals.front()?;
         let proven = oldest.proven.filter(|it| now - it.at > PATIENCE)?;
         let (since, by) = (oldest.start, oldest.shortfall(Some(proven)));
@@ -271,7 +266,7 @@ impl Recheck {
             let until = until.max(rose_at.unwrap_or(until));
             self.correct(Correction { since, until, by: duration(by) });
         }
-        highest.map(|(highest, _)| Unconfirmed { proven, highest })
+        highest.map(|(offset, _)| offset)
     }
 
     /// Gives up if the sender has been silent for too long.
