@@ -27,7 +27,27 @@ The tests of pauses pass, if a simulated host that was paused gives the time of 
 It also changes every simulation with a thread, and `stalls.rs` and `overload.rs` were not run to their end. Settle those two points, and then restore it.
 
 **What is left.** A wait in a relay that lasts 0.8 s is a queue on the way back, and [no receiver can tell that from a pause](../limits/N17-false-late.md). Its share was not measured.
-The ends' own waits are not proved to be unavoidable. Giving up on a loss sooner would leave the waiting messages more time, but would turn late repairs into losses. That was not tried.
+The ends' own waits are not proved to be unavoidable.
+
+## A reserve, tried and not kept
+
+With 48 to 60 streams on ten cores, corrections covered two thirds of the time, and most were of 0.5 to 1 ms. In two thirds of that time the best echo was good enough, but no second one agreed. Nearly all named messages had under 1.5 ms left.
+They were a twentieth to a third as many as the lost ones, so they are never the larger part of the misses.
+
+The commit "Try a reserve in the clock bound, and keep every lasting rise" lowers the bound by each small shortfall, and halves that every 30 s. A hole is then given up that much sooner.
+Eight runs of 15 s on real processes each had all four rules, on a quarter of their streams, with 3 million messages for each rule. The committed form also limits the reserve to the path's jitter, which these runs did not.
+
+| | lost | named needlessly | both |
+| --- | --- | --- | --- |
+| no reserve | 2,252 | 245 | 2,497 |
+| the reserve | 2,298 | 6 | 2,304 |
+| with 0.5 ms more | 3,357 | 11 | 3,368 |
+| the reserve, with up to 0.75 ms less of the guard | 3,217 | 45 | 3,262 |
+
+So it meets the aim, but only moves the misses: without the one overloaded run, the first two rows have 904 and 947. And `edge/jitter-spells` missed 0.031% in place of 0.022%, which breaks its limit.
+The kernel's time was played again too, on 14 seeds of the test: 30 were named in place of 187, and 3,297 ± 840 lost in place of 2,044 ± 443.
+
+**The next step** is to keep the reserve only while either end's thread is loaded, and to find why the kernel's time adds losses.
 
 **Test,** expected to fail: `reports_that_wait_at_a_busy_sender_make_no_message_be_named_as_late`.
 

@@ -212,3 +212,10 @@ fn pauses_in_turn_while_a_route_becomes_shorter_make_nothing_silently_late() {
     let silent = late(&rig).filter(|it| !it.is_named_late).count();
     assert_eq!(silent, 0, "silently late");
 }
+
+#[test]
+fn slower_paths_do_not_confirm_a_bound_that_pauses_in_turn_have_left_too_high() {
+    let rig = Day::draw(61_592).with_pauses_in_turn().play();
+    let silent = late(&rig).filter(|it| !it.is_named_late).count();
+    hawser_testkit::known_bug("N18", "silently late", || assert_eq!(silent, 0, "silently late"));
+}
