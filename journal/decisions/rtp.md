@@ -22,6 +22,8 @@ There is one direct path, on a busy machine.
 | GStreamer | 25 ms | 20 | 132 | 115 to 148 |
 | ffmpeg, which ignores requests | 8 ms | 8 | 1,655 | 654 to 2,026 |
 
+The added stream costs no more than the noise. In three runs of 6 s on [the small terminal](small-terminal.md), the twelve cranes took 1.8 to 2.4 s of processor time with `rtp` and 2.1 to 2.5 s without.
+
 **Set aside on paper.**
 
 - *To guess the camera's RTCP port* as its RTP's plus one. GStreamer sends from any free port, so the guess could reach another program on a crane.

@@ -193,6 +193,17 @@ fn a_revocation_touches_no_other_crane_or_host_and_cannot_be_undone() {
 }
 
 #[test]
+fn a_revocation_is_not_held_up_by_a_standby_that_may_take_over() {
+    let (fixture, inventory) = (Fixture::new(), INVENTORY.replace("ROUTE", RELAYED) + STANDBY);
+    fixture.write("inventory.toml", &(inventory + "takeover_after = '1s'"));
+    fixture.run(RUN);
+    fixture.edit("inventory.toml", "takeover_after", "revoked_cranes = ['17']\ntakeover_after");
+    let said = fixture.command(RUN).output().unwrap();
+    let warning = String::from_utf8_lossy(&said.stderr);
+    assert!(said.status.success() && warning.contains("could take cranes 17 over"), "{warning}");
+}
+
+#[test]
 fn the_manuals_models_have_their_own_streams_and_paths_at_both_ends_and_in_the_targets() {
     let (fixture, inventory) = port();
     let camera = "[[stream]]\nname = 'boom-camera'\nfrom = 'crane'\nrtp = true\n\

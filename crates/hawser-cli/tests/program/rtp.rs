@@ -191,6 +191,7 @@ fn mistakes_about_rtp_are_named() {
         (video("rtp = true\nrtcp_gateway = '127.0.0.1:5001'"), "the gateway's own port"),
         (video("rtcp_gateway = '127.0.0.1:5005'"), "`rtp = true`"),
         (sends("video", local(65535), "rtp = true"), "this port and the next"),
+        (video("rtp = true\nrtcp_gateway = '[::1]:5005'"), "both be IPv4"),
         (video("silent_after = '1ms'"), "at least 100"),
     ] {
         write_end(&fixture, "end.toml", CRANE, &peer(CRANE, "centre", 1, local(7310), &[streams]));

@@ -192,7 +192,7 @@ fn check_first_key(old: &Peers, new: &Peers) -> Result<(), ConfigError> {
 }
 
 /// Compares each crane's own file with its last.
-fn check_cranes(old: &Peers, new: &Peers) -> Result<Option<ConfigError>, ConfigError> {
+fn check_cranes(old: &Peers, new: &Peers) -> Result<Vec<ConfigError>, ConfigError> {
     let files = old.iter().filter(|(file, _)| file.starts_with("cranes"));
     let cranes = files.filter_map(|(file, peers)| peers.first().zip(new.get(file)?.first()));
     let those = |is_so: &dyn Fn(&End, &End) -> bool| {
@@ -200,6 +200,8 @@ fn check_cranes(old: &Peers, new: &Peers) -> Result<Option<ConfigError>, ConfigE
         Some(Vec::from_iter(ids).join(", ")).filter(|it| !it.is_empty())
     };
     let has_left = |it: &Listed, new: &End| new.consoles.iter().all(|new| new.name != it.name);
+    let is_revoked =
+        |old: &End, new: &End| old.token_version.is_some() && new.token_version > old.token_version;
 
     // Between two reloads the controller may be unheard, while a standby is heard.
     if let Some(ids) = those(&|old, new| {
@@ -210,7 +212,9 @@ fn check_cranes(old: &Peers, new: &Peers) -> Result<Option<ConfigError>, ConfigE
             || old.consoles.first().is_some_and(|it| has_left(it, new))
             || (old.consoles.iter().any(|it| has_left(it, new))
                 && new.consoles.iter().any(|it| has_left(it, old)));
-        old.may_be_taken_over && (!keeps_one(&old.keys, &new.keys) || is_replaced)
+        old.may_be_taken_over
+            && !is_revoked(old, new)
+            && (!keeps_one(&old.keys, &new.keys) || is_replaced)
     }) {
         let message = format!(
             "a standby could take cranes {ids} over while a new key or `key_version`, or the replacement of a console, is rolled \
@@ -234,10 +238,19 @@ fn check_cranes(old: &Peers, new: &Peers) -> Result<Option<ConfigError>, ConfigE
             .first()
             .is_some_and(|host| has_left(host, new) && keys.all(|it| !host.keys.contains(it)))
     });
-    Ok(loses_its_host.map(|ids| {
+    // A theft cannot wait for another deployment, so this is not refused.
+    let may_move = those(&|old, new| new.may_be_taken_over && is_revoked(old, new)).map(|ids| {
+        let message = format!(
+            "a standby could take cranes {ids} over while their revocation is rolled out; if they are still in use, \
+             deploy to the host that controls them before you deploy to its standbys"
+        );
+        ConfigError::new("revoked_cranes", message)
+    });
+    let needs_take = loses_its_host.map(|ids| {
         let message = format!(
             "cranes {ids} will count as released if their old host is in control; run `hawser take` at the new one"
         );
         ConfigError::new("centre", message)
-    }))
+    });
+    Ok(needs_take.into_iter().chain(may_move).collect())
 }

@@ -79,6 +79,11 @@ impl StreamSettings {
             ("gateway", "RTP needs this port and the next; give one from 1 to 65534".into())
         } else if rtcp_gateway.is_some_and(|it| it.port() == 0) {
             ("rtcp_gateway", "give a port other than 0, or remove this".into())
+        } else if rtcp_gateway
+            .zip(self.gateway)
+            .is_some_and(|(a, b)| a.is_ipv4() != b.address.is_ipv4())
+        {
+            ("rtcp_gateway", "this and `gateway` must both be IPv4, or both IPv6".into())
         } else if self.direction == Direction::Send
             && self.listening_addresses().any(|it| Some(it) == rtcp_gateway)
         {
