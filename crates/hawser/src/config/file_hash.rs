@@ -3,7 +3,7 @@
 use std::fmt;
 
 /// The start of a hash of a file's text, whatever its encoding and the ends of its lines. It reveals no secret.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct FileHash(u128);
 
 impl FileHash {
@@ -14,6 +14,13 @@ impl FileHash {
         Self(u128::from_be_bytes(
             *hasher.finalize().as_bytes().first_chunk().expect("it is longer"),
         ))
+    }
+}
+
+/// The debug output of settings does not depend on their secrets.
+impl fmt::Debug for FileHash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("FileHash").finish_non_exhaustive()
     }
 }
 
