@@ -269,6 +269,11 @@ impl Recheck {
         highest.map(|(offset, _)| offset)
     }
 
+    /// The highest echo of the newest interval that has had enough. Those of an older one may be from before a pause.
+    pub fn lately_echoed(&self) -> Option<Offset> {
+        Some(self.intervals.iter().rfind(|it| it.echoes >= ENOUGH_ECHOES)?.best?.0)
+    }
+
     /// Gives up if the sender has been silent for too long.
     pub fn tick(&mut self, now: Time) {
         self.ticks_unheard += 1;

@@ -217,5 +217,13 @@ fn pauses_in_turn_while_a_route_becomes_shorter_make_nothing_silently_late() {
 fn slower_paths_do_not_confirm_a_bound_that_pauses_in_turn_have_left_too_high() {
     let rig = Day::draw(61_592).with_pauses_in_turn().play();
     let silent = late(&rig).filter(|it| !it.is_named_late).count();
+    assert_eq!(silent, 0, "silently late");
+}
+
+#[test]
+fn no_day_with_pauses_in_turn_makes_a_message_silently_late() {
+    let rigs =
+        [70_013, 70_062, 70_171, 72_804].map(|it| Day::draw(it).with_pauses_in_turn().play());
+    let silent = rigs.iter().flat_map(late).filter(|it| !it.is_named_late).count();
     hawser_testkit::known_bug("N18", "silently late", || assert_eq!(silent, 0, "silently late"));
 }
