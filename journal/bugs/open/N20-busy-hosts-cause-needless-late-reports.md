@@ -34,7 +34,7 @@ The ends' own waits are not proved to be unavoidable.
 With 48 to 60 streams on ten cores, corrections covered two thirds of the time, and most were of 0.5 to 1 ms. In two thirds of that time the best echo was good enough, but no second one agreed. Nearly all named messages had under 1.5 ms left.
 They were a twentieth to a third as many as the lost ones, so they are never the larger part of the misses.
 
-The commit "Try a reserve in the clock bound, and keep every lasting rise" lowers the bound by each small shortfall, and halves that every 30 s. A hole is then given up that much sooner.
+Commit 212d5c72, "Try a reserve in the clock bound, and keep every lasting rise", lowers the bound by each small shortfall, and halves that every 30 s. A hole is then given up that much sooner.
 Eight runs of 15 s on real processes each had all four rules, on a quarter of their streams, with 3 million messages for each rule. The committed form also limits the reserve to the path's jitter, which these runs did not.
 
 | | lost | named needlessly | both |
