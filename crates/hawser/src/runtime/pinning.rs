@@ -50,6 +50,7 @@ struct Pin {
     _claim: UnixDatagram,
 }
 
+fn knob(name: &str) -> f64 { std::env::var(name).map_or(CROWDED_FROM, |it| it.parse().unwrap()) }
 impl Pinning {
     /// Starts to watch the threads with these ids. It fails on a kernel that keeps no scheduling statistics.
     pub fn start(ids: Vec<Pid>) -> io::Result<Self> {
@@ -83,11 +84,11 @@ impl Worker {
 
     fn decide(&mut self, now: Instant, [ran, waited]: [f64; 2]) -> bool {
         // A wait counts only once it has ended. So a worker that cannot get its core at all looks idle.
-        if self.pin.take_if(|_| waited > CROWDED_FROM || ran < BUSY_FROM / 4.0).is_some() {
-            self.free_until = now + FREE_FOR;
+        if self.pin.take_if(|_| waited > knob("K_FREE") || ran < BUSY_FROM / 4.0).is_some() {
+            self.free_until = now + FREE_FOR / 4;
         }
         let is_busy = ran >= BUSY_FROM;
-        if self.pin.is_none() && is_busy && waited < CROWDED_FROM / 4.0 && now >= self.free_until {
+        if self.pin.is_none() && is_busy && waited < knob("K_PIN") && now >= self.free_until {
             self.pin = self.core().and_then(|core| Pin::new(self.id, core));
         }
         is_busy || self.pin.is_some()
