@@ -42,3 +42,4 @@ pub use priority::*;
 pub use time::*;
 pub use timing::*;
 pub use types::*;
+pub use hawser_codec::knob;
