@@ -48,7 +48,7 @@ mod work;
 pub use decoder::{Added, Decoder, Origins};
 pub use encoder::Encoder;
 pub use equation::{Equation, Malformed, coefficient, max_header_len};
-pub use prefetch::{prefetch,knob,stream};
+pub use prefetch::prefetch;
 pub use recoder::Recoder;
 pub use symbol_set::expand;
 pub use work::Work;

@@ -42,4 +42,3 @@ pub use priority::*;
 pub use time::*;
 pub use timing::*;
 pub use types::*;
-pub use hawser_codec::knob;

@@ -38,7 +38,6 @@ impl Gathering {
         byte_rate: f64,
     ) {
         let turn = slack.map_or(longest, |it| it / SLACK_PARTS).min(longest);
-        let turn = if hawser_wire::knob(16) { longest } else { turn };
         let turn = self.within_sockets(turn, byte_rate).max(SHORTEST_TURN);
         // Work came soon after the last turn, so more will. A quiet thread would only wake twice.
         let is_steady = began - self.idle_from < turn;

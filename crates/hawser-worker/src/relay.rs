@@ -79,7 +79,7 @@ impl RelayNode {
             }
             let count = |it: &Received<'_>| self.bytes += it.bytes.len().max(LEAST_ROOM);
             _ = self.relay.handle_datagrams(now, batch.datagrams.inspect(count), &mut self.outbox);
-            if self.outbox.bytes().len() >= (if hawser_wire::knob(1) { 48<<10 } else { FLUSH_BYTES }) {
+            if self.outbox.bytes().len() >= FLUSH_BYTES {
                 self.relay.poll_transmit(now, &mut self.outbox);
                 self.flush(host);
             }

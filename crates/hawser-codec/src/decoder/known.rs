@@ -111,7 +111,7 @@ impl Known {
         }
         let (last, start) = (self.blocks.len() - 1, self.used);
         let (block, end) = (&mut self.blocks[last], start + symbol.len());
-if crate::knob(2) { crate::stream(&mut block.bytes[start..start+room], symbol) } else { block.bytes[start..end].copy_from_slice(symbol); }
+        block.bytes[start..end].copy_from_slice(symbol);
         (block.newest, self.used) = (block.newest.max(number), start + room);
         let block = self.first_block.wrapping_add(last as u32);
         let place = Place { block, start: start as u32, end: end as u32 };

@@ -340,7 +340,7 @@ impl Endpoint {
     }
 
     fn flush_if_full(&mut self, driver: &mut impl Driver) {
-        if self.trunks.outbox.bytes().len() >= (if hawser_wire::knob(1) { 96<<10 } else { FLUSH_BYTES }) {
+        if self.trunks.outbox.bytes().len() >= FLUSH_BYTES {
             self.flush(driver);
         }
     }
