@@ -21,7 +21,7 @@ The lab has about 55 busy threads on 32 cores. A worker that wakes often finds i
 ## Pinning by itself
 
 A default cannot know which cores are free. So in 2806a007 a thread of the service reads each worker's `schedstat` every 20 ms. It pins a busy one to its present core, which it claims by an abstract socket, and frees it when that core is crowded.
-6e5b8e6b has the other thresholds. In 13f77fc9 a worker is pinned only while it sleeps between two turns.
+6e5b8e6b has the other thresholds. In ad42c7c2 a worker is pinned only while it sleeps between two turns.
 
 | | median µs | missed, % |
 | --- | --- | --- |
@@ -37,7 +37,7 @@ Misses are the first number, so it was removed. An operator who can set cores as
 
 ## Less traffic through the cache
 
- has these. The host was slower that hour and the runs were saturated, so they show only that no gain is large. The plain build's median was 33.4 µs.
+13f77fc9 has these. The host was slower that hour and the runs were saturated, so they show only that no gain is large. The plain build's median was 33.4 µs.
 
 | | median µs |
 | --- | --- |

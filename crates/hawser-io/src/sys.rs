@@ -138,9 +138,3 @@ pub fn peer_has_unread(socket: std::os::fd::BorrowedFd<'_>) -> io::Result<bool> 
     check(unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &mut bytes) })?;
     Ok(bytes > 0)
 }
-
-/// Trial.
-pub fn short_slice(nanos: u64) {
-    let attr: [u64; 6] = [48, 0, 0, nanos, 0, 0];
-    assert_eq!(unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &attr, 0) }, 0);
-}

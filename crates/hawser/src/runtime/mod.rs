@@ -22,7 +22,6 @@ mod cranes;
 mod engine;
 mod outputs;
 mod peer;
-mod pinning;
 mod placement;
 mod poll_key;
 mod relist;

@@ -262,7 +262,6 @@ fn carry(
     setup: &Setup,
     run_state: &RunState,
 ) -> Result<ProxyStats> {
-    if std::env::var("K_FAULT").is_ok() { drop(std::hint::black_box(Vec::from_iter((0..400).map(|_| vec![1u8; 60_000])))); }
     let slot = if setup.spans_machines { CLUSTER_SLOT } else { SLOT };
     let (mut timer, mut inbox) = (Poller::new()?, Inbox::new()?);
     let (mut meter, mut tempo) = (Meter::default(), Tempo::new(slot..=BUSY_SLOT));
