@@ -5,7 +5,7 @@ and nothing told it to. The sender did not know what its receiver missed either.
 
 ## The rule
 The promise needs a whole copy on a path that loses almost nothing, or on each of two paths. The target is the rate at which that holds after the worst cut, divided
-by 1.3. Where no rate survives a cut, it is the rate at which that holds now. It is the least of the last 2 s, and rises slowly. The review had tried the second-best path's
+by 1.3. Where no rate survives a cut, it is the rate at which that holds now. It is the least of [a short time](#a-shorter-memory), and rises slowly. The review had tried the second-best path's
 rate. We added three cases by argument, and tests check the first two:
 
 - A clean path needs no second one. Otherwise a fibre beside one radio would be held to the radio's rate.
@@ -35,6 +35,17 @@ message costs more than a coarse picture. `rain-passes` meets its limit, with a 
 
 **`video-fits-overload` has no margin.** It passes on its own seed, and on two of the five others that were used for tuning. Many of its misses come in single seconds, probably when
 several cranes try a higher rate in the one microwave queue.
+
+## A shorter memory
+The target already follows the repair limit, and rises slowly. To take the least of 2 s as well held the encoder at the bottom of each dip. Three seeds each:
+
+| | `video-fits-overload` | `video-fits-tight-radios` |
+| --- | --- | --- |
+| the least of 2 s | 0.07 at 0.227 | 0.10 at 0.676 |
+| the same, with a tenth more than the repair limit | 0.09 at 0.241 | 0.09 at 0.694 |
+| **the least of 0.5 s** | 0.10 at 0.248 | 0.09 at 0.706 |
+
+In `adversity/video.rs` the full rate is back after 6.5 s in place of 7.9, and 99.55% of the frames are whole in place of 99.60%.
 
 ## An encoder that stays below the link
 The GStreamer example first had 94 to 97% of its frames whole, where 99% are asked. There were three causes.

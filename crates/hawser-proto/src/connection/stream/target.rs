@@ -27,7 +27,9 @@ const MIN_WINDOW_TO_BURST: f64 = 20.0;
 /// A path is suspect in every fade. The target allows for a cut already, so it counts on a path until
 /// that has failed for this long.
 const GIVE_UP_AFTER: TimeDelta = TimeDelta::from_millis(500);
-/// A path's capacity grows while nothing tests it, so the target is the least of this time.
+/// A path's capacity grows while nothing tests it, so the target rate is the least of this time...
+const RATE_MEMORY: TimeDelta = TimeDelta::from_millis(500);
+/// ...and the largest burst, which has no limit on its growth, the least of this.
 const MEMORY: TimeDelta = TimeDelta::from_secs(2);
 /// How fast the target may grow: by this share in a second.
 const GROWTH: f64 = 0.25;
@@ -102,15 +104,17 @@ impl Target {
         self.short_share = (efficiency / SHORT_EFFICIENCY).min(1.0);
         let estimate = ratio * (stream_rate * efficiency.max(SHORT_EFFICIENCY));
         let grown = |(rate, at): (f64, Time)| rate * (GROWTH * (now - at).as_secs_f64()).exp();
-        self.rate =
-            Some((self.lowest_rate.add(now, estimate).min(self.rate.map_or(estimate, grown)), now));
+        self.rate = Some((
+            self.lowest_rate.add(now, estimate, RATE_MEMORY).min(self.rate.map_or(estimate, grown)),
+            now,
+        ));
 
         let bytes_per_second = stream_rate / 8.0;
         let bytes = |capacity| burst_seconds(&paths, capacity, survives_a_cut) * bytes_per_second;
         let whole =
             bytes(|it| it.whole_capacity).min(if is_lean { MAX_LEAN_BURST } else { f64::MAX });
         let fits = bytes(|it| it.capacity).min(others.leave_of(whole));
-        let fits = self.lowest_burst.add(now, fits);
+        let fits = self.lowest_burst.add(now, fits, MEMORY);
         self.bursts.set_limits(fits, ratio * HEADROOM * bytes_per_second);
     }
 
@@ -164,15 +168,15 @@ impl Target {
     }
 }
 
-/// The values of the last [`MEMORY`] that no later one was below, oldest first.
+/// The recent values that no later one was below, oldest first.
 #[derive(Default)]
 struct Lowest(VecDeque<(Time, f64)>);
 
 impl Lowest {
-    /// Adds a value, and returns the lowest.
-    fn add(&mut self, now: Time, value: f64) -> f64 {
+    /// Adds a value, and returns the lowest within `memory`.
+    fn add(&mut self, now: Time, value: f64, memory: TimeDelta) -> f64 {
         while self.0.pop_back_if(|(_, earlier)| *earlier >= value).is_some() {}
-        while self.0.pop_front_if(|(at, _)| now - *at > MEMORY).is_some() {}
+        while self.0.pop_front_if(|(at, _)| now - *at > memory).is_some() {}
         // One for each tick is enough, and bounds the list.
         if self.0.back().is_none_or(|(at, _)| now - *at >= TICK / 2) {
             self.0.push_back((now, value));
