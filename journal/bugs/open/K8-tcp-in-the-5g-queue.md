@@ -9,6 +9,8 @@ Status: open
 **Tried, and not kept.** A lossy path with room to spare tolerated a queue of 70% of the slack, unless it grew as quickly as its own would. The file then missed 0.35 to 0.41%, as other changes came and went, against its limit of 0.4%.
 So it would have passed by luck, and TCP can get less. Without the test for growth it missed 0.26%, but `congestion/overstated` failed. To tolerate a queue only after a drain has failed gained nothing.
 
+**Since S8,** `copies` slows down for a queue too, and misses 1.1% against our 0.5%. So the file's limit is that of a sender that ignores congestion.
+
 **Lead.** A floor of one copy while only one other path is left. That would cost TCP its share, and has not been tried.
 
 **Tests,** expected to fail: `open/k8-*`.

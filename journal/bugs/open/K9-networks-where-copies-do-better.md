@@ -10,7 +10,7 @@ Status: open
 
 **Tried.** Longer tolerated queues, a capacity 10% over the measured rate, and no full drain. None brought a file near its limit.
 
-**Lead.** None. [An earlier entry](../../decisions/worse-than-copies.md) has what was tried.
+**Lead.** [The latest entry](../../decisions/one-planner.md#against-copies) has one, and [an earlier one](../../decisions/worse-than-copies.md) what else was tried.
 
 **Tests,** expected to fail: `open/k9-*`.
 

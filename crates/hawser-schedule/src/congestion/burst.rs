@@ -2,6 +2,7 @@
 //!
 //! A long burst saves sends. But a short queue or a policer's token bucket drops its end, and adds no delay that would warn
 //! of that. So the length follows the losses in the reports that cover the end of a burst.
+//! See `journal/decisions/one-planner.md`.
 
 use hawser_wire::TimeDelta;
 

@@ -1,0 +1,11 @@
+# W9. A policer whose bucket holds two packets takes half of a video
+
+Status: fixed in part
+
+**How it shows.** The only path has a policer at its `rate`, with a bucket of 3,000 bytes. The simulator misses 56% of the first 6 s. Buckets from 8,000 bytes on [are mended](../../decisions/one-planner.md#a-policer).
+
+**Cause.** The shortest burst is 0.5 ms and one packet, which is 3,800 bytes at 40 Mbit/s. When that loses too, the sender takes the loss for a radio's, and goes back to long bursts.
+
+**Test,** expected to fail: `open/W9-bucket-of-two-packets.toml`, in `crates/hawser-sim/tests/`.
+
+[The manual](../../../docs/limits.md#congestion-control) lists it.
