@@ -1,5 +1,7 @@
 # An overloaded thread pauses streams
 
+These rules were replaced by [one order and one line](one-line.md).
+
 **The problem.** A receiver that carried 90 streams put 27% of 160 on time, and kept none whole. It dropped packets of all streams alike. Their senders took that
 for bad paths, and an overloaded sender was no better. The aim at twice a thread's capacity: 85% of that capacity on time, in whole connections, high priority first,
 with losses still reported in time, and recovery within a second. [The runtime](../../docs/runtime.md#overload) has the rules.

@@ -720,7 +720,7 @@ A console that has been told, or has been refused once, has no excuse. No step o
 
 ## 2027-01-06, at ceaafcab: a black-box test's leads
 
-A developer followed up what a black-box test had suspected on real processes. The bugs are [T30](../bugs/fixed/T30-unclean-end-leaves-no-number.md), [T31](../bugs/fixed/T31-held-link-looks-like-a-pause.md), [T32](../bugs/open/T32-starved-receiver-has-no-alarm.md) and [T33](../bugs/open/T33-recode-all-looks-like-loss.md).
+A developer followed up what a black-box test had suspected on real processes. The bugs are [T30](../bugs/fixed/T30-unclean-end-leaves-no-number.md), [T31](../bugs/fixed/T31-held-link-looks-like-a-pause.md), [T32](../bugs/fixed/T32-starved-receiver-has-no-alarm.md) and [T33](../bugs/open/T33-recode-all-looks-like-loss.md).
 
 **No bug: a sender's clean end beside a receiver's unclean one.** The sender's `clean` promises only that it sent no more. In all four runs one end left while the other could not be reached, and the receiver said that its end was not clean.
 The messages with no number are T30.

@@ -44,6 +44,7 @@ pub fn connection(tape: &mut Tape<'_>) -> ConnectionConfig {
         handover: None,
         role: Role::Initiator,
         keep_alive: TimeDelta::from_millis(tape.pick(&[250, 20, 21, 5_000])),
+        importance: 0,
         generation: 0,
         clock_error: tape.flag().then_some(TimeDelta::from_micros(200)),
     }

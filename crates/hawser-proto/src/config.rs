@@ -32,6 +32,8 @@ pub struct ConnectionConfig {
     pub clock_error: Option<TimeDelta>,
     /// The time between control packets while there is nothing to send, within [`KEEP_ALIVE_RANGE`].
     pub keep_alive: TimeDelta,
+    /// Among streams of one priority, an overloaded thread gives up those of the least important connection first.
+    pub importance: i16,
     /// One to [`MAX_PATHS`], in the same order at both ends.
     pub paths: Vec<PathConfig>,
 }

@@ -13,6 +13,7 @@ pub mod adversary;
 pub mod checker;
 pub mod histogram;
 pub mod link;
+pub mod overload;
 pub mod payload;
 mod priority;
 mod recovery;

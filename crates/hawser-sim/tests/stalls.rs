@@ -663,7 +663,9 @@ fn overloaded_crane(run: &Run) -> Outcome {
 fn an_overloaded_sender_with_one_peer_raises_the_alarm() {
     on_seeds([1], |run| {
         let outcome = overloaded_crane(run);
-        assert!(outcome.report.on_time < 0.9 && alarms(&outcome) > 0, "{outcome}");
+        let others = outcome.report.also.values().map(|it| it.on_time);
+        let mean = (outcome.report.on_time + others.sum::<f64>()) / 16.0;
+        assert!(mean < 0.9 && alarms(&outcome) > 0, "{outcome}");
     });
 }
 
@@ -672,6 +674,6 @@ fn an_overloaded_sender_with_one_peer_keeps_a_stream_whole() {
     on_seeds([1], |run| {
         let report = overloaded_crane(run).report;
         let best = report.also.values().map(|it| it.on_time).fold(report.on_time, f64::max);
-        run.share("the best stream", best, 0.999).known_bug("T29", 0.0);
+        run.share("the best stream", best, 0.999);
     });
 }

@@ -8,6 +8,7 @@
 
 mod config;
 pub mod fair_queue;
+pub mod line;
 #[cfg(feature = "testing")]
 pub mod load_generator;
 mod relay;

@@ -21,12 +21,6 @@ impl Priority {
     /// Every priority, highest first.
     pub const ALL: [Self; 3] = [Self::High, Self::Normal, Self::Low];
 
-    /// Whether it is `from` or lower.
-    #[doc(hidden)]
-    pub fn is_from(self, from: Option<Self>) -> bool {
-        from.is_some_and(|from| self >= from)
-    }
-
     /// Its name in configuration files.
     pub fn name(self) -> &'static str {
         match self {

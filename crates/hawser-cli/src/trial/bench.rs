@@ -7,6 +7,7 @@ use std::process::ExitCode;
 
 use clap::builder::{PossibleValuesParser, RangedU64ValueParser as Within};
 use hawser_lab::bench::{codec, neighbours, relay};
+use hawser_sim::overload;
 use indicatif::ProgressBar;
 
 use super::print;
@@ -23,6 +24,7 @@ enum Part {
     Relay(Relay),
     Codec(Codec),
     Neighbours(Neighbours),
+    Overload(Overload),
     #[command(hide = true)]
     Load,
 }
@@ -117,6 +119,20 @@ struct Neighbours {
     json: bool,
 }
 
+/// Overload and stall the thread of a sender, a receiver and a relay, in virtual time
+///
+/// Each load is a share of what that thread carries with 99.9% on time, so no bar depends on the core.
+/// The exit code is zero if every bar holds.
+#[derive(clap::Args)]
+struct Overload {
+    /// The seed of the traffic and the losses
+    #[arg(long, value_name = "N", default_value = "1")]
+    seed: u32,
+    /// Print the report as one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
 pub fn run(Args { part }: Args) -> anyhow::Result<ExitCode> {
     match part {
         Part::Relay(Relay {
@@ -144,6 +160,10 @@ pub fn run(Args { part }: Args) -> anyhow::Result<ExitCode> {
             };
             let report = relay::run(&env::current_exe()?, &options)?;
             print(json, &report, report.wrong == 0)
+        }
+        Part::Overload(Overload { seed, json }) => {
+            let report = overload::Report::measure(seed.into());
+            print(json, &report, report.passes())
         }
         Part::Codec(Codec { streams, window, json }) => {
             let progress = ProgressBar::new((streams.len() * window.len()) as u64);

@@ -217,6 +217,10 @@ impl<'a> Fleet<'a> {
                 .and_then(|it| inventory.centres[it.centre].capacity),
             generation,
             keep_alive: inventory.keep_alive,
+            importance: (inventory.important_cranes.iter().rev().zip(1..=i16::MAX))
+                .filter_map(|(cranes, importance)| cranes.contains(crane).then_some(importance))
+                .max()
+                .filter(|_| host.is_some()),
             clock_error: inventory.clock_error,
             send: sent.iter().map(|stream| stream.send_entry(side, crane)).collect(),
             receive: received.iter().map(|stream| stream.receive_entry(side, crane)).collect(),

@@ -32,6 +32,9 @@ pub struct Inventory {
     pub clock_error: Option<TimeDelta>,
     #[serde(default, with = "text::optional")]
     pub keep_alive: Option<TimeDelta>,
+    /// An overloaded host keeps their streams longest, and those of the first entry longest of all.
+    #[serde(default)]
+    pub important_cranes: Vec<Numbers>,
     /// A crane's own host takes it by itself after its boot. Only a crane that has a standby needs that.
     // Off by default: `PeerEntry::take_waiting` says why, and when to turn it on.
     #[serde(default)]

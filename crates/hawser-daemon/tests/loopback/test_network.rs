@@ -153,6 +153,7 @@ pub fn peer(id: u32, role: Role, paths: &[Path]) -> PeerSettings {
             peers: vec![key(role.peer()).public().into()],
             handover: None,
             keep_alive: DEFAULT_KEEP_ALIVE,
+            importance: 0,
             generation: 0,
             clock_error: Some(TimeDelta::ZERO),
             paths: paths.iter().map(config).collect(),

@@ -206,7 +206,11 @@ impl Liveness {
 
     /// Whether a newer control packet than all before it was read lately, however long it had waited.
     pub fn has_news(&self, now: Time) -> bool {
-        now - self.newest_arrived_at <= LINK_DOWN_AFTER
+        self.without_news_for(now) <= LINK_DOWN_AFTER
+    }
+
+    pub fn without_news_for(&self, now: Time) -> TimeDelta {
+        now - self.newest_arrived_at
     }
 
     /// Whether the link is up for one stream. Packets may be new enough for another stream, and too old for this.

@@ -3,7 +3,7 @@
 use hawser_wire::format::Kind;
 use hawser_wire::format::packet::{DataPacket, RecodedPacket};
 use hawser_wire::format::trunk::Record;
-use hawser_wire::{Envelope, Priority, Time, TimeDelta};
+use hawser_wire::{Envelope, Time, TimeDelta};
 
 use super::Connection;
 use super::path::{Claim, Packet};
@@ -12,10 +12,8 @@ use super::path::{Claim, Packet};
 pub struct Worth {
     /// Its stream is not paused, and lacks a symbol that it includes. Or the header cannot be believed.
     pub is_needed: bool,
-    /// That of its stream. A stream that is too slow to be paused counts as high.
-    pub priority: Priority,
-    /// Its stream is that slow.
-    pub is_sparse: bool,
+    /// See [`Demand::place`](super::Demand::place).
+    pub place: Option<f64>,
     /// After a longer wait at this end, all its messages are past their deadline.
     pub may_wait: TimeDelta,
 }
@@ -30,13 +28,12 @@ impl Connection {
             DataPacket::parse(body).map(|it| (it.session, it.stream, it.content)).ok()?
         };
         let path = self.session.as_ref()?.paths.get(path)?;
-        let (stream, priority, pace) =
+        let (stream, pace) =
             self.receivers.peek(tag).filter(|_| session == path.protection.session())?;
         Some(Worth {
             is_needed: !path.incoming.shed.is_trusted(now)
                 || (!pace.is_paused() && stream.may_need(head.kind, content)),
-            priority: if pace.is_sparse(now) { Priority::High } else { priority },
-            is_sparse: pace.is_sparse(now),
+            place: pace.running_place(now),
             may_wait: stream.parameters.deadline - path.incoming.least_delay(),
         })
     }

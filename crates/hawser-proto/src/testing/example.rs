@@ -29,6 +29,7 @@ pub fn example_config(role: Role) -> ConnectionConfig {
         handover: None,
         role,
         keep_alive: DEFAULT_KEEP_ALIVE,
+        importance: 0,
         generation: 3,
         clock_error,
         paths: paths.map(path).into(),

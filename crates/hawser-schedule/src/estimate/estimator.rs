@@ -18,6 +18,7 @@ use super::loss::LossEstimator;
 use super::probation::Probation;
 use super::recent::Recent;
 use super::sent::{SentPacket, SentPackets};
+use super::silence::Silence;
 use super::state::DOWN_AFTER;
 use crate::allocate::COVER_FAILURE;
 use crate::congestion::MIN_QUEUE;
@@ -75,6 +76,7 @@ pub struct Estimator {
     reported_at: Time,
     /// The same by the peer's clock.
     written_at: Time,
+    pub silence: Silence,
     /// How long packets wait to be read at the peer, as far as its last reports prove that.
     backlog: TimeDelta,
 }
@@ -129,6 +131,7 @@ impl Estimator {
             last_arrival: Time::default(),
             reported_at: now,
             written_at: Time::default(),
+            silence: Silence::default(),
             backlog: TimeDelta::ZERO,
         }
     }
@@ -171,6 +174,7 @@ impl Estimator {
         let overdue_at = self.fast_reports.are_wanted().then(|| self.overdue_at()).flatten();
         self.reported_at =
             report.clock_offset.map_or(now, |offset| control.at.minus_nanos(offset)).min(now);
+        self.silence.handle_report(report, control.at, self.reported_at);
         // A peer that stood still has counted few packets in a long time. The bursts among them would seem to be long fades.
         let silence = control.at - self.written_at;
         if self.written_at != Time::default() && silence > self.peer_interval + DOWN_AFTER {
@@ -346,6 +350,7 @@ impl Estimator {
         // One lost keep-alive is allowed for.
         let idle = (self.peer_interval - TICK) * 3;
         let usual = TICK + (rtt / 2).max(MIN_QUEUE + TICK_JITTER);
+        let usual = usual + self.silence.patience(sent + self.delay.floor.unwrap_or(rtt));
         Some(sent + rtt + self.backlog + idle + self.fast_reports.timeout(sent).unwrap_or(usual))
     }
 

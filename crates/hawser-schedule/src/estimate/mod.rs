@@ -12,6 +12,7 @@ mod one_way;
 mod probation;
 mod recent;
 mod sent;
+mod silence;
 mod state;
 
 pub use by_stream::CountsByStream;

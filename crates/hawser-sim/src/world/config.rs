@@ -68,6 +68,7 @@ impl<'a> Provisioner<'a> {
                 generation: OWN_GENERATION,
                 clock_error: claim.map(|ms| TimeDelta::from_nanos(time::millis(ms))),
                 keep_alive: if has_direct_path { DIRECT_KEEP_ALIVE } else { DEFAULT_KEEP_ALIVE },
+                importance: 0,
                 paths: paths.collect(),
             }
         })

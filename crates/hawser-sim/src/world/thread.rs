@@ -1,7 +1,7 @@
 //! A thread that several connections share. It drives one [`Endpoint`] on a [`Processor`].
 
 use hawser_proto::{Connection, Event, Outbox};
-use hawser_proto::{Scope, StreamId, Time, TimeDelta, Work};
+use hawser_proto::{Scope, StreamId, Time, Work};
 use hawser_worker::{Batch, ConnectionHandle, Driver, Endpoint, Io, Portion};
 
 use super::World;
@@ -254,10 +254,6 @@ impl Driver for ThreadDriver<'_, '_> {
             let sealed = stream.send_waiting(now, &self.core.clock, end, connection) as f64;
             self.core.spend(read * self.core.keys.read_us + sealed * self.core.keys.message_us);
         }
-    }
-
-    fn processor_time(&mut self) -> Option<TimeDelta> {
-        Some(TimeDelta::from_nanos(self.core.ran))
     }
 
     fn take_events(&mut self, handle: ConnectionHandle, connection: &mut Connection) {

@@ -5,7 +5,6 @@ use std::collections::HashMap;
 use hawser_proto::{Alarm, ConnectionEvent, TimeDelta};
 use hawser_sim::adversary::{HopPacket, Lie, lies};
 use hawser_sim::scenario::{Preempted, ThreadKeys};
-use hawser_testkit::known_bug;
 use hawser_testkit::seeds::on_seeds;
 
 use crate::rig::*;
@@ -77,7 +76,7 @@ fn a_starved_receiver_with_one_peer_raises_the_alarm_within_a_second() {
     assert_eq!(Vec::from_iter(shares.into_iter().filter(is_silent)), []);
     // Whether one share shows it depends on the phase of the ticks.
     let is_silent = [70.0, 66.0, 68.0, 72.0, 74.0].iter().any(|&share| is_silent(&(share, 100.0)));
-    known_bug("T32", "no alarm", || assert!(!is_silent, "no alarm"));
+    assert!(!is_silent, "no alarm");
 }
 
 /// On a host with other busy programs, a thread often gets too little of its core for a moment.

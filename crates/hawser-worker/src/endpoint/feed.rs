@@ -2,23 +2,20 @@
 //!
 //! Commands, marks and reports each wait for the next turn, so a turn must end in time however much the
 //! application sends. It therefore takes only so much *bulk*: the messages of fast streams that are not paused.
-//! The rest waits where it is, for a later turn. A stream that has waited until its messages are too old is *starved*.
-//! They then only get their numbers, and [`overload`](super::overload) pauses it. Even to read them may take too long.
-//! Its socket then only stops filling, and what that drops is counted.
+//! The rest waits where it is, for a later turn. Those that have waited for longer than the [line](hawser_trunk::line)
+//! allows only get their numbers. Even to read them may take too long. Their socket then only stops filling, and what
+//! that drops is counted.
 
 use hawser_proto::for_worker::Demand;
 use hawser_wire::{Priority, StreamId, TICK, Time, TimeDelta};
 
-use super::{ConnectionHandle, Driver, Endpoint, Slot};
+use super::{ConnectionHandle, Driver, Endpoint};
 
 /// A turn takes no more bulk after this long. Each connection has a fixed cost in each turn, so a sender
 /// carries less in shorter ones.
-pub(super) const SENDERS_TURN: TimeDelta = TimeDelta::from_millis(6);
-/// A stream starves a tick before its deadline, but no sooner than this. A thread that keeps up can need that long for
-/// what a stall has left.
-const STARVES_AFTER: TimeDelta = TimeDelta::from_millis(50);
-/// A loss must be reported within 100 ms of its deadline. A full thread prefers some streams, so the others' messages
-/// get their numbers this long after it, even if a stall has held them up. The rest is for the next turn and the path.
+const SENDERS_TURN: TimeDelta = TimeDelta::from_millis(6);
+/// A loss must be reported within 100 ms of its deadline. So messages get their numbers this long after it, even if a
+/// stall excuses their wait. The rest is for the next turn and the path.
 const NUMBER_WITHIN: TimeDelta = TimeDelta::from_millis(60);
 /// To send a backlog takes longer than to take it in. So a late turn sends this many bytes at once, and counts that time too.
 const LATE_FLUSH_BYTES: usize = 64 << 10;
@@ -47,18 +44,15 @@ pub(super) struct Feeds {
     is_long: bool,
     /// How long the last turn took.
     last_turn: TimeDelta,
-    /// When the clock was last read.
-    read_at: Time,
-    /// The longest time between two readings, in this turn and in the last.
-    gaps: [TimeDelta; 2],
-    /// The time that it has spent on each kind of [`Feed`].
+    /// The time that it has spent on each kind of [`Feed`], and up to when.
     spent: [TimeDelta; 5],
+    counted_to: Time,
 }
 
 /// What a turn does with a stream's messages. Each kind has its own time, so that none can starve another.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Feed {
-    /// It has no time to read those of a paused or starved stream, and gives it [`Portion::Count`].
+    /// It has no time to read those of a paused or overdue stream, and gives it [`Portion::Count`].
     Count,
     /// It reads those, and only numbers them.
     Paused,
@@ -76,8 +70,6 @@ struct Waiting {
     priority: Priority,
     /// Its messages came during the turn that began then.
     since: Time,
-    /// The longest time since then in which the thread did nothing.
-    stall: TimeDelta,
 }
 
 impl Endpoint {
@@ -85,8 +77,7 @@ impl Endpoint {
     pub(super) fn note_messages(&mut self, handle: ConnectionHandle, stream: StreamId) {
         let Some(demand) = self.connection(handle).demand(self.clock, stream) else { return };
         let (priority, since) = (demand.priority, self.turn_began - self.feeds.last_turn);
-        let waiting = Waiting { handle, stream, priority, since, stall: TimeDelta::ZERO };
-        self.feeds.waiting.push(waiting);
+        self.feeds.waiting.push(Waiting { handle, stream, priority, since });
         self.feeds.is_in_order = false;
     }
 
@@ -117,29 +108,24 @@ impl Endpoint {
             self.flush(driver);
         }
         let _span = driver.span(handle).entered();
-        // What a stall has left takes about as long to send. A thread that is still kept from its core has no excuse.
-        let is_excused =
-            !self.overload.is_full() && self.load.stall.1 > 0 && self.load.stalled_for == 0;
-        let excuse = if is_excused { self.load.unrecovered_stall() } else { TimeDelta::ZERO };
-        let (began, mut costliest) = (self.feeds.note_clock(driver.now()), None);
-        while let Some(mut next) = self.feeds.waiting.pop_if(|it| it.handle == handle) {
-            let connection = &mut self.slots[handle.0].connection;
+        let mut costliest = None;
+        self.feeds.counted_to = self.clock;
+        while let Some(next) = self.feeds.waiting.pop_if(|it| it.handle == handle) {
+            let (began, connection) = (self.clock, &mut self.slots[handle.0].connection);
             let Some(demand) = connection.demand(began, next.stream) else { continue };
-            let waited = next.wait_until(began, self.feeds.gaps) - excuse;
-            let is_starved = waited > (demand.deadline - TICK).max(STARVES_AFTER);
-            let is_overdue =
-                self.overload.is_full() && began - next.since > demand.deadline + NUMBER_WITHIN;
+            let longest_wait = match demand.place {
+                Some(place) => self.line.longest_wait(place),
+                None => self.line.longest_wait(0.0).max(demand.deadline),
+            };
+            let is_overdue = began - next.since > longest_wait.min(demand.deadline + NUMBER_WITHIN);
             let kind = Feed::of(demand);
             let choices = [kind, Feed::Paused, Feed::Count];
-            let may_shed = is_starved || is_overdue || demand.is_paused;
+            let may_shed = is_overdue || demand.is_paused;
             let chosen = choices
                 .into_iter()
                 .take(if may_shed { choices.len() } else { 1 })
                 .find(|&it| self.feeds.has_time_for(it, next.priority, began - self.turn_began));
             let is_shed = chosen != Some(kind) && !demand.is_paused;
-            if is_shed && is_starved && connection.has_peer(self.turn_began) {
-                self.overload.note_starved(handle, next.priority);
-            }
             let portion = if chosen == Some(Feed::Count) { Portion::Count } else { Portion::All };
             let mut feed = |it: &mut _| driver.feed(handle, it, next.stream, portion);
             match chosen {
@@ -147,10 +133,26 @@ impl Endpoint {
                 Some(_) => feed(connection),
                 None => {}
             }
-            if chosen == Some(Feed::Urgent) && connection.has_message_wait() {
+            let waited = connection.take_message_wait();
+            if !demand.is_paused {
+                let left = (chosen != Some(kind)).then_some(began - next.since);
+                waited.or(left).into_iter().for_each(|it| self.line.note_wait(it));
+                if let Some(place) = demand.place.filter(|_| left > Some(longest_wait)) {
+                    self.line.note_shed(place);
+                }
+                if (is_shed && chosen.is_some()) || waited > Some(demand.deadline) {
+                    self.note_loss(handle);
+                }
+            }
+            if chosen == Some(Feed::Urgent) && waited.is_some() {
                 self.feeds.urgent.push((handle, next.stream));
             }
             costliest = costliest.max(chosen);
+            if let Some(kind) = chosen
+                && self.feeds.waiting.last().is_some_and(|it| it.handle == handle)
+            {
+                self.spend_feeding(driver, kind);
+            }
             if matches!(chosen, None | Some(Feed::Count)) {
                 self.feeds.left.push(next);
             }
@@ -158,20 +160,25 @@ impl Endpoint {
         if let Some(kind) = costliest {
             self.after_messages(driver, handle, kind > Feed::Paused);
             if kind == Feed::Slow
-                && self.feeds.is_late(began - self.turn_began)
+                && self.feeds.is_late(self.clock - self.turn_began)
                 && self.trunks.outbox.bytes().len() >= LATE_FLUSH_BYTES
             {
                 self.flush(driver);
             }
-            let ended = self.feeds.note_clock(driver.now());
-            let spent = &mut self.feeds.spent[kind as usize];
-            *spent = *spent + (ended - began);
+            self.spend_feeding(driver, kind);
         }
         true
     }
 
-    /// High priority goes first. The others take turns, so that all catch up together after a stall. But a full
-    /// thread always prefers the same ones, which then stay whole. It would pause those last.
+    fn spend_feeding(&mut self, driver: &mut impl Driver, kind: Feed) {
+        self.read_clock(driver);
+        let began = std::mem::replace(&mut self.feeds.counted_to, self.clock);
+        let spent = &mut self.feeds.spent[kind as usize];
+        *spent = *spent + (self.clock - began);
+    }
+
+    /// High priority goes first. The others take turns, so that all catch up together after a stall. But a thread
+    /// that has paused some keeps to its order, so that the first stay whole.
     fn put_feeds_in_order(&mut self) {
         let Feeds { waiting, is_in_order, .. } = &mut self.feeds;
         if std::mem::replace(is_in_order, true) {
@@ -179,13 +186,13 @@ impl Endpoint {
         }
         waiting.sort_unstable_by_key(|it| (it.handle, it.stream, it.since));
         waiting.dedup_by_key(|it| (it.handle, it.stream));
-        if self.overload.is_full() {
+        if self.line.is_drawn() {
             waiting.sort_by_cached_key(|it| {
-                let Slot { connection, pause_times, .. } = &self.slots[it.handle.0];
-                match connection.demand(self.clock, it.stream).map(Feed::of) {
-                    Some(Feed::Bulk) => (it.priority, true, pause_times.resumed),
-                    _ => (it.priority.min(Priority::Normal), false, Some(it.since)),
-                }
+                let place = self.slots[it.handle.0]
+                    .connection
+                    .demand(self.clock, it.stream)
+                    .and_then(|it| it.place);
+                (it.priority != Priority::High, place.map(|it| (it * 1e6) as u32), it.since)
             });
         } else {
             waiting.sort_by_key(|it| (it.priority != Priority::High, it.since));
@@ -206,9 +213,8 @@ impl Feed {
 }
 
 impl Feeds {
-    pub fn begin_turn(&mut self, now: Time, last_turn: TimeDelta, is_full: bool) {
-        (self.last_turn, self.read_at, self.gaps) =
-            (last_turn, now, [TimeDelta::ZERO, self.gaps[0]]);
+    pub fn begin_turn(&mut self, last_turn: TimeDelta, is_full: bool) {
+        self.last_turn = last_turn;
         self.is_long = is_full || !self.left.is_empty();
         self.waiting.append(&mut self.left);
         (self.is_in_order, self.spent) = Default::default();
@@ -231,12 +237,6 @@ impl Feeds {
         lasted.max(self.last_turn) >= TICK
     }
 
-    /// Takes in a reading of the clock, and returns it.
-    pub fn note_clock(&mut self, now: Time) -> Time {
-        self.gaps[0] = self.gaps[0].max(now - std::mem::replace(&mut self.read_at, now));
-        now
-    }
-
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty() && self.left.is_empty()
     }
@@ -245,14 +245,5 @@ impl Feeds {
         self.waiting.retain(|it| it.handle != handle);
         self.left.retain(|it| it.handle != handle);
         self.urgent.retain(|&(other, _)| other != handle);
-    }
-}
-
-impl Waiting {
-    /// Returns for how long it has waited. The longest of the `gaps` does not count, since one stall of the host is no
-    /// overload. On a shared core there are many short ones.
-    fn wait_until(&mut self, now: Time, gaps: [TimeDelta; 2]) -> TimeDelta {
-        self.stall = self.stall.max(gaps[0]).max(gaps[1]);
-        now - self.since - self.stall
     }
 }

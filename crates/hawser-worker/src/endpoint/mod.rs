@@ -3,18 +3,17 @@
 //! The services and the simulator both drive an [`Endpoint`], so the sharing of a thread is tested in
 //! virtual time too. This file has the calls that add, find and remove connections. [`read`] picks the
 //! next socket, [`route`] takes in its datagrams, [`shed`] drops those that there is no time for,
-//! [`feed`] takes in messages, [`turn`] serves the connections, [`load`] measures whether the thread keeps up,
-//! [`recovery`] whether a stall is why not, and [`overload`] pauses streams otherwise.
+//! [`feed`] takes in messages, [`turn`] serves the connections, [`order`] ranks their streams,
+//! [`overload`] pauses those that there is no time for, and [`load`] tells the peers how the thread is doing.
 
 mod feed;
 mod load;
 mod moving;
+mod order;
 mod overload;
 mod read;
-mod recovery;
 mod route;
 mod shed;
-mod strain;
 mod timers;
 mod turn;
 
@@ -25,15 +24,17 @@ use hawser_trunk::Route;
 use hawser_trunk::Rush;
 use hawser_trunk::fair_queue::FairQueue;
 use hawser_trunk::hop::Trunks;
-use hawser_wire::{ConnectionId, Drops, Role, StreamId, Time, TimeDelta, WallOffset};
+use hawser_trunk::line::Line;
+use hawser_wire::{ConnectionId, Drops, Role, StreamId, Time, WallOffset};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use self::feed::Feeds;
 pub use self::feed::Portion;
-use self::load::{ConnectionLoad, Load, Meter};
+use self::load::Meter;
 pub use self::moving::Moving;
-use self::overload::{Overload, PauseTimes};
+use self::order::Order;
+use self::overload::Strain;
 use self::read::Reads;
 use self::shed::Absence;
 use self::timers::Timers;
@@ -48,12 +49,6 @@ pub trait Driver: Io {
 
     /// Gives a connection the messages of one stream, which may have none.
     fn feed(&mut self, _: ConnectionHandle, _: &mut Connection, _: StreamId, _: Portion) {}
-
-    /// How long the thread has run on a processor so far, if the host can tell. It is less than the time in
-    /// its turns when other programs share its core. The endpoint asks 40 times a second.
-    fn processor_time(&mut self) -> Option<TimeDelta> {
-        None
-    }
 
     /// Calls [`Connection::poll_event`] until it returns `None`, and gives the events to the application.
     fn take_events(&mut self, handle: ConnectionHandle, connection: &mut Connection);
@@ -104,8 +99,10 @@ pub struct Endpoint {
     /// The timers of those that [fill a path](Connection::fills_a_path).
     pacers: Timers,
     meter: Meter,
-    load: Load,
-    overload: Overload,
+    line: Line,
+    order: Order,
+    /// How many connections have a stream of normal priority paused.
+    resting: usize,
     trunks: Trunks,
     relay_budgets: RelayBudgets,
     drops: Drops,
@@ -119,8 +116,7 @@ struct Slot {
     /// Its slack and this are asked for again from `slack_until` on.
     fills_a_path: bool,
     slack_until: Time,
-    load: ConnectionLoad,
-    pause_times: PauseTimes,
+    strain: Strain,
 }
 
 impl Endpoint {
@@ -145,15 +141,13 @@ impl Endpoint {
         let (handle, config) = (ConnectionHandle(self.slots.vacant_key()), connection.config());
         let earlier = self.handles.insert((config.id, config.role), handle);
         assert!(earlier.is_none(), "an end of a connection is added only once");
-        let (load, pause_times) = Default::default();
         self.slots.insert(Slot {
             connection,
             is_listed: false,
             needs_serving: false,
             fills_a_path: false,
             slack_until: Time::default(),
-            load,
-            pause_times,
+            strain: Strain::default(),
         });
         self.list(handle);
         handle
@@ -174,7 +168,6 @@ impl Endpoint {
         let Self { timers, searches, holes, slacks, pacers, .. } = self;
         [timers, searches, holes, slacks, pacers].into_iter().for_each(|it| it.set(handle.0, None));
         self.fair_queue.remove(handle);
-        self.overload.remove(handle);
         connection
     }
 

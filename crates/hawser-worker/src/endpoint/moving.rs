@@ -37,7 +37,7 @@ impl Endpoint {
     pub fn put(&mut self, now: Time, moving: Moving, sockets: &[usize]) -> ConnectionHandle {
         let Moving { mut connection, mut trunks } = moving;
         connection.move_trunks([&mut trunks, &mut self.trunks], sockets);
-        connection.pause_from(now, None);
+        connection.resume_streams(now);
         connection.transmit_at_once();
         self.insert(connection)
     }

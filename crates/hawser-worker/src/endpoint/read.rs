@@ -7,13 +7,9 @@
 use hawser_wire::{Time, TimeDelta};
 
 use super::Endpoint;
-use super::shed::LONGEST_WAIT;
 
 /// The most batches that a turn reads from one socket, so that a flood cannot starve the others.
 const BATCHES: usize = 8;
-/// The same for the old datagrams of a swamped thread, and with no limit of time. Most of their data is shed. To serve
-/// each connection again after a few of them would take the time that the thread needs to catch up.
-const SWAMPED_BATCHES: usize = 32;
 /// A turn stops reading once its connections' packets have taken this long, or as long as the last turn took for
 /// its messages. Datagrams that are refused do not count, so a flood cannot use it up. Nor do control packets: none
 /// is shed, and a backlog of them costs least if each connection is served once for many.
@@ -52,13 +48,9 @@ impl Endpoint {
     /// [`handle_datagrams`](Self::handle_datagrams), and then call [`note_read`](Self::note_read).
     pub(super) fn next_to_read(&mut self) -> Option<usize> {
         let reads = &mut self.reads;
-        let is_swamped = self.load.is_swamped();
-        let is_backlog =
-            |it: &Unread| is_swamped && it.read_to.is_some_and(|at| self.clock - at > LONGEST_WAIT);
-        let limit = |it: &Unread| if is_backlog(it) { SWAMPED_BATCHES } else { BATCHES };
-        let open = reads.unread.iter().filter(|it| it.batches < limit(it));
+        let open = reads.unread.iter().filter(|it| it.batches < BATCHES);
         let next = open.min_by_key(|it| it.read_to);
-        if next.is_some_and(|it| is_backlog(it) || reads.spent < READ_TIME.max(reads.fed_for)) {
+        if next.is_some() && reads.spent < READ_TIME.max(reads.fed_for) {
             return next.map(|it| it.key);
         }
         (reads.is_pressed, reads.ended) = (next.is_some(), self.clock);
@@ -90,6 +82,11 @@ impl Reads {
     /// Call it when the turn has taken its messages.
     pub fn end_feeding(&mut self, now: Time) {
         self.fed_for = now - self.ended;
+    }
+
+    /// When the oldest datagram that it has left in a socket arrived, as far as that is known.
+    pub fn unread_from(&self) -> Option<Time> {
+        self.unread.iter().filter_map(|it| it.read_to).min()
     }
 
     pub fn has_unread(&self) -> bool {
@@ -126,28 +123,6 @@ mod tests {
         let mut endpoint = Endpoint::default();
         assert_eq!(turn(&mut endpoint, [2, 7], READ_TIME / 5), [0, 1, 0, 0, 0]);
         assert!(endpoint.reads.is_pressed() && endpoint.is_behind());
-    }
-
-    #[test]
-    fn a_swamped_thread_reads_on_while_its_datagrams_are_old_unless_it_is_flooded() {
-        let batches = |covers, is_flooded| {
-            let mut endpoint = Endpoint::default();
-            let wait = TimeDelta::from_secs(1);
-            let load = &mut endpoint.load;
-            (load.wait, load.is_losing, load.is_flooded) = (wait, true, is_flooded);
-            endpoint.begin_turn(Time::default() + wait);
-            endpoint.note_readable(0);
-            let mut read_to = Time::default();
-            let read = || {
-                let key = endpoint.next_to_read()?;
-                read_to += TimeDelta::from_millis(covers);
-                endpoint.reads.spend(READ_TIME);
-                endpoint.note_read(key, Some(read_to));
-                Some(key)
-            };
-            std::iter::from_fn(read).count()
-        };
-        assert_eq!([batches(1, false), batches(50, false), batches(1, true)], [32, 19, 1]);
     }
 
     #[test]

@@ -82,12 +82,12 @@ impl Endpoint {
         datagrams: impl IntoIterator<Item = Received<'a>>,
     ) -> Result<(), DropReason> {
         self.read_clock(driver);
-        self.absence.begin_batch(self.clock, self.reads.is_pressed() && !self.load.is_flooded);
+        self.absence.begin_batch(self.clock, self.reads.is_pressed() && !self.line.load.is_flooded);
         let (intake, run) =
             (&mut Intake { driver, last_trunk: None, outcome: Ok(()) }, &mut Run::default());
         for received in datagrams {
-            self.meter.note_wait(self.clock - received.envelope.arrived);
-            self.meter.count_bytes(received.bytes.len());
+            self.line.note_wait(self.clock - received.envelope.arrived);
+            self.meter.bytes += received.bytes.len();
             if let Err(reason) = self.route(intake, run, received) {
                 self.refuse(intake, reason);
                 // Anyone can send such a datagram, so no connection is charged for it.
@@ -100,7 +100,14 @@ impl Endpoint {
 
     fn refuse<D>(&mut self, intake: &mut Intake<'_, D>, reason: DropReason) {
         self.drops.count(Err(reason));
+        self.line.inputs.junk += 1;
         intake.outcome = intake.outcome.and(Err(reason));
+    }
+
+    /// Counts packets of a connection that sends more than is fair.
+    fn drop_excess(&mut self, packets: u64) {
+        self.drops.overflowed += packets;
+        self.line.inputs.junk += packets;
     }
 
     /// An error is for a datagram that reaches no connection.
@@ -181,7 +188,7 @@ impl Endpoint {
         let (mut tiny, mut flooder) = (TinyRecords::default(), None);
         for record @ Record { head, body } in records {
             if tiny.drops(head.member, body) {
-                self.drops.overflowed += 1;
+                self.drop_excess(1);
                 continue;
             }
             let owner = run.owner.as_ref().filter(|_| !run.records.is_full());
@@ -195,13 +202,10 @@ impl Endpoint {
                 self.end_run(intake, run);
             }
             let is_deferred = in_run.is_none() && self.fair_queue.is_deferred(handle);
-            if head.kind == Kind::Source {
-                self.slots[handle.0].connection.count_source(body);
-            }
             if is_deferred {
                 if head.kind == Kind::Repair && !self.fair_queue.admits_repair(handle, header.path)
                 {
-                    self.drops.overflowed += 1;
+                    self.drop_excess(1);
                     flooder = Some(handle);
                     continue;
                 }
@@ -259,11 +263,12 @@ impl Endpoint {
                 &mut self.trunks,
                 |reason| {
                     self.drops.count(Err(reason));
+                    self.line.inputs.junk += 1;
                     intake.outcome = intake.outcome.and(Err(reason));
                 },
             );
             for _ in 1..taken.count {
-                self.meter.count_step();
+                self.line.inputs.honest += 1;
                 intake.driver.count_step(handle, connection.work());
             }
             if taken.has_news {
@@ -294,7 +299,8 @@ impl Endpoint {
         intake.last_trunk = None;
         if self.fair_queue.is_deferred(handle) {
             let socket = input.envelope().socket;
-            self.drops.overflowed += self.fair_queue.push(handle, socket, input, bytes);
+            let dropped = self.fair_queue.push(handle, socket, input, bytes);
+            self.drop_excess(dropped);
             self.read_clock(intake.driver);
             return;
         }
@@ -339,6 +345,7 @@ impl Endpoint {
             ),
         };
         self.drops.count(outcome);
+        self.line.inputs.junk += u64::from(outcome.is_err());
         outcome
     }
 }

@@ -4,33 +4,22 @@
 //!
 //! 1. Those that can add nothing: their symbols are known, or their stream is paused.
 //! 2. Those whose messages are past their deadline, as after a stall.
-//! 3. While it cannot keep up, those that stand in the way of a higher priority.
+//! 3. Those that have waited for longer than their stream's place in front of the [line](hawser_trunk::line) allows.
 //!
 //! Control packets are always read, since they reveal the losses and carry the pauses. A packet that is shed, or that a
 //! socket drops because the thread was away, was not lost on its path. So the reports count it as arrived, and its
 //! sender adds no repairs for it.
 
+use hawser_trunk::line::FRONT;
 use hawser_wire::format::Kind;
 use hawser_wire::format::trunk::Record;
-use hawser_wire::{Priority, TICK, Time, TimeDelta};
+use hawser_wire::{TICK, Time, TimeDelta};
 
-use super::load::SLOW_WAIT;
 use super::route::Input;
-use super::{ConnectionHandle, Endpoint, Slot};
+use super::{ConnectionHandle, Endpoint};
 
-/// Marks that wait for longer come too late to report the losses in time.
-pub(super) const LONGEST_WAIT: TimeDelta = TimeDelta::from_millis(50);
-
-/// After this wait a packet is in the way. So the sockets hold no longer a queue than the lower priorities allow.
-/// Repairs go first: with sources missing, each would be decoded in vain.
-fn longest_wait(priority: Priority, kind: Kind) -> TimeDelta {
-    TimeDelta::from_millis(match (priority, kind) {
-        (Priority::High, _) => return LONGEST_WAIT,
-        (Priority::Normal, Kind::Source) => 25,
-        (Priority::Normal, _) | (Priority::Low, Kind::Source) => 15,
-        (Priority::Low, _) => 10,
-    })
-}
+/// A thread that reads no socket for this long has been away.
+const ABSENT_AFTER: TimeDelta = TimeDelta::from_millis(10);
 
 /// The last time that the thread read no socket for a while, and what the sockets have dropped by its fault. An
 /// overflow in a flood is not its fault: that path does lose packets, and the sender must know.
@@ -48,13 +37,13 @@ impl Endpoint {
     /// Says how many datagrams a path's socket has dropped for want of room. Call it before the batch that shows
     /// that. With a small buffer, it is the only sign of an overload.
     pub fn note_overflow(&mut self, datagrams: u64) {
-        self.meter.count_overflow(datagrams);
+        self.line.inputs.overflowed += datagrams;
         self.absence.has_overflowed |= datagrams > 0;
     }
 
     /// Whether the thread may shed the records of a connection that is not deferred.
     pub(super) fn is_short(&self) -> bool {
-        self.load.is_losing || self.reads.is_pressed() || self.load.behind_for > 0
+        self.reads.is_pressed() || self.line.load.is_behind
     }
 
     /// Whether to drop a record unread. If so, [`count_unread`](Self::count_unread) must follow.
@@ -64,32 +53,23 @@ impl Endpoint {
         if !(is_deferred || self.is_short()) || !head.kind.has_symbols() {
             return false;
         }
-        let is_kept = self.keeps(handle);
-        let Slot { connection, load, .. } = &mut self.slots[handle.0];
-        // A deferred connection may catch up slowly, and its marks wait behind its data.
-        let is_slowed = self.overload.is_full()
-            || load.is_starved()
-            || self.clock - envelope.arrived.max(self.absence.back_at) > LONGEST_WAIT;
-        let is_losing = self.load.is_losing || (is_deferred && is_slowed);
         let (record, waited) = (Record { head, body }, self.clock - envelope.arrived);
-        let Some(worth) = connection.worth(self.clock, path, record) else { return false };
-        // A sparse stream's sources are too few to be the cause of a queue, and its deadline may be long.
-        let may_stay = worth.is_sparse && head.kind == Kind::Source;
-        let rank = if is_kept && worth.priority == Priority::Normal {
-            Priority::High
-        } else {
-            worth.priority
+        let Some(worth) = self.connection(handle).worth(self.clock, path, record) else {
+            return false;
         };
-        let is_in_the_way = is_losing && !may_stay && waited > longest_wait(rank, head.kind);
-        // A small socket overflows before any wait is long, and does so again while its gaps are decoded.
-        let adds_to_overflow =
-            self.load.overflows && head.kind != Kind::Source && worth.priority != Priority::High;
-        if worth.is_needed && waited <= worth.may_wait && !is_in_the_way && !adds_to_overflow {
+        let is_in_the_way = worth.place.is_some_and(|place| {
+            // A small socket overflows before any wait is long, and does so again while its gaps are decoded.
+            waited > self.line.longest_wait(place)
+                || (self.line.load.overflows && head.kind != Kind::Source && place > FRONT)
+        });
+        if worth.is_needed && waited <= worth.may_wait && !is_in_the_way {
             return false;
         }
-        self.drops.overflowed += u64::from(worth.is_needed);
-        // One costly connection's own queue says nothing about the thread.
-        self.meter.count_shed(worth.is_needed, is_in_the_way && !is_deferred);
+        self.line.inputs.honest += 1;
+        if worth.is_needed {
+            self.drops.overflowed += 1;
+            self.note_loss(handle);
+        }
         true
     }
 
@@ -108,7 +88,7 @@ impl Endpoint {
 impl Absence {
     /// Call it before each batch. The thread `is_busy` if its connections' own packets take all of its time.
     pub fn begin_batch(&mut self, now: Time, is_busy: bool) {
-        if now - std::mem::replace(&mut self.read_at, now) > SLOW_WAIT {
+        if now - std::mem::replace(&mut self.read_at, now) > ABSENT_AFTER {
             self.back_at = now;
         }
         let is_at_fault = is_busy || now - self.back_at < TICK;

@@ -5,10 +5,8 @@
 //! [`FairQueue`](hawser_trunk::fair_queue::FairQueue) has deferred.
 
 use hawser_proto::for_worker::RESUME_AT;
-use hawser_wire::format::control::ThreadLoad;
 use hawser_wire::{TICK, Time, TimeDelta};
 
-use super::load::WATCH_FROM;
 use super::{ConnectionHandle, Driver, Endpoint, Slot};
 use crate::gathering::LONGEST_AT_AN_END;
 use crate::{Next, Node};
@@ -29,10 +27,6 @@ const NEXT_TURN: TimeDelta = TimeDelta::from_micros(1);
 /// The time for which a stream still waits for a missing symbol counts as so many times as much slack. Only a repair
 /// that comes in the last turn before that end can be lost by the wait, and it is over soon.
 const HOLE_WEIGHT: u64 = 4;
-/// The busy shares of each [`ThreadLoad`]. A thread that is always busy may still take more, in longer turns. So it is
-/// full only if its input waits too, or overflows.
-const MODERATE_FROM: f64 = 0.25;
-const HIGH_FROM: f64 = 0.9;
 
 impl<Host: Driver> Node<Host> for Endpoint {
     fn begin(&mut self, host: &mut Host) {
@@ -78,14 +72,16 @@ impl Endpoint {
 
     /// Starts a turn, in which each connection that is not deferred has a new slice.
     pub(super) fn begin_turn(&mut self, now: Time) {
-        self.note_late_start(now);
-        self.feeds.begin_turn(now, self.clock - self.turn_began, self.overload.is_full());
+        // On a shared core a thread also waits between its turns. That is known only while it rests.
+        self.meter.delayed = now - self.rests_until().map_or(now, |until| until.max(self.clock));
+        self.line.note_clock(now);
+        self.feeds.begin_turn(self.clock - self.turn_began, self.line.is_drawn());
         (self.turn_began, self.clock) = (now, now);
         self.expect_urgent_messages();
-        self.relay_budgets.set_load(self.slots.len(), self.load.busy);
+        self.relay_budgets.set_load(self.slots.len(), self.line.load.busy);
         self.reads.begin_turn();
         self.fair_queue.begin_turn();
-        self.fair_queue.set_sharers(self.unpaused_count());
+        self.fair_queue.set_sharers(self.running_count());
     }
 
     /// Call it when a connection has been given messages. If they were only numbered, its next tick is mostly soon enough.
@@ -96,7 +92,6 @@ impl Endpoint {
         has_symbols: bool,
     ) {
         let connection = &mut self.slots[handle.0].connection;
-        connection.take_message_wait().into_iter().for_each(|it| self.meter.note_message_wait(it));
         if connection.has_peer(self.turn_began) {
             if has_symbols || connection.has_news() {
                 self.transmit(driver.now(), handle);
@@ -138,7 +133,7 @@ impl Endpoint {
         self.flush(driver);
         self.give_slices(driver);
         self.serve_searches(driver);
-        self.watch_load(driver);
+        self.follow_line();
         self.end_turn();
     }
 
@@ -156,7 +151,7 @@ impl Endpoint {
         self.gathering.end_turn(
             [self.turn_began, self.clock],
             (slack, LONGEST_AT_AN_END),
-            self.load.byte_rate,
+            self.meter.byte_rate,
         );
         self.pacers.earliest().into_iter().for_each(|at| self.gathering.end_by(at + RESUME_AT));
     }
@@ -199,7 +194,7 @@ impl Endpoint {
             }
             self.flush(driver);
         }
-        self.meter.note_spare(self.clock - began);
+        self.meter.spare = self.meter.spare + (self.clock - began);
     }
 
     /// A deferred connection is left alone, because its slices serve it. If its timer changed what its
@@ -243,45 +238,18 @@ impl Endpoint {
         self.slots[handle.0].connection.poll_transmit(now, &mut self.trunks);
     }
 
-    /// Call it before a connection transmits, or reads a control packet.
-    pub(super) fn tell_load(&mut self, now: Time, handle: ConnectionHandle) {
-        let load = match self.load.busy {
-            _ if self.load.is_swamped() => ThreadLoad::Full,
-            HIGH_FROM.. if self.load.wait > WATCH_FROM || self.load.behind_for > 0 => {
-                ThreadLoad::Full
-            }
-            HIGH_FROM.. => ThreadLoad::High,
-            MODERATE_FROM.. => ThreadLoad::Moderate,
-            _ => ThreadLoad::Light,
-        };
-        let is_late = self.load.behind_for > 0 || self.meter.is_turn_late();
-        let is_crowded = self.load.is_crowded;
-        let connection = &mut self.slots[handle.0].connection;
-        connection.set_thread_load(now, load, is_late, is_crowded);
-        if connection.is_searching(now) {
-            self.rush.count(now, connection.config().id, is_late);
-        }
-        if self.rush.is_on(now) {
-            connection.note_rush(now);
-        }
-    }
-
-    #[cfg(test)]
-    pub(crate) fn set_full(&mut self, is_full: bool) {
-        (self.load.busy, self.load.behind_for) = if is_full { (1.0, 1) } else { (0.0, 0) };
-        self.load.is_crowded = is_full;
-    }
-
     /// Gives each deferred connection at most one slice, for as long as the rest of the turn took. A stall
     /// defers many honest connections together, and at one slice in a turn they would never catch up.
     fn give_slices(&mut self, driver: &mut impl Driver) {
-        let until = self.clock + (self.clock - self.turn_began);
+        let (until, defers_most) =
+            (self.clock + (self.clock - self.turn_began), self.defers_most());
         for _ in 0..self.fair_queue.deferred_count() {
             let Some(handle) = self.fair_queue.next_connection() else { break };
-            let began = self.clock;
-            self.note_deferred_wait(handle);
+            if defers_most {
+                let oldest = self.fair_queue.oldest(handle).map(|input| input.envelope().arrived);
+                oldest.for_each(|arrived| self.line.note_wait(self.clock - arrived));
+            }
             self.give_slice(driver, handle);
-            self.note_slice(handle, self.clock - began);
             self.flush_if_full(driver);
             if self.clock > until {
                 break;
@@ -326,7 +294,7 @@ impl Endpoint {
 
     /// Reads the clock after some work for one connection. Returns the time since the last reading.
     fn end_step(&mut self, driver: &mut impl Driver, handle: ConnectionHandle) -> TimeDelta {
-        self.meter.count_step();
+        self.line.inputs.honest += 1;
         driver.count_step(handle, self.slots[handle.0].connection.work());
         let began = self.read_clock(driver);
         self.clock - began
@@ -334,8 +302,8 @@ impl Endpoint {
 
     /// Reads the clock, and returns the reading before.
     pub(super) fn read_clock(&mut self, driver: &mut impl Driver) -> Time {
-        let began = std::mem::replace(&mut self.clock, self.feeds.note_clock(driver.now()));
-        self.meter.note_step_time(self.clock - began);
+        let began = std::mem::replace(&mut self.clock, driver.now());
+        self.line.note_clock(self.clock);
         began
     }
 
@@ -353,27 +321,5 @@ impl Endpoint {
             self.read_clock(driver);
         }
         self.trunks.outbox.clear();
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use hawser_proto::testing::example_config;
-
-    use super::*;
-
-    /// Otherwise its idle connections would call their peers, and keep it swamped.
-    #[test]
-    fn a_swamped_thread_is_full_although_its_time_for_missing_peers_counts_as_spare() {
-        let mut endpoint = Endpoint::default();
-        let config = example_config(hawser_wire::Role::Responder);
-        let handle = endpoint.add(Time::default(), config, &[0, 1], [0; 32]);
-        (endpoint.load.busy, endpoint.load.wait) = (0.7, TimeDelta::from_secs(2));
-        let loads = [false, true].map(|is_losing| {
-            endpoint.load.is_losing = is_losing;
-            endpoint.transmit(Time::default(), handle);
-            endpoint.connection(handle).thread_load
-        });
-        assert_eq!(loads, [ThreadLoad::Moderate, ThreadLoad::Full]);
     }
 }

@@ -79,6 +79,7 @@ impl Ends {
                 generation: 0,
                 clock_error: None,
                 keep_alive: DEFAULT_KEEP_ALIVE,
+                importance: 0,
                 paths: (0..paths).map(path).collect(),
             };
             TestEnd::new(config, entropy.next().unwrap(), now)
@@ -217,7 +218,8 @@ fn a_paused_stream_is_not_decoded_although_its_sender_goes_on() {
     let mut ends = Ends::new(2, 1);
     ends.expect_delivery();
     let (now, before) = (ends.now, ends.delivered);
-    ends.ends[1].pause_from(now, Some(Priority::Normal));
+    let stream = ends.ends[1].stats().receivers[0].stream;
+    ends.ends[1].set_place(now, stream, hawser_proto::for_worker::Place::Paused);
     ends.is_deaf = true;
     ends.run(500, true);
     ends.run(100, false);
@@ -225,7 +227,7 @@ fn a_paused_stream_is_not_decoded_although_its_sender_goes_on() {
     assert_eq!((ends.delivered - before, ends.ends[1].stats().receivers[0].lost), (0, 500));
 
     let now = ends.now;
-    ends.ends[1].pause_from(now, None);
+    ends.ends[1].resume_streams(now);
     (ends.is_deaf, ends.sent, ends.delivered) = (false, 0, 0);
     ends.expect_delivery();
 }

@@ -116,6 +116,12 @@ impl PeerBuilder {
         self
     }
 
+    /// Among streams of one priority, an overloaded thread gives up those of the least important peer first.
+    pub fn importance(mut self, importance: i16) -> Self {
+        self.entry.importance = Some(importance);
+        self
+    }
+
     /// A higher generation takes the connection over from a lower.
     pub fn generation(mut self, generation: u32) -> Self {
         self.entry.generation = Some(generation);

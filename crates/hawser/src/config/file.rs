@@ -123,6 +123,8 @@ pub struct PeerEntry {
     /// [`DIRECT_KEEP_ALIVE`](super::DIRECT_KEEP_ALIVE).
     #[serde(default, with = "text::optional")]
     pub keep_alive: Option<TimeDelta>,
+    /// Among streams of one priority, an overloaded thread gives up those of the least important peer first; by default zero.
+    pub importance: Option<i16>,
     /// A higher generation takes the connection over from a lower; by default zero.
     pub generation: Option<u32>,
     /// A claim that this host's wall clock is within this much of true time.
@@ -175,6 +177,7 @@ impl PeerEntry {
             switched: None,
             state_directory: None,
             keep_alive: None,
+            importance: None,
             generation: None,
             clock_error: None,
             same_host: false,

@@ -42,6 +42,11 @@ impl EndpointControl {
     /// One path at a time, so that a worker is never long away from its packets.
     fn change_paths(&self, running: &mut PeerSettings, new: &PeerSettings) -> Result<(), Error> {
         new.validate()?;
+        if running.config.importance != new.config.importance {
+            let (key, importance) = (key(new), new.config.importance);
+            self.call(key, move |worker| worker.set_importance(key, importance))?;
+            running.config.importance = importance;
+        }
         for (index, (socket, path)) in new.sockets.iter().zip(&new.config.paths).enumerate() {
             if (socket, path) != (&running.sockets[index], &running.config.paths[index]) {
                 let copy = new.clone();
@@ -77,6 +82,7 @@ impl PeerSettings {
     /// Whether a running connection can be changed into `new` with no new handshake.
     pub(super) fn can_become(&self, new: &Self) -> bool {
         let mut rerouted = self.clone();
+        rerouted.config.importance = new.config.importance;
         for (path, new) in rerouted.config.paths.iter_mut().zip(&new.config.paths) {
             path.route = new.route.clone();
         }

@@ -1,46 +1,142 @@
-//! Whether a stream is fast enough to be paused.
+//! How many packets a stream has, and its place in its thread's order.
 
-use hawser_wire::{Time, TimeDelta};
+use hawser_wire::{Priority, StreamId, Time, TimeDelta};
 
 /// Most of the cost of a stream with fewer packets a second is its control packets, which a pause does not stop.
-pub const MIN_PAUSED_RATE: u64 = 100;
-/// A stream may be ahead of that rate by this much, and still be slow.
+const MIN_PAUSED_RATE: u64 = 100;
+/// A stream may be ahead of that rate by this much, and still be *slow*.
 const BURST: TimeDelta = TimeDelta::from_secs(1);
-/// The same for being sparse. A fast stream is further ahead after one tick.
+/// The same for having no place. A fast stream is further ahead after one tick, while it still counts as slow.
 const SMALL_BURST: TimeDelta = TimeDelta::from_millis(150);
+/// The time over which rates are averaged. Frames make a shorter one uneven.
+const MEMORY: TimeDelta = TimeDelta::from_millis(100);
+
+/// Where a stream stands in its thread's order.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Place {
+    /// This share of the running load is in front of it.
+    Running(f64),
+    /// It is behind the line.
+    Paused,
+}
+
+impl Default for Place {
+    fn default() -> Self {
+        Self::Running(0.0)
+    }
+}
+
+/// A stream of either direction.
+pub struct Paced<'a> {
+    pub stream: StreamId,
+    pub priority: Priority,
+    /// The byte in its data packets, if this end receives it.
+    pub tag: Option<u8>,
+    /// All that it has numbered so far.
+    pub messages: u64,
+    pub pace: &'a mut Pace,
+}
 
 /// A leaky bucket of one stream's source packets.
 #[derive(Debug, Default)]
 pub struct Pace {
     /// When the bucket will be empty.
     empty_at: Time,
+    /// All its packets so far, and those of its last message.
+    packets: u64,
+    last_message: u64,
+    place: Place,
     is_paused: bool,
+    rates: Rates,
+}
+
+/// They are measured only while the thread is short of time.
+#[derive(Debug, Default)]
+struct Rates {
+    /// When that was last done, and for how long without a break.
+    at: Time,
+    span: TimeDelta,
+    /// The packets, the messages and the arrivals until then.
+    counts: (u64, u64, u16),
+    /// For each second, while it last ran.
+    packets: f64,
+    messages: f64,
+    /// The packets a second that it asks for now.
+    demand: f64,
 }
 
 impl Pace {
+    #[inline]
     pub fn count(&mut self, now: Time, packets: u64) {
         let time = TimeDelta::from_secs(1) / MIN_PAUSED_RATE * packets.min(2 * MIN_PAUSED_RATE);
         self.empty_at = (self.empty_at.max(now) + time).min(now + BURST * 2);
+        self.packets = self.packets.wrapping_add(packets);
+        self.set_place(now, self.place);
     }
 
+    #[inline]
+    pub fn count_message(&mut self, now: Time, packets: u64) {
+        self.last_message = packets;
+        self.count(now, packets);
+    }
+
+    /// Counts messages whose length is not known.
+    pub fn count_skipped(&mut self, now: Time, messages: u64) {
+        self.count(now, messages.saturating_mul(self.last_message.max(1)));
+    }
+
+    /// A slow stream runs wherever it stands. Returns whether this has paused or resumed it.
+    #[inline]
+    pub fn set_place(&mut self, now: Time, place: Place) -> bool {
+        let is_paused = place == Place::Paused && !self.is_slow(now);
+        self.place = place;
+        std::mem::replace(&mut self.is_paused, is_paused) != is_paused
+    }
+
+    pub fn place(&self) -> Place {
+        self.place
+    }
+
+    /// See [`Demand::place`](crate::connection::Demand::place).
+    pub fn running_place(&self, now: Time) -> Option<f64> {
+        let place = if let Place::Running(place) = self.place { place } else { 1.0 };
+        (self.empty_at - now > SMALL_BURST && !self.is_paused).then_some(place)
+    }
+
+    /// A paused stream is not, since its packets can no longer be counted.
     pub fn is_slow(&self, now: Time) -> bool {
         self.empty_at - now <= BURST && !self.is_paused
-    }
-
-    /// Whether it is slow, and has had no burst either. A fast stream that has just begun still counts as slow.
-    pub fn is_sparse(&self, now: Time) -> bool {
-        self.empty_at - now <= SMALL_BURST && !self.is_paused
-    }
-
-    /// Says whether this end has paused the stream's priority. A fast stream is then paused for as long as
-    /// that lasts, since its packets can no longer be counted.
-    pub fn update(&mut self, now: Time, priority_is_paused: bool) {
-        self.is_paused = priority_is_paused && !self.is_slow(now);
     }
 
     /// Whether this end has paused it.
     pub fn is_paused(&self) -> bool {
         self.is_paused
+    }
+
+    /// Returns the packets a second that it asks for. A peer can claim any number at no cost. So they count only as far
+    /// as packets have `arrived`, or, while it is asked to send none, as far as they did before.
+    pub fn measure(&mut self, now: Time, messages: u64, arrived: Option<u16>) -> f64 {
+        let rates = &mut self.rates;
+        let since = (now - std::mem::replace(&mut rates.at, now)).max(TimeDelta::from_millis(1));
+        let old =
+            std::mem::replace(&mut rates.counts, (self.packets, messages, arrived.unwrap_or(0)));
+        let shown = arrived.map_or(u64::MAX, |it| it.wrapping_sub(old.2).into());
+        let counts = [self.packets.wrapping_sub(old.0).min(shown), messages.saturating_sub(old.1)];
+        let [packets, messages] = counts.map(|it| it as f64 / since.as_secs_f64());
+        let weight = since.as_secs_f64() / (rates.span.min(MEMORY) + since).as_secs_f64();
+        // A long gap may have begun before the stream did, so the next measurement replaces its mean.
+        rates.span = if since > MEMORY * 2 { TimeDelta::ZERO } else { rates.span + since };
+        let average = |mean: &mut f64, latest: f64| *mean += weight * (latest - *mean);
+        // After a pause, a received stream's packets take a round trip to come.
+        if self.is_paused || packets < messages / 2.0 {
+            let going_on = (messages / rates.messages.max(1.0)).min(1.25);
+            average(&mut rates.demand, (rates.packets * going_on).max(packets));
+        } else {
+            average(&mut rates.packets, packets);
+            average(&mut rates.messages, messages);
+            rates.demand = rates.packets;
+        }
+        rates.demand
     }
 }
 
@@ -48,13 +144,13 @@ impl Pace {
 mod tests {
     use super::*;
 
-    /// After how many milliseconds a stream of a paused priority is paused, if it has `packets` every `period`.
+    /// After how many milliseconds a stream behind the line is paused, if it has `packets` every `period`.
     fn paused_after(packets: u64, period: usize) -> Option<u64> {
         let mut pace = Pace::default();
         (0..10_000).step_by(period).find(|&millis| {
             let now = Time::default() + TimeDelta::from_millis(millis);
             pace.count(now, packets);
-            pace.update(now, true);
+            pace.set_place(now, Place::Paused);
             pace.is_paused()
         })
     }
@@ -67,11 +163,11 @@ mod tests {
     }
 
     #[test]
-    fn a_pause_lasts_until_its_priority_is_resumed() {
+    fn a_pause_lasts_until_the_stream_is_resumed() {
         let (mut pace, later) = (Pace::default(), Time::default() + TimeDelta::from_secs(60));
         pace.count(Time::default(), 1_000);
         for (now, is_paused) in [(Time::default(), true), (later, true), (later, false)] {
-            pace.update(now, is_paused);
+            pace.set_place(now, if is_paused { Place::Paused } else { Place::default() });
             assert_eq!(pace.is_paused(), is_paused);
         }
     }

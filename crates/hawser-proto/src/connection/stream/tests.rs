@@ -39,6 +39,7 @@ impl Fixture {
             generation: 0,
             clock_error: None,
             keep_alive: DEFAULT_KEEP_ALIVE,
+            importance: 0,
             paths: vec![path],
         };
         let mut receivers = Receivers::default();

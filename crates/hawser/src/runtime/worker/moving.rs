@@ -14,8 +14,8 @@ use crate::runtime::peer::{Key, Peer};
 use crate::runtime::placement::Usage;
 use crate::runtime::sockets::{OwnSocket, Sharing};
 
-/// Sending costs about as much for each so many bytes as for one more record.
-const BYTES_PER_RECORD: u64 = 600;
+/// So many bytes on the paths cost about as much as one more message.
+const BYTES_PER_RECORD: u64 = 1_400;
 
 /// A peer between two workers.
 pub(in crate::runtime) struct Traveller {
@@ -102,8 +102,6 @@ impl Worker {
 }
 
 fn records(connection: &Connection) -> u64 {
-    let counts = connection.message_counts().into_iter();
-    counts
-        .map(|it| it.handled.saturating_add(it.sources + it.bytes / BYTES_PER_RECORD))
-        .fold(0, u64::saturating_add)
+    let (messages, bytes) = connection.traffic();
+    messages.saturating_add(bytes / BYTES_PER_RECORD)
 }

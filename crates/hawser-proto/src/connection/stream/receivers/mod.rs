@@ -12,12 +12,11 @@ use hawser_wire::replay::ReplayWindow;
 use hawser_wire::{GUARD, MAX_STREAMS, Priority, Seq, StreamId, Time, TimeDelta};
 
 use super::closing::Closing;
-use super::pace::Pace;
+use super::pace::{Pace, Paced};
 use super::reassembler::Step;
 use super::recv::RecvStream;
 use super::set::StreamSet;
 use super::tally::{Account, TallyTimer};
-use crate::connection::MessageCounts;
 use crate::connection::budgets::{Budgets, Depth};
 use crate::connection::session::Session;
 use crate::event_queue::EventQueue;
@@ -45,8 +44,6 @@ pub struct Receivers {
     ended: VecDeque<(StreamNumber, Seq, Account)>,
     /// Equations that the decoders of ended epochs dropped, to bound their work.
     dropped_rows: u64,
-    /// This end has paused the fast streams of this priority and below.
-    paused_from: Option<Priority>,
     /// See [`Connection::set_changing`](crate::Connection::set_changing).
     pub is_changing: bool,
     /// The last counters of the streams that have closed, oldest first, until they are taken.
@@ -82,8 +79,6 @@ struct Receiver {
     closing: Option<Closing>,
     /// The application has been told that the link is down.
     link_down: bool,
-    /// See [`MessageCounts::sources`].
-    sources: u64,
     /// It is fed with the symbols of this epoch, of which it has had so many.
     pace: Pace,
     paced: u64,
@@ -118,7 +113,6 @@ impl Default for Receivers {
             answers: Vec::new(),
             ended: VecDeque::new(),
             dropped_rows: 0,
-            paused_from: None,
             is_changing: false,
             closed: VecDeque::new(),
             unchecked: [None; 2],
@@ -153,7 +147,6 @@ impl Receivers {
             refused: None,
             closing: None,
             link_down: false,
-            sources: 0,
             pace: Pace::default(),
             paced: 0,
             slack: None,
@@ -272,7 +265,7 @@ impl Receivers {
                 is_paused: false,
             });
         };
-        let is_paused = self.paused_from.is_some() && receiver.pace.is_paused();
+        let is_paused = receiver.pace.is_paused();
         let (number, depth) = (receiver.number()?, receiver.depth);
         Some(Addressee { number, stream: receiver.stream.as_deref_mut(), depth, is_paused })
     }
@@ -290,43 +283,33 @@ impl Receivers {
         self.open().map(|stream| stream.parameters.deadline).min()
     }
 
-    /// Pauses the fast streams of this priority and below, and resumes the others.
-    pub fn pause_from(&mut self, now: Time, from: Option<Priority>) {
-        self.paused_from = from;
-        self.receivers.iter_mut().for_each(|receiver| receiver.update_pace(now, from));
-    }
-
     /// Whether this end has paused the stream whose data packets carry this byte.
     pub fn is_paused(&self, tag: u8) -> bool {
         let has_tag = |it: &Receiver| it.number().is_some_and(|number| number.tag() == tag);
-        self.paused_from.is_some()
-            && self.receivers.iter().any(|it| has_tag(it) && it.pace.is_paused())
+        self.receivers.iter().any(|it| has_tag(it) && it.pace.is_paused())
     }
 
-    /// The stream whose data packets carry this byte, with its priority and its pace.
-    pub fn peek(&self, tag: u8) -> Option<(&RecvStream, Priority, &Pace)> {
+    /// The stream whose data packets carry this byte, with its pace.
+    pub fn peek(&self, tag: u8) -> Option<(&RecvStream, &Pace)> {
         let has_tag = |it: &&Receiver| it.number().is_some_and(|number| number.tag() == tag);
-        let Receiver { stream, priority, pace, .. } = self.receivers.iter().find(has_tag)?;
-        Some((stream.as_deref()?, *priority, pace))
+        let Receiver { stream, pace, .. } = self.receivers.iter().find(has_tag)?;
+        Some((stream.as_deref()?, pace))
     }
 
-    /// Each stream's priority and its counts.
-    pub fn message_counts(&self) -> impl Iterator<Item = (Priority, MessageCounts)> {
-        self.receivers.iter().map(
-            |&Receiver { priority, sources, ref stream, ref stats, .. }| {
-                let (handled, lost) = (stats.received, stats.lost);
-                let symbols = stream.as_deref().map_or(0, RecvStream::symbol_count);
-                (priority, MessageCounts { handled, lost, sources, symbols, sent: 0, bytes: 0 })
-            },
-        )
-    }
-
-    /// Counts a source packet that carries this stream byte.
-    pub fn count_source(&mut self, tag: u8) {
-        let has_tag = |it: &&mut Receiver| it.number().is_some_and(|number| number.tag() == tag);
-        if let Some(receiver) = self.receivers.iter_mut().find(has_tag) {
-            receiver.sources += 1;
-        }
+    pub fn paces(&mut self) -> impl Iterator<Item = Paced<'_>> {
+        self.receivers.iter_mut().map(|it| {
+            let (tag, messages) = (
+                Some(it.number().map_or(0, StreamNumber::tag)),
+                it.stats.received.saturating_add(it.stats.lost),
+            );
+            Paced {
+                stream: it.stats.stream,
+                priority: it.priority,
+                tag,
+                messages,
+                pace: &mut it.pace,
+            }
+        })
     }
 
     pub fn tick(
@@ -355,7 +338,7 @@ impl Receivers {
             }
         }
         for index in self.awake.iter() {
-            self.receivers[index].update_pace(now, self.paused_from);
+            self.receivers[index].update_pace(now);
             let Receiver { stream, stats, .. } = &mut self.receivers[index];
             stats.repaired += stream.as_mut().map_or(0, |stream| stream.take_repaired());
             match stream.as_mut().is_some_and(|stream| stream.tick(now)) {
@@ -561,10 +544,9 @@ impl Receiver {
         (self.refused, self.stats.deadline_too_short) = (None, false);
     }
 
-    fn update_pace(&mut self, now: Time, paused_from: Option<Priority>) {
+    fn update_pace(&mut self, now: Time) {
         let symbols = self.stream.as_deref().map_or(0, RecvStream::symbol_count);
         self.pace.count(now, symbols.saturating_sub(std::mem::replace(&mut self.paced, symbols)));
-        self.pace.update(now, self.priority.is_from(paused_from));
     }
 
     /// The lowest is the most urgent.

@@ -11,8 +11,11 @@ use crate::connection::session::Session;
 use crate::event_queue::EventQueue;
 use crate::{Alarm, ConnectionEvent};
 
-/// How long a Pause frame holds. The peer repeats it in each tick, on every path.
-const PAUSE_HOLDS: TimeDelta = TimeDelta::from_millis(80);
+/// How long a Pause frame holds while the peer is silent. A thread that stalls must not find all its streams resumed.
+const PAUSE_HOLDS: TimeDelta = TimeDelta::from_millis(300);
+/// The peer repeats the frame in each tick, but not in each packet. So the pause has ended once it has written a control
+/// packet this long after the last one.
+const PAUSE_REPEATS_WITHIN: TimeDelta = TimeDelta::from_millis(30);
 /// A pause that begins sooner than this after the last one raises no alarm, so a peer cannot flood the log.
 const PAUSE_ALARM_GAP: TimeDelta = TimeDelta::from_millis(10_000);
 
@@ -82,13 +85,6 @@ impl Senders {
                 sender.handle_tally(now, tally);
                 false
             }
-            (StreamFrame::Pause { .. }, _) => {
-                let last = sender.paused_until.replace(now + PAUSE_HOLDS);
-                if last.is_none_or(|until| now > until + PAUSE_ALARM_GAP) {
-                    events.alarm(Alarm::PeerOverloaded);
-                }
-                false
-            }
             (StreamFrame::Close { .. }, State::Open(_)) if sender.closing_until.is_none() => {
                 let name = sender.name;
                 let Some(stream) = sender.stream_mut() else { return false };
@@ -111,6 +107,36 @@ impl Senders {
             }
             _ => false,
         }
+    }
+
+    /// Takes in the Pause frames of the peer's control packet with this `stamp`, or their absence.
+    pub fn handle_pauses(
+        &mut self,
+        now: Time,
+        stamp: Time,
+        frames: &[StreamFrame],
+        events: &mut EventQueue,
+    ) {
+        if !self.is_paused_by_peer
+            && !frames.iter().any(|it| matches!(it, StreamFrame::Pause { .. }))
+        {
+            return;
+        }
+        for sender in self.senders.iter_mut().filter(|it| stamp >= it.pause_stamp) {
+            let is_own = |it: &StreamFrame| {
+                matches!(it, StreamFrame::Pause { .. }) && it.number() == sender.number()
+            };
+            if frames.iter().any(is_own) {
+                sender.pause_stamp = stamp;
+                let last = sender.paused_until.replace(now + PAUSE_HOLDS);
+                if last.is_none_or(|until| now > until + PAUSE_ALARM_GAP) {
+                    events.alarm(Alarm::PeerOverloaded);
+                }
+            } else if stamp - sender.pause_stamp > PAUSE_REPEATS_WITHIN {
+                sender.paused_until = sender.paused_until.map(|until| until.min(now));
+            }
+        }
+        self.is_paused_by_peer = self.senders.iter().any(|it| it.paused_until > Some(now));
     }
 
     /// Starts a stream a round trip before its Accept could come. Returns whether it did.

@@ -17,11 +17,10 @@ use hawser_wire::{
 };
 
 use super::fair_queue::FairQueue;
-use super::pace::Pace;
+use super::pace::{Pace, Paced};
 use super::send::{Competing, SendStream};
 use super::set::StreamSet;
 use super::sharing;
-use crate::connection::MessageCounts;
 use crate::connection::basis::Basis;
 use crate::connection::path::Path;
 use crate::connection::pause::Demand;
@@ -48,8 +47,8 @@ pub struct Senders {
     next_number: u64,
     basis: Basis,
     fair_queues: [FairQueue; MAX_PATHS],
-    /// This end has paused the fast streams of this priority and below.
-    paused_from: Option<Priority>,
+    /// The peer may have paused some stream.
+    is_paused_by_peer: bool,
     /// The thread has no time for the messages that this stream is being given.
     pub shedding: Option<StreamId>,
 }
@@ -67,8 +66,9 @@ struct Sender {
     /// The application has been told that the link is down.
     link_down: bool,
     pace: Pace,
-    /// Until when the peer has paused it.
+    /// Until when the peer has paused it, and the timestamp of its last Pause.
     paused_until: Option<Time>,
+    pause_stamp: Time,
     /// Either end had paused it when its last message came.
     was_paused: bool,
     /// The part of its count of losses that is of this epoch.
@@ -116,6 +116,7 @@ impl Senders {
             link_down: false,
             pace: Pace::default(),
             paused_until: None,
+            pause_stamp: Time::default(),
             was_paused: false,
             lost_in_epoch: 0,
             origin: None,
@@ -216,32 +217,19 @@ impl Senders {
         stats.over_burst += u64::from(stream.is_exposed_by(sent_at, message.len()));
         stats.sent += 1;
         stats.message_bytes += message.len() as u64;
-        let Sender { pace, config, .. } = &mut self.senders[index];
-        pace.count(now, message.len().div_ceil(max_symbol).max(1) as u64);
-        pace.update(now, config.priority.is_from(self.paused_from));
+        self.senders[index]
+            .pace
+            .count_message(now, message.len().div_ceil(max_symbol).max(1) as u64);
         Ok(Accepted { seq, shed })
     }
 
-    /// Pauses the fast streams of this priority and below, and resumes the others.
-    pub fn pause_from(&mut self, now: Time, from: Option<Priority>) {
-        self.paused_from = from;
-        for Sender { pace, config, .. } in &mut self.senders {
-            pace.update(now, config.priority.is_from(from));
-        }
-    }
-
-    pub fn paused_from(&self) -> Option<Priority> {
-        self.paused_from
-    }
-
-    /// Each stream's priority, and its counts.
-    pub fn message_counts(&self) -> impl Iterator<Item = (Priority, MessageCounts)> {
-        self.senders.iter().map(|Sender { config, stats, .. }| {
-            let (handled, bytes) = (stats.sent, stats.message_bytes);
-            (
-                config.priority,
-                MessageCounts { handled, sent: handled, bytes, ..MessageCounts::default() },
-            )
+    pub fn paces(&mut self) -> impl Iterator<Item = Paced<'_>> {
+        self.senders.iter_mut().map(|Sender { config, stats, pace, .. }| Paced {
+            stream: stats.stream,
+            priority: config.priority,
+            tag: None,
+            messages: stats.sent,
+            pace,
         })
     }
 
@@ -267,8 +255,7 @@ impl Senders {
         let sender = &mut self.senders[index];
         sender.was_paused = sender.is_paused(now);
         // A stream that is only numbered is fast all the same.
-        sender.pace.count(now, count);
-        sender.pace.update(now, sender.config.priority.is_from(self.paused_from));
+        sender.pace.count_skipped(now, count);
         let by_this_end = sender.pace.is_paused();
         let (stream, stats) = sender.accepting()?;
         stats.paused += if by_this_end { count } else { 0 };
@@ -335,15 +322,20 @@ impl Senders {
     pub fn begins_to_shed(&self, stream: StreamId) -> bool {
         let is_newly_paused = |it: &Sender| it.pace.is_paused() && !it.was_paused;
         self.shedding == Some(stream)
-            || (self.paused_from.is_some()
-                && self.position(stream).is_some_and(|it| is_newly_paused(&self.senders[it])))
+            || self.position(stream).is_some_and(|it| is_newly_paused(&self.senders[it]))
     }
 
     pub fn demand(&self, now: Time, stream: StreamId) -> Option<Demand> {
         let sender = &self.senders[self.position(stream)?];
         let SendConfig { priority, deadline, .. } = sender.config;
         let (is_paused, is_slow) = (sender.is_paused(now), sender.pace.is_slow(now));
-        Some(Demand { priority, deadline, is_paused, is_slow })
+        Some(Demand {
+            priority,
+            deadline,
+            is_paused,
+            is_slow,
+            place: sender.pace.running_place(now),
+        })
     }
 
     /// Whether some stream waits for the peer's answer to its Open.
@@ -419,7 +411,7 @@ impl Senders {
     pub fn end_session(&mut self, events: &mut EventQueue) {
         for sender in &mut self.senders {
             sender.end_epoch(false, events);
-            sender.reopen_at = Time::default();
+            (sender.reopen_at, sender.pause_stamp) = Default::default();
         }
         self.senders.retain(|sender| sender.closing_until.is_none());
         self.visit_all();

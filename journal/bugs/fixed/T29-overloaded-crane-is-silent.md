@@ -1,6 +1,6 @@
 # T29. An overloaded sender with one peer raises no alarm, and keeps no stream whole
 
-Status: fixed in part
+Status: fixed
 
 **Who found it.** A black-box test, on real processes.
 
@@ -25,4 +25,6 @@ It now counts the paused messages themselves, demands the alarm, and shows with 
 By a black-box test, at 68912aa6. In the first case the alarm came after 0.78 to 0.84 s, in three runs, and not in the control. **A sender under a CPU quota, which stands still for most of each 100 ms, still missed 54% with no alarm.** That is the open case of [T32](T32-starved-receiver-has-no-alarm.md), at the other end.
 A second reading agrees that the old test was wrong, and that the new one is as strict.
 
-[The manual](../../../docs/limits.md#stalls-and-overload) lists it.
+## With one line
+
+[The line](../../decisions/one-line.md) pauses single streams. In `an_overloaded_sender_with_one_peer_keeps_a_stream_whole` the first stream now misses nothing.

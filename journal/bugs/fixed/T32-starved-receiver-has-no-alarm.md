@@ -1,6 +1,6 @@
 # T32. A starved receiver with one peer missed nearly everything, with no alarm
 
-Status: fixed in part
+Status: fixed
 
 **How it showed.** A black-box test found it, on real processes. A receiver of 16 streams from one peer shared its core with seven busy programs. It missed 95 to 97%, and raised no alarm in 2 of 3 runs.
 One that was stopped for 70 to 97 ms of each 100, as under a CPU quota, raised none either.
@@ -41,4 +41,6 @@ A lead is a rule on the outcome: the share that the thread has shed or dropped i
 No test shows this case. In virtual time, a receiver had a quarter of its core in turns of 3 to 6 ms, with work that cost 1 to 8 times the usual. Each of the 24 cases either missed under 0.2% or raised the alarm.
 On real processes the outcome depends on the speed of the core, so a test there would not be certain.
 
-[The manual](../../../docs/limits.md#stalls-and-overload) lists it.
+## With one line
+
+[The alarm](../../decisions/one-line.md) now follows the outcome: input lost for want of time, for 500 ms with no break. All ten shares of the test raise it within a second.

@@ -1,0 +1,30 @@
+//! The bars of `hawser bench overload`.
+
+use hawser_sim::overload::{Bar, Case, Node, Thread};
+use hawser_testkit::seeds::on_seeds;
+
+fn keeps_its_bars(node: Node) {
+    let thread = Thread::measure(node, 1);
+    assert!((10..31).contains(&thread.capacity), "{thread:?}");
+    on_seeds([1], |run| {
+        for bar in Vec::from_iter(Case::ALL.into_iter().flat_map(|it| thread.bars(it, run.seed))) {
+            let Bar { case, figure, value, limit, is_least, is_aim } = bar;
+            let name = format!("{case}: {figure}");
+            match is_least {
+                _ if is_aim => {}
+                true => _ = run.at_least(&name, value, limit),
+                false => _ = run.at_most(&name, value, limit),
+            }
+        }
+    });
+}
+
+#[test]
+fn a_sender_keeps_its_bars() {
+    keeps_its_bars(Node::Sender);
+}
+
+#[test]
+fn a_receiver_keeps_its_bars() {
+    keeps_its_bars(Node::Receiver);
+}

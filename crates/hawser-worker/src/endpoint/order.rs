@@ -1,0 +1,177 @@
+//! The order in which a thread keeps its streams, and where its [line](hawser_trunk::line) falls in that.
+//!
+//! Streams go by priority, then by their connection's `importance`, and then by its id. So two ends that are both
+//! overloaded give up the same streams. Rates are source packets a second.
+
+use std::cmp::Reverse;
+
+use hawser_proto::for_worker::{Place, StreamLoad};
+use hawser_wire::{ConnectionId, Priority};
+
+use super::ConnectionHandle;
+
+/// Fewer packets than this fill no thread. If it is behind all the same, the cause is its host or other work, and to
+/// give up streams would only lose more.
+const MIN_FULL_RATE: f64 = 3_000.0;
+/// A stream is *large* with so many times the usual rate. Equal streams measure differently.
+const LARGE_FROM: f64 = 1.25;
+/// One with so many times the usual rate goes last among its equals.
+const HUGE_FROM: f64 = 2.5;
+/// Large streams keep the high priority that their peers claim, while together they are at most this share of all.
+const TRUSTED_SHARE: f64 = 0.25;
+
+/// A stream that has enough packets to be worth giving up.
+#[derive(Clone, Copy)]
+pub(super) struct Entry {
+    pub handle: ConnectionHandle,
+    pub id: ConnectionId,
+    pub importance: i16,
+    pub load: StreamLoad,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Tier {
+    High,
+    Normal,
+    /// A receiver takes a stream's priority from its peer, and this one claims too much.
+    Overclaimed,
+    Low,
+}
+
+#[derive(Default)]
+pub(super) struct Order {
+    /// Those of one connection must be added together.
+    pub entries: Vec<Entry>,
+    /// By how much the line is behind the last stream that runs.
+    credit: f64,
+}
+
+impl Order {
+    /// Sorts the entries, and changes the running rate by `factor`. Returns each with its new place. The first always runs.
+    pub fn place(&mut self, factor: f64) -> impl Iterator<Item = (Entry, Place)> {
+        self.sort();
+        let running = rate(self.entries.iter().filter(|it| it.load.place != Place::Paused));
+        let credit = if factor < 1.0 { 0.0 } else { self.credit };
+        let is_light = rate(&self.entries) < MIN_FULL_RATE;
+        // The one more keeps rounding from pausing the last stream that runs.
+        let room = (running + credit + 1.0)
+            * match is_light {
+                true if factor > 1.0 => f64::INFINITY,
+                true => 1.0,
+                false => factor,
+            };
+        let mut carried = 0.0;
+        let fits = |(index, it): &(usize, &Entry)| {
+            let fits = *index == 0 || carried + it.load.rate <= room;
+            carried += if fits { it.load.rate } else { 0.0 };
+            fits
+        };
+        let line = self.entries.iter().enumerate().take_while(fits).count();
+        self.credit = if line < self.entries.len() { (room - carried - 1.0).max(0.0) } else { 0.0 };
+        let (mut ahead, whole) = (0.0, if is_light { f64::INFINITY } else { carried.max(1.0) });
+        self.entries.drain(..).enumerate().map(move |(index, entry)| {
+            ahead += entry.load.rate;
+            let place = match index {
+                0 => Place::default(),
+                _ if index < line => Place::Running(ahead / whole),
+                _ => Place::Paused,
+            };
+            (entry, place)
+        })
+    }
+
+    /// Rates are uneven, so among equals a paused stream never overtakes one that runs.
+    fn sort(&mut self) {
+        let usual = self.usual_rate();
+        let claims_much = |it: &Entry| it.is_claim() && it.load.rate > usual * LARGE_FROM;
+        let claimed = rate(self.entries.iter().filter(|it| claims_much(it)));
+        let is_trusted = claimed <= TRUSTED_SHARE * rate(&self.entries);
+        self.entries.sort_unstable_by_key(|it| {
+            let tier = match it.load.priority {
+                Priority::High if claims_much(it) && !is_trusted => Tier::Overclaimed,
+                Priority::High => Tier::High,
+                Priority::Normal => Tier::Normal,
+                Priority::Low => Tier::Low,
+            };
+            let is_paused = it.load.place == Place::Paused;
+            let is_huge = it.load.rate > usual * HUGE_FROM;
+            (tier, Reverse(it.importance), is_paused, is_huge, it.id, it.handle, it.load.stream)
+        });
+    }
+
+    /// The median of the streams of normal priority that a claim would displace. Those beside a larger claim of their
+    /// own connection do not count.
+    fn usual_rate(&self) -> f64 {
+        let connections = self.entries.chunk_by(|a, b| a.handle == b.handle);
+        let mut rates = Vec::from_iter(connections.filter_map(|streams| {
+            let normal = streams.iter().filter(|it| it.load.priority == Priority::Normal);
+            let largest = normal.map(|it| it.load.rate).reduce(f64::max)?;
+            (largest > rate(streams.iter().filter(|it| it.is_claim()))).then_some(largest)
+        }));
+        rates.sort_by(f64::total_cmp);
+        rates.get(rates.len() / 2).copied().unwrap_or(f64::INFINITY)
+    }
+}
+
+impl Entry {
+    /// Whether it has high priority only on the peer's word.
+    fn is_claim(&self) -> bool {
+        self.load.is_received && self.load.priority == Priority::High
+    }
+}
+
+fn rate<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> f64 {
+    entries.into_iter().map(|it| it.load.rate).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The ids that run after each factor, of connections with one stream each.
+    fn running<const N: usize>(
+        streams: &[(Priority, i16, f64)],
+        factors: [f64; N],
+    ) -> [Vec<usize>; N] {
+        let entry = |(index, &(priority, importance, rate)): (usize, &(Priority, i16, f64))| {
+            let (stream, place) = Default::default();
+            let load = StreamLoad { stream, priority, is_received: true, place, rate };
+            Entry {
+                handle: ConnectionHandle(index),
+                id: ConnectionId(index as u32),
+                importance,
+                load,
+            }
+        };
+        let mut order =
+            Order { entries: streams.iter().enumerate().map(entry).collect(), credit: 0.0 };
+        factors.map(|factor| {
+            let placed = order
+                .place(factor)
+                .map(|(it, place)| Entry { load: StreamLoad { place, ..it.load }, ..it });
+            order.entries = placed.collect();
+            let running = order.entries.iter().filter(|it| it.load.place != Place::Paused);
+            running.map(|it| it.handle.0).collect()
+        })
+    }
+
+    #[test]
+    fn streams_are_kept_by_priority_then_importance_then_id() {
+        use Priority::{High, Low, Normal};
+        let streams = [(Low, 9), (Normal, -1), (Normal, 0), (Normal, 0), (Normal, 1), (High, -9)];
+        let [most, few, again] = running(&streams.map(|(a, b)| (a, b, 2_000.0)), [0.9, 0.5, 1.7]);
+        assert_eq!([&most[..], &few, &again], [&[5, 4, 2, 3, 1][..], &[5, 4], &[5, 4, 2, 3]]);
+    }
+
+    #[test]
+    fn a_huge_stream_goes_first_and_small_steps_bring_it_back() {
+        let streams = [20_000.0, 2_000.0, 2_000.0].map(|rate| (Priority::Normal, 0, rate));
+        let [paused, still, resumed] = running(&streams, [0.7, 1.2, 1.2]);
+        assert_eq!([&paused[..], &still, &resumed], [&[1, 2][..], &[1, 2], &[1, 2, 0]]);
+    }
+
+    #[test]
+    fn streams_that_cannot_fill_a_thread_are_not_paused() {
+        assert_eq!(running(&[(Priority::Normal, 0, 1_000.0); 2], [0.4]), [[0, 1]]);
+    }
+}

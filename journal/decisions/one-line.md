@@ -1,0 +1,60 @@
+# Overload: one order of streams, and one line in it
+
+This replaces the rules of [overload.md](overload.md).
+
+## The problem
+
+All running streams shared one fate, so each guess at the load had to be right, and each wrong guess had got a rule of its own: six ways to excuse a stall, five to pause, and five to raise the alarm.
+A stalled receiver was also taken for a cut of all its paths, so its senders sent more while it tried to catch up.
+
+## The design
+
+**The order is also the order of shedding.** A stream's input may wait the longer, the nearer it is to the front. A queue therefore grows only until the last streams have made room, which is a proportional controller
+with no estimate of capacity. The pause only saves the cost of reading what is shed anyway. So it can be patient, and a line that is too far back harms only the streams next to it.
+`hawser-trunk/src/line.rs` has the four rules, and [the manual](../../docs/runtime.md#overload) their figures.
+
+An earlier prototype had a line, but no shedding in order. It had to pause at the first sign of a queue, and missed 7 to 17% with 10 ms stolen in every 30.
+
+## Measured
+
+In virtual time, on seed 1, with `hawser bench overload` and the tests of `stalls.rs`. A thread carries 19 or 20 cranes. *Before* is fc9a5e13.
+
+| | before | now |
+| --- | --- | --- |
+| twice the capacity: video on time at a sender, as a share of capacity | 87% | 89% |
+| the same at a receiver | 72% | 82% |
+| a receiver is back at 0.8: its worst stream after 500 ms | 90.9% | 100% |
+| a receiver at 0.95 stalls for 100 ms: on time of what is sent afterwards | 96.1% | 100% |
+| a full receiver stalls for 30 ms in every 450: alarms | 35 | 3 |
+| a sender with one peer and 16 streams on a sixth of a core: its best stream | 0% | 100% |
+| 3,200 idle peers start: a live stream from the third second | 61% | 100% |
+| a receiver with half of its core: whole streams of 14 | 8 | 6 |
+| hostile cranes fill a thread: a neighbour's added delay at p99 | 4.0 ms | 5.2 ms |
+
+## Silence on all paths
+
+A receiver at 0.6 stalls for 100 ms. In a run of its own, the fibre of 150 cranes is cut both ways.
+
+| | more bytes in the half second of the stall | messages that the cut costs a crane |
+| --- | --- | --- |
+| every unreported path is suspect at once | 16% | 0.35 |
+| none is, until the peer has read a later packet | 0.2% | 1.55 |
+| only the quickest is, and a report counts by when it was written | 13% | not played |
+| only the quickest is, and a report counts by what it names | 10% | 0.35 |
+| **the same, but only for the first 70 ms of silence** | 6.6% | 0.35 |
+
+The slower paths rest, so for 70 ms a cut of the quickest looks just like a stall. A cut is what the product is for, so the last row was chosen.
+With the fibre down, the next path takes its part. Without that, the test of rain had 99.49% of its frames whole and failed, but on 200 seeds both variants and the old rule have 99.6%.
+
+## What each part gains, and what failed
+
+- **A horizon that follows the sockets.** At twice the capacity a socket of 4 MiB overflowed after 30 ms, before shedding had begun, and 3 to 6% of the commands missed. With it, at most 0.1%.
+- **A step of the whole share that is shed** paused far too much, because a shed packet still costs over half. With half of a core, 3 streams of 14 stayed whole. With half of that step, 7 to 10.
+  But half as the first step too took a sender over a second to get there. So the first step is larger.
+- **A second step before the first had its effect** left 5 streams of 36 running, where 14 fit. Now no debt grows for 50 ms after a step.
+- **To count the slices of deferred connections as spare time** was a wrong guess. Four hostile cranes were resumed again and again, and their neighbours missed 9 to 23%. Without that rule, none.
+- **The front keeps the long horizon.** Without that, a full receiver whose core became 1.7 times slower kept no stream whole.
+- **A sender keeps to the order only while it has paused streams.** That made 19 whole in place of 17. After a stall it takes the oldest first.
+- **To shed every repair after an overflow** made a cycle of 85 ms in which all streams lost 17% and none was paused. To shed none paused streams on small sockets. So only the front keeps its repairs.
+- **To shed repairs before sources** gained nothing, and with the fibre cut it cost 3% of the commands.
+- **To read 32 batches in a turn of a swamped thread** was deleted. It had delayed the start of idle peers (the table's row).
