@@ -24,6 +24,7 @@ pub struct PeerConfig<'py> {
     streams: Vec<Bound<'py, PyAny>>,
     keep_alive: Option<f64>,
     generation: u32,
+    importance: i16,
     // Off by default: `PeerEntry::clock_error` says why, and when to turn it on. See
     // journal/decisions/clock-claims.md.
     clock_error: Option<f64>,
@@ -125,7 +126,7 @@ impl PeerConfig<'_> {
             .take_waiting(self.take_waiting);
         peer = time(self.takeover_after, "takeover_after")?.fold(peer, PeerBuilder::takeover_after);
         peer = self.state_directory.into_iter().fold(peer, PeerBuilder::state_directory);
-        peer = peer.generation(self.generation);
+        peer = peer.generation(self.generation).importance(self.importance);
         peer = time(self.keep_alive, "keep_alive")?.fold(peer, PeerBuilder::keep_alive);
         peer = time(self.clock_error, "clock_error")?.fold(peer, PeerBuilder::clock_error);
         if self.same_host {

@@ -224,6 +224,8 @@ typedef struct hawser_peer_config {
   uint32_t takeover_after_us;
   // Where a responder saves a release, and each end its peer's generation.
   const char *state_directory;
+  // Among streams of one priority, an overloaded thread gives up those of the least important peer first; -32768 to 32767.
+  int64_t importance;
 } hawser_peer_config;
 
 // What a stream tells its application. The fields that its kind does not name are zero. It and all

@@ -61,6 +61,8 @@ pub struct hawser_peer_config {
     pub takeover_after_us: u32,
     /// Where a responder saves a release, and each end its peer's generation.
     pub state_directory: *const c_char,
+    /// Among streams of one priority, an overloaded thread gives up those of the least important peer first; -32768 to 32767.
+    pub importance: i64,
 }
 
 /// One console that may control a responder.
@@ -213,6 +215,11 @@ impl hawser_peer_config {
                 .with(micros(self.takeover_after_us), PeerBuilder::takeover_after)
                 .with(state_directory, PeerBuilder::state_directory)
                 .generation(self.generation)
+                .importance(
+                    self.importance
+                        .try_into()
+                        .or(Err(crate::boundary::invalid("`importance` is out of range".into())))?,
+                )
                 .with(micros(self.keep_alive_us), PeerBuilder::keep_alive)
                 .with(micros(self.clock_error_us), PeerBuilder::clock_error)
                 .with(self.same_host.then_some(()), |peer, ()| peer.same_host());

@@ -68,6 +68,7 @@ int main(int argc, char **argv) {
     REFUSED(stream.unordered, true, HAWSER_FAILED, "peer[centre].send[video].delivery");
     REFUSED(peer.key, NULL, HAWSER_INVALID, "`key` is null");
     REFUSED(peer.paths, NULL, HAWSER_INVALID, "`paths` is null");
+    REFUSED(peer.importance, 40000, HAWSER_INVALID, "importance");
     REFUSED(peer.keep_alive_us, 1, HAWSER_FAILED, "peer[centre].keep_alive");
     REFUSED(path.mtu, 100, HAWSER_FAILED, "peer[centre].path[direct].mtu");
     REFUSED(path.listen, argv[1], HAWSER_FAILED, "exactly one of");

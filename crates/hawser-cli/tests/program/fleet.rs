@@ -469,3 +469,13 @@ fn a_move_that_needs_a_take_says_so() {
     assert!(!warns("a = '1-2'", "b = '1-2'"));
     assert!(warns("b = '1-2'", "c = '1-2'\n[[exception]]\ncranes = '1'\nkey_version = 1"));
 }
+
+#[test]
+fn the_first_of_the_important_cranes_is_the_most_important_at_its_centre() {
+    let fixture = small_fleet();
+    let list = "\nimportant_cranes = ['3', '1-3']\ntokens_expire";
+    assert_eq!(change(&fixture, "\ntokens_expire", list), ["changed centres/north/a.toml"]);
+    let file = fixture.read("out/centres/north/a.toml");
+    let lines = Vec::from_iter(file.lines().filter(|it| it.starts_with("importance")));
+    assert_eq!(lines, ["importance = 1", "importance = 2"]);
+}
