@@ -56,5 +56,14 @@ With the fibre down, the next path takes its part. Without that, the test of rai
 - **The front keeps the long horizon.** Without that, a full receiver whose core became 1.7 times slower kept no stream whole.
 - **A sender keeps to the order only while it has paused streams.** That made 19 whole in place of 17. After a stall it takes the oldest first.
 - **To shed every repair after an overflow** made a cycle of 85 ms in which all streams lost 17% and none was paused. To shed none paused streams on small sockets. So only the front keeps its repairs.
+- **A sender says what it sheds.** Its streams have queues of their own, so the least wait of a window understated that, and the first pause took 275 to 425 ms. Now it takes 175 to 250.
+- **Patience for any backlog at the peer,** and not only for that after a silence, left a flooded receiver without extra repairs. It lost 12 messages in 4 s, where a cut loses none.
 - **To shed repairs before sources** gained nothing, and with the fibre cut it cost 3% of the commands.
 - **To read 32 batches in a turn of a swamped thread** was deleted. It had delayed the start of idle peers (the table's row).
+
+## The relay
+
+It had a controller of its own, with 17 constants. It now follows the same line, and keeps its own order: `importance` is not on the wire, and a relay could not check it.
+At twice its capacity, `relay_overload` has 90 to 93% of that in whole connections from the third second on.
+
+**A line that always creeps back failed there.** Every few seconds it reached the edge, the senders answered the shedding with repairs, and only 64 to 74% stayed whole. So a relay's share stops growing at a load of 94%.

@@ -1,5 +1,7 @@
 # A relay with more work than time
 
+The share now rises and falls with [the line](one-line.md#the-relay).
+
 ## The problem
 
 A full relay stopped recoding, and then dropped a part of every stream. What it did forward had waited 20 to 35 ms in its socket. So no

@@ -100,7 +100,7 @@ impl Node {
         if self == Self::Relay { 2.0 } else { 0.0 }
     }
 
-    /// Plays `staying` cranes, and `leaving` ones that stop their video after a second. The shares count from `from_s`.
+    /// Plays `staying` cranes, and `leaving` ones that stop their video a second after the warm-up. The shares count from `from_s`.
     /// A relay has the only path, so that what it does not carry is missed.
     fn play(
         self,
@@ -109,7 +109,8 @@ impl Node {
         [from_s, seconds]: [f64; 2],
         thread: &str,
     ) -> Outcome {
-        let groups = [(leaving, "until_s = 1"), (staying, "")].into_iter().filter(|it| it.0 > 0);
+        let until = format!("until_s = {:.1}", self.warm_up_s() + 1.0);
+        let groups = [(leaving, &until[..]), (staying, "")].into_iter().filter(|it| it.0 > 0);
         let streams = String::from_iter(groups.map(|(count, until)| {
             format!(
                 "[[streams]]\ncount = {count}\ntraffic = 'console'\npps = 2000\nbytes = 1200\n{until}
@@ -188,8 +189,13 @@ impl Thread {
         match case {
             Case::Busy => vec![no_pause(0.8, &play([0.8, 0.0], [0.0, 1.5].map(warm), ""), "")],
             Case::Overload(times) => {
-                let report = play([times.into(), 0.0], [0.3, 4.0 / f64::from(times)], "").report;
-                let (video, commands) = (report.on_time, report.also["commands"].on_time);
+                let seconds = if times == 2 { warm(2.0) } else { 1.0 };
+                let report = play([times.into(), 0.0], [0.3, seconds], "").report;
+                let counted = report.timeline.iter().filter(|it| it.at_s >= warm(0.3));
+                let [missed, sent] =
+                    counted.fold([0; 2], |sum, it| [sum[0] + it.missed, sum[1] + it.sent]);
+                let (video, commands) =
+                    (1.0 - missed as f64 / sent as f64, report.also["commands"].on_time);
                 let wanted = if node == Node::Receiver { 60.0 } else { 80.0 };
                 let video = least("video, % of capacity", 100.0 * video * f64::from(times), wanted);
                 let late = report.offences.values().sum::<u64>() as f64;
@@ -202,7 +208,7 @@ impl Thread {
                 (times == 2).then_some(video).into_iter().chain(bars).collect()
             }
             Case::Relief => {
-                let worst = play([0.8, 1.2], [1.5, 2.2], "").report.worst_stream_on_time;
+                let worst = play([0.8, 1.2], [1.5, 2.2].map(warm), "").report.worst_stream_on_time;
                 vec![least("worst video after 500 ms, %", 100.0 * worst, 99.9)]
             }
             Case::Stall(ms) => {
@@ -212,9 +218,11 @@ impl Thread {
                 let bytes = [&calm, &stalled].map(|it| bytes_around_stall(it, warm(0.0)));
                 let more = 100.0 * (bytes[1] / bytes[0] - 1.0);
                 let lost_ms = (1.0 - stalled.report.on_time) * 1e3;
+                // An end still delivers the last of what the stall held up.
+                let saved_ms = if node == Node::Relay { 0.0 } else { 15.0 };
                 vec![
                     no_pause(0.6, &stalled, ""),
-                    most("video lost, ms", lost_ms, f64::from(ms) - 15.0),
+                    most("video lost, ms", lost_ms, f64::from(ms) - saved_ms),
                     most("more bytes sent, %", more, 10.0),
                 ]
             }

@@ -13,6 +13,10 @@ fn keeps_its_bars(node: Node) {
             match is_least {
                 _ if is_aim => {}
                 true => _ = run.at_least(&name, value, limit),
+                // With one path, its senders take the delay for a fault of that path.
+                _ if node == Node::Relay && name.contains("40 ms: more bytes") => {
+                    run.at_most(&name, value, limit).known_bug("D1", 14.0).on_at_most(8);
+                }
                 false => _ = run.at_most(&name, value, limit),
             }
         }
@@ -27,4 +31,9 @@ fn a_sender_keeps_its_bars() {
 #[test]
 fn a_receiver_keeps_its_bars() {
     keeps_its_bars(Node::Receiver);
+}
+
+#[test]
+fn a_relay_keeps_its_bars() {
+    keeps_its_bars(Node::Relay);
 }

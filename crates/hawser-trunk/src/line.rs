@@ -26,7 +26,8 @@ const CAUGHT_UP: TimeDelta = TimeDelta::from_millis(8);
 /// The *horizon* is the wait at which a thread sheds nearly everything. Marks that wait for longer than this come too
 /// late to report the losses in time. Small sockets bring it nearer.
 pub const LONGEST_HORIZON: TimeDelta = TimeDelta::from_millis(50);
-const SHORTEST_HORIZON: TimeDelta = TimeDelta::from_millis(20);
+/// The nearest horizon.
+pub const SHORTEST_HORIZON: TimeDelta = TimeDelta::from_millis(20);
 /// The places in this share of the running load may outlast a near horizon, so that some streams stay whole.
 pub const FRONT: f64 = 1.0 / 3.0;
 /// A stall excuses so many times its length, and that falls to a third in this time.
@@ -167,11 +168,22 @@ impl Line {
 
     /// After this wait, a running stream's input is shed. Its `place` is the share of the running load in front of it.
     pub fn longest_wait(&self, place: f64) -> TimeDelta {
+        let (least, span) = self.waits();
+        (least + span.scaled(1.0 - place)).max(LONGEST_HORIZON.scaled(1.0 - place / FRONT))
+    }
+
+    /// The last place whose input may have `waited` so long.
+    pub fn last_place(&self, waited: TimeDelta) -> f64 {
+        let (least, span) = self.waits();
+        (1.0 - share(waited - least, span)).max(FRONT * (1.0 - share(waited, LONGEST_HORIZON)))
+    }
+
+    /// The longest wait of the last place, and how much longer that of the first is.
+    fn waits(&self) -> (TimeDelta, TimeDelta) {
         let (horizon, grace) = (self.horizon(), self.horizon() / 2);
-        let last = grace - (grace - CAUGHT_UP).scaled(share(self.debt, self.patience()));
-        let last = last.max(self.stall * EXCUSE);
-        let wait = last + (horizon - last).max(grace).scaled(1.0 - place);
-        wait.max(LONGEST_HORIZON.scaled(1.0 - place / FRONT))
+        let least = grace - (grace - CAUGHT_UP).scaled(share(self.debt, self.patience()));
+        let least = least.max(self.stall * EXCUSE);
+        (least, (horizon - least).max(grace))
     }
 
     /// Says how long input can wait, as before a socket overflows.

@@ -330,13 +330,15 @@ impl Relay {
                 || entry.may_end_bar(now, (role, trunk.and_then(|it| entry.author_in(it))), kind)
         };
         let overload = &self.admission.overload;
+        let rank = Rank::of(key.0, key.1);
+        let is_shed = kind.is_data() && overload.sheds(rank);
         let refuses = |entry: &ForwardingEntry| match entry.service_for(kind, overload) {
-            Service::Everything => false,
-            Service::Urgent => !is_urgent(entry),
+            Service::Everything if !is_shed => false,
+            Service::Everything | Service::Urgent => !is_urgent(entry),
             Service::Nothing => true,
         };
         (kind.is_data() || matches!(kind, Kind::Control | Kind::Initiation))
-            && overload.service(Rank::of(key.0, key.1)) != Service::Everything
+            && (is_shed || overload.service(rank) != Service::Everything)
             && self.entries.get(&key).is_none_or(refuses)
     }
 

@@ -185,7 +185,7 @@ impl Relay {
                 && records.next().is_some_and(refuses)
                 && records.all(refuses)
         };
-        self.admission.overload.refuses_any()
+        self.admission.overload.drops_any()
             && TrunkDatagram::parse(datagram).is_ok_and(|it| are_refused(it.records))
     }
 
