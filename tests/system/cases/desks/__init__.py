@@ -14,7 +14,7 @@ from functools import partial
 
 from cases.clocks import STAND_STILL, Clocks
 from cases.desks.judge import judge, lies
-from cases.desks.terminal import BESIDE, HOSTS, STREAMS, Terminal
+from cases.desks.terminal import ALONE, BESIDE, HOSTS, STREAMS, Terminal
 from rig.files import shim
 from rig.processes import PATIENCE, Rig
 from rig.record import Record, now, of, sleep
@@ -46,9 +46,11 @@ def cases() -> Iterator[Case]:
     yield Case("desks-hidden-pauses", 4610, partial(play, Plan(2, 4, 30, 1, 1, 100, ("hide",))), 20, 1)
     times = Plan(4, 4, 120, 2, 0.3, 100, (), ("video", "commands", "beside"))
     yield Case("desks-times", 4620, partial(play, times), 15, 1, 4, needs_idle_cores=True)
+    busy = Plan(2, 4, 20, 1, 0.6, 1000, (), ("video", "commands", "beside"), has_wires=False)
+    yield Case("desks-times-busy", 4625, partial(play, busy), 10, 1, 4, needs_idle_cores=True)
     # The proxies could not carry this one.
     port = Plan(250, 200, 10_000, 12, 0.1, 5, ALL, ("video", "commands"), has_wires=False)
-    yield Case("desks-whole-port", 4630, partial(play, port), 200, 7, 10, needs_idle_cores=True)
+    yield Case("desks-whole-port", 4630, partial(play, port), 120, 7, 10, needs_idle_cores=True)
 
 
 def play(plan: Plan, seed: int) -> Outcome:
@@ -57,12 +59,12 @@ def play(plan: Plan, seed: int) -> Outcome:
     rig = Rig()
     terminal = Terminal(rig, plan.cranes, plan.desks, list(plan.streams), plan.has_wires, seed)
     clocks = {it: Clocks(f"{it}.clocks") for it in HOSTS if "hide" in plan.faults}
-    rig.prefixes = {it: ["env", f"CLOCKS={it}.clocks", f"LD_PRELOAD={shim('clocks')}"] for it in clocks}
+    rig.prefixes |= {it: ["env", f"CLOCKS={it}.clocks", f"LD_PRELOAD={shim('clocks')}"] for it in clocks}
     terminal.start(plan.per_second)
     is_over = threading.Event()
     with ThreadPoolExecutor(plan.clients + 2) as threads:
         # The hosts fail beside the others.
-        groups = [[HOSTS], [terminal.desks, terminal.desks, terminal.cranes, terminal.relays]]
+        groups = [[HOSTS], [terminal.desks, terminal.desks, terminal.cranes[:ALONE], terminal.relays]]
         groups = groups[: 1 if clocks else 2] if plan.faults else []
         faults = [threads.submit(make_faults, terminal, plan, seed, it, clocks, is_over) for it in groups]
         try:

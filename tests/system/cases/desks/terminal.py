@@ -22,6 +22,8 @@ CRANE_PORTS, DESK_PORTS, HOST_PORTS, STEP = 10000, 20000, 9000, 10
 # Each pool's first port, delay and loss.
 POOLS = dict(fibre=(7100, 0.008, 0.0), radio=(7200, 0.025, 0.03), wan=(7300, 0.005, 0.0))
 ANSWER_WITHIN = 5
+# So many cranes have a process each. The others share one in groups, or ten cores could not run a whole port.
+ALONE, GROUP = 31, 64
 
 
 def number(node: str) -> int:
@@ -54,6 +56,13 @@ class Terminal:
                 text = text.replace(f':{CRANE_PORTS + it}"', f':{self.port(node, it)}"')
             Path(f"{node}.toml").write_text(text)
             Path(f"{node}.toml").chmod(0o600)
+        self.groups = self.cranes[ALONE::GROUP]
+        for index, crane in enumerate(self.cranes[ALONE:]):
+            _, header, peer = Path(f"{crane}.toml").read_text().partition("[[peer]]")
+            with open(f"{self.groups[index // GROUP]}.toml", "a") as shared:
+                shared.write(header + peer.replace('"centre"', f'"{crane}"') if index % GROUP else "")
+        # A host or a relay needs more of the cores than an even share with each desk.
+        rig.prefixes |= {it: ["nice"] for it in self.desks + self.cranes[:ALONE] if self.groups}
 
     def inventory(self) -> Table:
         def pool(name: str, port: int, delay: float) -> Table:
@@ -104,7 +113,7 @@ class Terminal:
                     self.writers.append(Writer(self.rig, f"{node}/{name}", self.port(node, index), per_second, 200))
         for crane in self.cranes if "beside" in self.streams else []:
             self.rig.listen(HOST_PORTS + number(crane))
-        for node in self.relays + HOSTS + self.cranes + self.desks:
+        for node in self.relays + HOSTS + self.cranes[:ALONE] + self.groups + self.desks:
             self.rig.start(node)
         until = now() + 4 * PATIENCE
         while not self.is_whole():

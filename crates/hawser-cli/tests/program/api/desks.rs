@@ -1,15 +1,18 @@
 //! The terminal of `docs/desks.md`, changed by each kind of client and by the command. `tests/system` has its faults.
 
 use std::net::UdpSocket;
+use std::thread;
+use std::time::Duration;
 
 use hawser_daemon::log::{Action, Event};
 use hawser_daemon::switchboard::{Cause, Mode};
-use hawser_testkit::eventually;
+use hawser_testkit::{TIMEOUT, eventually};
 use rustix::process::Signal;
 use serde_json::json;
 
 use super::{Port, as_client};
 use crate::applications::Applications;
+use crate::background::Background;
 use crate::docs::blocks;
 use crate::fixture::Service;
 
@@ -45,8 +48,14 @@ fn write_files(Port(fixture): &Port) {
 
 impl Terminal {
     fn start() -> Option<Self> {
+        Self::start_with("")
+    }
+
+    /// With these keys added to its video.
+    fn start_with(keys: &str) -> Option<Self> {
         let port = Port::new()?;
         port.0.write("inventory.toml", &blocks(GUIDE, "toml").concat());
+        port.0.edit("inventory.toml", "name = \"video\"", &format!("name = 'video'\n{keys}"));
         write_files(&port);
         let start = |file: &str| port.0.start(&format!("endpoint fleet/{file}.toml"));
         let terminal = Self {
@@ -180,4 +189,37 @@ fn a_reload_that_removes_one_desk_leaves_the_others_as_they_are() {
     terminal.host.reload().unwrap();
     assert_eq!(terminal.modes(), "control -");
     Applications::new(7300, 7410).assert_messages_come_through();
+}
+
+#[test]
+fn a_new_watcher_gets_a_keyframe_but_only_the_controllers_rtcp_reaches_the_camera() {
+    const FIR: &[u8] = b"\x84\xce\0\x04";
+    let keys = "rtp = true\ndeadline = '5s'\ncrane_rtcp_gateway = '127.0.0.1:7305'\ndesk_rtcp_gateway = '127.0.0.1:7405'";
+    let Some(terminal) = Terminal::start_with(keys) else { return };
+    let [camera, _screen, _other_screen, out] =
+        [7305, 7410, 7430, 0].map(|port| UdpSocket::bind(("127.0.0.1", port)).unwrap());
+    let _programs = Background::repeat(move || {
+        let picture = &b"\x80\x60\0\x01\0\0\0\0SSRCpicture"[..];
+        for (packet, port) in
+            [(picture, 7300), (b"\x80\xc9\0\x01DSK3", 7435), (b"\x80\xc9\0\x01DSK1", 7415)]
+        {
+            out.send_to(packet, ("127.0.0.1", port)).unwrap();
+        }
+        thread::sleep(Duration::from_millis(10));
+    });
+    let next = |patience| {
+        let mut bytes = [0; 200];
+        camera.set_read_timeout(Some(patience)).unwrap();
+        camera.recv(&mut bytes).ok().map(|len| bytes[..len].to_vec())
+    };
+    // Those of the set-up.
+    while let Some(packet) = next(Duration::from_secs(1)) {
+        assert_eq!(packet.get(28..32), Some(FIR));
+    }
+    terminal.assign(3, "watch");
+    assert_eq!(next(TIMEOUT).unwrap().get(28..32), Some(FIR));
+    terminal.assign(1, "control");
+    let reports =
+        std::iter::repeat_with(|| next(TIMEOUT).unwrap()).filter(|it| it.get(28..32) != Some(FIR));
+    reports.take(20).for_each(|report| assert_eq!(report, b"\x80\xc9\0\x01DSK1"));
 }
