@@ -21,6 +21,7 @@ pub use self::page::Page;
 pub use self::store::Store;
 use crate::errln;
 use crate::log::{Event, Incident, Logger, RateLimit, wall_time};
+use crate::switchboard::Switchboard;
 
 /// The lines about paths, and as many about incidents: how many at once, and the interval after those. It is enough for
 /// a fault that hits every crane of a centre.
@@ -44,6 +45,7 @@ pub struct Record {
 #[derive(Clone)]
 pub struct Reporter {
     logger: Logger,
+    switchboard: Switchboard,
     /// Of paths, and of incidents.
     limits: Arc<[Mutex<RateLimit>; 2]>,
     /// The thread that writes to the disk. While that is stuck, the newest records are dropped.
@@ -51,15 +53,20 @@ pub struct Reporter {
 }
 
 impl Reporter {
-    pub fn start(logger: &Logger, state_directory: Option<&Path>) -> io::Result<Self> {
+    pub fn start(
+        logger: &Logger,
+        switchboard: Switchboard,
+        state_directory: Option<&Path>,
+    ) -> io::Result<Self> {
         let limits = [(); 2].map(|()| RateLimit::new(LINES.0, LINES.1).into()).into();
         let records = state_directory.map(Store::in_state_directory).map(keep).transpose()?;
-        Ok(Self { logger: logger.clone(), limits, records })
+        Ok(Self { logger: logger.clone(), switchboard, limits, records })
     }
 
     fn incident(&self, names: PeerNames<'_>, seen: &recorder::Incident) -> Event {
         let &recorder::Incident { gap_ms, cause, lost, sent_lost, deadline_ms, .. } = seen;
         let since_start = |time: hawser_proto::Time| (time - seen.times.start).as_micros() / 1_000;
+        let at_desk = self.switchboard.controller_at(seen.times.start, names.peer);
         let incident = Incident {
             began: wall_time(seen.times.start),
             lasted_ms: since_start(seen.times.end).max(gap_ms),
@@ -68,6 +75,8 @@ impl Reporter {
             lost,
             sent_lost,
             controller: names.consoles.zip(seen.controller).map(|(names, it)| names.of(it)),
+            desk: at_desk.as_ref().map(|it| it.desk.clone()),
+            operator: at_desk.and_then(|it| it.operator),
             already_down: seen.already_down.iter().map(|&it| names.paths[it].clone()).collect(),
         };
         if let Some(records) = &self.records {

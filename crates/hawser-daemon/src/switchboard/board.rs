@@ -8,6 +8,7 @@ use hawser::config::NOTE_DEADLINE;
 use hawser_proto::Time;
 
 use super::ends::Ends;
+use super::history::{Controller, History};
 use super::note::{Answer, Assignment, Mode, NOBODY, Offer};
 use super::queue::Queue;
 use super::{ASSIGN_WITHIN, Cause, DeskState, Refusal};
@@ -17,6 +18,7 @@ pub(super) struct Board {
     logger: Logger,
     pub cranes: BTreeMap<String, Ends>,
     pub desks: BTreeMap<String, Desk>,
+    pub history: History,
     last_ticket: u64,
 }
 
@@ -56,7 +58,8 @@ enum Step {
 
 impl Board {
     pub fn new(logger: Logger) -> Self {
-        Self { logger, cranes: BTreeMap::new(), desks: BTreeMap::new(), last_ticket: 0 }
+        let (cranes, desks, history, last_ticket) = Default::default();
+        Self { logger, cranes, desks, history, last_ticket }
     }
 
     /// Starts an assignment. After a refusal, nothing has changed.
@@ -125,6 +128,11 @@ impl Board {
         }
         if *awaits == Step::Streams && desk.answer.is_ready && desk.ends.has_answered() {
             crane.ask_for_keyframes();
+            if controls {
+                let controller =
+                    Controller { desk: name.into(), operator: assignment.operator.clone() };
+                self.history.begin(now, &assignment.crane, controller);
+            }
             self.logger.write(None, Event::of_desk(name, Some(assignment), Cause::Assigned));
             reply.send(Ok(())).ok();
             *pending = None;
@@ -149,6 +157,7 @@ impl Board {
         desk.ends.unplug();
         if assignment.mode == Mode::Control {
             self.crane(&assignment.crane).renew(NOBODY);
+            self.history.end(hawser::now(), &assignment.crane);
         }
         pending.into_iter().for_each(|it| _ = it.reply.send(Err(Refusal::Ended(cause))));
         true
@@ -165,6 +174,7 @@ impl Board {
             }) => {
                 (assignment.mode, *last) = (Mode::Watch, cause);
                 self.cranes.get_mut(&assignment.crane).into_iter().for_each(|it| it.renew(NOBODY));
+                self.history.end(hawser::now(), &assignment.crane);
                 offers.iter().for_each(|it| it.ring());
                 self.logger.write(None, Event::of_desk(name, Some(assignment), cause));
             }

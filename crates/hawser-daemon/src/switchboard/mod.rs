@@ -11,6 +11,7 @@
 mod board;
 mod desk;
 mod ends;
+mod history;
 mod host;
 mod note;
 mod queue;
@@ -26,6 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use self::board::Board;
 pub(crate) use self::desk::DeskAdapter;
+use self::history::Controller;
 pub(crate) use self::host::HostAdapter;
 pub use self::note::Mode;
 pub(crate) use self::note::{Assignment, NOBODY};
@@ -127,6 +129,11 @@ impl Switchboard {
     pub fn controllers(&self) -> HashMap<String, DeskState> {
         let desks = self.desks().into_iter().filter(|it| it.mode == Some(Mode::Control));
         desks.filter_map(|it| Some((it.crane.clone()?, it))).collect()
+    }
+
+    /// Who controlled a crane at a recent time.
+    pub fn controller_at(&self, time: Time, crane: &str) -> Option<Controller> {
+        self.0.lock().history.at(time, crane)
     }
 
     /// Returns when every stream between the two has its new epoch.

@@ -223,3 +223,21 @@ fn a_new_watcher_gets_a_keyframe_but_only_the_controllers_rtcp_reaches_the_camer
         std::iter::repeat_with(|| next(TIMEOUT).unwrap()).filter(|it| it.get(28..32) != Some(FIR));
     reports.take(20).for_each(|report| assert_eq!(report, b"\x80\xc9\0\x01DSK1"));
 }
+
+#[test]
+fn a_cranes_incident_names_its_desk_and_operator() {
+    let Some(terminal) = Terminal::start() else { return };
+    terminal.assign(1, "control");
+    let mut video = Applications::new(7300, 7410);
+    video.assert_messages_come_through();
+    let _pictures = Background::repeat(move || {
+        video.input.send(b"picture").unwrap();
+        thread::sleep(Duration::from_millis(5));
+    });
+    terminal.crane.signal(Signal::STOP);
+    thread::sleep(Duration::from_millis(400));
+    terminal.crane.signal(Signal::CONT);
+    terminal.host.wait_for(|it| {
+        matches!(it, Event::Incident(it) if it.desk.as_deref().zip(it.operator.as_deref()) == Some(("desk-0001", "badge-4411")))
+    });
+}
