@@ -42,3 +42,35 @@ The losing options were weighed by reasoning, and none was built.
 | a desk's ports | the UDP adapter, wrapped, so RTP and frames are written once | ports for each host |
 | a crane that restarts | its controller becomes a watcher | to keep control: a paused host cannot tell that from a crane that has meanwhile had another host and desk |
 | the right `watch` | only for desks that cannot control | for any desk: a host does not know whether it controls a crane elsewhere |
+
+## Measured
+
+By `tests/system/run desks-times`, three seeds each, in the build with assertions, on ten cores of a machine whose others were overloaded. Cranes are 8 ms from the host, and a quarter of the desks 5 ms.
+A change took a median of 25 ms from request to answer, and at most 76 ms. The slowest come within a tick of the same stream's last renewal, and wait for up to two.
+
+The hop is the median age of video at a desk in the host's room, less that of a like stream which ends at the host. At the low rate that depends on the two streams' phases by about 0.6 ms. Its tail was not measured.
+
+| ms | 100 messages a second | 1,000, with no delays |
+| --- | --- | --- |
+| at first | 1.6 to 1.8 | 2.5, in one run |
+| a desk lets no input gather | 1.4 to 1.7 | 1.6 to 2.0 |
+| a host also sends in the next turn, at once, what it has queued on its own thread | 0.1 to 0.2 | 0.3 to 0.4 |
+| the same, with one of the two hosts passing them between threads | 0.0 to 0.6 | 0.7 to 1.0 |
+
+I had expected the hop to cost one turn's wait on average. But a message that is queued at the end of a turn waits for the whole of the next gathering, and then for the desk's.
+What the further turns cost a full host was not measured. A thread with nothing to pass on has none.
+
+`desks-whole-port` has 200 desks and 250 cranes, with 5 messages a second in each stream and no delays. It held through 10,008 confirmed random changes and 122 faults, with 102,662 messages delivered and 10,958 reported lost.
+With a process for every crane it gave no verdict in three tries, since the cores were full. So 219 of the cranes share four processes, which are not killed.
+
+Five faults were put into the code, to see the cases fail.
+
+| fault | caught by |
+| --- | --- |
+| a correction is not passed on | `never-silently-late`, in `desks-hidden-pauses` |
+| the deadline starts again at the host | `never-silently-late` |
+| a loss is not passed on | `each-loss-numbered` |
+| control outlasts the crane's session | `only-the-controller` |
+| a desk sends what was written before its epoch began | nothing. Its socket is emptied before that anyway, unless it is paused within the round trip of its Open |
+
+One hole was found by reading: a host that dies ends no epoch, so what it had not confirmed was never named. The receiver now names that after 0.8 s without a frame.

@@ -26,6 +26,7 @@ pub(crate) struct HostAdapter {
     logger: Logger,
     bell: Arc<Bell>,
     streams: FxHashMap<StreamKey, Stream>,
+    hurries: bool,
     batch: Packed<Item>,
     /// Whose items are in the batch, and since when. It has no source if no desk wants them.
     unflushed: Option<(StreamKey, Option<Arc<Source>>, Time)>,
@@ -50,8 +51,8 @@ enum Role {
 impl HostAdapter {
     pub fn new(board: Switchboard, logger: Logger) -> io::Result<Self> {
         let bell = Arc::new(Bell { waker: Waker::new()?, streams: Default::default() });
-        let (streams, batch, unflushed) = Default::default();
-        Ok(Self { board, logger, bell, streams, batch, unflushed })
+        let (streams, hurries, batch, unflushed) = Default::default();
+        Ok(Self { board, logger, bell, streams, hurries, batch, unflushed })
     }
 
     fn insert(&mut self, key: StreamKey, stream: Stream) {
@@ -81,6 +82,13 @@ impl HostAdapter {
 impl Adapter for HostAdapter {
     fn start(&mut self, watcher: Watcher<'_>) -> io::Result<()> {
         watcher.watch_shared(&self.bell.waker, 0)
+    }
+
+    /// What one turn has queued, the next sends at once. The one after that gathers in any case.
+    fn allows_gathering(&mut self) -> bool {
+        self.hurries =
+            !self.hurries && !self.streams.is_empty() && !self.bell.streams.lock().is_empty();
+        !self.hurries
     }
 
     fn carries(&self, stream: &StreamSettings) -> bool {

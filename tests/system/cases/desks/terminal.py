@@ -90,7 +90,7 @@ class Terminal:
             take_waiting=True,
             pool=[pool(name, port, delay) for name, (port, delay, _) in POOLS.items()],
             stream=streams,
-            centre=dict(north=dict(hosts=dict(zip(HOSTS, shares)), standby=dict(zip(HOSTS, shares[::-1])), threads=2)),
+            centre=dict(north=dict(hosts=dict(zip(HOSTS, shares)), standby=dict(zip(HOSTS, shares[::-1])), threads=3)),
             desks=[
                 dict(numbers=f"1-{quarter}", may="control", pools=["wan"], port_step=STEP),
                 dict(numbers=f"{quarter + 1}-{desks - quarter}", may="control", **direct),
@@ -111,6 +111,8 @@ class Terminal:
                     self.rig.listen(self.port(node, index), node)
                 elif node not in self.watchers:
                     self.writers.append(Writer(self.rig, f"{node}/{name}", self.port(node, index), per_second, 200))
+                    # Of two streams that are compared, neither may always come just after the other.
+                    sleep(0.5 / per_second * ("beside" in self.streams))
         for crane in self.cranes if "beside" in self.streams else []:
             self.rig.listen(HOST_PORTS + number(crane))
         for node in self.relays + HOSTS + self.cranes[:ALONE] + self.groups + self.desks:

@@ -203,6 +203,11 @@ impl Adapter for DeskAdapter {
         self.gateways.start(watcher.for_unbound())
     }
 
+    /// A message has waited at its host already, and one crane's streams leave the thread time to spare.
+    fn allows_gathering(&mut self) -> bool {
+        false
+    }
+
     fn carries(&self, stream: &StreamSettings) -> bool {
         stream.switched == Some(Switched::Host)
     }
