@@ -139,6 +139,13 @@ impl Recoder {
         }
     }
 
+    /// Drops the newest entries, as long as they are equations and `is_needless` says so.
+    pub fn drop_newest_equations(&mut self, is_needless: impl Fn(&Equation<'_>) -> bool) {
+        while let Some(newest) = self.held.pop_back_if(|it| !it.is_source() && is_needless(&it.equation())) {
+            self.spares.give(newest.bytes);
+        }
+    }
+
     /// Drops everything.
     pub fn clear(&mut self) {
         self.kept = None;

@@ -2,12 +2,12 @@
 //! then skips. A sender reads those of its first hop, for [`hawser_schedule::hop_repair`].
 
 use hawser_codec::Work;
-use hawser_schedule::hop_repair::RECEIPT_DELAY;
+use hawser_schedule::hop_repair::{RECEIPT_DELAY, SLOW_GAP};
 use hawser_trunk::hop::Trunks;
 use hawser_wire::format::hop_receipt::{HopReceipt, SkippedPacket};
 use hawser_wire::format::trunk::{Record, RecordHead};
 use hawser_wire::format::{Kind, Reader};
-use hawser_wire::{DropReason, Envelope, Time, TimeDelta};
+use hawser_wire::{DropReason, Envelope, MAX_PATHS, Time, TimeDelta};
 
 use super::Connection;
 use super::path::Packet;
@@ -19,12 +19,22 @@ const REFUSAL: Work = Work::from_micros(1);
 /// Receipts leave up to this early if their connection is being served anyway, which saves a visit.
 const EARLY: TimeDelta = TimeDelta::from_millis(1);
 
+/// A receipt that shows no loss only prevents repairs at their last chance, and lets a relay skip. So it waits this long,
+/// if messages come with at least this much time to spare, and too fast to be probed.
+const CALM_DELAY: TimeDelta = TimeDelta::from_millis(7);
+const CALM_SLACK: TimeDelta = TimeDelta::from_millis(22);
+
 /// When the next receipts leave. Those for all paths go together.
 #[derive(Default)]
 pub struct ReceiptTimer {
     /// Some relay asks for receipts that name streams.
     is_wanted: bool,
-    due: Option<Time>,
+    /// When the first packet came that no receipt has covered, and whether the next receipts [may wait](CALM_DELAY).
+    uncovered_from: Option<Time>,
+    is_calm: bool,
+    /// When the last ones left, and the packet number that each path's had.
+    sent_at: Time,
+    packet_numbers: [u16; MAX_PATHS],
     /// The buffer in which a skipped packet is made whole.
     whole: Vec<u8>,
 }
@@ -33,32 +43,40 @@ impl ReceiptTimer {
     /// Call it when a source, a repair or a recoded packet has `arrived` on any path.
     pub fn note_data(&mut self, arrived: Time) {
         if self.is_wanted {
-            self.due.get_or_insert(arrived + RECEIPT_DELAY);
+            self.uncovered_from.get_or_insert(arrived);
         }
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.due
+        Some(self.uncovered_from? + if self.is_calm { CALM_DELAY.scaled(hawser_schedule::p(6, 7.0) / 7.0) } else { RECEIPT_DELAY })
     }
 
     /// Whether the receipts may leave.
     pub fn is_ready(&self, now: Time) -> bool {
-        self.due.is_some_and(|due| due <= now + EARLY)
+        self.due().is_some_and(|due| due <= now + EARLY)
     }
 }
 
 impl Connection {
     /// Sends the receipts that are due.
     pub fn poll_receipts(&mut self, now: Time, trunks: &mut Trunks) {
+        self.receipts.is_calm = self.receipts.is_calm && self.next_delivery().is_none();
         if !self.receipts.is_ready(now) {
             return;
         }
-        self.receipts.due = None;
+        let mut packets = 0;
         for index in 0..self.hops.len() {
-            if self.hops[index].link.wanted_receipts().is_some_and(|it| it.names_a_stream()) {
-                self.send_receipt(now, index, trunks);
+            if self.hops[index].link.wanted_receipts().is_some_and(|it| it.names_a_stream())
+                && let Some(number) = self.send_receipt(now, index, trunks)
+            {
+                let last = std::mem::replace(&mut self.receipts.packet_numbers[index], number);
+                packets = packets.max(number.wrapping_sub(last));
             }
         }
+        self.receipts.is_calm = SLOW_GAP * packets.into() >= now - self.receipts.sent_at
+            && self.next_delivery().is_none()
+            && self.receivers.slack() >= Some(CALM_SLACK);
+        (self.receipts.uncovered_from, self.receipts.sent_at) = (None, now);
     }
 
     /// Call it when a hop report has left. A receipt that only measures the hop shares that datagram.
@@ -72,8 +90,9 @@ impl Connection {
         }
     }
 
-    fn send_receipt(&mut self, now: Time, index: usize, trunks: &mut Trunks) {
-        let (Some(session), link) = (&self.session, &mut self.hops[index].link) else { return };
+    /// Returns the packet number in it.
+    fn send_receipt(&mut self, now: Time, index: usize, trunks: &mut Trunks) -> Option<u16> {
+        let (session, link) = (self.session.as_ref()?, &mut self.hops[index].link);
         let (path, request) = (&session.paths[index], link.wanted_receipts().unwrap_or_default());
         let streams = request.streams().filter_map(|stream| self.receivers.peek(stream));
         let receipt = HopReceipt {
@@ -85,6 +104,7 @@ impl Connection {
         let bytes = link.send(Kind::HopReceipt, false, trunks, |out| receipt.write(out));
         self.hops[index].stats.send.hop_receipts += 1;
         self.count_hop_packets(now, index, bytes);
+        Some(receipt.packet_number)
     }
 
     /// When a path's first hop may next need a repair.

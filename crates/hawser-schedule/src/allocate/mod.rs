@@ -1,6 +1,7 @@
 //! How many sources, copies and repairs of one stream each path carries. Start at `planner.rs`.
 
 mod allocation;
+mod batching;
 mod budget;
 mod coding;
 mod droppers;

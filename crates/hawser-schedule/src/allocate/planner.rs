@@ -11,6 +11,7 @@ use arrayvec::ArrayVec;
 use hawser_wire::{MAX_PATHS, TimeDelta};
 
 use super::allocation::{Allocation, Allocations, Share};
+use super::batching::allow_batching;
 use super::droppers::with_droppers_cut;
 use super::estimate::{CLEAN_LOSS, COVER_FAILURE, LOSSY, PathEstimate, SPARE_CAPACITY};
 use super::goal::Goal;
@@ -143,6 +144,7 @@ impl<'a> Planner<'a> {
                 ..protection.allocation(self.goal, path, load)
             };
         }
+        allow_batching(self.goal, self.paths, &mut allocations);
         allocations
     }
 

@@ -34,7 +34,7 @@ const TOLERANCE: TimeDelta = TimeDelta::from_micros(300);
 const LEAD_PACKETS: u64 = 12;
 const LONGEST_PACKET_TIME: TimeDelta = TimeDelta::from_micros(400);
 /// A stream is slow with more than this time between its packets. Its probes are this far apart.
-const SLOW_GAP: TimeDelta = TimeDelta::from_millis(1);
+pub const SLOW_GAP: TimeDelta = TimeDelta::from_millis(1);
 const PROBE_GAP: TimeDelta = TimeDelta::from_micros(700);
 /// Up to this round trip a hop has receipts even with no time for a repair. They let its relay skip, which may end the
 /// queue that has taken that time.

@@ -44,8 +44,11 @@ pub struct EncodingWindow {
     pub duration: TimeDelta,
     /// The age at which a symbol's last repair is planned. It leaves time to wait behind a frame.
     pub last_chance: TimeDelta,
-    /// How early a repair may be sent, or how late a small copy, to share a system call with packets that leave anyway.
+    /// How early a repair may be sent, to share a system call with packets that leave anyway.
     pub batching: TimeDelta,
+    /// How long copies and dense repairs may wait for those of later frames, and how long a small copy may.
+    pub hold: TimeDelta,
+    small_hold: TimeDelta,
     /// The time between two repairs of a frame, allowing for the sources that go before them.
     spacing: TimeDelta,
 }
@@ -57,6 +60,8 @@ impl EncodingWindow {
     const MIN_MARGIN: TimeDelta = TimeDelta::from_micros(1_500);
     /// The time between two frames of a console with four cameras at 60 frames a second.
     const MAX_BATCHING: TimeDelta = TimeDelta::from_micros(4_200);
+    /// The same, for a frame that is a little late.
+    const MAX_SMALL_HOLD: TimeDelta = TimeDelta::from_millis(5);
 
     /// `delay` is a small packet's one-way delay. A full one takes `packet_time` longer on each of
     /// the two hops.
@@ -65,19 +70,24 @@ impl EncodingWindow {
         let duration = (max_delay - delay - spacing).max(max_delay / Self::MIN_DURATION_PARTS);
         let margin = (duration / 16).max(Self::MIN_MARGIN).min(duration / 4);
         let batching = (duration / 4).min(Self::MAX_BATCHING);
-        Self { duration, last_chance: duration - margin, batching, spacing }
+        let (hold, small_hold) = (TimeDelta::ZERO, (duration.scaled(crate::p(2, 0.34))).min(Self::MAX_SMALL_HOLD));
+        Self { duration, last_chance: duration - margin, batching, hold, small_hold, spacing }
     }
 
     /// A relay's window, from the last chance that the sender has told it.
     pub fn with_last_chance(last_chance: TimeDelta, packet_time: TimeDelta) -> Self {
         let duration = last_chance + (last_chance / 15).max(Self::MIN_MARGIN);
         let window = Self::new(duration + packet_time * 2, TimeDelta::ZERO, packet_time);
-        Self { last_chance, ..window.punctual() }
+        Self { last_chance, ..window }
+    }
+
+    pub fn with_hold(self, hold: TimeDelta) -> Self {
+        Self { hold, small_hold: self.small_hold + hold, ..self }
     }
 
     /// The same with less batching. Repairs that are the last chance against a long fade lose most by leaving early.
     pub fn punctual(self) -> Self {
-        Self { batching: self.batching / 4, ..self }
+        Self { batching: self.batching / 4, small_hold: self.small_hold.scaled(crate::p(3, 1.0)), ..self }
     }
 }
 
@@ -243,11 +253,10 @@ impl Interleaver {
         all_ready.min(forced)
     }
 
-    /// The same for any shape, or [`NEVER`].
+    /// The same for any shape `among` these branches, or [`NEVER`].
     #[inline]
-    pub fn due(&self, labels: &Labels, window: &EncodingWindow) -> Time {
-        let shapes = Shape::with_any_of(self.waiting);
-        shapes.fold(NEVER, |due, shape| due.min(self.due_of(shape, labels, window)))
+    pub fn due(&self, among: Branches, labels: &Labels, window: &EncodingWindow) -> Time {
+        self.shapes(among).fold(NEVER, |due, shape| due.min(self.due_of(shape, labels, window)))
     }
 
     /// Moves the symbols of a packet of this shape into `symbols`, if one is due by the end of `times`. None was sent
@@ -309,6 +318,8 @@ mod tests {
         duration: TimeDelta::from_millis(110),
         last_chance: TimeDelta::from_millis(100),
         batching: TimeDelta::ZERO,
+        hold: TimeDelta::ZERO,
+        small_hold: TimeDelta::ZERO,
         spacing: TimeDelta::from_millis(1),
     };
 
@@ -328,7 +339,7 @@ mod tests {
         }
         interleaver.space_out(&labels, &WINDOW);
         let next = || {
-            let due = Some(interleaver.due(&labels, &WINDOW)).filter(|&due| due != NEVER)?;
+            let due = Some(interleaver.due(Shape::ALL, &labels, &WINDOW)).filter(|&due| due != NEVER)?;
             let mut symbols = Symbols::new();
             assert!(interleaver.pop(shape, at(0)..due, (&labels, &WINDOW), &mut symbols));
             let numbers = symbols.into_iter().flatten().map(|number| number - FIRST);

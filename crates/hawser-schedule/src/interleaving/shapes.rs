@@ -31,6 +31,8 @@ impl Shape {
     pub const ALL: Branches = (1 << SOURCES) - 1;
     /// A symbol in one of these makes a packet due at once.
     pub const AT_ONCE: Branches = 0b11;
+    /// The branches of the shapes that have none of those.
+    pub const LATER: Branches = Self::ALL & !(Self::COPY.0 | Self::STAGGERED_COPY.0);
 
     /// The shapes that have any of these branches, in the order in which they are served.
     #[inline]
@@ -81,7 +83,7 @@ pub(super) struct Lags {
     ready: u32,
     /// At this age, whatever the other branches have.
     forced: u32,
-    /// It waits for packets that leave anyway, for at most [`EncodingWindow::batching`].
+    /// It waits for packets that leave anyway, for about one frame.
     waits_for_a_send: bool,
 }
 
@@ -103,7 +105,7 @@ impl Lags {
     #[inline]
     pub fn ages(self, window: &EncodingWindow) -> Range<TimeDelta> {
         if self.waits_for_a_send {
-            return window.batching..window.batching;
+            return window.small_hold..window.small_hold;
         }
         let age = |lag: u32| {
             TimeDelta::from_nanos(window.last_chance.as_nanos().wrapping_mul(lag.into()) >> 16)

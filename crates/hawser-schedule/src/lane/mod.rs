@@ -6,6 +6,7 @@
 //! would arrive late.
 
 mod gap;
+mod hold;
 mod overflow;
 mod plan;
 #[cfg(test)]
@@ -17,6 +18,7 @@ use hawser_wire::{GUARD, Time, TimeDelta};
 
 pub use self::gap::GAP_TICKS;
 use self::gap::GapRepairs;
+use self::hold::Hold;
 use self::overflow::BurstOverflow;
 pub use self::plan::Plan;
 use crate::allocate::Share;
@@ -60,6 +62,7 @@ pub struct Lane {
     unprotected_since: Time,
     /// When a packet of the usual size was last taken. Packets that are nearly due leave with it.
     popped_at: Time,
+    hold: Hold,
     /// The branches of the last packet.
     last_shape: Branches,
     /// The number of the newest small symbol.
@@ -82,6 +85,7 @@ impl Default for Lane {
             dense_credit: 0,
             unprotected_since: NEVER,
             popped_at: Time::default(),
+            hold: Hold::default(),
             last_shape: 0,
             newest_small: 0,
             gap_repairs: GapRepairs::default(),
@@ -98,8 +102,20 @@ impl Lane {
     }
 
     pub fn set_plan(&mut self, plan: Plan, labels: &Labels) {
+        if plan.window.hold == TimeDelta::ZERO {
+            self.hold.release();
+        }
         self.plan = plan;
         self.settle(labels);
+    }
+
+    /// Call it when the path sends a control packet. What is held leaves with that.
+    #[inline]
+    pub fn release(&mut self, labels: &Labels) {
+        if self.hold.until() > Time::default() {
+            self.hold.release();
+            self.settle(labels);
+        }
     }
 
     /// Call it at each tick, with the symbols among which the receiver has a gap, and the ratio of repairs for them.
@@ -137,7 +153,8 @@ impl Lane {
     #[inline]
     pub fn is_due(&self, now: Time, backlog: TimeDelta) -> bool {
         let has_repeats = self.interleaver.has_any(1 << REPEATS);
-        self.due <= self.soon(now) || (has_repeats && self.due <= now + backlog)
+        let small_copy_rides = self.popped_at == now && self.interleaver.has_any(Shape::SMALL_COPY.0);
+        self.due <= self.soon(now) || small_copy_rides || (has_repeats && self.due <= now + backlog)
     }
 
     #[inline]
@@ -171,6 +188,9 @@ impl Lane {
                 self.dense_credit += i64::from(plan.dense);
                 self.unprotected_since = self.unprotected_since.min(label.sent_at);
             }
+        }
+        if !is_small && plan.window.hold > TimeDelta::ZERO {
+            self.hold.add_symbol(label.sent_at, plan.window.hold);
         }
         if is_source {
             branches |= 1 << SOURCES;
@@ -248,14 +268,14 @@ impl Lane {
     pub fn settle(&mut self, labels: &Labels) {
         let window = &self.plan.window;
         self.interleaver.space_out(labels, window);
-        let at_once =
-            self.interleaver.has_any(1 << SOURCES | Shape::AT_ONCE) || self.gap_repairs.is_due();
-        self.due = if at_once {
+        self.due = if self.interleaver.has_any(1 << SOURCES) || self.gap_repairs.is_due() {
             Time::default()
         } else {
             let repeat =
                 self.interleaver.oldest(REPEATS).map_or(NEVER, |it| self.repeat_due(labels, it));
-            self.interleaver.due(labels, window).min(repeat).min(self.dense_due())
+            let copy = if self.interleaver.has_any(Shape::AT_ONCE) { self.hold.until() } else { NEVER };
+            let delayed = self.interleaver.due(Shape::LATER, labels, window);
+            copy.min(delayed).min(repeat).min(self.dense_due())
         };
     }
 
@@ -277,6 +297,7 @@ impl Lane {
             return false;
         }
         let since = now + backlog - plan.window.duration;
+        self.hold.release();
         self.expire_sources(labels, since);
         let source = match self.plan.newest_first {
             true => self.newest_source(),
@@ -293,7 +314,11 @@ impl Lane {
         let (soon, context) = (self.soon(now), (labels, &self.plan.window));
         let among = if room == Room::Repairs { Shape::ALL } else { Shape::COPIES };
         for shape in self.interleaver.shapes(among) {
-            let by = if shape == Shape::EXTRA_REPEAT { now } else { soon };
+            let by = match shape {
+                Shape::EXTRA_REPEAT => now,
+                Shape::SMALL_COPY if self.popped_at == now => NEVER,
+                _ => soon,
+            };
             if self.interleaver.pop(shape, since..by, context, symbols) {
                 (self.popped_at, self.last_shape) = (now, shape.0);
                 return true;
@@ -343,7 +368,7 @@ impl Lane {
         let live = labels.sent_since(since);
         let most = (live.end - live.start) as i64 * i64::from(self.plan.dense);
         self.dense_credit = (self.dense_credit - i64::from(ONE)).clamp(0, most);
-        self.unprotected_since = NEVER;
+        (self.unprotected_since, self.popped_at) = (NEVER, now);
         (!live.is_empty())
             .then(|| live.start.max(live.end.saturating_sub(MAX_DENSE_DEGREE))..live.end)
     }
@@ -357,7 +382,7 @@ impl Lane {
     #[inline]
     fn dense_due(&self) -> Time {
         if self.dense_credit >= ONE.into() {
-            return Time::default();
+            return self.hold.until();
         }
         self.unprotected_since + self.plan.window.last_chance
     }

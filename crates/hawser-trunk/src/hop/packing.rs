@@ -17,6 +17,8 @@ use hawser_wire::{Layout, Outbox, Transmit};
 
 /// The most padding in a trunk with one connection. A repair is up to this much longer than a source.
 const LONE_PADDING: usize = 16;
+/// But a run can end with only one short datagram. A second is padded, if that adds at most one part in this many to the run.
+const PADDING_PARTS: usize = 24;
 /// Records of this many bytes make a datagram of 1,232, which fits the least MTU of IPv6.
 const SAFE_ROOM: usize = 1_232 - HEAD_LEN - SHORT_TAG_LEN;
 /// A hop with this much room passes jumbo frames.
@@ -103,9 +105,6 @@ impl Packer {
 
     /// Moves the records into datagrams. `seal` gets each datagram with its place in the outbox, whether it has
     /// symbols, and a scratch buffer, and writes its head and its tag.
-    ///
-    /// On the way to a relay it `keeps_sources_first`, although a short source then costs a second run. The
-    /// relay would keep a repair that overtook its source, and with it symbols that are too old.
     pub fn pack(
         &mut self,
         is_shared: bool,
@@ -220,11 +219,18 @@ fn arrange(
         count += usize::from(layout.is_padded);
         has_short_source |= layout.has_source && !layout.is_padded;
     }
+    if count + 2 == layouts.len()
+        && let Some(longer) = layouts.iter_mut().filter(|it| !it.is_padded).max_by_key(|it| it.len)
+        && may_pad(&&*longer)
+        && (size - longer.len) * (hawser_schedule::p(4, PADDING_PARTS as f64) as usize) <= count * size
+    {
+        (longer.is_padded, count) = (true, count + 1);
+    }
     // A path that is too thin for a run keeps its order, in which urgent packets come first.
     if count < 2 {
         layouts.iter_mut().for_each(|layout| layout.is_padded = false);
     } else if count < layouts.len() {
-        let sources_first = keeps_sources_first && has_short_source;
+        let sources_first = keeps_sources_first && has_short_source && hawser_schedule::p(5, 0.0) > 0.0;
         layouts.sort_by_key(|it| {
             (sources_first && !it.has_source, (!it.is_padded).then_some(Reverse(it.len)))
         });

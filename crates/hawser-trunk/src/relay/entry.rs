@@ -541,6 +541,7 @@ impl ForwardingEntry {
         limits.inbound.spend(arrived, (bytes as f64 * sparse) as usize);
         let packet_time = receiver.outbound.time_for(receiver.report.mtu.into());
         let window = EncodingWindow::with_last_chance(horizon, packet_time);
+        let window = if request.is_some_and(|it| it.may_batch) { window } else { window.punctual() };
         let plan = Plan { mode, dense, sparse, window, awaits_receipt };
         author.receiver = Some(to);
         stats.work += author.recoding.buffer(arrived, record.head.kind, packet, plan)?;

@@ -256,6 +256,8 @@ impl Buffer {
         let (number, symbol) = split_source(content, self.near)?;
         if self.seen.is_fresh(number) {
             self.seen.record(number);
+            // A short source goes last in its frame's run, behind repairs that have it.
+            self.recoder.drop_newest_equations(|it| !has_unseen(&self.seen, it));
             self.recoder.hold_source(number, symbol, arrived.as_nanos());
             if let Some(stamp) = peek_stamp(symbol).filter(|_| plan.sparse > 0.0) {
                 let (sparse, source) =
@@ -269,12 +271,16 @@ impl Buffer {
 
     fn add_repair(&mut self, arrived: Time, content: &[u8]) -> Result<Work, DropReason> {
         let equation = Equation::parse(content, self.near).map_err(|_| DropReason::Malformed)?;
-        if equation.terms().any(|(number, _)| self.seen.is_fresh(number)) {
+        if has_unseen(&self.seen, &equation) {
             self.recoder.hold_equation(&equation, arrived.as_nanos());
         }
         self.near = equation.span().end;
         Ok(equation.expansion_work() + self.recoder.take_work())
     }
+}
+
+fn has_unseen(seen: &ReplayWindow, equation: &Equation<'_>) -> bool {
+    equation.runs().flatten().any(|number| seen.is_fresh(number))
 }
 
 #[cfg(test)]

@@ -13,6 +13,8 @@ pub struct SparseSchedule {
     window: EncodingWindow,
     usual_len: UsualLength,
     transit: Transit,
+    /// The repairs that are due by then leave with the last frame, or with the last repair that could not wait.
+    batch_until: Time,
 }
 
 impl SparseSchedule {
@@ -29,6 +31,7 @@ impl SparseSchedule {
         self.repairs.expire(arrived - window.duration);
         if !self.usual_len.is_small(len) {
             self.repairs.push(Symbol { number, sent_at }, ratio, window);
+            self.batch_until = arrived + window.batching;
         }
     }
 
@@ -38,7 +41,7 @@ impl SparseSchedule {
 
     /// Whether a repair may leave now, together with other packets.
     pub fn is_nearly_due(&self, now: Time) -> bool {
-        self.due().is_some_and(|due| due <= now + self.window.batching)
+        self.due().is_some_and(|due| due <= now.max(self.batch_until))
     }
 
     /// Moves the symbols of a repair that is nearly due into `runs`. Returns whether there was one. It would
@@ -46,7 +49,10 @@ impl SparseSchedule {
     pub fn pop(&mut self, now: Time, backlog: TimeDelta, runs: &mut Vec<Range<u64>>) -> bool {
         let since = now + backlog - self.window.duration;
         self.repairs.expire(since);
-        self.repairs.pop(since..now + self.window.batching, self.window, runs)
+        if self.batch_until < now {
+            self.batch_until = now + self.window.batching;
+        }
+        self.repairs.pop(since..self.batch_until, self.window, runs)
     }
 }
 

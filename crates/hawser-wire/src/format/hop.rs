@@ -272,6 +272,8 @@ pub struct RecodingRequest {
     /// The relay is to repair a short, lossy next hop by its receipts, and may leave out what those name.
     pub hop_receipts: bool,
     pub may_skip: bool,
+    /// Fades are short, so a sparse repair may leave a whole frame early, with other packets.
+    pub may_batch: bool,
 }
 
 impl RecodingRequest {
@@ -326,8 +328,9 @@ impl HopReport {
             write_field(RECODING_REQUEST, out, |out| {
                 out.extend([request.stream, request.ratio]);
                 out.extend(duration_bytes(request.horizon));
-                out.extend((request.sparse > 0 || request.hop_receipts).then_some(request.sparse));
-                out.extend(request.hop_receipts.then_some(flags([true, request.may_skip])));
+                let flags = flags([request.hop_receipts, request.may_skip, request.may_batch]);
+                out.extend((request.sparse > 0 || flags > 0).then_some(request.sparse));
+                out.extend((flags > 0).then_some(flags));
             });
         }
         if let Some(controller) = self.controller.filter(|&it| it != Console::FIRST) {
@@ -377,7 +380,7 @@ impl HopReport {
             {
                 let (stream, ratio, horizon) = (value.u8()?, value.u8()?, value.duration()?);
                 let sparse = value.u8().unwrap_or_default();
-                let [hop_receipts, may_skip] = value.flags().unwrap_or_default();
+                let [hop_receipts, may_skip, may_batch] = value.flags().unwrap_or_default();
                 let may_skip = may_skip && hop_receipts;
                 *request = Some(RecodingRequest {
                     stream,
@@ -386,6 +389,7 @@ impl HopReport {
                     sparse,
                     hop_receipts,
                     may_skip,
+                    may_batch,
                 });
             } else if kind == CONTROLLER {
                 let console = Console::new(value.u8()?).ok_or(DropReason::Malformed)?;
