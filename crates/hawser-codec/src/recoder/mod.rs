@@ -46,6 +46,24 @@ pub struct Recoder {
     meter: WorkMeter,
 }
 
+/// Memory for a [`Recoder`]'s entries that is taken before it is needed.
+#[derive(Default)]
+pub struct RecoderMemory(BufferPool);
+
+impl RecoderMemory {
+    /// How many entries it has room for.
+    pub fn entries(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Adds room for entries of `len` bytes, until it has that for so many. It writes to each, so that its pages exist.
+    pub fn reserve(&mut self, entries: usize, len: usize) {
+        for _ in self.entries()..entries {
+            self.0.give(BufferPool::default().zeros(len));
+        }
+    }
+}
+
 struct Held {
     stamp: u64,
     /// The oldest symbol in this entry.
@@ -80,6 +98,11 @@ impl Recoder {
     /// Limits the work of choosing the equations for one combination. The older ones are left out.
     pub fn with_call_limit(self, limit: Work) -> Self {
         Self { meter: WorkMeter::new(limit), ..self }
+    }
+
+    /// Uses this memory before it allocates any.
+    pub fn with_memory(self, RecoderMemory(spares): RecoderMemory) -> Self {
+        Self { spares, ..self }
     }
 
     /// Returns the work done since this was last called.

@@ -41,37 +41,39 @@ pub struct Opening {
     pub path: usize,
 }
 
+/// A relay finds it cold for each frame. So the fields that a send needs lie together, at its start.
+#[repr(C)]
 pub struct Link {
-    /// Time at which the cookie was issued, on the server's clock. It identifies the trunk.
-    pub issued: Time,
     /// The other side's address. It never changes, so a copied datagram cannot redirect the trunk.
     pub address: SocketAddr,
     /// The local address that a client sent to. Replies must come from it, or its NAT drops them.
     local_ip: Option<IpAddr>,
+    is_client: bool,
+    wrong_tags: u32,
     /// The header of the datagrams that this side sends.
     pub header: Header,
-    is_client: bool,
-    /// Ties the proof in an Attach to this trunk.
-    binding: Secret,
     outgoing: Tagger,
     packet_number: u64,
-    incoming: Tagger,
-    replay_window: ReplayWindow<REPLAY_WORDS>,
-    wrong_tags: u32,
     packer: Packer,
-    joiner: Joiner,
     /// When the other side was last heard. This is the link's only clock, so nothing is probed in a silence.
     heard: Time,
-    pub discovery: MtuDiscovery,
     /// Those of the last connection that has sent a record since the last seal.
     limits: Option<HopLimits>,
-    pub ecn: EcnSender,
-    marks: EcnReceiver,
-    unacked: Unacked,
     /// Whether the next datagram [is confirmed](Transmit::is_confirmed), and from when an Ack may bring that about.
     confirmation: (bool, Time),
+    pub ecn: EcnSender,
+    pub discovery: MtuDiscovery,
     /// The bytes on the wire of its probes and Acks, since somebody last took this to count them against a rate.
     pub own_bytes: usize,
+    unacked: Unacked,
+    marks: EcnReceiver,
+    incoming: Tagger,
+    replay_window: ReplayWindow<REPLAY_WORDS>,
+    joiner: Joiner,
+    /// Time at which the cookie was issued, on the server's clock. It identifies the trunk.
+    pub issued: Time,
+    /// Ties the proof in an Attach to this trunk.
+    binding: Secret,
 }
 
 /// What has arrived since the last Ack.
@@ -174,6 +176,7 @@ impl Link {
     /// [counted size](trunk::counted_size) or that of all its parts, or zero if the body is empty and so is not sent.
     ///
     /// The record lies in `outbox`, which must not be cleared before [`seal`](Self::seal) is called.
+    #[inline]
     pub fn send(
         &mut self,
         head: RecordHead,
@@ -266,6 +269,7 @@ impl Link {
         }
     }
 
+    #[inline]
     pub fn open<'a>(
         &mut self,
         now: Time,

@@ -67,6 +67,8 @@ pub struct MtuDiscovery {
     is_wanted: bool,
     /// The longest datagram of each [`ACK_INTERVAL`] that no Ack has covered yet. Oldest first.
     awaited: VecDeque<Sent>,
+    /// The size of the newest of those, and the end of its interval. Most datagrams then need no look at them.
+    newest_awaited: (usize, Time),
     probe: Option<Sent>,
     /// How many probes in a row have had no Ack.
     unanswered: u32,
@@ -95,6 +97,7 @@ impl Default for MtuDiscovery {
             in_doubt: None,
             is_wanted: false,
             awaited: VecDeque::new(),
+            newest_awaited: Default::default(),
             probe: None,
             unanswered: 0,
             probe_at: Time::default(),
@@ -127,6 +130,13 @@ impl MtuDiscovery {
 
     /// Notes a datagram that is no probe.
     pub fn handle_sent(&mut self, now: Time, number: u64, size: usize) {
+        if size <= BASE_MTU
+            || (size <= self.newest_awaited.0
+                && now < self.newest_awaited.1
+                && !self.awaited.is_empty())
+        {
+            return;
+        }
         let has_room = self.awaited.len() < MAX_AWAITED;
         match self.awaited.back_mut().filter(|last| now - last.at < ACK_INTERVAL) {
             Some(last) if size > last.size => (last.number, last.size) = (number, size),
@@ -135,6 +145,8 @@ impl MtuDiscovery {
             }
             _ => {}
         }
+        self.newest_awaited =
+            self.awaited.back().map(|it| (it.size, it.at + ACK_INTERVAL)).unwrap_or_default();
     }
 
     /// Of the datagrams up to the number `newest`, the `longest` that has arrived since the last Ack has this size.

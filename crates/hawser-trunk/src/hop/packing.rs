@@ -222,7 +222,8 @@ fn arrange(
     if count + 2 == layouts.len()
         && let Some(longer) = layouts.iter_mut().filter(|it| !it.is_padded).max_by_key(|it| it.len)
         && may_pad(&&*longer)
-        && (size - longer.len) * (hawser_schedule::p(4, PADDING_PARTS as f64) as usize) <= count * size
+        && (size - longer.len) * (hawser_schedule::p(4, PADDING_PARTS as f64) as usize)
+            <= count * size
     {
         (longer.is_padded, count) = (true, count + 1);
     }
@@ -230,7 +231,8 @@ fn arrange(
     if count < 2 {
         layouts.iter_mut().for_each(|layout| layout.is_padded = false);
     } else if count < layouts.len() {
-        let sources_first = keeps_sources_first && has_short_source && hawser_schedule::p(5, 0.0) > 0.0;
+        let sources_first =
+            keeps_sources_first && has_short_source && hawser_schedule::p(5, 0.0) > 0.0;
         layouts.sort_by_key(|it| {
             (sources_first && !it.has_source, (!it.is_padded).then_some(Reverse(it.len)))
         });

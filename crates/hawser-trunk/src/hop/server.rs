@@ -81,14 +81,16 @@ pub struct TrunkServer {
     pub reply_bytes: usize,
 }
 
+/// What a send needs comes first, as it does in a [`Link`].
+#[repr(C)]
 struct ServerTrunk {
-    link: Link,
     serial: u64,
+    /// The connections that are attached, as one bit for each member of the group.
+    members: u32,
+    link: Link,
     /// The console in the opener's token.
     console: Console,
     heard: Time,
-    /// The connections that are attached, as one bit for each member of the group.
-    members: u32,
     /// The loss of the client's datagrams, and the counters at the last sweep.
     loss: (LossEstimate, LossCounters),
 }
@@ -307,6 +309,7 @@ impl TrunkServer {
     }
 
     /// Authenticates a datagram of a trunk, and returns its records.
+    #[inline]
     pub fn open<'a>(
         &mut self,
         now: Time,
@@ -319,11 +322,12 @@ impl TrunkServer {
         // After a NAT rebinding, the client's datagrams still count while it opens a new trunk. They do not say which
         // console or process has moved, so every trunk is tried.
         let from = received.envelope.from;
-        let is_known = list.iter().any(|&index| self.trunks[index].link.address == from);
+        let is_known =
+            list.len() > 1 && list.iter().any(|&index| self.trunks[index].link.address == from);
         let mut refusal = None;
         for &index in list.iter().rev() {
             let ServerTrunk { link, serial, heard, .. } = &mut self.trunks[index];
-            if link.address == from || !is_known {
+            if !is_known || link.address == from {
                 match link.open(now, received, scratch) {
                     Ok(opened) => {
                         *heard = now;
@@ -430,6 +434,7 @@ impl TrunkServer {
     }
 
     /// Adds a record to a trunk, if that still exists. See `Link::send`.
+    #[inline]
     pub fn send(
         &mut self,
         id: TrunkId,

@@ -37,6 +37,7 @@ pub struct NextHop {
 
 impl NextHop {
     /// Starts or ends the receipts in `slot`, for the hop to `receiver`. Returns them if they go on.
+    #[inline]
     pub fn update<'a>(
         slot: &'a mut Option<Box<Self>>,
         now: Time,
@@ -62,7 +63,12 @@ impl NextHop {
         true
     }
 
-    pub fn has_skipped(&self) -> bool {
+    /// Whether it does more than to measure the hop.
+    pub fn has_work(&self) -> bool {
+        self.was_answered || self.has_skipped() || self.repairs.next_due().is_some()
+    }
+
+    fn has_skipped(&self) -> bool {
         !self.skipped.is_empty()
     }
 
@@ -83,6 +89,7 @@ impl NextHop {
     }
 
     /// Notes a source or a repair that has been forwarded or skipped.
+    #[inline]
     pub fn note_data(&mut self, packet: &DataPacket<'_>, departure: Time) {
         if std::mem::replace(&mut self.session, packet.session) != packet.session {
             self.repairs.start_session();

@@ -34,7 +34,7 @@ use self::initials::Initials;
 pub use self::overload::Backlog;
 use self::overload::{Demand, Rank, Service};
 use self::run::Arrived;
-use self::tokens::{Limits, Tokens};
+use self::tokens::Tokens;
 use crate::fair_queue::FairQueue;
 use crate::hop::{Answer, Attached, Request, TrunkId, TrunkServer};
 use crate::{Recode, RelayConfig, RelayStats};
@@ -215,7 +215,7 @@ impl Relay {
         &mut self,
         now: Time,
         connection: ConnectionId,
-        Origin { trunk, path, author: role, arrived }: Origin,
+        origin @ Origin { trunk, path, author: role, arrived }: Origin,
         record: Record<'_>,
         rest: &mut &[Arrived<'_>],
         outbox: &mut Outbox,
@@ -240,8 +240,8 @@ impl Relay {
             return Err(DropReason::Overloaded);
         }
         let entry = self.entries.get_mut(&key).ok_or(DropReason::UnknownConnection)?;
-        let (author, limits) = entry.identify(now, arrived, trunk, &mut self.tokens)?;
-        entry.admit(arrived, (author, path), record, limits)?;
+        let intake = entry.admit(now, origin, record, &mut self.tokens)?;
+        let author = intake.author;
         let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
         if kind == Kind::Status {
             entry.attachment(author).iter_mut().try_for_each(|it| it.handle_report(record.body))?;
@@ -281,31 +281,21 @@ impl Relay {
             return Err(DropReason::NoRoom);
         }
         let (receiver, head) = entry.route(now, author, record)?;
+        let first = (arrived, Record { head, ..record });
+        if !kind.is_data() {
+            return entry.pass_control((author, receiver), first, out);
+        }
         // Recoded packets would take a standby beyond its share of the hop.
         let is_plain = is_whole && !entry.is_standby(author);
         let mode = if is_plain { self.recode } else { Recode::Off };
         let replaces_all = matches!(mode, Recode::All { .. });
-        let mut pass =
-            |entry: &mut ForwardingEntry, limits: &mut Limits, arrived, record: Record<'_>| {
-                let record =
-                    Record { head: RecordHead { console: head.console, ..record.head }, ..record };
-                if kind.is_data() {
-                    entry.pass_data(arrived, (author, receiver), record, mode, limits, out)
-                } else {
-                    entry.pass_control(arrived, (author, receiver), record, out)
-                }
-            };
-        pass(entry, limits, arrived, record)?;
-        if is_plain && !is_urgent && !replaces_all {
-            for &(arrived, record) in std::mem::take(rest) {
-                let outcome = (entry.check_age(now, arrived, author))
-                    .and_then(|()| entry.admit(arrived, (author, path), record, limits))
-                    .and_then(|()| pass(entry, limits, arrived, record));
-                self.first_drop = self.first_drop.or(outcome.err());
-                self.drops.count(outcome);
-                self.admission.overload.count(Demand::of(outcome));
-            }
-        }
+        let rest = if is_plain && !is_urgent && !replaces_all { rest } else { &mut &[][..] };
+        entry.pass_run((intake, receiver), (first, rest), mode, out, |outcome| {
+            self.first_drop = self.first_drop.or(outcome.err());
+            self.drops.count(outcome);
+            self.admission.overload.count(Demand::of(outcome));
+        })?;
+        entry.renew_reservation(now);
         if replaces_all {
             // Each combination must be made before the next packet moves the window.
             entry.recode(mode, out.stats.work + RECODING_PER_POLL, &mut self.rng, out);

@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use hawser_codec::{Equation, Recoder, Work, expand};
+use hawser_codec::{Equation, Recoder, RecoderMemory, Work, expand};
 use hawser_schedule::interleaving::EncodingWindow;
 use hawser_wire::format::hop::MAX_RECODED_STREAMS;
 use hawser_wire::format::packet::{DataPacket, RecodedPacket, SessionTag, split_source};
@@ -28,6 +28,9 @@ const BUFFER_PACKETS: usize = 256;
 /// A buffer sees no packet while the next hop is clean. After this long it is replaced, well before the stream's
 /// truncated numbers can have gone half way round.
 const STALE_AFTER: TimeDelta = TimeDelta::from_secs(600);
+/// After a cut a buffer holds up to so many times the packets that its hop had in flight before.
+const PEAK_TO_MEAN: usize = 2;
+const RESERVED_PER_SWEEP: usize = 4;
 /// The most recoded packets that may be due but not yet sent.
 const MAX_CREDIT: f64 = 8.0;
 /// The most work for choosing the equations of one recoded packet. A full buffer of a sender's
@@ -54,6 +57,18 @@ pub struct Recoding {
     unpaid: Work,
     /// The symbols of the sparse repair that is being written.
     runs: Vec<Range<u64>>,
+    expected: Expected,
+    /// For the next buffer.
+    memory: RecoderMemory,
+}
+
+/// The packets that a lossy hop has carried since the last sweep. A cut of another path would have them all buffered.
+#[derive(Default)]
+struct Expected {
+    since: Time,
+    /// The sum of the times for which they would be held.
+    held_for: TimeDelta,
+    longest: usize,
 }
 
 /// The recent packets of one stream. Each is a true equation over absolute symbol numbers, so a
@@ -82,6 +97,25 @@ impl Recoding {
         budget.has_room(now)
     }
 
+    /// Counts a run of packets that a lossy hop carries, and that would be held for `horizon`.
+    #[inline]
+    pub fn expect(&mut self, count: usize, len: usize, horizon: TimeDelta) {
+        let Expected { held_for, longest, .. } = &mut self.expected;
+        (*held_for, *longest) = (*held_for + horizon * count as u64, len.max(*longest));
+    }
+
+    /// Call it at each sweep. It takes, little by little, the memory to buffer what it [expects](Self::expect).
+    /// A cut starts the recoding of all connections at once, and their page faults would then stall the thread.
+    pub fn prepare(&mut self, now: Time) {
+        let Expected { since, held_for, longest } =
+            std::mem::replace(&mut self.expected, Expected { since: now, ..Expected::default() });
+        let mean = held_for.as_nanos() / (now - since).as_nanos().max(1);
+        let wanted = (mean as usize).saturating_mul(PEAK_TO_MEAN).min(BUFFER_PACKETS);
+        if self.buffers.is_empty() {
+            self.memory.reserve(wanted.min(self.memory.entries() + RESERVED_PER_SWEEP), longest);
+        }
+    }
+
     /// Buffers a source or repair packet, and schedules what it earns. It first drops the stream's packets
     /// that are too old, because the decoder cannot use a combination of symbols that it has dropped.
     pub fn buffer(
@@ -91,8 +125,7 @@ impl Recoding {
         packet: &DataPacket<'_>,
         plan: Plan,
     ) -> Result<Work, DropReason> {
-        self.buffers.retain(|buffer| arrived - buffer.used_at <= STALE_AFTER);
-        let buffer = self.buffer_for(packet, plan.mode);
+        let buffer = self.buffer_for(arrived, packet, plan.mode);
         buffer
             .sparse
             .take_if(|sparse| kind == Kind::Source && plan.sparse == 0.0 && sparse.due().is_none());
@@ -113,13 +146,16 @@ impl Recoding {
     }
 
     /// A new stream's buffer replaces the least recently used one, if there is no room for both.
-    fn buffer_for(&mut self, packet: &DataPacket<'_>, mode: Recode) -> &mut Buffer {
-        self.buffers.retain(|buffer| buffer.session == packet.session && buffer.mode == mode);
-        let found = self.buffers.iter().position(|buffer| buffer.stream == packet.stream);
+    fn buffer_for(&mut self, now: Time, packet: &DataPacket<'_>, mode: Recode) -> &mut Buffer {
+        let is_current = |it: &Buffer| {
+            it.session == packet.session && it.mode == mode && now - it.used_at <= STALE_AFTER
+        };
+        let found = self.buffers.iter().position(|it| it.stream == packet.stream && is_current(it));
         let index = found.unwrap_or_else(|| {
+            self.buffers.retain(is_current);
             self.buffers.sort_by_key(|buffer| Reverse(buffer.used_at));
             self.buffers.truncate(MAX_RECODED_STREAMS - 1);
-            self.buffers.push(Buffer::new(packet, mode));
+            self.buffers.push(Buffer::new(packet, mode, std::mem::take(&mut self.memory)));
             self.buffers.len() - 1
         });
         &mut self.buffers[index]
@@ -219,17 +255,17 @@ impl Recoding {
 
     /// Frees the buffers.
     pub fn clear(&mut self) {
-        self.buffers = Vec::new();
+        (self.buffers, self.memory) = Default::default();
     }
 }
 
 impl Buffer {
-    fn new(packet: &DataPacket<'_>, mode: Recode) -> Self {
+    fn new(packet: &DataPacket<'_>, mode: Recode, memory: RecoderMemory) -> Self {
         let recoder = match mode {
             Recode::All { window } => Recoder::eager(window.into()),
             Recode::Fitted | Recode::Off => Recoder::new(BUFFER_PACKETS),
         };
-        let recoder = recoder.with_call_limit(CALL_LIMIT);
+        let recoder = recoder.with_call_limit(CALL_LIMIT).with_memory(memory);
         Self {
             session: packet.session,
             stream: packet.stream,

@@ -1,0 +1,125 @@
+//! Whether a relay takes a record in: whose it is, how old, within which rates, and for whom.
+
+use hawser_wire::format::Kind;
+use hawser_wire::format::trunk::{Record, RecordHead, counted_size};
+use hawser_wire::pacer::Pacer;
+use hawser_wire::{Console, DropReason, Rate, Role, Time, TimeDelta};
+
+use super::{End, EndIndex, FORWARD_BACKLOG, ForwardingEntry};
+use crate::relay::Origin;
+use crate::relay::tokens::{Limits, Tokens};
+
+/// How far an end may get ahead of its token's rate. Jitter makes packets arrive in bursts.
+const INBOUND_BURST: TimeDelta = TimeDelta::from_millis(50);
+/// A console that is not in control may use one part in this many of the responder's hop. That is enough for a
+/// handshake, and it cannot fill the queue that the controller's packets wait in.
+const STANDBY_RATE_DIVISOR: u64 = 16;
+/// After a Response, so many of its Control packets go ahead of its Initiations. One of them starts its session.
+const CONFIRMATIONS: u8 = 4;
+
+/// The author of a run, and the limits that each of its records must keep to.
+pub struct Intake<'a> {
+    pub author: EndIndex,
+    pub(super) limits: &'a mut Limits,
+    /// What its records [count as](counted_size) beside their bodies.
+    pub(super) overhead: usize,
+    /// A record that arrived before this is of no use any more.
+    fresh_from: Time,
+    /// It uses its token on another path too. A burst on this one must not take what that needs.
+    shares_token: bool,
+}
+
+impl Intake<'_> {
+    /// Counts a record against its author's rates, if it is recent and within them.
+    #[inline]
+    pub(super) fn admit(
+        &mut self,
+        arrived: Time,
+        len: usize,
+        own_rate: &mut Pacer,
+    ) -> Result<(), DropReason> {
+        if arrived < self.fresh_from {
+            return Err(DropReason::Stale);
+        }
+        let bytes = self.overhead + len;
+        let is_within_rates = (!self.shares_token || own_rate.admit(arrived, bytes, INBOUND_BURST))
+            && self.limits.inbound.admit(arrived, bytes, INBOUND_BURST);
+        is_within_rates.then_some(()).ok_or(DropReason::OverRate)
+    }
+}
+
+impl ForwardingEntry {
+    /// Finds a record's author, and counts the record against that one's limits.
+    pub fn admit<'a>(
+        &mut self,
+        now: Time,
+        Origin { trunk, path, arrived, .. }: Origin,
+        record: Record<'_>,
+        tokens: &'a mut Tokens,
+    ) -> Result<Intake<'a>, DropReason> {
+        let author = self.author_in(trunk).ok_or(DropReason::UnknownConnection)?;
+        let End { attachment, own_rate, .. } = &mut self.ends[author.0];
+        let from = attachment.as_mut().ok_or(DropReason::UnknownConnection)?;
+        let fresh_from = now - from.report.horizon.max(FORWARD_BACKLOG);
+        if arrived < fresh_from {
+            return Err(DropReason::Stale);
+        }
+        from.note_record(now, trunk);
+        let limits = tokens.limits(from.claims);
+        let (overhead, shares_token) = (counted_size(from.address, 0), limits.note_path(path));
+        if shares_token {
+            own_rate.set_rate(from.report.rate);
+        }
+        let mut intake = Intake { author, limits, overhead, fresh_from, shares_token };
+        intake.admit(arrived, record.body.len(), own_rate).map(|()| intake)
+    }
+
+    /// The end that a record is for, and its head from here on. The responder names a console, and an
+    /// initiator's token does.
+    pub fn route(
+        &mut self,
+        now: Time,
+        author: EndIndex,
+        Record { head, body }: Record<'_>,
+    ) -> Result<(EndIndex, RecordHead), DropReason> {
+        let End { role, console, .. } = self.ends[author.0];
+        if role == Role::Responder {
+            // Its next hop report will say the same, but may be lost.
+            if let Some(own) =
+                self.attachment(author).as_mut().filter(|_| head.kind == Kind::Control)
+            {
+                own.report.controller = Some(head.console);
+            }
+            let receiver = self.find(Role::Initiator, head.console).ok_or(DropReason::NoPeer)?;
+            if head.kind == Kind::Response {
+                self.ends[receiver.0].confirmations = CONFIRMATIONS;
+            }
+            return Ok((receiver, head));
+        }
+        let receiver = self.find(Role::Responder, Console::FIRST).ok_or(DropReason::NoPeer)?;
+        if let Some(next) =
+            self.ends[receiver.0].attachment.as_ref().filter(|_| self.is_standby(author))
+        {
+            let (rate, bytes) =
+                (next.claims.rate.min(next.report.rate), counted_size(next.address, body.len()));
+            // A console that has not heard that it has lost control fills this with its messages. It learns the
+            // truth only by an Initiation, and starts its next session with a Control packet.
+            let mtu = usize::from(next.report.mtu);
+            let End { standby, confirmations, .. } = &mut self.ends[author.0];
+            let slack = match head.kind {
+                Kind::Control if *confirmations > 0 => {
+                    *confirmations -= 1;
+                    3 * mtu
+                }
+                Kind::Initiation => 2 * mtu,
+                Kind::Control => mtu,
+                _ => 0,
+            };
+            standby.set_rate(Rate(rate.0 / STANDBY_RATE_DIVISOR));
+            if !standby.admit(now, bytes, INBOUND_BURST + standby.time_for(slack)) {
+                return Err(DropReason::OverRate);
+            }
+        }
+        Ok((receiver, RecordHead { console, ..head }))
+    }
+}

@@ -1,0 +1,125 @@
+//! What a relay adds to a connection's packets: recoded packets, hop repairs and receipts.
+
+use hawser_codec::Work;
+use hawser_wire::format::Kind;
+use hawser_wire::format::hop_receipt::HopReceipt;
+use hawser_wire::format::trunk::RecordHead;
+use hawser_wire::{DropReason, Time, TimeDelta};
+
+use super::{End, EndIndex, FORWARD_BACKLOG, ForwardingEntry, Sending};
+use crate::Recode;
+use crate::relay::admission::Admission;
+
+/// The longest queue that recoded packets may build. They use only spare bandwidth, and delay the others by this at most.
+const RECODE_BACKLOG: TimeDelta = TimeDelta::from_micros(1_500);
+/// The same for the repairs that a receipt asks for. They have less time left than the new sources.
+const HOP_REPAIR_BACKLOG: TimeDelta = TimeDelta::from_millis(5);
+
+impl ForwardingEntry {
+    /// Whether what this end has sent may need [`serve_receipts`](Self::serve_receipts) or [`recode`](Self::recode).
+    pub fn has_work(&self, author: EndIndex) -> bool {
+        let End { recoding, last_hop, next_hop, .. } = &self.ends[author.0];
+        recoding.is_active()
+            || next_hop.as_ref().is_some_and(|it| it.has_work())
+            || last_hop.is_some()
+    }
+
+    /// Takes in an end's receipt for what the relay has sent it.
+    pub fn handle_receipt(
+        &mut self,
+        arrived: Time,
+        from: EndIndex,
+        body: &[u8],
+    ) -> Result<(), DropReason> {
+        let receipt = HopReceipt::parse(body)?;
+        for author in self.ends.iter_mut().filter(|end| end.receiver == Some(from)) {
+            author.next_hop.iter_mut().for_each(|it| it.handle_receipt(arrived, receipt.clone()));
+        }
+        Ok(())
+    }
+
+    /// Sends the receipts, Skipped records and hop repairs that are due. They are few, and the sender has left out its
+    /// own repairs for them. So a relay that is late sends them too.
+    pub fn serve_receipts(
+        &mut self,
+        admission: &Admission,
+        rng: &mut fastrand::Rng,
+        out: &mut Sending<'_>,
+    ) {
+        let now = out.now;
+        for from in 0..self.ends.len() {
+            if let End { attachment: Some(to), last_hop: Some(hop), .. } = &mut self.ends[from]
+                && hop.next_due().is_some_and(|due| due <= now)
+            {
+                hop.send(to, out);
+            }
+            let Some(to) = self.ends[from].receiver else { continue };
+            let Ok([author, receiver]) = self.ends.get_disjoint_mut([from, to.0]) else { continue };
+            let console = author.console.max(receiver.console);
+            let (Some(hop), Some(receiver)) = (&mut author.next_hop, &mut receiver.attachment)
+            else {
+                continue;
+            };
+            let head = RecordHead { console, ..receiver.head(Kind::Recoded) };
+            while receiver.outbound.backlog(now) <= HOP_REPAIR_BACKLOG
+                && let Some(symbol) = hop.repairs.pop(now, now + receiver.outbound.backlog(now))
+            {
+                author.recoding.repair(symbol, head, receiver, rng.u16(..), out);
+            }
+            hop.send_skipped(head, receiver, out);
+            if hop.take_news(now) {
+                self.send_status(EndIndex(from), admission, out);
+            }
+        }
+    }
+
+    /// Sends the recoded packets that are due, while the hop has room and `stats.work` is under
+    /// `work_limit`. The others stay due.
+    pub fn recode(
+        &mut self,
+        mode: Recode,
+        work_limit: Work,
+        rng: &mut fastrand::Rng,
+        out: &mut Sending<'_>,
+    ) {
+        let backlog = if mode == Recode::Fitted { RECODE_BACKLOG } else { FORWARD_BACKLOG };
+        for from in 0..self.ends.len() {
+            let Some(to) = self.ends[from].receiver else { continue };
+            if self.is_standby(EndIndex(from)) {
+                self.ends[from].recoding.cancel();
+            }
+            let Ok([author, receiver]) = self.ends.get_disjoint_mut([from, to.0]) else { continue };
+            // The responder's number is 0, so this is the initiator's.
+            let console = author.console.max(receiver.console);
+            let Some(receiver) = &mut receiver.attachment else { continue };
+            let head = RecordHead { console, ..receiver.head(Kind::Recoded) };
+            while author.recoding.is_due(out.now)
+                && receiver.outbound.backlog(out.now) <= backlog
+                && out.stats.work < work_limit
+            {
+                author.recoding.send(head, receiver, rng.u16(..), out);
+            }
+        }
+    }
+
+    /// When a sparse repair is next due, and its hop has room for a few.
+    pub fn next_recoding(&self) -> Option<Time> {
+        let of_author = |end: &End| {
+            let due = end.recoding.next_due()?;
+            let receiver = self.ends[end.receiver?.0].attachment.as_ref()?;
+            Some(due.max(receiver.outbound.drained_to(RECODE_BACKLOG / 4)))
+        };
+        let of_hop = |end: &End| {
+            let due = end.next_hop.as_ref()?.repairs.next_due()?;
+            let receiver = self.ends[end.receiver?.0].attachment.as_ref()?;
+            Some(due.max(receiver.outbound.drained_to(HOP_REPAIR_BACKLOG)))
+        };
+        let receipt = |end: &End| end.attachment.as_ref().and(end.last_hop.as_ref())?.next_due();
+        self.ends.iter().flat_map(|end| [of_author(end), of_hop(end), receipt(end)]).flatten().min()
+    }
+
+    /// Gives up the recoded packets that are scheduled.
+    pub fn cancel_recoding(&mut self) {
+        self.ends.iter_mut().for_each(|end| end.recoding.cancel());
+    }
+}
