@@ -168,6 +168,7 @@ impl Attachment {
     }
 
     /// Sends the client a record. Returns its counted size, or zero if its trunk is gone.
+    #[inline(always)]
     pub fn send(
         &self,
         head: RecordHead,

@@ -176,7 +176,7 @@ impl Link {
     /// [counted size](trunk::counted_size) or that of all its parts, or zero if the body is empty and so is not sent.
     ///
     /// The record lies in `outbox`, which must not be cleared before [`seal`](Self::seal) is called.
-    #[inline]
+    #[inline(always)]
     pub fn send(
         &mut self,
         head: RecordHead,

@@ -25,6 +25,8 @@ const SAFE_ROOM: usize = 1_232 - HEAD_LEN - SHORT_TAG_LEN;
 const JUMBO_ROOM: usize = 2_500;
 /// A short record looks for room in so many of the last datagrams.
 const SEARCHED_DATAGRAMS: usize = 16;
+/// The part of the outbox that the record after a full one takes. It has left the cache since the last turn.
+const FETCHED_AHEAD: Range<usize> = 1_280..2_560;
 const FILLER_LEN: usize = RecordHead::LEN + DATA_OVERHEAD;
 
 /// The records that wait for their datagrams. Each lies in the outbox with space before and after it, so
@@ -63,6 +65,11 @@ impl Packer {
         write: impl FnOnce(&mut Vec<u8>),
     ) -> usize {
         let bytes = &mut outbox.bytes;
+        if hawser_schedule::p(7, 1.0) > 0.0 {
+            hawser_wire::prefetch(
+                bytes.spare_capacity_mut().get(FETCHED_AHEAD).unwrap_or_default(),
+            );
+        }
         let start = bytes.len() + HEAD_LEN;
         let mut heads = [0; HEAD_LEN + RecordHead::LEN];
         heads[HEAD_LEN..].copy_from_slice(&head.bytes(0));

@@ -434,7 +434,7 @@ impl TrunkServer {
     }
 
     /// Adds a record to a trunk, if that still exists. See `Link::send`.
-    #[inline]
+    #[inline(always)]
     pub fn send(
         &mut self,
         id: TrunkId,

@@ -28,8 +28,7 @@ const BUFFER_PACKETS: usize = 256;
 /// A buffer sees no packet while the next hop is clean. After this long it is replaced, well before the stream's
 /// truncated numbers can have gone half way round.
 const STALE_AFTER: TimeDelta = TimeDelta::from_secs(600);
-/// After a cut a buffer holds up to so many times the packets that its hop had in flight before.
-const PEAK_TO_MEAN: usize = 2;
+/// The most packets for which one sweep takes memory.
 const RESERVED_PER_SWEEP: usize = 4;
 /// The most recoded packets that may be due but not yet sent.
 const MAX_CREDIT: f64 = 8.0;
@@ -110,7 +109,7 @@ impl Recoding {
         let Expected { since, held_for, longest } =
             std::mem::replace(&mut self.expected, Expected { since: now, ..Expected::default() });
         let mean = held_for.as_nanos() / (now - since).as_nanos().max(1);
-        let wanted = (mean as usize).saturating_mul(PEAK_TO_MEAN).min(BUFFER_PACKETS);
+        let wanted = (mean as usize).min(BUFFER_PACKETS);
         if self.buffers.is_empty() {
             self.memory.reserve(wanted.min(self.memory.entries() + RESERVED_PER_SWEEP), longest);
         }
@@ -118,6 +117,7 @@ impl Recoding {
 
     /// Buffers a source or repair packet, and schedules what it earns. It first drops the stream's packets
     /// that are too old, because the decoder cannot use a combination of symbols that it has dropped.
+    #[inline]
     pub fn buffer(
         &mut self,
         arrived: Time,

@@ -73,6 +73,7 @@ pub struct DataPacket<'a> {
 }
 
 impl<'a> DataPacket<'a> {
+    #[inline(always)]
     pub fn parse(body: &'a [u8]) -> Result<Self, DropReason> {
         let (tagged, tag) = split_tag(body)?;
         let mut reader = Reader::new(tagged);

@@ -62,6 +62,7 @@ impl ForwardingEntry {
         author.receiver = Some(receiver);
         author.last_hop.take_if(|_| report.receipts.is_none());
         let receipts = report.receipts.filter(|_| is_fitted);
+        let mut receipts = receipts.map(|it| (it, author.last_hop.get_or_insert_default()));
 
         let request =
             report.recoding.iter().map_while(Option::as_ref).find(|it| it.stream == stream);
@@ -83,18 +84,29 @@ impl ForwardingEntry {
             to,
         };
 
-        let mut pass = |(arrived, record): Arrived<'_>, is_admitted: bool| {
-            if !is_admitted {
-                passage.intake.admit(arrived, record.body.len(), &mut author.own_rate)?;
+        let (mut records, mut is_first) = (std::slice::from_ref(&first), true);
+        while let Some(&(arrived, record)) = records.split_off_first() {
+            let record = Record {
+                head: RecordHead { console: first.1.head.console, ..record.head },
+                ..record
+            };
+            let mut outcome = Ok(());
+            if !is_first {
+                outcome = passage.intake.admit(arrived, record.body.len(), &mut author.own_rate);
             }
-            if let Some(request) = receipts {
-                author.last_hop.get_or_insert_default().note_record(arrived, request, record);
+            if outcome.is_ok() {
+                if let Some((request, hop)) = &mut receipts {
+                    hop.note_record(arrived, *request, record);
+                }
+                outcome = passage.pass(arrived, record, out);
             }
-            let head = RecordHead { console: first.1.head.console, ..record.head };
-            passage.pass(arrived, Record { head, ..record }, out)
-        };
-        pass(first, true)?;
-        std::mem::take(rest).iter().for_each(|&next| count(pass(next, false)));
+            if std::mem::take(&mut is_first) {
+                outcome?;
+                records = std::mem::take(rest);
+            } else {
+                count(outcome);
+            }
+        }
         Ok(())
     }
 }
@@ -112,7 +124,10 @@ struct Passage<'a> {
 
 impl Passage<'_> {
     /// Forwards or skips a record, and buffers it if the next hop may need that.
-    #[inline]
+    ///
+    /// It is inlined down to the packer. A record's head that passed through memory would be written in bytes and read in
+    /// words, and such a read waits until the whole copy of the last record has been stored.
+    #[inline(always)]
     fn pass(
         &mut self,
         arrived: Time,
@@ -147,6 +162,7 @@ impl Passage<'_> {
         is_skipped
     }
 
+    #[inline(always)]
     fn buffer(
         &mut self,
         (arrived, Record { head, body }): Arrived<'_>,
@@ -204,7 +220,7 @@ fn packet_time(to: &Attachment) -> TimeDelta {
 }
 
 /// Sends a record on with its body unchanged.
-#[inline]
+#[inline(always)]
 fn forward(
     to: &mut Attachment,
     Record { head, body }: Record<'_>,
