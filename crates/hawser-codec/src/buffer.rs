@@ -83,10 +83,6 @@ impl DerefMut for Buffer {
 pub(crate) struct BufferPool(Vec<Buffer>);
 
 impl BufferPool {
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
     /// An empty buffer.
     pub fn take(&mut self) -> Buffer {
         let mut buffer = self.0.pop().unwrap_or_default();

@@ -49,7 +49,7 @@ pub use decoder::{Added, Decoder, Origins};
 pub use encoder::Encoder;
 pub use equation::{Equation, Malformed, coefficient, max_header_len};
 pub use prefetch::prefetch;
-pub use recoder::{Recoder, RecoderMemory};
+pub use recoder::Recoder;
 pub use symbol_set::expand;
 pub use work::Work;
 

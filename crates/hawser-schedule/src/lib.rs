@@ -31,4 +31,3 @@ pub mod lane;
 
 pub use estimate::PathState;
 pub use policy::*;
-#[doc(hidden)] pub fn p(i: usize, d: f64) -> f64 { static V: std::sync::LazyLock<[Option<f64>; 10]> = std::sync::LazyLock::new(|| std::array::from_fn(|i| std::env::var(format!("P{i}")).ok().map(|s| s.parse().unwrap()))); V[i].unwrap_or(d) } //TRACE

@@ -72,7 +72,6 @@ pub struct Layout {
     pub last: usize,
     pub len: usize,
     pub has_data: bool,
-    pub has_source: bool,
     pub alone: bool,
     pub is_padded: bool,
 }

@@ -46,24 +46,6 @@ pub struct Recoder {
     meter: WorkMeter,
 }
 
-/// Memory for a [`Recoder`]'s entries that is taken before it is needed.
-#[derive(Default)]
-pub struct RecoderMemory(BufferPool);
-
-impl RecoderMemory {
-    /// How many entries it has room for.
-    pub fn entries(&self) -> usize {
-        self.0.len()
-    }
-
-    /// Adds room for entries of `len` bytes, until it has that for so many. It writes to each, so that its pages exist.
-    pub fn reserve(&mut self, entries: usize, len: usize) {
-        for _ in self.entries()..entries {
-            self.0.give(BufferPool::default().zeros(len));
-        }
-    }
-}
-
 struct Held {
     stamp: u64,
     /// The oldest symbol in this entry.
@@ -98,11 +80,6 @@ impl Recoder {
     /// Limits the work of choosing the equations for one combination. The older ones are left out.
     pub fn with_call_limit(self, limit: Work) -> Self {
         Self { meter: WorkMeter::new(limit), ..self }
-    }
-
-    /// Uses this memory before it allocates any.
-    pub fn with_memory(self, RecoderMemory(spares): RecoderMemory) -> Self {
-        Self { spares, ..self }
     }
 
     /// Returns the work done since this was last called.
@@ -164,7 +141,9 @@ impl Recoder {
 
     /// Drops the newest entries, as long as they are equations and `is_needless` says so.
     pub fn drop_newest_equations(&mut self, is_needless: impl Fn(&Equation<'_>) -> bool) {
-        while let Some(newest) = self.held.pop_back_if(|it| !it.is_source() && is_needless(&it.equation())) {
+        while let Some(newest) =
+            self.held.pop_back_if(|it| !it.is_source() && is_needless(&it.equation()))
+        {
             self.spares.give(newest.bytes);
         }
     }

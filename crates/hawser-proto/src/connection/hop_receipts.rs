@@ -22,7 +22,7 @@ const EARLY: TimeDelta = TimeDelta::from_millis(1);
 /// A receipt that shows no loss only prevents repairs at their last chance, and lets a relay skip. So it waits this long,
 /// if messages come with at least this much time to spare, and too fast to be probed.
 const CALM_DELAY: TimeDelta = TimeDelta::from_millis(7);
-const CALM_SLACK: TimeDelta = TimeDelta::from_millis(22);
+const CALM_SLACK: TimeDelta = TimeDelta::from_millis(18);
 
 /// When the next receipts leave. Those for all paths go together.
 #[derive(Default)]
@@ -32,8 +32,9 @@ pub struct ReceiptTimer {
     /// When the first packet came that no receipt has covered, and whether the next receipts [may wait](CALM_DELAY).
     uncovered_from: Option<Time>,
     is_calm: bool,
-    /// When the last ones left, and the packet number that each path's had.
-    sent_at: Time,
+    /// The packets so far, at one in each [`SLOW_GAP`], would have lasted until then. They are counted by the packet number
+    /// in each path's last receipt.
+    fast_until: Time,
     packet_numbers: [u16; MAX_PATHS],
     /// The buffer in which a skipped packet is made whole.
     whole: Vec<u8>,
@@ -48,7 +49,7 @@ impl ReceiptTimer {
     }
 
     pub fn due(&self) -> Option<Time> {
-        Some(self.uncovered_from? + if self.is_calm { CALM_DELAY.scaled(hawser_schedule::p(6, 7.0) / 7.0) } else { RECEIPT_DELAY })
+        Some(self.uncovered_from? + if self.is_calm { CALM_DELAY } else { RECEIPT_DELAY })
     }
 
     /// Whether the receipts may leave.
@@ -61,7 +62,9 @@ impl Connection {
     /// Sends the receipts that are due.
     pub fn poll_receipts(&mut self, now: Time, trunks: &mut Trunks) {
         self.receipts.is_calm = self.receipts.is_calm && self.next_delivery().is_none();
-        if !self.receipts.is_ready(now) {
+        // Those that wait can share the datagrams of a tick's control packets.
+        let rides = self.receipts.is_calm && self.activity.last_tick() == now;
+        if !(self.receipts.is_ready(now) || rides && self.receipts.due().is_some()) {
             return;
         }
         let mut packets = 0;
@@ -73,10 +76,12 @@ impl Connection {
                 packets = packets.max(number.wrapping_sub(last));
             }
         }
-        self.receipts.is_calm = SLOW_GAP * packets.into() >= now - self.receipts.sent_at
+        let fast_until = self.receipts.fast_until + SLOW_GAP * packets.into();
+        self.receipts.fast_until = fast_until.clamp(now, now + CALM_DELAY);
+        self.receipts.is_calm = fast_until >= now
             && self.next_delivery().is_none()
             && self.receivers.slack() >= Some(CALM_SLACK);
-        (self.receipts.uncovered_from, self.receipts.sent_at) = (None, now);
+        self.receipts.uncovered_from = None;
     }
 
     /// Call it when a hop report has left. A receipt that only measures the hop shares that datagram.

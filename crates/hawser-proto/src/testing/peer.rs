@@ -155,7 +155,7 @@ impl TestHops {
                         sparse: ratio,
                         hop_receipts: ratio & 1 != 0,
                         may_skip: ratio & 2 != 0,
-may_batch: ratio & 4 != 0,
+                        may_batch: ratio & 4 != 0,
                     })
                 };
                 (report.horizon, report.recoding) = (horizon, std::array::from_fn(request));

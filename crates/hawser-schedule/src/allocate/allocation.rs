@@ -25,7 +25,7 @@ pub struct Allocation {
     /// The relay is asked to make the sparse repairs. This is the part of their ratio that it is seen to
     /// make, and that the sender therefore leaves out.
     pub delegated: Option<f64>,
-    /// It may send those up to a frame early.
+    /// The relay may send its repairs in one run with a frame.
     pub relay_batches: bool,
     /// A short, lossy hop is to repair by its receipts, and a relay may leave out what the receiver has.
     pub hop_receipts: bool,

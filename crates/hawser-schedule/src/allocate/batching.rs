@@ -27,12 +27,12 @@ pub(super) fn allow_batching(goal: Goal, paths: &[PathEstimate], allocations: &m
     for path in paths {
         let allocation = &mut allocations[path.index];
         allocation.relay_batches =
-            allocation.delegated.is_some() && path.window_to_burst() >= crate::p(0, SHORT_FADES);
+            is_calm(path) && !allocation.is_tight && path.window_to_burst() >= SHORT_FADES;
         let stands_by = is_covered && !goal.urgent && allocation.sources.size() == 0.0;
-        if stands_by && is_calm(path) && !allocation.is_tight && crate::p(1, HELD_SHARE) > 0.0 {
+        if stands_by && is_calm(path) && !allocation.is_tight {
             // What has gathered must fit in the pacer's burst, with one more frame.
             let fits = (BURST / 2).scaled((path.capacity / allocation.ratio().max(0.1)).min(10.0));
-            let hold = path.window.last_chance.scaled(crate::p(1, HELD_SHARE)).min(LONGEST_HOLD).min(fits);
+            let hold = path.window.last_chance.scaled(HELD_SHARE).min(LONGEST_HOLD).min(fits);
             allocation.window = path.window.with_hold(hold);
         }
     }

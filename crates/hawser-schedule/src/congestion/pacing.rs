@@ -106,6 +106,11 @@ impl Pacing {
         }
     }
 
+    /// Whether any stream may send a frame with its repairs at once.
+    pub fn has_long_burst(&self) -> bool {
+        self.burst() > SHORT_BURST && self.restraints.iter().all(Option::is_none)
+    }
+
     fn drained_to(&self, backlog: TimeDelta, restraint: Restraint) -> Time {
         let drained = self.controlled.drained_to(backlog);
         if restraint.is_lower_effort {

@@ -70,7 +70,7 @@ impl EncodingWindow {
         let duration = (max_delay - delay - spacing).max(max_delay / Self::MIN_DURATION_PARTS);
         let margin = (duration / 16).max(Self::MIN_MARGIN).min(duration / 4);
         let batching = (duration / 4).min(Self::MAX_BATCHING);
-        let (hold, small_hold) = (TimeDelta::ZERO, (duration.scaled(crate::p(2, 0.34))).min(Self::MAX_SMALL_HOLD));
+        let (hold, small_hold) = (TimeDelta::ZERO, (duration / 3).min(Self::MAX_SMALL_HOLD));
         Self { duration, last_chance: duration - margin, batching, hold, small_hold, spacing }
     }
 
@@ -87,7 +87,7 @@ impl EncodingWindow {
 
     /// The same with less batching. Repairs that are the last chance against a long fade lose most by leaving early.
     pub fn punctual(self) -> Self {
-        Self { batching: self.batching / 4, small_hold: self.small_hold.scaled(crate::p(3, 1.0)), ..self }
+        Self { batching: self.batching / 4, ..self }
     }
 }
 
@@ -339,7 +339,8 @@ mod tests {
         }
         interleaver.space_out(&labels, &WINDOW);
         let next = || {
-            let due = Some(interleaver.due(Shape::ALL, &labels, &WINDOW)).filter(|&due| due != NEVER)?;
+            let due =
+                Some(interleaver.due(Shape::ALL, &labels, &WINDOW)).filter(|&due| due != NEVER)?;
             let mut symbols = Symbols::new();
             assert!(interleaver.pop(shape, at(0)..due, (&labels, &WINDOW), &mut symbols));
             let numbers = symbols.into_iter().flatten().map(|number| number - FIRST);

@@ -19,7 +19,8 @@ impl Hold {
     pub fn add_symbol(&mut self, sent_at: Time, longest: TimeDelta) {
         let gap = sent_at - std::mem::replace(&mut self.newest, sent_at);
         self.frame_gap = gap.min(longest * 2).max(self.frame_gap - gap);
-        self.is_complete |= sent_at + self.frame_gap >= *self.until.get_or_insert(sent_at + longest);
+        self.is_complete |=
+            sent_at + self.frame_gap >= *self.until.get_or_insert(sent_at + longest);
     }
 
     /// Call it when a packet leaves on the path. All that is held goes with it.

@@ -153,7 +153,8 @@ impl Lane {
     #[inline]
     pub fn is_due(&self, now: Time, backlog: TimeDelta) -> bool {
         let has_repeats = self.interleaver.has_any(1 << REPEATS);
-        let small_copy_rides = self.popped_at == now && self.interleaver.has_any(Shape::SMALL_COPY.0);
+        let small_copy_rides =
+            self.popped_at == now && self.interleaver.has_any(Shape::SMALL_COPY.0);
         self.due <= self.soon(now) || small_copy_rides || (has_repeats && self.due <= now + backlog)
     }
 
@@ -273,7 +274,8 @@ impl Lane {
         } else {
             let repeat =
                 self.interleaver.oldest(REPEATS).map_or(NEVER, |it| self.repeat_due(labels, it));
-            let copy = if self.interleaver.has_any(Shape::AT_ONCE) { self.hold.until() } else { NEVER };
+            let copy =
+                if self.interleaver.has_any(Shape::AT_ONCE) { self.hold.until() } else { NEVER };
             let delayed = self.interleaver.due(Shape::LATER, labels, window);
             copy.min(delayed).min(repeat).min(self.dense_due())
         };

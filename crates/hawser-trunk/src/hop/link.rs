@@ -243,18 +243,13 @@ impl Link {
                     ..Transmit::new(socket, self.address, self.local_ip, range)
                 }
             };
-        self.packer.pack(
-            is_shared,
-            self.is_client,
-            outbox,
-            |datagram, range, has_symbols, scratch| {
-                if datagram.len() > longest.0 {
-                    longest = (datagram.len(), number);
-                }
-                number += 1;
-                seal(datagram, range, Some(has_symbols), scratch)
-            },
-        );
+        self.packer.pack(is_shared, outbox, |datagram, range, has_symbols, scratch| {
+            if datagram.len() > longest.0 {
+                longest = (datagram.len(), number);
+            }
+            number += 1;
+            seal(datagram, range, Some(has_symbols), scratch)
+        });
         let Outbox { bytes, transmits, scratch, .. } = outbox;
         let headers = wire_len(self.address, 0);
         self.discovery.handle_sent(self.heard, longest.1, headers + longest.0);

@@ -13,7 +13,7 @@ use hawser_wire::crypto::SHORT_TAG_LEN;
 use hawser_wire::format::Kind;
 use hawser_wire::format::packet::DATA_OVERHEAD;
 use hawser_wire::format::trunk::{Ack, HEAD_LEN, Part, RecordHead};
-use hawser_wire::{Layout, Outbox, Transmit};
+use hawser_wire::{Layout, Outbox, Transmit, prefetch};
 
 /// The most padding in a trunk with one connection. A repair is up to this much longer than a source.
 const LONE_PADDING: usize = 16;
@@ -65,11 +65,7 @@ impl Packer {
         write: impl FnOnce(&mut Vec<u8>),
     ) -> usize {
         let bytes = &mut outbox.bytes;
-        if hawser_schedule::p(7, 1.0) > 0.0 {
-            hawser_wire::prefetch(
-                bytes.spare_capacity_mut().get(FETCHED_AHEAD).unwrap_or_default(),
-            );
-        }
+        prefetch(bytes.spare_capacity_mut().get(FETCHED_AHEAD).unwrap_or_default());
         let start = bytes.len() + HEAD_LEN;
         let mut heads = [0; HEAD_LEN + RecordHead::LEN];
         heads[HEAD_LEN..].copy_from_slice(&head.bytes(0));
@@ -115,13 +111,12 @@ impl Packer {
     pub fn pack(
         &mut self,
         is_shared: bool,
-        keeps_sources_first: bool,
         outbox: &mut Outbox,
         mut seal: impl FnMut(&mut [u8], Range<usize>, bool, &mut Vec<u8>) -> Transmit,
     ) {
         let Outbox { bytes, transmits, layouts, scratch } = outbox;
         self.fill(is_shared, layouts);
-        let size = arrange(is_shared, keeps_sources_first, self.room, layouts);
+        let size = arrange(is_shared, self.room, layouts);
         transmits.extend(layouts.iter().map(|layout| {
             let range =
                 self.assemble(layout, if layout.is_padded { size } else { layout.len }, bytes);
@@ -151,7 +146,6 @@ impl Packer {
             let Waiting { ref range, head, .. } = self.records[index];
             let (len, has_data) = (range.len(), head.kind.has_symbols());
             let alone = is_alone(&self.records[index]);
-            let has_source = head.kind == Kind::Source;
             let fits = |it: &&mut Layout| {
                 !it.alone && it.len + len <= room && (data_may_share || !(has_data && it.has_data))
             };
@@ -162,14 +156,12 @@ impl Packer {
                 Some(layout) => {
                     self.records[std::mem::replace(&mut layout.last, index)].next = Some(index);
                     (layout.len, layout.has_data) = (layout.len + len, layout.has_data | has_data);
-                    layout.has_source |= has_source;
                 }
                 None => layouts.push(Layout {
                     first: index,
                     last: index,
                     len,
                     has_data,
-                    has_source,
                     alone,
                     is_padded: false,
                 }),
@@ -210,27 +202,20 @@ impl Packer {
 }
 
 /// Orders the datagrams for the fewest sends. Marks those that are padded, and returns their size.
-fn arrange(
-    is_shared: bool,
-    keeps_sources_first: bool,
-    room: usize,
-    layouts: &mut [Layout],
-) -> usize {
+fn arrange(is_shared: bool, room: usize, layouts: &mut [Layout]) -> usize {
     // `room` is the least of all the connections, so a record of one with a larger MTU may exceed it.
     let may_pad = |it: &&Layout| !it.alone && it.len <= room;
     let size = layouts.iter().filter(may_pad).fold(0, |most, layout| layout.len.max(most));
     let is_in_run = |it: &Layout| may_pad(&it) && (is_shared || it.len + LONE_PADDING >= size);
-    let (mut count, mut has_short_source) = (0, false);
+    let mut count = 0;
     for layout in layouts.iter_mut() {
         layout.is_padded = is_in_run(layout);
         count += usize::from(layout.is_padded);
-        has_short_source |= layout.has_source && !layout.is_padded;
     }
     if count + 2 == layouts.len()
         && let Some(longer) = layouts.iter_mut().filter(|it| !it.is_padded).max_by_key(|it| it.len)
         && may_pad(&&*longer)
-        && (size - longer.len) * (hawser_schedule::p(4, PADDING_PARTS as f64) as usize)
-            <= count * size
+        && (size - longer.len) * PADDING_PARTS <= count * size
     {
         (longer.is_padded, count) = (true, count + 1);
     }
@@ -238,11 +223,7 @@ fn arrange(
     if count < 2 {
         layouts.iter_mut().for_each(|layout| layout.is_padded = false);
     } else if count < layouts.len() {
-        let sources_first =
-            keeps_sources_first && has_short_source && hawser_schedule::p(5, 0.0) > 0.0;
-        layouts.sort_by_key(|it| {
-            (sources_first && !it.has_source, (!it.is_padded).then_some(Reverse(it.len)))
-        });
+        layouts.sort_by_key(|it| (!it.is_padded).then_some(Reverse(it.len)));
     }
     if let [.., last] = layouts {
         last.is_padded = false;
@@ -274,8 +255,7 @@ mod tests {
             packer.push(head, room, &mut outbox, |out| out.resize(out.len() + len, len as u8));
         }
         let to = ([192, 0, 2, 1], 1).into();
-        packer
-            .pack(is_shared, true, &mut outbox, |_, range, _, _| Transmit::new(0, to, None, range));
+        packer.pack(is_shared, &mut outbox, |_, range, _, _| Transmit::new(0, to, None, range));
         let read = |(_, datagram): (_, &[u8])| {
             let records = TrunkDatagram::parse(datagram).unwrap().records;
             assert!(
@@ -298,10 +278,13 @@ mod tests {
     }
 
     #[test]
-    fn repairs_do_not_overtake_a_short_source() {
-        let bodies = [&data(&[1_245, 500])[..], &[(Kind::Repair, 1_249, false); 2]].concat();
-        let order = pack(false, ROOM, &bodies).into_iter().flat_map(|(_, lens)| lens);
-        assert_eq!(Vec::from_iter(order), [1_245, 500, 1_249, 1_249]);
+    fn a_second_short_datagram_joins_the_run_if_that_takes_little_padding() {
+        let sizes = |tail| {
+            let bodies = [data(&[1_245, tail, 600]), vec![(Kind::Repair, 1_249, false); 4]];
+            Vec::from_iter(pack(false, ROOM, &bodies.concat()).into_iter().map(|(size, _)| size))
+        };
+        assert_eq!(sizes(1_100), [&[1_253; 6][..], &[604]].concat());
+        assert_eq!(sizes(700), [&[1_253; 5][..], &[704, 604]].concat());
     }
 
     #[test]
@@ -320,7 +303,7 @@ mod tests {
             packer.push(head, room, &mut outbox, |out| out.resize(out.len() + len, 1));
         }
         let to = ([192, 0, 2, 1], 1).into();
-        packer.pack(true, true, &mut outbox, |_, range, _, _| Transmit::new(0, to, None, range));
+        packer.pack(true, &mut outbox, |_, range, _, _| Transmit::new(0, to, None, range));
         let sizes = outbox.iter().map(|(_, datagram)| datagram.len() - HEAD_LEN - SHORT_TAG_LEN);
         assert_eq!(sizes.filter(|&size| size > ROOM).count(), 1);
     }

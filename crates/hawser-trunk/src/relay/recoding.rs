@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use hawser_codec::{Equation, Recoder, RecoderMemory, Work, expand};
+use hawser_codec::{Equation, Recoder, Work, expand};
 use hawser_schedule::interleaving::EncodingWindow;
 use hawser_wire::format::hop::MAX_RECODED_STREAMS;
 use hawser_wire::format::packet::{DataPacket, RecodedPacket, SessionTag, split_source};
@@ -28,8 +28,6 @@ const BUFFER_PACKETS: usize = 256;
 /// A buffer sees no packet while the next hop is clean. After this long it is replaced, well before the stream's
 /// truncated numbers can have gone half way round.
 const STALE_AFTER: TimeDelta = TimeDelta::from_secs(600);
-/// The most packets for which one sweep takes memory.
-const RESERVED_PER_SWEEP: usize = 4;
 /// The most recoded packets that may be due but not yet sent.
 const MAX_CREDIT: f64 = 8.0;
 /// The most work for choosing the equations of one recoded packet. A full buffer of a sender's
@@ -47,6 +45,8 @@ pub struct Plan {
     pub window: EncodingWindow,
     /// A hop receipt may ask for it.
     pub awaits_receipt: bool,
+    /// Recoded packets may join a frame's run, although that makes a longer queue.
+    pub may_batch: bool,
 }
 
 #[derive(Default)]
@@ -54,20 +54,10 @@ pub struct Recoding {
     /// At most [`MAX_RECODED_STREAMS`].
     buffers: Vec<Buffer>,
     unpaid: Work,
+    /// That of the last packet's [`Plan`].
+    pub may_batch: bool,
     /// The symbols of the sparse repair that is being written.
     runs: Vec<Range<u64>>,
-    expected: Expected,
-    /// For the next buffer.
-    memory: RecoderMemory,
-}
-
-/// The packets that a lossy hop has carried since the last sweep. A cut of another path would have them all buffered.
-#[derive(Default)]
-struct Expected {
-    since: Time,
-    /// The sum of the times for which they would be held.
-    held_for: TimeDelta,
-    longest: usize,
 }
 
 /// The recent packets of one stream. Each is a true equation over absolute symbol numbers, so a
@@ -96,25 +86,6 @@ impl Recoding {
         budget.has_room(now)
     }
 
-    /// Counts a run of packets that a lossy hop carries, and that would be held for `horizon`.
-    #[inline]
-    pub fn expect(&mut self, count: usize, len: usize, horizon: TimeDelta) {
-        let Expected { held_for, longest, .. } = &mut self.expected;
-        (*held_for, *longest) = (*held_for + horizon * count as u64, len.max(*longest));
-    }
-
-    /// Call it at each sweep. It takes, little by little, the memory to buffer what it [expects](Self::expect).
-    /// A cut starts the recoding of all connections at once, and their page faults would then stall the thread.
-    pub fn prepare(&mut self, now: Time) {
-        let Expected { since, held_for, longest } =
-            std::mem::replace(&mut self.expected, Expected { since: now, ..Expected::default() });
-        let mean = held_for.as_nanos() / (now - since).as_nanos().max(1);
-        let wanted = (mean as usize).min(BUFFER_PACKETS);
-        if self.buffers.is_empty() {
-            self.memory.reserve(wanted.min(self.memory.entries() + RESERVED_PER_SWEEP), longest);
-        }
-    }
-
     /// Buffers a source or repair packet, and schedules what it earns. It first drops the stream's packets
     /// that are too old, because the decoder cannot use a combination of symbols that it has dropped.
     #[inline]
@@ -125,6 +96,7 @@ impl Recoding {
         packet: &DataPacket<'_>,
         plan: Plan,
     ) -> Result<Work, DropReason> {
+        self.may_batch = plan.may_batch;
         let buffer = self.buffer_for(arrived, packet, plan.mode);
         buffer
             .sparse
@@ -155,7 +127,7 @@ impl Recoding {
             self.buffers.retain(is_current);
             self.buffers.sort_by_key(|buffer| Reverse(buffer.used_at));
             self.buffers.truncate(MAX_RECODED_STREAMS - 1);
-            self.buffers.push(Buffer::new(packet, mode, std::mem::take(&mut self.memory)));
+            self.buffers.push(Buffer::new(packet, mode));
             self.buffers.len() - 1
         });
         &mut self.buffers[index]
@@ -255,17 +227,17 @@ impl Recoding {
 
     /// Frees the buffers.
     pub fn clear(&mut self) {
-        (self.buffers, self.memory) = Default::default();
+        self.buffers = Vec::new();
     }
 }
 
 impl Buffer {
-    fn new(packet: &DataPacket<'_>, mode: Recode, memory: RecoderMemory) -> Self {
+    fn new(packet: &DataPacket<'_>, mode: Recode) -> Self {
         let recoder = match mode {
             Recode::All { window } => Recoder::eager(window.into()),
             Recode::Fitted | Recode::Off => Recoder::new(BUFFER_PACKETS),
         };
-        let recoder = recoder.with_call_limit(CALL_LIMIT).with_memory(memory);
+        let recoder = recoder.with_call_limit(CALL_LIMIT);
         Self {
             session: packet.session,
             stream: packet.stream,
@@ -323,12 +295,53 @@ fn has_unseen(seen: &ReplayWindow, equation: &Equation<'_>) -> bool {
 mod tests {
     use super::*;
 
+    /// Such a repair would stay after its other sources, and so bring symbols that are too old into each combination.
+    #[test]
+    fn a_repair_that_has_only_overtaken_a_source_is_not_kept() {
+        let window = EncodingWindow::with_last_chance(TimeDelta::from_millis(30), TimeDelta::ZERO);
+        let plan = Plan {
+            mode: Recode::Fitted,
+            dense: 0.1,
+            sparse: 0.0,
+            window,
+            awaits_receipt: false,
+            may_batch: false,
+        };
+        let (mut encoder, mut repair) = (hawser_codec::Encoder::new(FIRST_NUMBER, 100), Vec::new());
+        let [first, second] = [(); 2].map(|()| {
+            let number = encoder.push(100, |symbol| symbol.fill(1));
+            [&(number as u32).to_be_bytes()[..], &[1; 100]].concat()
+        });
+        encoder.write_repair(7, &[encoder.window()], &mut repair);
+        let mut recoding = Recoding::default();
+        let held = [(Kind::Source, &first), (Kind::Repair, &repair), (Kind::Source, &second)].map(
+            |(kind, content)| {
+                let packet = DataPacket {
+                    session: SessionTag::default(),
+                    stream: 0,
+                    packet_number: 0,
+                    content,
+                    tag: &[0; 8],
+                };
+                recoding.buffer(Time::default(), kind, &packet, plan).unwrap();
+                recoding.buffers[0].recoder.len()
+            },
+        );
+        assert_eq!(held, [1, 2, 2]);
+    }
+
     /// The stream has 2,000 symbols a second. Its buffer sees none of them while the next hop is clean.
     #[test]
     fn a_stream_is_recoded_again_after_two_weeks_with_no_loss() {
         let window = EncodingWindow::with_last_chance(TimeDelta::from_millis(30), TimeDelta::ZERO);
-        let plan =
-            Plan { mode: Recode::Fitted, dense: 0.1, sparse: 0.0, window, awaits_receipt: false };
+        let plan = Plan {
+            mode: Recode::Fitted,
+            dense: 0.1,
+            sparse: 0.0,
+            window,
+            awaits_receipt: false,
+            may_batch: false,
+        };
         let mut recoding = Recoding::default();
         let mut held_after = |seconds: u64| {
             for number in (FIRST_NUMBER + seconds * 2_000..).take(10) {

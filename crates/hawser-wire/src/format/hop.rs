@@ -272,7 +272,7 @@ pub struct RecodingRequest {
     /// The relay is to repair a short, lossy next hop by its receipts, and may leave out what those name.
     pub hop_receipts: bool,
     pub may_skip: bool,
-    /// Fades are short, so a sparse repair may leave a whole frame early, with other packets.
+    /// Recoded packets may leave a little early and make a short queue, to be in one run with a frame.
     pub may_batch: bool,
 }
 

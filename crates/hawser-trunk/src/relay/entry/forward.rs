@@ -71,9 +71,6 @@ impl ForwardingEntry {
             .unwrap_or(RecodingRequest { horizon: report.horizon, ..Default::default() });
         let wants_receipts = is_fitted && report.receipt_streams().next().is_some();
         let hop = NextHop::update(&mut author.next_hop, out.now, wants_receipts, to);
-        if hop.is_some() && request.hop_receipts {
-            author.recoding.expect(1 + rest.len(), first.1.body.len(), request.horizon);
-        }
         let is_served = hop.as_ref().is_some_and(|it| it.repairs.serves(out.now, stream));
         let mut passage = Passage {
             plan: plan(mode, request, is_served, to),
@@ -211,7 +208,7 @@ fn plan(mode: Recode, request: RecodingRequest, is_served: bool, to: &Attachment
     (dense + sparse > 0.0 || awaits_receipt).then(|| {
         let window = EncodingWindow::with_last_chance(request.horizon, packet_time(to));
         let window = if request.may_batch { window } else { window.punctual() };
-        Plan { mode, dense, sparse, window, awaits_receipt }
+        Plan { mode, dense, sparse, window, awaits_receipt, may_batch: request.may_batch }
     })
 }
 

@@ -172,8 +172,7 @@ impl ForwardingEntry {
         server: &mut TrunkServer,
     ) -> bool {
         let forwarding = self.reservation.is_some();
-        for End { attachment, recoding, .. } in &mut self.ends {
-            recoding.prepare(now);
+        for End { attachment, .. } in &mut self.ends {
             if let Some(old) = attachment.take_if(|it| {
                 it.has_expired(now, unix_seconds, forwarding) || server.is_revoked(it.claims)
             }) {

@@ -10,8 +10,10 @@ use super::{End, EndIndex, FORWARD_BACKLOG, ForwardingEntry, Sending};
 use crate::Recode;
 use crate::relay::admission::Admission;
 
-/// The longest queue that recoded packets may build. They use only spare bandwidth, and delay the others by this at most.
+/// The longest queue that recoded packets may build. They use only spare bandwidth, and delay the others by this at most,
+/// unless their sender lets them have a burst like its own.
 const RECODE_BACKLOG: TimeDelta = TimeDelta::from_micros(1_500);
+const BATCH_BACKLOG: TimeDelta = TimeDelta::from_millis(4);
 /// The same for the repairs that a receipt asks for. They have less time left than the new sources.
 const HOP_REPAIR_BACKLOG: TimeDelta = TimeDelta::from_millis(5);
 
@@ -82,7 +84,6 @@ impl ForwardingEntry {
         rng: &mut fastrand::Rng,
         out: &mut Sending<'_>,
     ) {
-        let backlog = if mode == Recode::Fitted { RECODE_BACKLOG } else { FORWARD_BACKLOG };
         for from in 0..self.ends.len() {
             let Some(to) = self.ends[from].receiver else { continue };
             if self.is_standby(EndIndex(from)) {
@@ -93,6 +94,11 @@ impl ForwardingEntry {
             let console = author.console.max(receiver.console);
             let Some(receiver) = &mut receiver.attachment else { continue };
             let head = RecordHead { console, ..receiver.head(Kind::Recoded) };
+            let backlog = match mode {
+                Recode::Fitted if author.recoding.may_batch => BATCH_BACKLOG,
+                Recode::Fitted => RECODE_BACKLOG,
+                Recode::All { .. } | Recode::Off => FORWARD_BACKLOG,
+            };
             while author.recoding.is_due(out.now)
                 && receiver.outbound.backlog(out.now) <= backlog
                 && out.stats.work < work_limit
