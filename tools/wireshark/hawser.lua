@@ -92,6 +92,7 @@ number("recode.horizon", 4, "Recode: horizon, µs")
 number("recode.sparse", 1, "Recode: sparse repairs for 100 sources")
 flag("recode.repair", 1, "Recode: repair by hop receipts")
 flag("recode.skip", 2, "Recode: skip what they name")
+flag("recode.batch", 4, "Recode: in one run with a frame")
 number("receipt.wanted", 1, "Hop receipts wanted: stream byte")
 number("receipt.held", 2, "Held, in units of 16 µs")
 number("receipt.first", 4, "First symbol that may be wanted, low bits")
@@ -240,7 +241,7 @@ local HOP_REPORT_FIELDS = {
     [RECODING_REQUEST] = function(r)
         r:fields("recode.stream", "recode.ratio", "recode.horizon")
         if r:left() > 0 then r:field("recode.sparse") end
-        if r:left() > 0 then r:flags("recode.repair", "recode.skip") end
+        if r:left() > 0 then r:flags("recode.repair", "recode.skip", "recode.batch") end
     end,
     [SLACK] = function(r) r:field("hop.slack") end,
     [CONTROLLER] = function(r) r:field("controller") end,

@@ -106,6 +106,6 @@ fn held_copies(times: &[u64], control_at: u64) -> Vec<(u64, usize)> {
 fn copies_are_held_only_for_frames_that_are_expected_in_time() {
     assert_eq!(held_copies(&[0, 20, 40], 59), [(0, 1), (20, 1), (40, 1)]);
     let frames = Vec::from_iter((0..=40).step_by(4));
-    assert_eq!(held_copies(&frames, 59)[3..], [(16, 2), (28, 3), (40, 3)]);
-    assert_eq!(held_copies(&frames, 22)[3..], [(16, 2), (22, 1), (32, 3), (46, 2)]);
+    assert_eq!(held_copies(&frames, 59)[3..], [(20, 3), (32, 3), (46, 2)]);
+    assert_eq!(held_copies(&frames, 26)[3..], [(20, 3), (26, 1), (36, 3), (50, 1)]);
 }
