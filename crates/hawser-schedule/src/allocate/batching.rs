@@ -6,7 +6,7 @@ use hawser_wire::TimeDelta;
 
 use super::allocation::{Allocation, Share};
 use super::estimate::PathEstimate;
-use super::ratios::Goal;
+use super::goal::Goal;
 use crate::congestion::BURST;
 
 /// Redundancy is held for at most this share of its window, and for little over half a tick.

@@ -16,8 +16,6 @@ pub const REPORT_EVERY: TimeDelta = TimeDelta::from_millis(90);
 /// After this much silence the client asks for a new trunk, because the two sides' truncated
 /// packet numbers may no longer match.
 const ABANDON_AFTER: TimeDelta = TimeDelta::from_secs(1);
-/// After this much silence, an Initial may wait for the next hop report.
-const LONG_SILENCE: TimeDelta = TimeDelta::from_secs(2);
 /// A connection leaves the Initial to the others of its trunk for at most so many ticks in a row. Their
 /// tokens may all be refused.
 const MAX_YIELDED_TICKS: u8 = 10;
@@ -289,11 +287,8 @@ impl HopClient {
         }
         let (trunk, outbox) = trunks.with_outbox(self.trunk);
         bytes += trunk.send_pending_initial(context, report, outbox);
-        // Nothing waits for a path that has long been cut, while the peer is heard on another.
-        let rests =
-            report.hears_peer && bytes == 0 && self.heard.is_some_and(|at| now - at > LONG_SILENCE);
         let must_open = trunk.is_due_for_renewal(now)
-            || (is_silent && !trunk_is_heard && !rests)
+            || (is_silent && !trunk_is_heard)
             || trunk.own_address.poll_check(now);
         if !must_open || trunk.awaits_confirmation(now) {
             return bytes;
