@@ -134,6 +134,23 @@ The rest are commands, control packets and repairs that leave between two frames
 | recoding everything, window 64; 256 | 2.75; 3.21 | 1.61; 2.62 | 1.6; 2.6, and 1.5; 3.3 |
 | 4,000 streams, twice. Both builds dropped 1 to 5% on the busy machine | 4.30, 4.79 | 4.77, 4.53 | |
 
+## Once for each run
+
+The relay's own code took 4.2 µs a message at 250 cranes, and the floor is about 1. **It now takes about 0.93 of that.** These are profiles of 64 cranes on ten cores of a busy Zen 5, in µs, one run each.
+
+| | all | our code |
+| --- | --- | --- |
+| fc9a5e13 | 8.02 | 3.83 |
+| a fifth [fewer runs](fewer-runs.md); the limits, the request and the plan once for each run (`relay/entry/forward.rs`); no second visit for a hop that is only measured; a link's fields for sending side by side | 7.70 | 3.76 |
+| the forwarding inlined down to the packer, and the outbox fetched one record ahead | 7.38 | 3.56 |
+
+The wrong guess was, once more, that the decisions for each record were the cost. Much of the time in those functions was at one load: a record's head was stored in bytes and read in words, and that read waited for the last record's copy into the cold outbox.
+The fetching alone gained 1 to 4%, in two pairs of runs. What remains is one miss for each of the structures that a run touches: the entry, its ends, the token, the trunk, the packer's list, the hop's departures and the recoder.
+One flat structure for all of them was not built.
+
+**Taking the recoder's memory before a cut** (9297092d, "Let a relay decide once for each run, and split its entry") was removed again. At 64 cranes the relays then grew by 4 MiB at the cut and not by 9, but ended 4 MiB larger.
+And a profile of 250 cranes has only about 45 ms more in page faults and the allocator at the cut, over all the relays' threads. So they hardly explain that second's misses.
+
 ## What is left
 
 - **4,000 slow streams miss the bar**, at about 2.2 bare forwards. Each packet is its own trip through the stack, as it is for the bare forwarder, which is one thread that never sleeps and has everything in its cache.
