@@ -233,8 +233,10 @@ impl Line {
             overflows,
             is_flooded: junk as f64 > FLOOD_SHARE * honest as f64,
         };
+        // A socket tells of what it dropped in a stall only as the thread catches up.
+        let is_at_fault = overflows && window.peak >= self.stall * EXCUSE;
         let dropped =
-            if overflows { overflowed as f64 / (overflowed + honest) as f64 } else { 0.0 };
+            if is_at_fault { overflowed as f64 / (overflowed + honest) as f64 } else { 0.0 };
         let excess =
             share(wait - self.longest_wait(1.0), self.horizon() / 2).max(dropped / GAINS[1]);
         let excess = excess.max(window.shed / GAINS[0]);
