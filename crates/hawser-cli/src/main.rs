@@ -16,6 +16,8 @@ enum Command {
     Demo(trial::demo::Args),
     #[command(flatten)]
     Daemon(commands::Command),
+    #[command(subcommand)]
+    Survey(hawser_survey::commands::Survey),
     Sim(trial::sim::Args),
     Lab(Box<trial::lab::Args>),
     Bench(trial::bench::Args),
@@ -25,6 +27,7 @@ fn main() -> ExitCode {
     commands::main(|| match commands::parse() {
         Command::Demo(args) => trial::demo::run(args),
         Command::Daemon(command) => command.run(&Command::command()),
+        Command::Survey(command) => command.run(),
         Command::Sim(args) => trial::sim::run(args),
         Command::Lab(args) => trial::lab::run(*args),
         Command::Bench(args) => trial::bench::run(args),

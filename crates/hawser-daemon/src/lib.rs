@@ -24,4 +24,4 @@ pub mod switchboard;
 mod cost;
 mod fleet;
 mod incidents;
-mod secrets;
+pub mod secrets;

@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** The fault "crane stutters" stops a process for 20 to 80 ms of every 90, for 3 s. In the record, the crane had about 10 ms between two stops, raised `overloaded`, and paused two of its four connections for 0.3 s.
 That alarm is true, and `pauses-reload` provokes it in the same way. But the judge allowed it only if a tenth of all the run's datagrams were over 2 ms late. So a busy machine excused every such alarm, and a calmer one none.
-The verdict is inferred: this was the only broken rule that the logs could show, and 24 more runs of the case, on a busier machine, held.
+The verdict is inferred: this was the only broken rule that the logs could show, and it broke in none of 24 more runs on a busier machine.
 
 **Fix.** The alarm is true only if, in the second before it, the script stopped that process more than once, or the machine held up a tenth of the datagrams. `peer_overloaded` needs the same of a peer.
 So the rule now also counts on a busy machine. Two more lies show that an alarm is caught a second after the starvation, and after a single pause.

@@ -4,16 +4,21 @@
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
-use hawser_daemon::commands::{self, Command};
+use hawser_daemon::commands;
 
 /// One ordered, low-delay stream over several lossy paths at once.
 #[derive(Parser)]
 #[command(name = "hawser", version)]
-struct Program {
+enum Command {
+    #[command(flatten)]
+    Daemon(commands::Command),
     #[command(subcommand)]
-    command: Command,
+    Survey(hawser_survey::commands::Measure),
 }
 
 fn main() -> ExitCode {
-    commands::main(|| commands::parse::<Program>().command.run(&Program::command()))
+    commands::main(|| match commands::parse() {
+        Command::Daemon(command) => command.run(&Command::command()),
+        Command::Survey(command) => command.run(),
+    })
 }

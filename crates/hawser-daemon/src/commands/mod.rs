@@ -13,7 +13,7 @@ mod watch;
 
 use std::process::ExitCode;
 
-pub use self::values::parse;
+pub use self::values::{duration, parse};
 use crate::errln;
 
 /// One command, with its arguments.

@@ -238,6 +238,7 @@ fn check_path(table: &Table, path: &Path) -> Checked {
     table.within("rate_mbit", path.rate_mbit, MBIT)?;
     table.within("queue_ms", path.queue_ms, MILLIS)?;
     table.within("min_delay_ms", path.min_delay_ms, MILLIS)?;
+    table.within("min_delay_back_ms", path.min_delay_back_ms, MILLIS)?;
     table.within("mark_ms", path.mark_ms, MILLIS)?;
     table.within("mtu", f64::from(path.mtu), 576.0..=65535.0)?;
     table.within("shared_mtu", path.shared_mtu.map(f64::from), f64::from(path.mtu)..=65535.0)?;

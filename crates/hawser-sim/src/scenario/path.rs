@@ -37,6 +37,8 @@ pub struct Path {
     pub unknown_delay: bool,
     /// The operator tells it this delay for each direction, in place of the true least delay.
     pub min_delay_ms: Option<f64>,
+    /// The same for the way back, if it differs.
+    pub min_delay_back_ms: Option<f64>,
     /// The operator says that its bytes cost money.
     #[serde(default, skip_serializing_if = "is_default")]
     pub metered: bool,

@@ -104,7 +104,8 @@ impl Scenario {
     pub(crate) fn claimed_delay(&self, path: usize, direction: Direction) -> Nanos {
         let keys = &self.paths[path];
         let unless_stated = if keys.unknown_delay { 0 } else { self.least_delay(path, direction) };
-        keys.min_delay_ms.map_or(unless_stated, time::millis)
+        let back = keys.min_delay_back_ms.filter(|_| direction == Direction::Back);
+        back.or(keys.min_delay_ms).map_or(unless_stated, time::millis)
     }
 
     /// Whether `path` is fast enough to carry `stream` by itself while it has no fault. Its losses

@@ -148,6 +148,7 @@ fn path(
         ipv6: dice.chance(0.25),
         unknown_delay: dice.chance(0.25),
         min_delay_ms: None,
+        min_delay_back_ms: None,
         metered: false,
         near,
         far,

@@ -91,6 +91,7 @@ fn path(dice: &mut Dice, index: usize, group: &Group, deadline_ms: f64) -> Path 
         ipv6: false,
         unknown_delay: false,
         min_delay_ms: None,
+        min_delay_back_ms: None,
         metered: false,
         near,
         far,

@@ -1,0 +1,142 @@
+//! `hawser survey probe`
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use anyhow::{Context, Result, ensure};
+use hawser::config::text::{Text, check_name};
+use hawser_daemon::{outln, secrets};
+use hawser_io::{Inbox, Options, Poller, Socket};
+use hawser_proto::{Rate, TimeDelta};
+use indicatif::{ProgressBar, ProgressFinish};
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+use super::{MILLISECOND, Secret, clocks, socket_options};
+use crate::{MOST_PATHS, MOST_SECONDS, Plan, Prober, Recording};
+
+const LEAST_SECONDS: u32 = 12;
+
+/// Probe all of a site's links together, and record them
+///
+/// It prints each link's figures, and the `path` lines for both ends' files. It fills every link for a fifth of a
+/// second now and then, so do not run it beside traffic that matters. If it is interrupted, it keeps what it has.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder to write the recording to
+    folder: PathBuf,
+    /// A link: its name, the listener's address, and the interface to send through; give this once for each
+    #[arg(long = "path", value_name = "NAME=HOST:PORT[%INTERFACE]", required = true, value_parser = link)]
+    links: Vec<Link>,
+    /// How long to probe, from 12s to 60min
+    #[arg(long = "for", value_name = "TIME", default_value = "10min", value_parser = seconds)]
+    seconds: u32,
+    /// Send no faster than this on any link
+    #[arg(long, value_name = "RATE", default_value = "100Mbit/s", value_parser = Rate::parse)]
+    up_to: Rate,
+    /// Claim that each host's wall clock is within this of true time, which gives a higher min_delay
+    #[arg(long, value_name = "TIME", value_parser = TimeDelta::parse)]
+    clock_error: Option<TimeDelta>,
+    #[command(flatten)]
+    secret: Secret,
+}
+
+#[derive(Clone)]
+struct Link {
+    name: String,
+    address: SocketAddr,
+    interface: Option<String>,
+}
+
+pub fn run(Args { folder, links, seconds, up_to, clock_error, secret }: Args) -> Result<ExitCode> {
+    ensure!(links.len() <= MOST_PATHS, "a site has at most {MOST_PATHS} paths");
+    ensure!((1_000_000..=1_000_000_000).contains(&up_to.0), "--up-to must be 1Mbit/s to 1Gbit/s");
+    for (place, Link { name, .. }) in links.iter().enumerate() {
+        ensure!(links[..place].iter().all(|it| it.name != *name), "two paths are named {name}");
+    }
+    let mut sockets = links.iter().map(Link::open).collect::<Result<Vec<_>>>()?;
+    let plan = Plan {
+        paths: links.iter().map(|it| (it.name.clone(), it.address)).collect(),
+        seconds,
+        ceiling_mbit: up_to.0 as f64 / 1e6,
+        clock_error_ms: clock_error.map(|it| it.as_nanos() as f64 / 1e6),
+    };
+    let (key, [a, b, c, d, ..]) = (secret.key()?, secrets::random()?);
+    Recording::prepare(&folder)?;
+    let mut prober = Prober::new(key, plan, [a, b, c, d], hawser_io::now());
+    let outcome = drive(&mut prober, &links, &mut sockets, seconds);
+    (0..3).for_each(|_| send(&links, &sockets, prober.farewells()));
+
+    let mut recording = outcome.and_then(|()| prober.finish())?;
+    recording.paths.iter_mut().zip(links).for_each(|(path, link)| path.interface = link.interface);
+    let saved = recording.save(&folder);
+    outln!("{recording}")?;
+    saved.map(|()| ExitCode::SUCCESS)
+}
+
+fn drive(prober: &mut Prober, links: &[Link], sockets: &mut [Socket], seconds: u32) -> Result<()> {
+    let (mut poller, mut inbox) = (Poller::new()?, Inbox::new()?);
+    (0..).zip(&*sockets).try_for_each(|(token, socket)| poller.add(socket, token))?;
+    let (signalled, mut was_signalled) = (Arc::new(AtomicBool::new(false)), false);
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, signalled.clone()).context("cannot catch signals")?;
+    }
+    let progress = ProgressBar::new(seconds.into()).with_finish(ProgressFinish::AndClear);
+    // Its own thread draws it, so that a slow terminal does not count as a stall.
+    progress.enable_steady_tick(std::time::Duration::from_millis(250));
+    while !prober.is_done() {
+        let (now, wall) = clocks();
+        send(links, sockets, prober.poll(now, wall)?);
+        progress.set_position(prober.seconds(now).into());
+        if signalled.swap(false, Relaxed) {
+            ensure!(!was_signalled && prober.cut_short(now), "interrupted; nothing was recorded");
+            was_signalled = true;
+        }
+        for &token in poller.wait(Some(now + MILLISECOND / 2))? {
+            sockets[token as usize].recv(&mut inbox).ok();
+            inbox.iter().for_each(|it| prober.handle(it.arrived_by, it.bytes));
+        }
+    }
+    Ok(())
+}
+
+/// One at a time, since a run might be queued or lost as a whole.
+fn send(links: &[Link], sockets: &[Socket], datagrams: Vec<(usize, Vec<u8>)>) {
+    for (path, bytes) in datagrams {
+        sockets[path].send([(links[path].address, &bytes[..])]);
+    }
+}
+
+impl Link {
+    fn open(&self) -> Result<Socket> {
+        let any: IpAddr = match self.address {
+            SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+            SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+        };
+        let options = Options { interface: self.interface.clone(), ..socket_options() };
+        Socket::bind((any, 0).into(), &options).with_context(|| match &self.interface {
+            Some(interface) => format!("{}: cannot send through {interface}", self.name),
+            None => format!("{}: cannot open a socket", self.name),
+        })
+    }
+}
+
+fn link(text: &str) -> Result<Link, String> {
+    const EXAMPLE: &str = "as in 5g=centre.example:7400%wwan0";
+    let (name, rest) =
+        text.split_once('=').ok_or(format!("give a name and an address, {EXAMPLE}"))?;
+    let named = rest.rsplit_once('%').filter(|(_, interface)| !interface.contains(']'));
+    let (host, interface) = named.map_or((rest, None), |(host, it)| (host, Some(it.trim().into())));
+    check_name(name.trim())?;
+    let found = host.trim().to_socket_addrs().map(|mut all| all.next());
+    let address = found.map_err(|error| format!("{error}; give a host and a port, {EXAMPLE}"))?;
+    Ok(Link { name: name.trim().into(), address: address.ok_or("it has no address")?, interface })
+}
+
+fn seconds(text: &str) -> Result<u32, String> {
+    let seconds = u32::try_from(hawser_daemon::commands::duration(text)?.as_secs()).ok();
+    let within = seconds.filter(|it| (LEAST_SECONDS..=MOST_SECONDS).contains(it));
+    within.ok_or("a survey takes from 12s to 60min; for more, make several".into())
+}

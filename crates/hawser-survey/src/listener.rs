@@ -1,0 +1,178 @@
+//! The centre's end. It serves one survey at a time, and answers nothing that lacks the key's tag.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use crate::arrivals::Arrivals;
+use crate::probes::Probes;
+use crate::wire::{Arrival, Datagram, Key, Message, PAGE, Sender, Status, header_bytes};
+use crate::{MILLI, MOST_PATHS, Micros, SECOND, SILENCE};
+
+const STATUS_EVERY: Micros = 50 * MILLI;
+/// Another survey may replace one that has been silent for this long.
+const YIELDS_AFTER: Micros = 3 * SECOND;
+/// A survey ends if so many arrivals have not been fetched. They take 16 MB.
+const MOST_UNFETCHED: usize = 1 << 20;
+
+/// The listener, free of I/O. Times are in nanoseconds. A `Local` names the socket and address that a datagram came to.
+pub struct Listener<Local> {
+    key: Key,
+    /// Each survey's cookies come from a new one, so that a replay cannot start the probes again.
+    secret: [u8; 32],
+    survey: Option<Survey<Local>>,
+    outbox: Vec<(Local, SocketAddr, Vec<u8>)>,
+}
+
+struct Survey<Local> {
+    id: [u8; 4],
+    /// The time of its start. That may be before the host's.
+    origin: i64,
+    heard_at: Micros,
+    next_status: Micros,
+    paths: [Option<Path<Local>>; MOST_PATHS],
+    /// The arrivals from this page on.
+    first_page: u32,
+    unfetched: VecDeque<Arrival>,
+}
+
+struct Path<Local> {
+    route: (Local, SocketAddr),
+    probes: Probes,
+    arrivals: Arrivals,
+}
+
+impl<Local: Copy + PartialEq> Listener<Local> {
+    /// `random` must be new each time.
+    pub fn new(key: Key, random: [u8; 32]) -> Self {
+        Self { key, secret: random, survey: None, outbox: Vec::new() }
+    }
+
+    /// One address of the prober whose survey is running.
+    pub fn prober(&self) -> Option<SocketAddr> {
+        self.survey.as_ref()?.paths.iter().flatten().map(|it| it.route.1).next()
+    }
+
+    /// Takes a datagram that arrived at `now`.
+    pub fn handle(&mut self, now: u64, local: Local, from: SocketAddr, bytes: &[u8]) {
+        let Some(datagram) = self.key.open(Sender::Prober, bytes) else { return };
+        let Datagram { survey, path, .. } = datagram;
+        if let Some(message) = self.answer(now, (local, from), datagram) {
+            let bytes = self.key.seal(Sender::Listener, &Datagram { survey, path, message }, 0);
+            self.outbox.push((local, from, bytes));
+        }
+    }
+
+    fn answer(&mut self, now: u64, route: (Local, SocketAddr), it: Datagram) -> Option<Message> {
+        let Message::Order { cookie, now: theirs, fetched, burst, is_over } = it.message else {
+            return self.survey.as_mut().filter(|own| own.id == it.survey)?.take(now, route, it);
+        };
+        if let Some(other) = self.survey.as_ref().filter(|own| own.id != it.survey) {
+            if other.time(now).saturating_sub(other.heard_at) < YIELDS_AFTER {
+                return Some(Message::Busy);
+            }
+            self.forget();
+        }
+        let wanted = self.derive(&format!("{:?} {} {}", it.survey, it.path, route.1));
+        if cookie != wanted {
+            return Some(Message::Challenge { cookie: wanted, instance: self.derive("") });
+        }
+        if is_over {
+            self.forget();
+            return None;
+        }
+        let survey = self.survey.get_or_insert_with(|| Survey {
+            id: it.survey,
+            origin: now as i64 - i64::from(theirs) * 1_000,
+            heard_at: 0,
+            next_status: 0,
+            paths: Default::default(),
+            first_page: 0,
+            unfetched: VecDeque::new(),
+        });
+        survey.heard_at = survey.time(now);
+        let freed = fetched.min(survey.pages()).saturating_sub(survey.first_page);
+        survey.unfetched.drain(..freed as usize * PAGE);
+        survey.first_page += freed;
+        let fresh = || Path { route, probes: Probes::default(), arrivals: Arrivals::default() };
+        let path = survey.paths.get_mut(usize::from(it.path))?.get_or_insert_with(fresh);
+        path.route = route;
+        path.probes.order(burst?);
+        None
+    }
+
+    /// The datagrams to send. `wall` is the wall clock at `now`. During a survey, call it every millisecond.
+    pub fn poll(&mut self, now: u64, wall: i64) -> Vec<(Local, SocketAddr, Vec<u8>)> {
+        if self.survey.as_ref().is_some_and(|it| it.is_abandoned(now)) {
+            self.forget();
+        }
+        let mut outbox = std::mem::take(&mut self.outbox);
+        let Some(survey) = &mut self.survey else { return outbox };
+        let (now, pages) = (survey.time(now), survey.pages());
+        let tells = now >= survey.next_status;
+        if tells {
+            survey.next_status = now + STATUS_EVERY;
+        }
+        for (index, path) in (0..).zip(&mut survey.paths) {
+            let Some(Path { route: (local, to), probes, arrivals }) = path else { continue };
+            let mut send = |message, bytes: u16| {
+                let datagram = Datagram { survey: survey.id, path: index, message };
+                let len = usize::from(bytes).saturating_sub(header_bytes(*to));
+                outbox.push((*local, *to, self.key.seal(Sender::Listener, &datagram, len)));
+            };
+            probes.poll(now, |probe, bytes| send(Message::Probe(probe), bytes));
+            if tells {
+                let (wall, mtu, burst) =
+                    (wall / 1_000 - i64::from(now), arrivals.mtu, arrivals.burst);
+                send(Message::Status(Status { now, wall, pages, mtu, burst }), 0);
+            }
+        }
+        outbox
+    }
+
+    fn derive(&self, text: &str) -> u64 {
+        let hash = blake3::keyed_hash(&self.secret, text.as_bytes());
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    fn forget(&mut self) {
+        self.survey = None;
+        self.secret = blake3::hash(&self.secret).into();
+    }
+}
+
+impl<Local: PartialEq> Survey<Local> {
+    fn take(&mut self, now: u64, route: (Local, SocketAddr), it: Datagram) -> Option<Message> {
+        let (now, pages) = (self.time(now), self.first_page..self.pages());
+        let path = self.paths.get_mut(usize::from(it.path))?.as_mut();
+        let path = path.filter(|own| own.route == route)?;
+        match it.message {
+            Message::Probe(probe) => {
+                self.unfetched.extend(path.arrivals.take(it.path, now, probe));
+                None
+            }
+            Message::Fetch(page) if pages.contains(&page) => {
+                let first = (page - pages.start) as usize * PAGE;
+                Some(Message::Page(
+                    page,
+                    self.unfetched.range(first..first + PAGE).copied().collect(),
+                ))
+            }
+            _ => None,
+        }
+    }
+
+    fn time(&self, now: u64) -> Micros {
+        ((now as i64 - self.origin) / 1_000).clamp(0, Micros::MAX.into()) as Micros
+    }
+
+    fn pages(&self) -> u32 {
+        self.first_page + (self.unfetched.len() / PAGE) as u32
+    }
+
+    fn is_abandoned(&self, now: u64) -> bool {
+        let now = self.time(now);
+        now.saturating_sub(self.heard_at) > SILENCE
+            || now > Micros::MAX - SECOND
+            || self.unfetched.len() > MOST_UNFETCHED
+    }
+}

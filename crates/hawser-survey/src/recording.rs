@@ -1,0 +1,220 @@
+//! What a survey has measured, as a folder and as text.
+
+use std::net::SocketAddr;
+use std::{fmt, fs};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use hawser::config::text::check_name;
+use serde::{Deserialize, Serialize};
+
+/// The file with the figures. The folder also has each path's `NAME.up` and `NAME.down`.
+const FIGURES: &str = "survey.toml";
+
+/// A site's links and hosts. The prober's host is called the crane, and the listener's the centre.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Recording {
+    /// The length of the traces.
+    pub seconds: f64,
+    /// The probes contradicted the operator's claim about the wall clocks, so it was not used.
+    pub is_clock_claim_false: bool,
+    /// Each time of over 5 ms for which the crane's host did not run the probes.
+    pub crane_stalls_ms: Vec<u32>,
+    /// The same for the centre's.
+    pub centre_stalls_ms: Vec<u32>,
+    /// The pairs of paths that fade together.
+    pub shared_fades: Vec<SharedFades>,
+    /// The paths.
+    pub paths: Vec<Path>,
+}
+
+/// Two paths that fade together far more than by chance.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SharedFades {
+    /// Their names.
+    pub paths: [String; 2],
+    /// The share of the time in which both are out.
+    pub share: f64,
+}
+
+/// One path.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Path {
+    /// What the operator calls it.
+    pub name: String,
+    /// The listener's address on it.
+    pub address: SocketAddr,
+    /// The crane's interface, if one was named.
+    pub interface: Option<String>,
+    /// The operator says that its bytes cost money.
+    #[serde(skip)]
+    pub is_metered: bool,
+    /// From the crane.
+    pub up: Direction,
+    /// To the crane.
+    pub down: Direction,
+}
+
+/// One direction of a path.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Direction {
+    /// Its capacity, with IP and UDP headers.
+    pub rate_mbit: f64,
+    /// The probes did not fill it, so it may have more.
+    pub is_rate_least: bool,
+    /// The share by which its capacity varies above and below that.
+    pub swing: f64,
+    /// Its queue holds at least this.
+    pub queue_ms: f64,
+    /// The longest datagram that arrived, of up to 1,500 bytes.
+    pub mtu: u16,
+    /// Its least delay, if what cannot be known of the clocks' offset is split evenly between the directions.
+    pub delay_ms: f64,
+    /// A `min_delay` that is true whatever that offset is.
+    pub min_delay_ms: f64,
+    /// The 99th percentile of its delay.
+    pub p99_ms: f64,
+    /// The share of the probes that it lost, in fades and in runs.
+    pub loss: f64,
+    /// How often it lost everything for a time.
+    pub fades: usize,
+    /// The longest such time.
+    pub longest_fade_ms: usize,
+    /// Its losses that go by datagrams and not by time.
+    pub runs: Option<Runs>,
+    /// The text of its trace of delays and fades. A recording that was loaded leaves that in its file.
+    #[serde(skip)]
+    pub(crate) delays: String,
+}
+
+/// Losses of so many datagrams in a row.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Runs {
+    /// The share that is lost so.
+    pub loss: f64,
+    /// A run's mean length.
+    pub datagrams: f64,
+    /// Most runs have about that length.
+    pub are_alike: bool,
+}
+
+impl Path {
+    /// Up and down, with those names.
+    pub fn directions(&self) -> [(&'static str, &Direction); 2] {
+        [("up", &self.up), ("down", &self.down)]
+    }
+}
+
+impl Recording {
+    /// Makes `folder`, unless it has a recording already.
+    pub(crate) fn prepare(folder: &std::path::Path) -> Result<()> {
+        let (name, file) = (folder.display(), folder.join(FIGURES));
+        ensure!(!file.exists(), "{name} has a recording already; remove it or name another folder");
+        let tried = fs::create_dir_all(folder).and_then(|()| fs::write(&file, ""));
+        tried
+            .and_then(|()| fs::remove_file(file))
+            .with_context(|| format!("cannot write to {name}"))
+    }
+
+    /// Writes it to an existing `folder`.
+    pub fn save(&self, folder: &std::path::Path) -> Result<()> {
+        let write = |name: &str, text: &str| {
+            let file = folder.join(name);
+            fs::write(&file, text).with_context(|| format!("cannot write {}", file.display()))
+        };
+        for path in &self.paths {
+            for (way, it) in path.directions() {
+                write(&format!("{}.{way}", path.name), &it.delays)?;
+            }
+        }
+        write(FIGURES, &toml::to_string(self)?)
+    }
+
+    /// Reads the figures in `folder`.
+    pub fn load(folder: &std::path::Path) -> Result<Self> {
+        let file = folder.join(FIGURES);
+        let text = hawser_input::read(&file).with_context(|| {
+            format!(
+                "cannot read {}; name a folder that `hawser survey probe` wrote",
+                file.display()
+            )
+        })?;
+        let read = hawser_input::Document::parse(&text).and_then(|it| it.read::<Self>());
+        let recording = read.map_err(|mistake| anyhow!("{}: {mistake}", file.display()))?;
+        for Path { name, .. } in &recording.paths {
+            check_name(name)
+                .map_err(|remedy| anyhow!("{}: {name:?} is {remedy}", file.display()))?;
+        }
+        Ok(recording)
+    }
+
+    fn write_path_lines(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (is_crane, whose) in [(true, "crane, the initiator"), (false, "centre, the responder")]
+        {
+            write!(f, "\n\nFor the [[peer]] at the {whose}:\n\npath = [")?;
+            for Path { name, address, interface, is_metered, up, down } in &self.paths {
+                let Direction { rate_mbit, mtu, .. } = if is_crane { up } else { down };
+                let route = if is_crane { "connect" } else { "listen" };
+                write!(f, "\n  {{ name = \"{name}\", {route} = \"{address}\"")?;
+                if let Some(interface) = interface.as_deref().filter(|_| is_crane) {
+                    write!(f, ", interface = {}", toml::Value::from(interface))?;
+                }
+                write!(f, ", rate = \"{rate_mbit}Mbit/s\", mtu = {mtu}")?;
+                f.write_str(if *is_metered { ", metered = true" } else { "" })?;
+                let [forth, back] = [up.min_delay_ms, down.min_delay_ms];
+                write!(f, ", min_delay = \"{forth}ms\", min_delay_back = \"{back}ms\" }},")?;
+            }
+            write!(f, "\n]")?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Recording {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let width = self.paths.iter().map(|it| it.name.len()).fold(4, usize::max);
+        writeln!(f, "{:width$}        Mbit/s  least ms  99% ms   MTU    loss", "path")?;
+        for path in &self.paths {
+            for (way, it) in path.directions() {
+                writeln!(f, "{:width$} {way:4} {it}", path.name)?;
+            }
+        }
+        for SharedFades { paths: [a, b], share } in &self.shared_fades {
+            write!(f, "\n{a} and {b} fade together, for {:.2}% of the time.", share * 100.0)?;
+        }
+        for (host, stalls) in [("crane", &self.crane_stalls_ms), ("centre", &self.centre_stalls_ms)]
+        {
+            write!(f, "\nStalls of the {host}'s host in {:.0} s: {}", self.seconds, stalls.len())?;
+            stalls.iter().max().iter().try_for_each(|it| write!(f, ", of up to {it} ms"))?;
+        }
+        if self.is_clock_claim_false {
+            write!(
+                f,
+                "\nThe wall clocks differ by more than --clock-error allows, so it was not used."
+            )?;
+        }
+        self.write_path_lines(f)
+    }
+}
+
+impl fmt::Display for Direction {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { rate_mbit, delay_ms, p99_ms, mtu, fades, longest_fade_ms, .. } = self;
+        let rate = format!("{}{rate_mbit:.1}", if self.is_rate_least { ">" } else { "" });
+        write!(f, "{rate:>8} {delay_ms:9.1} {p99_ms:7.1} {mtu:5} {:6.2}%", self.loss * 100.0)?;
+        if let Some(runs) = self.runs.filter(|it| it.datagrams >= 1.5) {
+            write!(f, "  in runs of {:.0}", runs.datagrams)?;
+        }
+        if *fades > 0 {
+            write!(f, "  fades: {fades}, of up to {longest_fade_ms} ms")?;
+        }
+        if self.swing > 0.0 {
+            write!(f, "  its rate varies by {:.0}%", self.swing * 100.0)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,211 @@
+//! Surveys of emulated sites, held against what those sites really are.
+
+mod network;
+
+use fastrand::Rng;
+use hawser_sim::scenario::{Direction, Scenario};
+use hawser_sim::time::{MILLI, SECOND, as_millis};
+use hawser_survey::verdict::{Site, Traffic, Verdict};
+use hawser_survey::{Key, Listener, Prober, Recording};
+
+use self::network::{Hosts, address, key, plan, site, survey};
+
+const FIBRE: &str = "rate_mbit = 45, far.delay_ms = 8";
+const TRAFFIC: Traffic = Traffic {
+    video_mbit: 2.0,
+    cameras: 1,
+    fps: 30,
+    keyframe_kb: None,
+    keyframe_every_s: 1.0,
+    commands: 100,
+    deadline_ms: 60.0,
+    policy: None,
+};
+
+fn draw_path(rng: &mut Rng) -> String {
+    let bursts = match rng.u8(..3) {
+        0 => String::new(),
+        1 => format!(", far.burst_ms = {}", rng.u32(3..40)),
+        _ => format!(", far.burst_packets = {}", rng.u32(2..25)),
+    };
+    format!(
+        "rate_mbit = {}, queue_ms = {}, mtu = {}, far.delay_ms = {}, far.back_delay_ms = {}, \
+         far.jitter_ms = {}, far.loss = {:?}{bursts}",
+        (4.0 * 18f64.powf(rng.f64())).round(),
+        rng.choice([4, 10, 50, 400]).unwrap(),
+        rng.choice([1500, 1492, 1428, 1280, 1003]).unwrap(),
+        rng.u32(1..60),
+        rng.u32(1..60),
+        rng.choice([0, 1, 3, 8]).unwrap(),
+        rng.choice([0.0, 0.001, 0.02, 0.05, 0.1]).unwrap(),
+    )
+}
+
+fn judge(recording: &Recording, traffic: Traffic) -> Verdict {
+    let folder = tempfile::tempdir().unwrap();
+    recording.save(folder.path()).unwrap();
+    Site(&Recording::load(folder.path()).unwrap(), folder.path()).judge(traffic, || {}).unwrap()
+}
+
+fn radios(keys: &str) -> Scenario {
+    let radio = |ms| format!("rate_mbit = 30, far.delay_ms = {ms}, far.loss = 0.02, {keys}");
+    site(1, 30, &[FIBRE.into(), radio(25), radio(30)])
+}
+
+#[test]
+fn random_sites_give_their_rates_and_mtus_and_no_false_least_delay() {
+    let seeds = std::env::var("HAWSER_SEEDS").map_or(8, |it| it.parse().unwrap());
+    let mut wrong = Vec::new();
+    for seed in 0..seeds {
+        let mut rng = Rng::with_seed(seed);
+        let site = site(seed, 30, &Vec::from_iter((0..rng.u8(2..5)).map(|_| draw_path(&mut rng))));
+        let (drift_ppm, wall_ahead_ms) = (rng.i64(-190..190), rng.i64(-2..=2));
+        let clock_error_ms = rng.bool().then_some(1.0);
+        let hosts = Hosts { drift_ppm, wall_ahead_ms, clock_error_ms, ..Hosts::default() };
+        let recording = survey(&site, hosts).unwrap();
+        assert!(
+            !recording.is_clock_claim_false && recording.crane_stalls_ms.is_empty(),
+            "seed {seed}"
+        );
+        for (found, real) in recording.paths.iter().zip(&site.paths) {
+            for ((_, it), direction) in found.directions().into_iter().zip(Direction::BOTH) {
+                if (it.rate_mbit / real.rate_mbit - 1.0).abs() > 0.1
+                    || it.mtu != real.mtu / 4 * 4
+                    || it.min_delay_ms > as_millis(real.far.delay(direction))
+                {
+                    wrong.push(format!(
+                        "seed {seed}: {it}, claim {}, for {real:?}",
+                        it.min_delay_ms
+                    ));
+                }
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+#[test]
+fn a_least_delay_is_what_the_quickest_path_or_a_true_claim_about_the_clocks_proves() {
+    let site = site(1, 12, &[FIBRE, "rate_mbit = 40, far.delay_ms = 40, far.back_delay_ms = 12"]);
+    let claims = |wall_ahead_ms, clock_error_ms| {
+        let it =
+            survey(&site, Hosts { wall_ahead_ms, clock_error_ms, ..Hosts::default() }).unwrap();
+        let claims = it.paths.iter().flat_map(|it| [it.up.min_delay_ms, it.down.min_delay_ms]);
+        (Vec::from_iter(claims.map(|it| it as u32)), it.is_clock_claim_false)
+    };
+    assert_eq!(claims(5_000, None), (vec![0, 0, 28, 3], false));
+    assert_eq!(claims(0, Some(0.1)), (vec![6, 6, 35, 10], false));
+    assert_eq!(claims(5_000, Some(0.1)), (vec![0, 0, 28, 3], true));
+}
+
+#[test]
+fn radios_that_fade_together_are_named_and_do_not_fit_although_each_alone_is_as_good() {
+    let apart = survey(&radios("far.burst_ms = 15"), Hosts::default()).unwrap();
+    assert!(apart.shared_fades.is_empty());
+    let verdict = judge(&apart, TRAFFIC);
+    assert!(verdict.fits, "{verdict}");
+
+    let together =
+        survey(&radios("far.burst_ms = 15, far.fade_group = 1"), Hosts::default()).unwrap();
+    assert_eq!(together.shared_fades[0].paths, ["p1", "p2"]);
+    let verdict = judge(&together, TRAFFIC);
+    let failed = verdict.trials.iter().filter(|it| it.video > 0.001).map(|it| it.cut.as_deref());
+    assert_eq!((verdict.fits, Vec::from_iter(failed)), (false, vec![Some("p0")]), "{verdict}");
+}
+
+#[test]
+fn losses_that_go_by_datagrams_are_not_taken_for_fades() {
+    let site = radios("far.burst_packets = 20, far.burst_shape = 'fixed'");
+    let up = survey(&site, Hosts::default()).unwrap().paths.remove(1).up;
+    let runs = up.runs.unwrap();
+    assert!(runs.are_alike && (19.0..22.0).contains(&runs.datagrams) && up.fades == 0, "{up}");
+}
+
+#[test]
+fn the_largest_keyframe_and_the_monthly_bytes_are_what_a_clean_link_allows() {
+    let path = "rate_mbit = 20, queue_ms = 100, far.delay_ms = 10";
+    let recording = survey(&site(1, 20, &[path]), Hosts::default()).unwrap();
+    let verdict = judge(&recording, TRAFFIC);
+    // The round trip leaves 40 ms of the deadline, in which the link carries 100 kB. The messages are 674 GB.
+    let kb = verdict.largest_keyframe_kb.unwrap();
+    assert!((60.0..115.0).contains(&kb), "{verdict}");
+    assert!((674.0..1_200.0).contains(&verdict.gb_a_month[0].1), "{verdict}");
+    assert!(!judge(&recording, Traffic { keyframe_kb: Some(1.5 * kb), ..TRAFFIC }).fits);
+}
+
+#[test]
+fn a_stall_is_the_hosts_fault_and_not_the_links() {
+    let hosts = Hosts { stall_ms: 200, ..Hosts::default() };
+    let recording = survey(&site(1, 12, &[FIBRE]), hosts).unwrap();
+    assert!(matches!(recording.crane_stalls_ms[..], [198..=200]), "{recording}");
+    assert!(recording.centre_stalls_ms.is_empty());
+    assert_eq!(recording.paths[0].up.loss, 0.0);
+    let verdict = judge(&recording, TRAFFIC);
+    assert!(verdict.links_fit && !verdict.fits, "{verdict}");
+}
+
+#[test]
+fn a_link_that_the_probes_cannot_fill_is_marked() {
+    let site = site(1, 12, &[FIBRE, "rate_mbit = 1000, far.delay_ms = 1"]);
+    let paths = survey(&site, Hosts::default()).unwrap().paths;
+    assert!(!paths[0].up.is_rate_least && paths[1].up.is_rate_least);
+    assert!((95.0..102.0).contains(&paths[1].up.rate_mbit));
+}
+
+#[test]
+fn a_cell_whose_rate_swings_and_a_fibre_that_fails_for_good_are_both_recorded() {
+    let cell = "rate_mbit = 60, far.delay_ms = 20, radio = { mean_mbit = 20, swing = { by = 0.7, every_ms = 900 } }";
+    let mut site = site(1, 120, &[FIBRE, cell]);
+    site.faults.push(toml::from_str("do = 'cut'\npath = 'p0'\nat_s = 64").unwrap());
+    let recording = survey(&site, Hosts { drift_ppm: 150, ..Hosts::default() }).unwrap();
+    let [fibre, cell] = [0, 1].map(|it| &recording.paths[it].up);
+    assert!((0.49..0.52).contains(&fibre.loss) && fibre.fades == 1, "{recording}");
+    assert!((43.0..47.0).contains(&fibre.rate_mbit), "{recording}");
+    assert!(cell.swing > 0.3 && (14.0..26.0).contains(&cell.rate_mbit), "{recording}");
+    assert_eq!(recording.paths[1].down.swing, 0.0);
+    assert!(
+        !judge(&Recording { seconds: 20.0, ..recording }, Traffic { video_mbit: 12.0, ..TRAFFIC })
+            .fits
+    );
+}
+
+#[test]
+fn a_survey_outlasts_new_ports_but_not_its_listener() {
+    let site = site(1, 14, &[FIBRE]);
+    let recording = survey(&site, Hosts { ports_change: true, ..Hosts::default() }).unwrap();
+    assert!((1..200).contains(&recording.paths[0].up.longest_fade_ms));
+    let error = survey(&site, Hosts { listener_restarts: true, ..Hosts::default() }).unwrap_err();
+    assert!(error.to_string().contains("restarted"), "{error}");
+}
+
+#[test]
+fn a_listener_answers_no_stranger_and_a_replay_starts_no_probes() {
+    let (plan, mut listener) = (plan(&site(1, 10, &[FIBRE])), Listener::new(key(), [2; 32]));
+    // Returns what the prober sent in a second, its farewell last, and the bytes that it got.
+    let mut call = |key| {
+        let (mut prober, mut sent, mut got) =
+            (Prober::new(key, plan.clone(), [1; 4], 0), Vec::new(), 0);
+        for now in (0..=1_000).map(|it| it * MILLI) {
+            let datagrams =
+                if now < SECOND { prober.poll(now, 0).unwrap() } else { prober.farewells() };
+            datagrams.iter().for_each(|(_, it)| listener.handle(now, (), address(1), it));
+            sent.extend(datagrams);
+            for ((), _, bytes) in listener.poll(now, 0) {
+                got += bytes.len();
+                prober.handle(now, &bytes);
+            }
+        }
+        (sent, got)
+    };
+    assert_eq!(call(Key::new("another")).1, 0);
+    let (sent, got) = call(key());
+    assert!(got > 100_000);
+    for from in [address(1), address(2)] {
+        for (_, bytes) in &sent {
+            listener.handle(2 * SECOND, (), from, bytes);
+            let answers = listener.poll(2 * SECOND, 0);
+            assert!(answers.iter().map(|it| it.2.len()).sum::<usize>() <= bytes.len());
+            assert_eq!(listener.prober(), None);
+        }
+    }
+}
