@@ -28,7 +28,7 @@ rejected too, unmeasured: a few stalls of a host would do that for minutes.
 | --- | --- | --- |
 | Who must say it? | Either end. It is in the handshake's offer | The crane pays for what the centre sends, and only the crane's owner may know that. An unmetered path's handshake is unchanged. |
 | Is an urgent stream exempt, as under `lean`? | No | Commands of 5 bytes took 118 GB a month that way. |
-| Is its rate still proven beforehand? | Yes, once | A radio with too little room would otherwise be found out after the cut. |
+| Is its rate still proven beforehand? | Yes, for one copy | A radio with too little room would otherwise be found out after the cut. To prove all that a cut needs began again at each small rise of that need, and cost up to 0.13 of the fibre's bytes. |
 | A quota with alarms? | Not built | A month's count must outlive restarts. Prometheus has that: `increase(hawser_metered_bytes_total[30d])`. |
 
 **Left.** The control packets are most of what a slow stream pays: 100 messages of 100 bytes a second put 0.91 of their bytes on a metered 5G, against 1.98.

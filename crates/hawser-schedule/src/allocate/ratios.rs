@@ -82,7 +82,9 @@ impl Planner<'_> {
         };
         let needs = self.fill(|path| path.index != quickest.index);
         for path in self.paths.iter().filter(|path| !path.congested) {
-            let wanted = path.capacity.min(needs[path.index] * FAILOVER_CAPACITY);
+            // A metered path would pay again for each small rise of the need. So it is enough that it has proven a copy.
+            let most = if path.is_metered { path.capacity.min(1.0) } else { path.capacity };
+            let wanted = most.min(needs[path.index] * FAILOVER_CAPACITY);
             if path.repair_capacity < wanted || quickest.may_flap {
                 ratios[path.index] = ratios[path.index].max(needs[path.index]);
             }
@@ -129,15 +131,16 @@ impl Planner<'_> {
     /// How many of the quickest paths carry a whole copy.
     fn copies(&self, paths: &[&PathEstimate]) -> usize {
         let [first, second, _, ..] = paths else { return paths.len() };
-        // A path that is short of room cannot be counted on, whatever it has lost so far.
-        if first.congested || second.congested {
+        // A path that is short of room cannot be counted on, whatever it has lost so far. A metered one is here only if
+        // it is needed.
+        if first.congested || second.congested || paths[2..].iter().any(|path| path.is_metered) {
             return paths.len();
         }
         let target = self.goal.redundancy.target_miss.unwrap_or(DEFAULT_TARGET);
         // A path that is new, or may be flapping, counts as lossy.
         let loss = first.proven_loss.filter(|_| !first.may_flap).unwrap_or(first.loss.max(LOSSY));
         let failure = loss + first.late;
-        let is_free = !paths.iter().any(|path| path.is_metered);
+        let is_free = !first.is_metered && !second.is_metered;
         if is_free && failure * ONE_COPY_MISSES <= target {
             return 1;
         }
@@ -234,8 +237,8 @@ impl Planner<'_> {
         }
         let mut excess: f64 = self.relied_on().map(|path| excesses[path.index]).sum();
         for path in self.relied_on() {
-            if excess <= 0.0 {
-                break;
+            if excess <= 0.0 || (path.is_metered && ratios[path.index] == 0.0) {
+                continue;
             }
             // More than a path would need if it were alone is only in the way of its sources.
             let most = limit(path).min(1.0 + repairs_for(&[path], PROMISE_TARGET));

@@ -278,6 +278,7 @@ fn a_metered_path_is_in_reserve_while_the_others_keep_the_promise() {
     assert_eq!(used(&[1, 2], |_, _| {}), [true, false, false]);
     assert_eq!(used(&[1], |_, paths| paths[2].state = PathState::Down), [true, false, false]);
     assert_eq!(used(&[0], |_, paths| paths[1] = PATH(1, 25, 0.001)), [false, true, true]);
+    assert_eq!(used(&[1], |_, paths| paths[0].repair_capacity = 1.0), [true, false, true]);
     let urgent = used(&[1], |goal, paths| {
         goal.urgent = true;
         paths.iter_mut().for_each(|it| (it.capacity, it.capacity_alone) = (100.0, 100.0));
@@ -291,6 +292,7 @@ fn a_metered_path_is_used_as_soon_as_the_promise_needs_it() {
     assert_eq!(used(&[1, 2], |_, paths| paths[0].state = PathState::Down), [false, true, true]);
     assert!(used(&[1], |_, paths| paths[0].congested = true)[1]);
     assert!(used(&[1, 2], |_, paths| paths[0] = PATH(0, 8, 0.02))[1]);
+    assert!(used(&[2], |_, paths| [paths[0].capacity, paths[1].capacity] = [0.4; 2])[2]);
     // It is too slow to resend what a cut has taken.
     let slow = PathEstimate { is_metered: true, ..PATH(1, 39, 0.05) };
     assert_eq!(used(&[2], |_, paths| paths[1] = slow), [true, true, false]);
