@@ -21,7 +21,7 @@ A desk is an ordinary peer of every host. All streams stay open, and what change
 **No wrong crane's video.** A desk has one thread and one ticket. It shows an epoch only if that begins while it holds a ticket of that host, for the crane in its origin.
 A host fills an epoch from one source only, since a renewal empties the queue.
 
-**No stale offer.** A ticket is taken once, and only in its session. Offers travel in a stream with a deadline of 0.5 s, and none is sent after 1.5 s. So the clock bound proves that none arrives after the failure at 2 s.
+**No stale offer.** A ticket is taken once, and only in its session. Offers travel in a stream with a deadline of 0.5 s, and none is sent after 1.5 s. So the clock bound proves that none arrives after the failure at 2 s. An earlier failure is reported only 0.5 s later, for the same reason.
 A later change of the ticket, such as the loss of control, cannot fetch a desk back from another host.
 
 **Nothing silently late.** A message goes on with the earliest time at which it can have been sent, so the two bounds add up. A loss goes on as a skipped number.

@@ -19,7 +19,9 @@ mod source;
 
 use std::collections::HashMap;
 use std::sync::{Arc, mpsc};
+use std::thread;
 
+use hawser::config::NOTE_DEADLINE;
 use hawser::now;
 use hawser_proto::{Time, TimeDelta};
 use parking_lot::Mutex;
@@ -151,12 +153,15 @@ impl Switchboard {
         }
         board.assign(began, desk, (assignment, if_free), reply)?;
         drop(board);
-        loop {
+        let outcome = loop {
             match outcome.recv_timeout((began + ASSIGN_WITHIN - now()).into()) {
-                Ok(outcome) => return outcome,
+                Ok(outcome) => break outcome,
                 Err(_) => self.0.lock().advance(now(), desk),
             }
-        }
+        };
+        // An offer that is still on its way would take the desk away from whatever it is given next.
+        outcome
+            .inspect_err(|_| thread::sleep(NOTE_DEADLINE.min(began + ASSIGN_WITHIN - now()).into()))
     }
 
     /// Nothing that the desk sends after this reaches its crane. It waits for neither.
@@ -181,5 +186,42 @@ impl Event {
             operator: assignment.and_then(|it| it.operator.clone()),
             cause,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_proto::{ConnectionEvent, Epoch};
+
+    use super::queue::Queue;
+    use super::source::Source;
+    use super::*;
+
+    /// Its caller may give the desk another host's crane next, and the offer would take the desk away from that.
+    #[test]
+    fn an_assignment_that_is_overtaken_returns_only_when_its_offer_can_no_longer_arrive() {
+        let board = Switchboard::new(crate::log::Log::new().0.logger.clone());
+        let (video, offers) = (Source::default(), Queue::for_notes());
+        video.handle_event(ConnectionEvent::NewEpoch(Epoch(1)));
+        offers.handle_event(ConnectionEvent::NewEpoch(Epoch(2)));
+        board
+            .0
+            .lock()
+            .cranes
+            .entry("crane".into())
+            .or_default()
+            .sources
+            .insert("video".into(), video.into());
+        board.0.lock().desks.entry("desk".into()).or_default().offers = Some(offers.into());
+        let (own, never) = (board.clone(), Time::from_nanos(u64::MAX));
+        let assignment = Assignment { crane: "crane".into(), mode: Mode::Watch, operator: None };
+        let began = now();
+        let command = thread::spawn(move || own.assign("desk", assignment, false, never));
+        hawser_testkit::eventually("it has begun", || {
+            command.is_finished() || board.desks()[0].crane.is_some()
+        });
+        board.release("desk", never).unwrap();
+        assert!(matches!(command.join().unwrap(), Err(Refusal::Ended(_))));
+        assert!(now() >= began + NOTE_DEADLINE);
     }
 }
