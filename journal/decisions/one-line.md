@@ -22,7 +22,7 @@ In virtual time, on seed 1, with `hawser bench overload` and the tests of `stall
 | | before | now |
 | --- | --- | --- |
 | twice the capacity: video on time at a sender, as a share of capacity | 87% | 89% |
-| the same at a receiver | 72% | 82% |
+| the same at a receiver | 72% | 81% |
 | a receiver is back at 0.8: its worst stream after 500 ms | 90.9% | 100% |
 | a receiver at 0.95 stalls for 100 ms: on time of what is sent afterwards | 96.1% | 100% |
 | a full receiver stalls for 30 ms in every 450: alarms | 35 | 3 |
@@ -41,7 +41,7 @@ A receiver at 0.6 stalls for 100 ms. In a run of its own, the fibre of 150 crane
 | none is, until the peer has read a later packet | 0.2% | 1.55 |
 | only the quickest is, and a report counts by when it was written | 13% | not played |
 | only the quickest is, and a report counts by what it names | 10% | 0.35 |
-| **the same, but only for the first 70 ms of silence** | 6.6% | 0.35 |
+| **the same, but only for the first 70 ms of silence** | 6% | 0.35 |
 
 The slower paths rest, so for 70 ms a cut of the quickest looks just like a stall. A cut is what the product is for, so the last row was chosen.
 With the fibre down, the next path takes its part. Without that, the test of rain had 99.49% of its frames whole and failed, but on 200 seeds both variants and the old rule have 99.6%.
@@ -58,6 +58,7 @@ With the fibre down, the next path takes its part. Without that, the test of rai
 - **To shed every repair after an overflow** made a cycle of 85 ms in which all streams lost 17% and none was paused. To shed none paused streams on small sockets. So only the front keeps its repairs.
 - **A sender says what it sheds.** Its streams have queues of their own, so the least wait of a window understated that, and the first pause took 275 to 425 ms. Now it takes 175 to 250.
 - **Patience for any backlog at the peer,** and not only for that after a silence, left a flooded receiver without extra repairs. It lost 12 messages in 4 s, where a cut loses none.
+- **What a socket drops in a stall is no excess.** It tells of that only later, and one stall of a second paused 80 of 130 slow streams.
 - **To shed repairs before sources** gained nothing, and with the fibre cut it cost 3% of the commands.
 - **To read 32 batches in a turn of a swamped thread** was deleted. It had delayed the start of idle peers (the table's row).
 

@@ -286,3 +286,45 @@ fn within(value: f64, range: RangeInclusive<f64>) -> f64 {
 fn share(part: TimeDelta, whole: TimeDelta) -> f64 {
     part.as_secs_f64() / whole.as_secs_f64()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// When the line first moves forward on a thread that is always busy. It begins with a stall of so many
+    /// milliseconds, and `wait` gives those of its queue for the time since.
+    fn first_step(stall: u64, inputs: Inputs, wait: impl Fn(u64) -> u64) -> Option<u64> {
+        let (mut line, ms) = (Line::default(), TimeDelta::from_millis);
+        (0..3_000).take_while(|&since| wait(since) > 0).find(|&since| {
+            let until = Time::default() + ms(stall + since);
+            line.inputs = inputs;
+            line.note_clock(until);
+            line.note_wait(ms(wait(since)));
+            line.end_turn(Worked { until, busy: ms(1), may_rest: false }).is_some_and(|it| it < 1.0)
+        })
+    }
+
+    const HONEST: Inputs = Inputs { honest: 100, junk: 0, overflowed: 0 };
+
+    #[test]
+    fn the_longer_a_standing_queue_is_the_sooner_it_moves_the_line() {
+        let steps = [5, 9, 30, 80].map(|wait| first_step(0, HONEST, |_| wait));
+        assert!(
+            matches!(steps, [None, Some(700..=800), Some(250..=450), Some(..=75)]),
+            "{steps:?}"
+        );
+    }
+
+    #[test]
+    fn no_stall_moves_it_if_its_queue_drains() {
+        for stall in [20, 50, 100, 400] {
+            assert_eq!(first_step(stall, HONEST, |since| stall.saturating_sub(since / 2)), None);
+        }
+        assert!(first_step(100, HONEST, |_| 100).is_some());
+    }
+
+    #[test]
+    fn a_flood_does_not_move_it() {
+        assert_eq!(first_step(0, Inputs { junk: 100, overflowed: 100, ..HONEST }, |_| 80), None);
+    }
+}

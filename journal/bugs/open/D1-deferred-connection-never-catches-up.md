@@ -179,4 +179,10 @@ The checks of shed packets show no fault. A packet that is only believed never e
 
 At e49cb26a, `stalls-receiving` missed 18% of the video, against 2.5% for 99ec7fc5 beside it. That was the speed of the core, and no commit: see [D2](../fixed/D2-passing-stall-pauses-streams.md#a-nearly-full-thread).
 
+## With one line
+
+The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
+Silence on all paths is now taken for a stall. A stall of 100 ms makes the senders send 6% more in that half second, where it was 16%, and a nearly full receiver misses nothing that is sent after it.
+**Left:** stalls of 30 ms in every 300 still add 8%, since the quickest path is doubted at once. To wait for that one too gave 3 to 5%, but made a true cut four times as costly. A relay on an only path that stalls for 40 ms makes its senders send 11% more; the cause was not traced.
+
 [The manual](../../../docs/limits.md#stalls-and-overload) lists it.

@@ -144,4 +144,9 @@ The draft's text was not kept, so it was written again from those figures. It fa
 
 [A rush](../../decisions/paced-recovery.md) now paces such calls, also in a new session. The three expected failures in `idle_peers.rs` have about 91%, 65% and 71% on time. So they still fail.
 
+## With one line
+
+The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
+A swamped thread no longer reads 32 batches in a turn. The live stream now misses nothing from 2 s after the start, where it missed 39%. After the two stalls it has 93% and 73 to 94% on time, about as before. To treat the thread as swamped sooner was worse: 80% and 47%.
+
 [The manual](../../../docs/limits.md#stalls-and-overload) lists it.

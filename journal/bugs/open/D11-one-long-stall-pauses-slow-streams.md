@@ -39,4 +39,9 @@ With the later fixes of [D2](../fixed/D2-passing-stall-pauses-streams.md#a-nearl
 A separate review played the test's case with 145, 150 and 154 streams. With no stall that thread carries 154, and pauses at 160. None raised an alarm, or missed a message from 500 ms after the stall.
 So no expected failure can be written. One run on real processes is too few to call it fixed.
 
+## With one line
+
+The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
+Two drafts brought it back in virtual time: one took the long catching up for a standing queue, and one the sockets' drops for an overload. Both are mended. It was not played again on real processes.
+
 [The manual](../../../docs/limits.md#stalls-and-overload) lists it.

@@ -46,4 +46,9 @@ The limit for each path was only read, and shows no fault. The changed unit test
 What is left now has an expected failure, `wide_repairs_cost_a_neighbour_nothing_on_a_fifth_of_a_core`. It plays the benchmark's attacker against a simulated thread that has its core for 3 ms in every 15.
 The neighbour loses 247 of 250 messages, and none with the whole core or with no attack. That is far worse than on real processes, and the difference was not traced. No further fix was tried.
 
+## With one line
+
+The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
+The line does not act in a flood, and the fair queue is unchanged. So it cannot mend this.
+
 [The manual](../../../docs/limits.md#security) lists it.

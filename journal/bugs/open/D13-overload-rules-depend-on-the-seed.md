@@ -20,4 +20,9 @@ Status: open
 
 **Tests.** Each has a ceiling for D13 in `stalls.rs`, but for the third row, which the rule allows.
 
+## With one line
+
+The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
+A full receiver that stalls for 30 ms in 450 raises 3 alarms in place of 35, but still pauses a stream or two. A slower debt and a longer excuse did not end that. The receiver with 16 cranes now raises its alarm. Video of high priority still misses 0.3% as a sender's overload begins.
+
 [The manual](../../../docs/limits.md#stalls-and-overload) lists it.

@@ -209,4 +209,9 @@ By a black-box test, at 68912aa6. With the late turn's look at urgent streams, s
 **Is that look worse on real processes?** The last check missed more commands in `overload-deep` than the one before it. So the final build and one without the look were played in eight pairs, four runs at a time.
 That overloaded the host: all were spoiled, and missed 40 to 100% of the commands. The look was better in five pairs and worse in three. It is kept, on the evidence of virtual time alone.
 
+## With one line
+
+The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
+It changed little here. With a quarter of its core, a sender still misses 0.7% of its commands, reports 35 losses late, and keeps no video whole. A turn of 4 ms, a rest of 6 ms, a target of 95% and strict order each kept none whole either. A path sends only one burst each time that the thread has its core, and no line can mend that.
+
 [The manual](../../../docs/limits.md#stalls-and-overload) lists it.

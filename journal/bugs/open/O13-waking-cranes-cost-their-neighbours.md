@@ -27,4 +27,9 @@ With a draft of [D1's second fix](D1-deferred-connection-never-catches-up.md#the
 
 A separate review found no way to an expected failure, by reading. Simulated processes do not compete for cores, and a stall of 79 ms that is put in by hand must cost messages with a deadline of 60.
 
+## With one line
+
+The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
+It was not played again. No rule of one thread can give it the core that the waking cranes take.
+
 [The manual](../../../docs/limits.md#stalls-and-overload) lists it.

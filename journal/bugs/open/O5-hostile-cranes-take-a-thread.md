@@ -57,4 +57,9 @@ Not tried: hostile cranes on real processes, and cranes that change their rate t
 
 e94edd5d was read by a separate review, which found no fault. It weakens no existing test. The quarter is of all that is offered, with the paused streams, so in a deep overload false claims can take more than a quarter of what the thread carries. That was not played.
 
+## With one line
+
+The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
+No better: the neighbour is delayed by 5.2 ms in place of 4.0, since a full thread now takes a turn every 5 ms. Its stream of low priority still stands behind the false claims.
+
 [The manual](../../../docs/limits.md#security) lists it.

@@ -41,4 +41,9 @@ The test's thread is too slow for its cranes even while they live. These are the
 
 So in the simulator, dead cranes cost a message only on a thread that was overloaded anyway, and less in all than live ones do. No change was made. A thread cannot spare itself their work before it has missed their reports.
 
+## With one line
+
+The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
+A dead peer's streams weigh nothing in the order, as before. The figure did not change.
+
 [The manual](../../../docs/limits.md#security) lists it.

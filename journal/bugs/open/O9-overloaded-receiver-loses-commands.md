@@ -130,4 +130,9 @@ The last two columns are close to the thread's capacity, and it resumes streams 
 Another review covered `DEEP_SHARE`, ran nothing, and found no fault. Once the caution has passed, a thread with the reserve runs at 83%, so only a load that does not fit can keep over a fifth paused.
 The changed fixture keeps its three assertions. A relapse with less than a fifth paused now has no reserve, which has not been played on real processes.
 
+## With one line
+
+The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
+At four times its capacity, a receiver keeps every command from 300 ms on. Over the first 0.8 s it still misses 7 to 8%. A shorter patience gave 7% too: reading alone takes more than the core until the senders have stopped.
+
 [The manual](../../../docs/limits.md#stalls-and-overload) lists it.

@@ -76,4 +76,9 @@ A separate review played 32 honest connections on a thread that was 75 to 93% bu
 Then every relay was treated so, as costly cranes could bring about. Of 256,000 messages, three runs lost 85, 11 and 527, in place of 87, 6 and 403.
 The unit test fails if no relay is treated so, and if every one is. Threads with more connections were not tried.
 
+## With one line
+
+The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
+The nearly full thread has 93% on time in place of 87%. The figure is erratic: with the repairs of 80% of the streams shed after an overflow it was 89%, and with those of half 99.8%. But that paused streams on small sockets.
+
 [The manual](../../../docs/limits.md#security) lists it.
