@@ -29,7 +29,7 @@ const SURGE: u64 = 3;
 /// Why messages did not get through.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-#[expect(missing_docs, reason = "`meaning` has the text")]
+#[allow(missing_docs, reason = "`meaning` has the text")]
 pub enum Cause {
     PathsDown,
     PathsSlow,
