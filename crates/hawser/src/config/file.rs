@@ -388,7 +388,7 @@ pub struct PathEntry {
     #[serde(default, with = "text::optional")]
     pub min_delay_back: Option<TimeDelta>,
     /// Its bytes cost money, so it carries only what the promise needs, in both directions.
-    // On, the port's 5G carried 0.05 of the stream's bytes in the simulator, against 0.94. It is
+    // On, the port's 5G carried 0.02 of the stream's bytes in the simulator, against 0.94. It is
     // off by default, because a cut must then be noticed before that path helps, and its rate is
     // then less well known. Turn it on for a link that is paid by the byte. See journal/decisions/metered-paths.md.
     pub metered: Option<bool>,
