@@ -52,3 +52,9 @@ So there are two pairs of files for all peers, by the length of the gap. One pee
 ## A peer's events once
 
 Writing them beside the streams' queues could put `controller` behind a stream's `new_epoch`. So each stream still queues them, and the writer keeps the first copy.
+
+## Behind a switchboard
+
+An outside check found that all 12 losses which a host only passed on were called `over_capacity`, with a gap of 50 ms for one of 720. To number a loss looked like shedding a message.
+A sender now counts those apart, and a receiver goes by the switchboard's word that its other side is down. In the same faults of 700 ms, all 12 are `upstream`, with 704 to 776 ms.
+A shorter loss that was passed on is `unknown` at the receiver. The last messages of an epoch that a change of desk ends are never confirmed, so they no longer count as lost, or begin an incident.

@@ -66,6 +66,10 @@ pub struct SendStats {
     pub lost: u64,
     /// Messages whose epoch ended before the peer had confirmed either.
     pub unconfirmed: u64,
+    /// Those of them whose epoch a change of desk or crane has ended.
+    pub abandoned: u64,
+    /// Those of the shed messages that a switchboard never got, and only numbered.
+    pub lost_upstream: u64,
     /// Messages that a cut would have lost, because they were beyond the largest burst.
     pub over_burst: u64,
     /// The bytes of the messages.

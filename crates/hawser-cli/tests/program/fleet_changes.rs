@@ -190,6 +190,18 @@ fn a_revocation_touches_no_other_crane_or_host_and_cannot_be_undone() {
     assert_eq!(others, ["changed centres/north/north-1.toml", "changed cranes/crane-0017.toml"]);
     fixture.write("inventory.toml", &inventory);
     fixture.refuses(RUN, &["have been revoked"]);
+    fixture.edit("inventory.toml", "'1-25'", "'1-16'");
+    fixture.refuses(RUN, &["tokens of crane 17 again"]);
+}
+
+#[test]
+fn a_crane_that_is_listed_with_its_derived_key_rotates_that() {
+    let (fixture, inventory) = port();
+    let more =
+        "[keys]\ncrane-0003 = 'derived'\n[[exception]]\ncranes = '3'\nalso_accept_key_version = 1";
+    fixture.write("inventory.toml", &(inventory + more));
+    fixture.run(RUN);
+    assert!(fixture.read("out/cranes/crane-0003.toml").contains("second_key"));
 }
 
 #[test]

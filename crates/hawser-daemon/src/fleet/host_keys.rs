@@ -68,8 +68,10 @@ impl Inventory {
             |version| Key::Derived(derive(u64::from(revocations) << 32 | u64::from(version)));
         let listed = |it: &Option<_>| it.map_or_else(|| derived(first), Key::Own);
         match machine.names().find_map(|it| self.keys.get(&it)) {
-            Some(ListedKeys(keys)) => Keys(listed(&keys[0]), keys.get(1).map(listed)),
-            None => Keys(derived(first), second.filter(|&it| it != first).map(derived)),
+            Some(ListedKeys(keys)) if keys[..] != [None] => {
+                Keys(listed(&keys[0]), keys.get(1).map(listed))
+            }
+            _ => Keys(derived(first), second.filter(|&it| it != first).map(derived)),
         }
     }
 

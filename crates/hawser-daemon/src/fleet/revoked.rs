@@ -3,7 +3,7 @@
 //! Each revocation gives a connection new derived keys, and tokens of the next [version](hawser_proto::TokenClaims::version).
 //! The relays refuse the earlier versions, but an old relay takes the new one, so the files can be deployed in any order.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser::config::{ConfigError, RevokedEntry};
 use serde::Deserialize;
@@ -41,6 +41,30 @@ impl Inventory {
             all.extend(desk.hosts().into_iter().map(|(_, id)| (id, desks.count(desk.number))));
         }
         all.into_iter().map(|(id, count)| RevokedEntry { id, below_version: Some(count) }).collect()
+    }
+
+    /// Compares the relays' list with that of the last run. Returns a warning if a desk's connection has left it.
+    pub(super) fn compare_revoked(
+        &self,
+        old: &[RevokedEntry],
+    ) -> Result<Option<ConfigError>, ConfigError> {
+        let new =
+            BTreeMap::from_iter(self.revoked().into_iter().map(|it| (it.id, it.below_version)));
+        let mut undone =
+            old.iter().filter(|old| new.get(&old.id).is_none_or(|it| *it < old.below_version));
+        if let Some(crane) = undone.clone().find_map(|it| u16::try_from(it.id).ok()) {
+            let message = format!(
+                "the relays would take tokens of crane {crane} again that have been revoked; remove no entry"
+            );
+            return Err(ConfigError::new("revoked_cranes", message));
+        }
+        Ok(undone.next().map(|it| {
+            let message = format!(
+                "the relays will again take the stolen tokens of desk {} for a host that it no longer has; rotate its pools' secrets",
+                it.id as u16
+            );
+            ConfigError::new("revoked_desks", message)
+        }))
     }
 
     /// The ids of a desk's connections follow from its table.

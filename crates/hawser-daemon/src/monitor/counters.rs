@@ -108,6 +108,8 @@ counters! {
     peer_lost as "sent_outcomes_total" ["outcome" = "lost"] { Sender: stats.lost }
     /// Messages whose epoch ended before the receiver had confirmed either.
     unconfirmed as "sent_outcomes_total" ["outcome" = "unconfirmed"] { Sender: stats.unconfirmed }
+    /// Unconfirmed messages whose epoch a change of desk or crane ended.
+    abandoned as "abandoned_messages_total" { Sender: stats.abandoned }
 
     /// Messages that arrived in time.
     received as "messages_total" ["outcome" = "received"] { Receiver: stats.received }

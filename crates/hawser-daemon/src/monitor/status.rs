@@ -122,6 +122,9 @@ pub struct EndpointStatus {
 /// The connection to one peer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerStatus {
+    /// Whether the connection is between a desk and a host.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub of_desk: bool,
     /// What this endpoint calls the peer.
     pub name: String,
     /// The connection's id, the same at both ends.

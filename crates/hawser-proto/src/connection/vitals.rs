@@ -30,6 +30,12 @@ pub struct Vitals {
     pub unanswered: TimeDelta,
     /// Whether the peer says that its thread is full.
     pub peer_is_full: bool,
+    /// Whether the peer's messages pass a switchboard.
+    pub is_switched: bool,
+    /// Whether that, at either end, does not hear the desk or the crane on its other side.
+    pub is_upstream_down: bool,
+    /// See [`SendStats::lost_upstream`](crate::SendStats::lost_upstream).
+    pub lost_upstream: u64,
     /// The peer's messages that were delivered.
     pub received: u64,
     /// Those that were lost.
@@ -108,7 +114,10 @@ pub struct Flow {
 impl Connection {
     /// Its figures, with the messages of each stream that `counts`.
     pub fn vitals(&self, now: Time, counts: impl Fn(StreamId, Priority) -> bool) -> Vitals {
+        let upstream = self.receivers.is_upstream_down();
         let mut vitals = Vitals {
+            is_switched: upstream.is_some(),
+            is_upstream_down: upstream == Some(true) || self.senders.is_upstream_down(),
             contact: self.contact(now),
             controller: self.controller.flatten(),
             last_session_ended: self.searching_since,
@@ -120,8 +129,11 @@ impl Connection {
             vitals.deadline = shorter(vitals.deadline, deadline);
             vitals.sent = vitals.sent.saturating_add(stats.sent);
             vitals.shed = vitals.shed.saturating_add(stats.shed);
-            vitals.sent_lost =
-                vitals.sent_lost.saturating_add(stats.lost).saturating_add(stats.unconfirmed);
+            vitals.sent_lost = vitals
+                .sent_lost
+                .saturating_add(stats.lost)
+                .saturating_add(stats.unconfirmed - stats.abandoned);
+            vitals.lost_upstream = vitals.lost_upstream.saturating_add(stats.lost_upstream);
             vitals.paused = vitals.paused.saturating_add(stats.paused);
         }
         let receivers = self.receivers.counters();

@@ -61,6 +61,13 @@ impl StreamSettings {
     }
 }
 
+impl crate::stats::PeerSnapshot {
+    /// Whether the connection is between a desk and a host, and so no crane's.
+    pub fn is_of_desk(&self) -> bool {
+        NOTES.iter().all(|name| self.stream(name).is_some())
+    }
+}
+
 impl PeerSettings {
     /// What it is to the switchboard, if any of its streams passes that.
     pub fn switched(&self) -> Option<Switched> {

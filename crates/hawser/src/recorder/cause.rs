@@ -23,6 +23,8 @@ const CUT: [f64; 2] = [0.25, 0.5];
 const INTACT: [f64; 2] = [0.125, 0.35];
 /// An answer is usually so much earlier than it would have to be.
 const ANSWER_MS: u64 = 30;
+/// A link counts as down after so long a silence.
+const NOTICED_AFTER_MS: u64 = 120;
 /// A step with so many times the usual messages is a surge.
 const SURGE: u64 = 3;
 
@@ -41,6 +43,7 @@ pub enum Cause {
     PeerOverloaded,
     PeerRestarted,
     Handover,
+    Upstream,
     #[serde(other)]
     Unknown,
 }
@@ -59,6 +62,9 @@ impl Cause {
             Self::PeerOverloaded => "The peer had too much to do, while a path worked.",
             Self::PeerRestarted => "The peer lost its session: it was restarted or replaced.",
             Self::Handover => "Control passed to another console, or to none.",
+            Self::Upstream => {
+                "They were lost on the other side of the switchboard: see that peer at the host."
+            }
             Self::Unknown => "What this end saw fits no one cause.",
         }
     }
@@ -69,6 +75,10 @@ pub(super) struct Evidence<'a> {
     trace: &'a Trace,
     within: Range<usize>,
     deadline_ms: u64,
+    /// Whether the peer's messages pass a switchboard.
+    pub is_switched: bool,
+    /// This end's messages that it never got from its other side, as a switchboard.
+    pub lost_upstream: u64,
 }
 
 /// The longest time in which one direction was silent.
@@ -86,7 +96,13 @@ impl<'a> Evidence<'a> {
         let older_than =
             |ms| (0..steps.len()).take_while(|&it| sum(&steps[it..], |it| it.ms) > ms).count();
         let start = older_than(first_ms + deadline_ms + MARGIN_MS);
-        Self { trace, within: start..older_than(last_ms.saturating_sub(MARGIN_MS)), deadline_ms }
+        Self {
+            trace,
+            within: start..older_than(last_ms.saturating_sub(MARGIN_MS)),
+            deadline_ms,
+            is_switched: false,
+            lost_upstream: 0,
+        }
     }
 
     /// The longest time in which one direction's messages did not get through.
@@ -106,6 +122,7 @@ impl<'a> Evidence<'a> {
             pause.unwrap_or(0).into(),
             self.longest_run(|it| it.down_ms).max(self.silence(Direction::Send).ms),
             inwards.max(outwards).min(losing),
+            self.upstream_outage_ms(),
         ];
         measures.into_iter().fold(0, |gap, next| if next > gap * 2 { next } else { gap }).max(1)
     }
@@ -178,6 +195,10 @@ impl<'a> Evidence<'a> {
         };
         let packets = paths.iter().flat_map(|path| &path[self.within.clone()]);
         let missing: u64 = packets.map(|it| u64::from(it.missing)).sum();
+        let is_upstream = match direction {
+            Direction::Send => self.lost_upstream * 2 > lost,
+            Direction::Receive => self.upstream_outage_ms() > 0,
+        };
         if self.total(|it| it.paused.into()) * 2 > lost {
             Cause::Overloaded
         } else if self.total(|it| it.stalled_ms) >= self.deadline_ms.max(self.gap_ms() / 2) {
@@ -186,8 +207,13 @@ impl<'a> Evidence<'a> {
             Cause::PathsSlow
         } else if missing >= lost && all_at_once(&|it| is_late(it) || is_lossy(it)) {
             Cause::PathsLossy
+        } else if is_upstream {
+            Cause::Upstream
         } else if self.total(|it| it.peer_full.into()) > 0 {
             Cause::PeerOverloaded
+        } else if direction == Direction::Receive && self.is_switched {
+            // A loss that was passed on looks like a message that was shed.
+            Cause::Unknown
         } else if lost > 0
             && silence_ms * 2 < self.gap_ms()
             && (shed * 8 > lost || (missing < lost && self.has_surge(direction)))
@@ -196,6 +222,15 @@ impl<'a> Evidence<'a> {
         } else {
             Cause::Unknown
         }
+    }
+
+    /// The longest outage beyond a switchboard that ended here. Its losses are passed on only then.
+    fn upstream_outage_ms(&self) -> u64 {
+        let steps = &self.trace.steps;
+        let ends = self.within.clone().filter(|&end| steps[end].upstream_down == 0);
+        let runs = ends.filter_map(|end| steps[..end].rsplit(|it| it.upstream_down == 0).next());
+        let longest = runs.map(|run| sum(run, |it| it.ms)).max();
+        longest.filter(|&it| it > 0).map_or(0, |it| it + NOTICED_AFTER_MS)
     }
 
     fn has_surge(&self, direction: Direction) -> bool {

@@ -238,7 +238,9 @@ impl Recorder {
         let (trace, deadline) = (self.tape.trace(), before.deadline.unwrap_or(NO_DEADLINE));
         let deadline_ms = millis(deadline).into();
         let ages = [times.start, times.end].map(|time| millis(now - time).into());
-        let evidence = Evidence::new(&trace, ages, deadline_ms);
+        let mut evidence = Evidence::new(&trace, ages, deadline_ms);
+        evidence.is_switched = before.is_switched || after.is_switched;
+        evidence.lost_upstream = more(|it| it.lost_upstream);
         let cause = match after.contact {
             _ if after.last_session_ended == before.last_session_ended => evidence.cause(),
             Contact::Waiting => Cause::PeerRestarted,
@@ -278,6 +280,7 @@ impl Step {
             shed: more(|it| it.shed),
             sent_lost: more(|it| it.sent_lost),
             paused: more(|it| it.paused),
+            upstream_down: now.is_upstream_down.into(),
             peer_full: now.peer_is_full.into(),
             ..Self::default()
         }

@@ -58,7 +58,9 @@ step! {
     /// Messages that this end gave up, because it was overloaded.
     paused: u16,
     /// 1 if the peer said that its thread was full.
-    peer_full: u16,
+    peer_full: u8,
+    /// 1 if a switchboard at either end did not hear its other side.
+    upstream_down: u8,
 }
 
 /// One path's part of a step, indexed by [`Direction`](crate::Direction).

@@ -92,6 +92,19 @@ fn the_same_silence_has_four_causes() {
 }
 
 #[test]
+fn a_loss_that_a_switchboard_passes_on_is_not_blamed_on_these_paths() {
+    let mut bench = Bench::new();
+    bench.vitals.is_switched = true;
+    bench.flow(12, |it| it.vitals.is_upstream_down = true);
+    (bench.vitals.is_upstream_down, bench.vitals.lost) = (false, 700);
+    assert_eq!(bench.verdicts(), [(Cause::Upstream, 720)]);
+    bench.vitals.lost += 2;
+    assert_eq!(bench.verdicts()[0].0, Cause::Unknown);
+    (bench.vitals.shed, bench.vitals.lost_upstream, bench.vitals.sent_lost) = (9, 9, 9);
+    assert_eq!(bench.verdicts()[0].0, Cause::Upstream);
+}
+
+#[test]
 fn a_loss_with_no_evidence_has_an_unknown_cause_and_a_stall_with_no_loss_is_no_incident() {
     let mut bench = Bench::new();
     (bench.vitals.lost, bench.vitals.given_up) = (2, 2);

@@ -50,6 +50,7 @@ impl PeerHistory {
         streams.sort_by(StreamStatus::worst_first);
 
         PeerStatus {
+            of_desk: peer.is_of_desk(),
             name: peer.name.clone(),
             id: peer.id.0,
             role: peer.role,
@@ -61,7 +62,8 @@ impl PeerHistory {
             seconds: peer.seconds,
             incidents: peer.incidents,
             lost: self.messages.missed() - self.messages.shed,
-            sent_lost: self.messages.peer_lost + self.messages.unconfirmed,
+            sent_lost: self.messages.peer_lost + self.messages.unconfirmed
+                - self.messages.abandoned,
             counts: self.counts,
             paths,
             streams,

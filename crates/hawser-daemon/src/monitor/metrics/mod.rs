@@ -2,7 +2,7 @@
 //! `monitoring/metrics.txt` to them.
 //!
 //! Most figures come twice: as `hawser_X` for the whole endpoint, and as `hawser_peer_X` or `hawser_stream_X` for each of
-//! the worst peers, or for each of their streams. Every peer has the few `hawser_crane_X`.
+//! the worst peers, or for each of their streams. Every crane has the few `hawser_crane_X`.
 
 mod families;
 
@@ -102,7 +102,7 @@ impl Page<'_> {
                 page.with("state", state.name()).put("path_peers", help, count);
             }
         }
-        for peer in &endpoint.peers {
+        for peer in endpoint.peers.iter().filter(|it| !it.of_desk) {
             let mut page = Page { prefix: "hawser_crane_", ..self.with("peer", &peer.name) };
             page.with("role", &peer.role.to_text()).crane(peer);
         }

@@ -78,6 +78,11 @@ impl Receivers {
         }
     }
 
+    /// There is none unless some stream is forwarded.
+    pub fn is_upstream_down(&self) -> Option<bool> {
+        self.receivers.iter().filter_map(|it| Some(it.forwarded.as_ref()?.is_down())).max()
+    }
+
     /// Passes on the corrections that have waited long enough.
     pub(super) fn follow_upstream(&mut self, now: Time, events: &mut EventQueue) {
         if !std::mem::take(&mut self.awaits_upstream) {

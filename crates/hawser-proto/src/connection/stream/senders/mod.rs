@@ -257,8 +257,10 @@ impl Senders {
         // A stream that is only numbered is fast all the same.
         sender.pace.count_skipped(now, count);
         let by_this_end = sender.pace.is_paused();
+        let is_passed_on = sender.origin.is_some() && !sender.was_paused;
         let (stream, stats) = sender.accepting()?;
         stats.paused += if by_this_end { count } else { 0 };
+        stats.lost_upstream += if is_passed_on { count } else { 0 };
         let first = stream.next_seq();
         stream.skip(count);
         stats.sent += count;

@@ -17,10 +17,16 @@ impl Senders {
         let Some(index) = self.position(stream) else { return };
         let sender = &mut self.senders[index];
         if sender.closing_until.is_none() {
+            let unconfirmed = sender.stats.unconfirmed;
             sender.end_epoch(false, events);
+            sender.stats.abandoned += sender.stats.unconfirmed - unconfirmed;
             sender.origin = Some(Box::new(Origin { number, upstream: Upstream::default() }));
             self.awake.insert(index);
         }
+    }
+
+    pub fn is_upstream_down(&self) -> bool {
+        self.senders.iter().filter_map(|it| it.origin.as_ref()).any(|it| it.upstream.is_down)
     }
 
     /// Returns whether the receiver has something to report.
