@@ -9,7 +9,8 @@ That alarm is true, and `pauses-reload` provokes it in the same way. But the jud
 The verdict is inferred: this was the only broken rule that the logs could show, and it broke in none of 24 more runs on a busier machine.
 
 **Fix.** The alarm is true only if, in the second before it, the script stopped that process more than once, or the machine held up a tenth of the datagrams. `peer_overloaded` needs the same of a peer.
-So the rule now also counts on a busy machine. Two more lies show that an alarm is caught a second after the starvation, and after a single pause.
+So the rule now also counts on a busy machine. Three more lies show that an alarm is caught a second after the starvation, after a single pause, and when only the peer has stuttered.
+A second reading accepted it, with one gap: two stops of any length excuse the alarm.
 `scripts/test` ends with what failed and why, and a record keeps its verdict.
 
 **Wrong guesses.** The judge's newest rule, on refusals; a `valid_until` that is converted too early; plain text in padding. With no slack, and with every datagram searched, none of them broke.

@@ -160,7 +160,7 @@ fn raise_after_pauses(record: &mut Record, ago: [u64; 2]) {
     record.wakes = record.lives.iter().flat_map(wakes).collect();
 }
 
-const PHASED_LIES: [Lie; 29] = [
+const PHASED_LIES: [Lie; 30] = [
     ("a changed byte", 1, |record| record.sinks[BARE].frames[9].hash ^= 1),
     ("a repeated message", 1, |record| record.sinks[BARE].frames.copy_within(8..9, 9)),
     ("two messages swapped", 1, |record| record.sinks[BARE].frames.swap(8, 9)),
@@ -210,6 +210,10 @@ const PHASED_LIES: [Lie; 29] = [
         record.wire.timing.tenths.push((record.start - 1100 * MS, 1000, 1000));
     }),
     ("an overload after pauses a second apart", 22, |record| raise_after_pauses(record, [1, 1001])),
+    ("a console's overload when only its crane has stuttered", 22, |record| {
+        raise_after_pauses(record, [1, 91]);
+        record.wakes.retain(|it| !matches!(it.0, Node::Centre(_)));
+    }),
     ("another alarm on a starved machine", 22, |record| raise(record, "other", 100)),
     ("a hop carries 110% of its rate", 21, |record| {
         let lane =
