@@ -73,4 +73,6 @@ Five faults were put into the code, to see the cases fail.
 | control outlasts the crane's session | `only-the-controller` |
 | a desk sends what was written before its epoch began | nothing. Its socket is emptied before that anyway, unless it is paused within the round trip of its Open |
 
+An outside check found two faults. The ports of desks on one machine were not compared, so one's video could be another's commands. And a command stream that a reload added was not plugged, although its desk stayed in control.
+
 One hole was found by reading: a host that dies ends no epoch, so what it had not confirmed was never named. The receiver now names that after 0.8 s without a frame.

@@ -113,6 +113,30 @@ impl Inventory {
                 return Err(desk.error("address", message));
             }
         }
+        self.check_desk_ports()
+    }
+
+    /// A desk with a `port_step` may be on any other's machine. At a shared port, one's video would be the other's commands.
+    fn check_desk_ports(&self) -> Result<(), ConfigError> {
+        let mut users = BTreeMap::<u16, Vec<(SocketAddr, Desk<'_>)>>::new();
+        let (stepped, others): (Vec<_>, Vec<_>) =
+            self.desks().partition(|it| it.like.port_step > 0);
+        for desk in stepped.into_iter().chain(others) {
+            for address in desk.local_addresses()? {
+                let (port, users) = (address.port(), users.entry(address.port()).or_default());
+                let clashes = |it: &&(_, Desk<'_>)| {
+                    it.1.number != desk.number && config::overlap(it.0, address)
+                };
+                if let Some((_, Desk { number, .. })) = users.iter().find(clashes) {
+                    let remedy = "make this larger than the range of a desk's ports";
+                    return Err(desk.error(
+                        "port_step",
+                        format!("desk {number} has port {port} too; {remedy}"),
+                    ));
+                }
+                users.extend((desk.like.port_step > 0).then_some((address, desk)));
+            }
+        }
         Ok(())
     }
 }
@@ -200,6 +224,21 @@ impl<'a> Desk<'a> {
             }
         }
         Ok(peer)
+    }
+
+    /// All that it or its applications use. A watcher's may send to the ports for commands too.
+    fn local_addresses(self) -> Result<Vec<SocketAddr>, ConfigError> {
+        let end = End::Desk { has_ports: true };
+        let mut all = Vec::from_iter(self.direct_path(end)?.and_then(|it| it.listen));
+        for stream in self.inventory.switched_streams() {
+            let gateway = self.gateway(end, stream.desk_gateway)?;
+            let next = |it: SocketAddr| SocketAddr::new(it.ip(), it.port().saturating_add(1));
+            let rtcp = self.gateway(end, stream.desk_rtcp_gateway)?;
+            all.extend(
+                [gateway, gateway.filter(|_| stream.rtp).map(next), rtcp].into_iter().flatten(),
+            );
+        }
+        Ok(all)
     }
 
     fn gateway(

@@ -182,6 +182,15 @@ impl Board {
         }
     }
 
+    /// Call it when a peer gets a command stream. That has taken none of the steps, so it would lose its messages.
+    pub fn end_control_of(&mut self, peer: &str) {
+        let crane =
+            self.desks.get(peer).and_then(Desk::assignment).filter(|it| it.mode == Mode::Control);
+        if let Some(desk) = self.controller_of(crane.map_or(peer, |it| &it.crane)) {
+            self.end_control(&desk, Cause::Reloaded);
+        }
+    }
+
     /// Call it after each change of a crane's streams. It `has_broken` if an epoch of one that it receives has ended.
     pub fn follow_crane(&mut self, now: Time, crane: &str, has_broken: bool) {
         if has_broken && let Some(desk) = self.controller_of(crane) {

@@ -228,6 +228,12 @@ impl Stream {
     }
 
     fn join(&self, board: &mut Board, peer: &PeerSettings, settings: &StreamSettings) {
+        if matches!(
+            (&self.role, self.is_of_crane),
+            (Role::Output(_), true) | (Role::Source(..), false)
+        ) {
+            board.end_control_of(&self.peer);
+        }
         let (peer_name, name) = (self.peer.clone(), self.name.clone());
         let ends = if self.is_of_crane {
             board.cranes.entry(peer_name).or_default()

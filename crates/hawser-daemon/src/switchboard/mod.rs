@@ -86,6 +86,9 @@ pub enum Cause {
     /// Only at a desk: its host has restarted, or a reload has changed their streams.
     #[error("the host has restarted")]
     HostGone,
+    /// A reload has added a stream from the desk to the crane.
+    #[error("a reload has changed their streams")]
+    Reloaded,
     /// The crane or the desk has not confirmed an assignment in time.
     #[error("the crane or the desk has not answered in time")]
     Unconfirmed,

@@ -7,14 +7,14 @@ use std::time::Duration;
 use hawser_daemon::log::{Action, Event};
 use hawser_daemon::switchboard::{Cause, Mode};
 use hawser_testkit::{TIMEOUT, eventually};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use super::{Port, as_client};
 use crate::applications::Applications;
 use crate::background::Background;
 use crate::docs::blocks;
-use crate::fixture::Service;
+use crate::fixture::{Fixture, Service};
 
 const GUIDE: &str = include_str!("../../../../../docs/desks.md");
 const HOST: u16 = 9746;
@@ -234,10 +234,45 @@ fn a_cranes_incident_names_its_desk_and_operator() {
         video.input.send(b"picture").unwrap();
         thread::sleep(Duration::from_millis(5));
     });
-    terminal.crane.signal(Signal::STOP);
-    thread::sleep(Duration::from_millis(400));
-    terminal.crane.signal(Signal::CONT);
+    // On a machine that stalls, the first pause may only prolong an incident from before the assignment.
+    let crane = Pid::from_raw(terminal.crane.pid() as i32).unwrap();
+    let _pauses = Background::repeat(move || {
+        for (signal, millis) in [(Signal::STOP, 400), (Signal::CONT, 3_000)] {
+            kill_process(crane, signal).unwrap();
+            thread::sleep(Duration::from_millis(millis));
+        }
+    });
     terminal.host.wait_for(|it| {
         matches!(it, Event::Incident(it) if it.desk.as_deref().zip(it.operator.as_deref()) == Some(("desk-0001", "badge-4411")))
     });
+}
+
+#[test]
+fn desks_on_one_machine_may_share_no_port() {
+    let fixture = Fixture::new();
+    for (from, to, words) in [
+        ("port_step = 10", "port_step = 2", "desk 1 has port 7404"),
+        ("127.0.0.1:7402", "127.0.0.1:7420", "desk 1 has port 7430"),
+        ("127.0.0.1:7409", "127.0.0.1:7410", "desk 1 has port 7420"),
+        ("127.0.0.1:7400\"", "127.0.0.1:7391\"\nrtp = true", "desk 1 has port 7412"),
+    ] {
+        fixture.write("inventory.toml", &blocks(GUIDE, "toml").concat().replace(from, to));
+        fixture.refuses("fleet inventory.toml --out fleet", &["port_step", words]);
+    }
+}
+
+#[test]
+fn a_new_command_stream_ends_control_at_a_host_and_joins_it_at_a_desk() {
+    let Some(terminal) = Terminal::start() else { return };
+    terminal.assign(1, "control");
+    let stream = "[[stream]]\nname = 'stop'\nfrom = 'centre'\ndeadline = '5s'\n\
+        crane_gateway = '127.0.0.1:7304'\ndesk_gateway = '127.0.0.1:7404'";
+    terminal.port.0.write("inventory.toml", &(terminal.port.0.read("inventory.toml") + stream));
+    write_files(&terminal.port);
+    terminal.crane.reload().unwrap();
+    terminal.host.reload().unwrap();
+    assert_eq!(terminal.modes(), "watch - -");
+    terminal.assign(1, "control");
+    terminal.desks[0].reload().unwrap();
+    Applications::new(7414, 7304).assert_messages_come_through();
 }

@@ -240,9 +240,14 @@ impl Adapter for DeskAdapter {
             host.answers = Some(key);
         }
         self.streams.insert(key, Stream { name, direction, log, renewal: None, is_refused: false });
-        if let Some(stream) = self.streams.get_mut(&key).filter(|it| it.is_for_crane()) {
-            stream.renewal = Some(NOBODY);
-            self.due.push(key);
+        // A reload may add the port after the stream of the host whose crane it controls.
+        let controlled = self.held.filter(|it| it.mode == Mode::Control);
+        for (&other, stream) in self.streams.iter_mut().filter(|it| it.1.is_for_crane()) {
+            if other == key || (settings.gateway.is_some() && stream.name == settings.name) {
+                let crane = controlled.filter(|it| it.host == other.peer()).map(|it| it.crane);
+                stream.renewal = Some(crane.unwrap_or(NOBODY));
+                self.due.push(other);
+            }
         }
         Ok(())
     }
