@@ -15,4 +15,5 @@ while the desk drove the new one. So a desk's gateway now joins its cranes into 
 | spliced, at a controller | 16 | 16 | 106 ms | 156 ms |
 | spliced, at a watcher | 16 | 16 | 85 ms | 110 ms |
 
+It first took an epoch's first packet for the video. With a camera that sends a second source, the player then saw 49 jumps in 60 changes, so it now goes by the payload type.
 The splice leaves no gap in the numbers, since a player would wait for it to fill. Only desks splice, because no other gateway changes its camera, and the others should deliver the very bytes that were sent.

@@ -32,7 +32,7 @@ pub(super) struct Player {
     is_port_known: bool,
     pub wants_keyframe: bool,
     /// From the camera to it.
-    pub translation: Translation,
+    pub translations: Vec<Translation>,
 }
 
 impl Player {
@@ -41,7 +41,7 @@ impl Player {
             address: None,
             is_port_known: gateway.port() != 0,
             wants_keyframe: false,
-            translation: Translation::default(),
+            translations: Vec::new(),
         }
     }
 }
@@ -57,7 +57,7 @@ impl Application {
             Self::Player(it)
                 if is_rtcp(bytes) && (it.is_port_known || it.address == Some(from)) =>
             {
-                it.translation.reverse().apply_to_rtcp(message.to_mut())
+                it.translations.iter().for_each(|it| it.reverse().apply_to_rtcp(message.to_mut()))
             }
             Self::Player(_) => return None,
         }

@@ -14,29 +14,60 @@ const MEASURE_OVER: TimeDelta = TimeDelta::from_secs(2);
 /// A longer step could be taken for one backwards.
 const LONGEST_STEP: u64 = 1 << 30;
 
-pub struct Splice {
+/// A camera may send several sources to one port, such as video and FEC. Each follows the last camera's of its payload
+/// type, so there are at most 128.
+#[derive(Default)]
+pub struct Splice(Vec<Source>);
+
+/// One source that the player knows.
+struct Source {
+    /// One bit for each that it has had.
+    payload_types: u128,
     /// From the present camera to the player.
-    pub translation: Translation,
+    translation: Translation,
     /// The newest packet as the player got it, and when it was sent.
     last: Option<(Position, Time)>,
     /// The timestamp from which the clock's rate is measured.
     since: (u32, Time),
     clock_rate: u64,
-    pub is_new_epoch: bool,
+    /// It has had a packet in this epoch.
+    is_taken: bool,
 }
 
 impl Splice {
-    pub fn new() -> Self {
-        let (translation, last, since) = Default::default();
-        Self { translation, last, since, clock_rate: CLOCK_RATES[0], is_new_epoch: true }
+    pub fn begin_epoch(&mut self) {
+        self.0.iter_mut().for_each(|it| it.is_taken = false);
+    }
+
+    pub fn translations(&self) -> Vec<Translation> {
+        self.0.iter().filter(|it| it.is_taken).map(|it| it.translation).collect()
     }
 
     /// Rewrites an RTP packet's header. Returns whether it has begun another translation.
     pub fn pass(&mut self, packet: &mut [u8], sent_at: Time) -> bool {
         let Some(own) = packet::position(packet) else { return false };
+        let (sources, kind) = (&mut self.0, 1 << (packet[1] & 0x7f));
+        let known = sources.iter().position(|it| it.is_taken && it.translation.from == own.source);
+        let index = known.or_else(|| sources.iter().position(|it| it.payload_types & kind != 0));
+        let index = index.unwrap_or_else(|| {
+            sources.push(Source::new());
+            sources.len() - 1
+        });
+        sources[index].payload_types |= kind;
+        sources[index].pass(packet, own, sent_at)
+    }
+}
+
+impl Source {
+    fn new() -> Self {
+        let (payload_types, translation, last, since, is_taken) = Default::default();
+        Self { payload_types, translation, last, since, clock_rate: CLOCK_RATES[0], is_taken }
+    }
+
+    fn pass(&mut self, packet: &mut [u8], own: Position, sent_at: Time) -> bool {
         let has_restarted = own.source != self.translation.from
             && self.last.is_some_and(|(_, at)| sent_at - at >= RESTART_AFTER);
-        let is_new = std::mem::take(&mut self.is_new_epoch) || has_restarted;
+        let is_new = !std::mem::replace(&mut self.is_taken, true) || has_restarted;
         if is_new {
             let next = self.last.map_or(own, |(last, at)| {
                 let step = ((sent_at - at).as_micros().saturating_mul(self.clock_rate) / 1_000_000)
@@ -95,10 +126,10 @@ mod tests {
 
     #[test]
     fn another_crane_or_a_restarted_camera_goes_on_where_the_last_stopped() {
-        let splice = &mut Splice::new();
+        let splice = &mut Splice::default();
         assert_eq!(pass(splice, b"AAAA", 65_534, 0, 0), (*b"AAAA", 65_534, 0));
         assert_eq!(pass(splice, b"AAAA", 65_535, 96_500, 2_000), (*b"AAAA", 65_535, 96_500));
-        splice.is_new_epoch = true;
+        splice.begin_epoch();
         assert_eq!(pass(splice, b"BBBB", 70, u32::MAX, 2_010), (*b"AAAA", 0, 96_980));
         assert_eq!(pass(splice, b"RTX!", 5, 5, 2_020), (*b"RTX!", 5, 5));
         assert_eq!(
@@ -107,6 +138,18 @@ mod tests {
             "a loss still shows"
         );
         assert_eq!(pass(splice, b"CCCC", 9, 9, 3_030), (*b"AAAA", 4, 145_000));
+    }
+
+    #[test]
+    fn a_cameras_second_source_does_not_take_the_place_of_its_video() {
+        let splice = &mut Splice::default();
+        for (video, fec, number) in [(b"AAAA", b"aaaa", 7), (b"BBBB", b"bbbb", 8)] {
+            splice.begin_epoch();
+            let mut first = [&b"\x80\x61\0\0\0\0\0\0"[..], fec].concat();
+            splice.pass(&mut first, Time::default());
+            let (source, spliced, _) = pass(splice, video, 7, 0, 0);
+            assert_eq!((&first[8..], source, spliced), (&b"aaaa"[..], *b"AAAA", number));
+        }
     }
 
     #[test]
