@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::ops::Range;
 
-use crate::probes::{PAIR_EVERY, is_quiet};
+use crate::probes::{PAIR_EVERY, STEADY_FROM, is_quiet};
 use crate::recording::Runs;
 use crate::wire::Arrival;
 use crate::{MILLI, Micros, quantile};
@@ -39,10 +39,10 @@ impl Samples {
         all.filter(move |&(_, sent, _)| sent < until)
     }
 
-    /// The lengths of the sender's stalls in the quiet times, in milliseconds.
+    /// The lengths of the sender's stalls, also during the later bursts, in milliseconds.
     pub fn stalls_ms(&self, until: Micros) -> Vec<u32> {
         let steps = self.arrived(until).zip(self.arrived(until).skip(1));
-        let lateness = steps.filter(|(_, to)| is_quiet(to.1)).map(|(from, to)| {
+        let lateness = steps.filter(|(_, to)| to.1 >= STEADY_FROM).map(|(from, to)| {
             let pairs = (to.0 / 2 - from.0 / 2) as Micros;
             to.1.saturating_sub(from.1).saturating_sub(pairs.saturating_mul(PAIR_EVERY))
         });

@@ -136,7 +136,7 @@ fn the_largest_keyframe_and_the_monthly_bytes_are_what_a_clean_link_allows() {
 #[test]
 fn a_stall_is_the_hosts_fault_and_not_the_links() {
     let hosts = Hosts { stall_ms: 200, ..Hosts::default() };
-    let recording = survey(&site(1, 12, &[FIBRE]), hosts).unwrap();
+    let recording = survey(&site(1, 17, &[FIBRE]), hosts).unwrap();
     assert!(matches!(recording.crane_stalls_ms[..], [198..=200]), "{recording}");
     assert!(recording.centre_stalls_ms.is_empty());
     assert_eq!(recording.paths[0].up.loss, 0.0);

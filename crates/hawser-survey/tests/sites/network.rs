@@ -14,7 +14,7 @@ pub struct Hosts {
     pub drift_ppm: i64,
     pub wall_ahead_ms: i64,
     pub clock_error_ms: Option<f64>,
-    /// The prober stands still for so long at 11 s.
+    /// The prober stands still for so long at 15 s, which is just after a burst.
     pub stall_ms: u64,
     pub listener_restarts: bool,
     /// A NAT gives the prober other ports at 11 s.
@@ -86,7 +86,7 @@ pub fn survey(site: &Scenario, hosts: Hosts) -> anyhow::Result<Recording> {
         for (path, to, bytes) in listener.poll(at_listener(now), wall) {
             links[path][1].offer(now, to, &bytes);
         }
-        if !(11 * SECOND..11 * SECOND + hosts.stall_ms * MILLI).contains(&now) {
+        if !(15 * SECOND..15 * SECOND + hosts.stall_ms * MILLI).contains(&now) {
             for (path, bytes) in prober.poll(now, now as i64)? {
                 links[path][0].offer(now, source(path), &bytes);
             }
