@@ -19,9 +19,10 @@ use crate::line::{Line, SHORTEST_HORIZON, Worked};
 /// A thread is late if its input has waited this long. That is more than usual scheduling jitter, and a
 /// small part of a deadline.
 const MAX_WAIT: TimeDelta = TimeDelta::from_millis(4);
-/// Input that always waits this long stands in a queue, even if each batch empties the socket. A batch can have
-/// 2,000 datagrams.
+/// Input that waits this long in so many batches in a row stands in a queue, even if each empties the socket. A batch
+/// can have 2,000 datagrams.
 const STANDING_WAIT: TimeDelta = TimeDelta::from_millis(5);
+const STANDING_BATCHES: u8 = 4;
 /// The share does not grow beyond this load. Senders answer what a relay sheds with repairs, so one too many harms several.
 const MAX_LOAD: f64 = 0.94;
 /// A wait that grows by this much from one batch to the next shows a stall.
@@ -98,6 +99,8 @@ pub struct Overload {
     /// How long the last batch had waited, and whether it left more in the socket.
     last_wait: TimeDelta,
     has_more: bool,
+    /// See [`STANDING_BATCHES`].
+    slow_batches: u8,
     /// It is catching up after a stall that is not known to have lost anything.
     follows_stall: bool,
     is_late: bool,
@@ -137,6 +140,7 @@ impl Default for Overload {
             has_news_of_drops: false,
             last_wait: TimeDelta::ZERO,
             has_more: false,
+            slow_batches: 0,
             follows_stall: false,
             is_late: false,
         }
@@ -186,21 +190,22 @@ impl Overload {
     pub fn note_batch(&mut self, now: Time, backlog: Backlog) {
         let Backlog { longest_wait, waited, has_more, overflowed } = backlog;
         // Repairs for what a stall has dropped could fill a thread that has room for everything else.
-        let last_wait = std::mem::replace(&mut self.last_wait, longest_wait);
-        let stall = longest_wait - last_wait;
+        let stall = longest_wait - std::mem::replace(&mut self.last_wait, longest_wait);
         // A socket tells of its drops only with the first datagram that came after them.
         self.follows_stall |= stall > STALL;
         if stall > LOSSY_STALL || (self.follows_stall && overflowed > 0) {
             (self.dropped_at, self.has_news_of_drops) = (Some(now), true);
             self.follows_stall = false;
         }
-        self.follows_stall &= has_more || longest_wait > STANDING_WAIT;
+        let is_slow = longest_wait > STANDING_WAIT;
+        self.follows_stall &= has_more || is_slow;
+        self.slow_batches = if is_slow { self.slow_batches.saturating_add(1) } else { 0 };
         self.line.note_clock(now);
         self.line.note_wait(longest_wait.max(waited));
         self.line.inputs.overflowed += overflowed;
         let load = self.line.load;
         self.is_late = (has_more && (waited > MAX_WAIT || overflowed > 0))
-            || last_wait.min(longest_wait) > STANDING_WAIT;
+            || self.slow_batches >= STANDING_BATCHES;
         self.kept =
             if load.is_behind && !load.is_flooded { self.line.last_place(waited) } else { 1.0 };
         self.has_more = has_more;
