@@ -74,6 +74,6 @@ fn a_thread_that_its_idle_peers_nearly_fill_resumes_within_500_ms_of_a_short_sta
 fn a_thread_that_its_idle_peers_nearly_fill_delivers_within_2_s_of_their_start() {
     on_seeds([1], |run| {
         let on_time = play(run, 50, 64.0, (2.0, 5.0), (200, 8000));
-        run.share("on_time", on_time, 0.999).known_bug("D10", 0.21);
+        run.share("on_time", on_time, 0.999);
     });
 }

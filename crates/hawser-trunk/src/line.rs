@@ -59,6 +59,8 @@ pub struct Line {
     pub load: Load,
     /// Those of the present window.
     pub inputs: Inputs,
+    /// The busy share that it moves back to, if that is not the usual one.
+    pub target: Option<f64>,
     window: Window,
     /// The longest wait of this turn's input, if it has had any.
     turn_wait: Option<TimeDelta>,
@@ -273,7 +275,7 @@ impl Line {
         if now - *since < TAKES {
             return 1.0;
         }
-        let factor = TARGET / share(*busy, now - *since);
+        let factor = self.target.unwrap_or(TARGET) / share(*busy, now - *since);
         self.trial = (now + TAKES, TimeDelta::ZERO);
         within(factor, GROWTH)
     }

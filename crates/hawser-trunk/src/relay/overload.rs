@@ -24,7 +24,7 @@ const MAX_WAIT: TimeDelta = TimeDelta::from_millis(4);
 const STANDING_WAIT: TimeDelta = TimeDelta::from_millis(5);
 const STANDING_BATCHES: u8 = 4;
 /// The share does not grow beyond this load. Senders answer what a relay sheds with repairs, so one too many harms several.
-const MAX_LOAD: f64 = 0.94;
+const MAX_LOAD: f64 = 0.95;
 /// A wait that grows by this much from one batch to the next shows a stall.
 const STALL: TimeDelta = TimeDelta::from_millis(10);
 /// A longer stall loses packets, in the socket or as stale. A shorter one does if it fills the socket.
@@ -129,6 +129,7 @@ impl Default for Overload {
         let mut line = Line::default();
         // To a sender, a relay's queue is one of the path.
         line.set_horizon(SHORTEST_HORIZON);
+        line.target = Some(MAX_LOAD);
         Self {
             line,
             share: 1.0,
