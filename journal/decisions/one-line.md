@@ -67,4 +67,4 @@ With the fibre down, the next path takes its part. Without that, the test of rai
 It had a controller of its own, with 17 constants. It now follows the same line, and keeps its own order: `importance` is not on the wire, and a relay could not check it.
 At twice its capacity, `relay_overload` has 90 to 93% of that in whole connections from the third second on.
 
-**A line that always creeps back failed there.** Every few seconds it reached the edge, the senders answered the shedding with repairs, and only 64 to 74% stayed whole. So a relay's share stops growing at a load of 95%.
+**A line that always creeps back failed there.** Every few seconds it reached the edge, the senders answered the shedding with repairs, and only 64 to 74% stayed whole. So a relay's share stops growing at a load of 94%.

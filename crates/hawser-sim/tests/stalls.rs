@@ -143,7 +143,7 @@ fn long_stalls_hardly_make_the_senders_send_more_and_cost_only_their_own_time() 
 fn a_nearly_full_receiver_misses_nothing_that_is_sent_after_a_stall() {
     on_seeds([1], |run| {
         let outcome = play(run, Receiver, &cranes(18), (1.0, 1.5), &stalls(100, 1000));
-        run.share("on_time", outcome.report.on_time, 0.999).known_bug("D1", 0.946);
+        run.share("on_time", outcome.report.on_time, 0.999);
     });
 }
 

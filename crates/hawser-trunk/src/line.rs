@@ -68,6 +68,8 @@ pub struct Line {
     read_at: Time,
     /// The longest recent time between two readings, faded.
     stall: TimeDelta,
+    /// The same as the last window ended.
+    last_stall: TimeDelta,
     debt: TimeDelta,
     /// The share of the running load that it has lately shed. It is over one if even that was not enough.
     excess: f64,
@@ -116,6 +118,8 @@ struct Window {
     least_wait: Option<TimeDelta>,
     peak: TimeDelta,
     shed: f64,
+    /// The same as `busy`, without most of each stall.
+    worked: TimeDelta,
     has_rested: bool,
 }
 
@@ -205,6 +209,7 @@ impl Line {
     pub fn end_turn(&mut self, Worked { until: now, busy, may_rest }: Worked) -> Option<f64> {
         let (window, wait) = (&mut self.window, self.turn_wait.take());
         window.busy = window.busy + busy;
+        window.worked = window.worked + busy.min(CAUGHT_UP * 2);
         // A turn that is as long as a window must not be hidden by the short ones before it.
         if busy >= WINDOW && wait.is_some() {
             (window.least_wait, window.has_rested) = (None, false);
@@ -243,20 +248,23 @@ impl Line {
             share(wait - self.longest_wait(1.0), self.horizon() / 2).max(dropped / GAINS[1]);
         let excess = excess.max(window.shed / GAINS[0]);
         self.excess = excess.max(self.excess.midpoint(excess));
+        // A thread may need long for what one long stall has left, but must be done before the next.
+        let is_recovering = self.stall > LONGEST_HORIZON && self.stall <= self.last_stall;
         self.stall = self.stall - self.stall.scaled(share(counted, EXCUSE_FADES_IN));
+        self.last_stall = self.stall;
         tracing::trace!(load = ?self.load, excess, debt = ?self.debt, "measured the load");
         if self.load.is_behind && !self.load.is_flooded {
-            self.fall_behind(now, counted.min(now - self.relieved_at), excess)
+            // A small excess costs only the last streams, and may pass. A large one soon costs all, so it counts squared.
+            let rate = excess * excess + if is_recovering { 0.0 } else { LEAST_DEBT };
+            self.fall_behind(now, counted.min(now - self.relieved_at).scaled(rate))
         } else {
             self.debt = self.debt - length.scaled(REPAYMENT);
             self.keep_up(now, &window)
         }
     }
 
-    /// A small excess costs only the last streams, and may pass. A large one soon costs all, so it counts squared.
-    fn fall_behind(&mut self, now: Time, time: TimeDelta, excess: f64) -> f64 {
-        let least = if self.stall > LONGEST_HORIZON { 0.0 } else { LEAST_DEBT };
-        self.debt = self.debt + time.scaled(excess * excess + least);
+    fn fall_behind(&mut self, now: Time, debt: TimeDelta) -> f64 {
+        self.debt = self.debt + debt;
         self.trial = (now.max(self.relieved_at), TimeDelta::ZERO);
         if self.debt < self.patience() {
             return 1.0;
@@ -271,7 +279,7 @@ impl Line {
             (*since, *busy) = (now.max(*since), TimeDelta::ZERO);
             return 1.0;
         }
-        *busy = *busy + window.busy;
+        *busy = *busy + window.worked;
         if now - *since < TAKES {
             return 1.0;
         }

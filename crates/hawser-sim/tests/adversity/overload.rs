@@ -255,7 +255,7 @@ fn dead_cranes_cost_a_live_one_no_message_before_they_are_found_dead() {
     on_seeds([1], |run| {
         let [at_first, later] = lost_beside_dead_cranes(run.seed, 50.0);
         assert_eq!(later, 0);
-        run.at_most("lost at first", at_first as f64, 0.0).known_bug("O6", 88.0);
+        run.at_most("lost at first", at_first as f64, 0.0);
     });
 }
 

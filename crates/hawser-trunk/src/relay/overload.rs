@@ -24,7 +24,7 @@ const MAX_WAIT: TimeDelta = TimeDelta::from_millis(4);
 const STANDING_WAIT: TimeDelta = TimeDelta::from_millis(5);
 const STANDING_BATCHES: u8 = 4;
 /// The share does not grow beyond this load. Senders answer what a relay sheds with repairs, so one too many harms several.
-const MAX_LOAD: f64 = 0.95;
+const MAX_LOAD: f64 = 0.94;
 /// A wait that grows by this much from one batch to the next shows a stall.
 const STALL: TimeDelta = TimeDelta::from_millis(10);
 /// A longer stall loses packets, in the socket or as stale. A shorter one does if it fills the socket.

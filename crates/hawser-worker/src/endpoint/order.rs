@@ -15,7 +15,7 @@ use super::ConnectionHandle;
 const MIN_FULL_RATE: f64 = 3_000.0;
 /// A stream is *large* with so many times the usual rate. Equal streams measure differently.
 const LARGE_FROM: f64 = 1.25;
-/// One with so many times the usual rate goes last among its equals.
+/// The streams of a connection with so many times the median rate go last among their equals.
 const HUGE_FROM: f64 = 2.5;
 /// Large streams keep the high priority that their peers claim, while together they are at most this share of all.
 const TRUSTED_SHARE: f64 = 0.25;
@@ -82,7 +82,7 @@ impl Order {
 
     /// Rates are uneven, so among equals a paused stream never overtakes one that runs.
     fn sort(&mut self) {
-        let usual = self.usual_rate();
+        let (usual, huge) = (self.usual_rate(), self.huge_connections());
         let claims_much = |it: &Entry| it.is_claim() && it.load.rate > usual * LARGE_FROM;
         let claimed = rate(self.entries.iter().filter(|it| claims_much(it)));
         let is_trusted = claimed <= TRUSTED_SHARE * rate(&self.entries);
@@ -94,9 +94,22 @@ impl Order {
                 Priority::Low => Tier::Low,
             };
             let is_paused = it.load.place == Place::Paused;
-            let is_huge = it.load.rate > usual * HUGE_FROM;
+            let is_huge = huge.binary_search(&it.handle).is_ok();
             (tier, Reverse(it.importance), is_paused, is_huge, it.id, it.handle, it.load.stream)
         });
+    }
+
+    /// In ascending order. The lower median holds even if half of the connections run away.
+    fn huge_connections(&self) -> Vec<ConnectionHandle> {
+        let connections = self.entries.chunk_by(|a, b| a.handle == b.handle);
+        let rates = connections.map(|it| (it[0].handle, rate(it)));
+        let mut rates = Vec::from_iter(rates.filter(|it| it.1 >= 1.0));
+        rates.sort_by(|a, b| a.1.total_cmp(&b.1));
+        let median = rates.get(rates.len().saturating_sub(1) / 2).map_or(0.0, |it| it.1);
+        let mut huge =
+            Vec::from_iter(rates.iter().filter(|it| it.1 > median * HUGE_FROM).map(|it| it.0));
+        huge.sort_unstable();
+        huge
     }
 
     /// The median of the streams of normal priority that a claim would displace. Those beside a larger claim of their
@@ -168,6 +181,13 @@ mod tests {
         let streams = [20_000.0, 2_000.0, 2_000.0].map(|rate| (Priority::Normal, 0, rate));
         let [paused, still, resumed] = running(&streams, [0.7, 1.2, 1.2]);
         assert_eq!([&paused[..], &still, &resumed], [&[1, 2][..], &[1, 2], &[1, 2, 0]]);
+    }
+
+    #[test]
+    fn two_cranes_that_run_away_pause_neither_of_two_others() {
+        let streams =
+            [20_000.0, 20_000.0, 2_000.0, 2_000.0].map(|rate| (Priority::Normal, 0, rate));
+        assert_eq!(running(&streams, [0.6]), [[2, 3, 0]]);
     }
 
     #[test]

@@ -100,6 +100,8 @@ impl Endpoint {
             if place == Place::Paused {
                 paused += 1;
                 self.note_strain(handle, TimeDelta::ZERO);
+            } else if self.line.is_drawn() && self.fair_queue.is_deferred(handle) {
+                self.note_loss(handle);
             }
         }
         if factor != 1.0 {
@@ -133,10 +135,12 @@ impl Endpoint {
     /// Raises the alarm once in each time of strain, when that has lasted for `patience`.
     fn note_strain(&mut self, handle: ConnectionHandle, patience: TimeDelta) {
         let (now, Slot { connection, strain, .. }) = (self.clock, &mut self.slots[handle.0]);
-        if now - std::mem::replace(&mut strain.last, now)
-            > BREAK + self.line.stall().min(ALARM_AFTER)
-        {
+        let gap = now - std::mem::replace(&mut strain.last, now);
+        if gap > BREAK + self.line.stall().min(ALARM_AFTER) {
             (strain.since, strain.has_raised_alarm) = (now, false);
+        } else if gap > BREAK {
+            // A stall is no break, but one alone must not raise the alarm.
+            strain.since += gap - BREAK / 2;
         }
         if now - strain.since >= patience && !std::mem::replace(&mut strain.has_raised_alarm, true)
         {
