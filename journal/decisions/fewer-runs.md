@@ -31,7 +31,16 @@ Runs a second for one crane. They are from the lab with 16 to 32 cranes, one run
 
 Together a crane gets 635 runs with all paths up, and 710 after the cut. A sending crane makes 0.38 sends for each message, where it made 0.60.
 
-**The time fell far less than the count.** At 64 cranes on ten cores the relays take 0.91 to 0.94, together with [their own changes](relay-speed.md#once-for-each-run), and the ends the same as before.
+**The time hardly fell.** These are 250 cranes with rings, three runs by turns, together with [the relay's own changes](relay-speed.md#once-for-each-run) and the resting Initials, which were removed later.
+
+| µs for each message: sender, relays, receiver | before | after | runs sent |
+| --- | --- | --- | --- |
+| `250-cranes-trunked` | 11.1, 9.9, 11.5 | 11.0, 9.4, 11.7 | 0.70; 0.63 |
+| `250-cranes-video-up` | 14.0, 8.2, 8.3 | 13.0, 8.1, 9.0 | 0.82; 0.57 |
+
+**So a centre that receives pays for most of what its cranes save.** A dense repair that overtakes a short source makes it decode that source. In one profile of the simulator, coding took 4.3% of the time, against 3.2% with sources first.
+That is about half of the rise. Not tried: to let only sparse repairs overtake, or to take a run's sources first at the receiver.
+
 The wrong guess was that all runs cost alike. Those that were easiest to remove were short, or followed another to the same crane.
 
 ## What it costs
