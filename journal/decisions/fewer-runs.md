@@ -22,16 +22,16 @@ Runs a second for one crane. They are from the lab with 16 to 32 cranes, one run
 
 | change | runs |
 | --- | --- |
-| **A path that stands by holds its copies and dense repairs** for the next frame, if that is expected within 0.4 of its window and both fit its burst. A control packet takes them along | 5G, all paths up: 245 to 150. Microwave: 255 to 145 |
+| [Removed again](#what-failed): a path that stands by *holds* its copies and dense repairs for the next frame, if that is expected within 0.4 of its window and both fit its burst. A control packet takes them along | 5G, all paths up: 245 to 150. Microwave: 255 to 145 |
 | Small copies wait a whole frame, also in long fades | microwave, all paths up: 165 to 0 |
 | A second short datagram is padded, if that adds at most a 24th to its run | 35 to 50, to under 5 |
 | A short source goes last towards a relay too. The relay drops a repair again that had only overtaken it | with the padding, a sending crane's two radios after the cut: 1,110 to 630 |
 | In short fades the sender lets its relay *batch*: repairs leave up to a frame early, and may make a queue of 4 ms | 5G after the cut, without commands: 385 to 290 |
 | Receipts that show no loss wait 7 ms, or leave with a tick | `250-cranes-edge`, sends of a crane on each radio: 245 to 200 |
 
-Together a crane gets 635 runs with all paths up, and 710 after the cut. A sending crane makes 0.38 sends for each message, where it made 0.60.
+Together a crane got 635 runs with all paths up (about 840 without the hold, by subtraction), and 710 after the cut. A sending crane makes 0.38 sends for each message, where it made 0.60.
 
-**The time hardly fell.** These are 250 cranes with rings, three runs by turns, together with [the relay's own changes](relay-speed.md#once-for-each-run) and the resting Initials, which were removed later.
+**The time hardly fell.** These are 250 cranes with rings, three runs by turns, together with [the relay's own changes](relay-speed.md#once-for-each-run) and with the hold and the resting Initials, which were removed later.
 
 | µs for each message: sender, relays, receiver | before | after | runs sent |
 | --- | --- | --- | --- |
@@ -55,10 +55,12 @@ The wrong guess was that all runs cost alike. Those that were easiest to remove 
 | `long-fades` | 0.049 ± 0.006 | 0.050 ± 0.006 |
 | `edge/fades`; its air ratio | 0.0088 ± 0.003; 1.42 | 0.0086 ± 0.003; 1.45 |
 
-So a cut may cost a quarter more, which is 0.06 messages. That is within the noise, and no single change explained it. A message that the clean path loses comes one frame later from a held copy. The wire ratios did not change.
+So a cut may cost a quarter more, which is 0.06 messages. That is within the noise, and no single change explained it. The wire ratios did not change.
 
 ## What failed
 
+- **The hold** (3670614b, "Let redundancy leave in fewer runs"). With it, `pauses_in_turn_while_a_route_becomes_shorter…` had 58 silently late messages, and `jitter_and_cuts_make_no_message_be_named_as_late` failed.
+  Both passed with only the hold switched off. The cause was not traced: it may only have shifted a sample into [N18](../bugs/open/N18-four-hidden-pauses-in-turn.md). It gained too little time for that doubt.
 - **An Initial only with each hop report, once a path has been cut for 2 s** (e889c8c8, "Let a relay's repairs join a frame, and a long-cut path rest; take no memory ahead for recoding"). It saves 38 of a crane's 65 sends on that path.
   But a relay that returned after 6 s then had all its streams after 1.4 s, where a second is promised.
 - **Early repairs alone** saved the relay no run. It kept its repairs out of any queue over 1.5 ms, and a frame is such a queue.

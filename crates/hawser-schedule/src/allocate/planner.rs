@@ -11,7 +11,7 @@ use arrayvec::ArrayVec;
 use hawser_wire::{MAX_PATHS, TimeDelta};
 
 use super::allocation::{Allocation, Allocations, Share};
-use super::batching::allow_batching;
+use super::batching::relay_may_batch;
 use super::droppers::with_droppers_cut;
 use super::estimate::{CLEAN_LOSS, COVER_FAILURE, LOSSY, PathEstimate, SPARE_CAPACITY};
 use super::goal::Goal;
@@ -130,11 +130,13 @@ impl<'a> Planner<'a> {
             let load @ &Load { sources, is_short, fast_reports, .. } = &loads[index];
             let protection = Protection::choose(self, &loads, path, filler_window);
             let is_planned = !self.only_copies();
+            let is_tight = is_planned && path.is_tight();
             allocations[index] = Allocation {
                 sources,
                 fast_reports,
                 newest_first: congested && sources.size() > path.capacity,
-                is_tight: is_planned && path.is_tight(),
+                is_tight,
+                relay_batches: !is_tight && relay_may_batch(path),
                 is_short,
                 is_reliable: is_planned && path.is_clean() && !path.may_stall(),
                 state,
@@ -144,7 +146,6 @@ impl<'a> Planner<'a> {
                 ..protection.allocation(self.goal, path, load)
             };
         }
-        allow_batching(self.goal, self.paths, &mut allocations);
         allocations
     }
 

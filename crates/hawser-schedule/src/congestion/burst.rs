@@ -9,7 +9,7 @@ use hawser_wire::TimeDelta;
 use crate::estimate::Feedback;
 
 /// A video frame then leaves in one system call, and waits no longer in the link's queue than it would have waited here.
-pub const BURST: TimeDelta = TimeDelta::from_millis(4);
+const BURST: TimeDelta = TimeDelta::from_millis(4);
 /// That risks a short queue, so a path has this burst unless the longer one saves sends.
 pub const SHORT_BURST: TimeDelta = TimeDelta::from_millis(2);
 /// A path that has used its burst goes on when this much of it is left.

@@ -12,7 +12,6 @@ mod short_queue;
 mod train_limit;
 mod trains;
 
-pub(crate) use burst::BURST;
 pub use burst::RESUME_AT;
 pub use controller::{Conditions, Controller, LEAST_SHARE, Rates, UNHINDERED_SHARE, UntriedWindow};
 pub(crate) use controller::{DELAY_NOISE, MIN_QUEUE};

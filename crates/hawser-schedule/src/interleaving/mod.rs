@@ -46,8 +46,7 @@ pub struct EncodingWindow {
     pub last_chance: TimeDelta,
     /// How early a repair may be sent, to share a system call with packets that leave anyway.
     pub batching: TimeDelta,
-    /// How long copies and dense repairs may wait for those of later frames, and how long a small copy may.
-    pub hold: TimeDelta,
+    /// How long a small copy may wait for such packets.
     small_hold: TimeDelta,
     /// The time between two repairs of a frame, allowing for the sources that go before them.
     spacing: TimeDelta,
@@ -70,8 +69,8 @@ impl EncodingWindow {
         let duration = (max_delay - delay - spacing).max(max_delay / Self::MIN_DURATION_PARTS);
         let margin = (duration / 16).max(Self::MIN_MARGIN).min(duration / 4);
         let batching = (duration / 4).min(Self::MAX_BATCHING);
-        let (hold, small_hold) = (TimeDelta::ZERO, (duration / 3).min(Self::MAX_SMALL_HOLD));
-        Self { duration, last_chance: duration - margin, batching, hold, small_hold, spacing }
+        let small_hold = (duration / 3).min(Self::MAX_SMALL_HOLD);
+        Self { duration, last_chance: duration - margin, batching, small_hold, spacing }
     }
 
     /// A relay's window, from the last chance that the sender has told it.
@@ -79,10 +78,6 @@ impl EncodingWindow {
         let duration = last_chance + (last_chance / 15).max(Self::MIN_MARGIN);
         let window = Self::new(duration + packet_time * 2, TimeDelta::ZERO, packet_time);
         Self { last_chance, ..window }
-    }
-
-    pub fn with_hold(self, hold: TimeDelta) -> Self {
-        Self { hold, small_hold: self.small_hold + hold, ..self }
     }
 
     /// The same with less batching. Repairs that are the last chance against a long fade lose most by leaving early.
@@ -253,10 +248,11 @@ impl Interleaver {
         all_ready.min(forced)
     }
 
-    /// The same for any shape `among` these branches, or [`NEVER`].
+    /// The same for any shape, or [`NEVER`].
     #[inline]
-    pub fn due(&self, among: Branches, labels: &Labels, window: &EncodingWindow) -> Time {
-        self.shapes(among).fold(NEVER, |due, shape| due.min(self.due_of(shape, labels, window)))
+    pub fn due(&self, labels: &Labels, window: &EncodingWindow) -> Time {
+        self.shapes(Shape::ALL)
+            .fold(NEVER, |due, shape| due.min(self.due_of(shape, labels, window)))
     }
 
     /// Moves the symbols of a packet of this shape into `symbols`, if one is due by the end of `times`. None was sent
@@ -318,7 +314,6 @@ mod tests {
         duration: TimeDelta::from_millis(110),
         last_chance: TimeDelta::from_millis(100),
         batching: TimeDelta::ZERO,
-        hold: TimeDelta::ZERO,
         small_hold: TimeDelta::ZERO,
         spacing: TimeDelta::from_millis(1),
     };
@@ -339,8 +334,7 @@ mod tests {
         }
         interleaver.space_out(&labels, &WINDOW);
         let next = || {
-            let due =
-                Some(interleaver.due(Shape::ALL, &labels, &WINDOW)).filter(|&due| due != NEVER)?;
+            let due = Some(interleaver.due(&labels, &WINDOW)).filter(|&due| due != NEVER)?;
             let mut symbols = Symbols::new();
             assert!(interleaver.pop(shape, at(0)..due, (&labels, &WINDOW), &mut symbols));
             let numbers = symbols.into_iter().flatten().map(|number| number - FIRST);

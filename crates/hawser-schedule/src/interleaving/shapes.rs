@@ -31,8 +31,6 @@ impl Shape {
     pub const ALL: Branches = (1 << SOURCES) - 1;
     /// A symbol in one of these makes a packet due at once.
     pub const AT_ONCE: Branches = 0b11;
-    /// The branches of the shapes that have none of those.
-    pub const LATER: Branches = Self::ALL & !(Self::COPY.0 | Self::STAGGERED_COPY.0);
 
     /// The shapes that have any of these branches, in the order in which they are served.
     #[inline]

@@ -6,7 +6,6 @@
 //! would arrive late.
 
 mod gap;
-mod hold;
 mod overflow;
 mod plan;
 #[cfg(test)]
@@ -18,7 +17,6 @@ use hawser_wire::{GUARD, Time, TimeDelta};
 
 pub use self::gap::GAP_TICKS;
 use self::gap::GapRepairs;
-use self::hold::Hold;
 use self::overflow::BurstOverflow;
 pub use self::plan::Plan;
 use crate::allocate::Share;
@@ -62,7 +60,6 @@ pub struct Lane {
     unprotected_since: Time,
     /// When a packet of the usual size was last taken. Packets that are nearly due leave with it.
     popped_at: Time,
-    hold: Hold,
     /// The branches of the last packet.
     last_shape: Branches,
     /// The number of the newest small symbol.
@@ -85,7 +82,6 @@ impl Default for Lane {
             dense_credit: 0,
             unprotected_since: NEVER,
             popped_at: Time::default(),
-            hold: Hold::default(),
             last_shape: 0,
             newest_small: 0,
             gap_repairs: GapRepairs::default(),
@@ -102,20 +98,8 @@ impl Lane {
     }
 
     pub fn set_plan(&mut self, plan: Plan, labels: &Labels) {
-        if plan.window.hold == TimeDelta::ZERO {
-            self.hold.release();
-        }
         self.plan = plan;
         self.settle(labels);
-    }
-
-    /// Call it when the path sends a control packet. What is held leaves with that.
-    #[inline]
-    pub fn release(&mut self, labels: &Labels) {
-        if self.hold.until() > Time::default() {
-            self.hold.release();
-            self.settle(labels);
-        }
     }
 
     /// Call it at each tick, with the symbols among which the receiver has a gap, and the ratio of repairs for them.
@@ -189,9 +173,6 @@ impl Lane {
                 self.dense_credit += i64::from(plan.dense);
                 self.unprotected_since = self.unprotected_since.min(label.sent_at);
             }
-        }
-        if !is_small && plan.window.hold > TimeDelta::ZERO {
-            self.hold.add_symbol(label.sent_at, plan.window.hold);
         }
         if is_source {
             branches |= 1 << SOURCES;
@@ -269,15 +250,14 @@ impl Lane {
     pub fn settle(&mut self, labels: &Labels) {
         let window = &self.plan.window;
         self.interleaver.space_out(labels, window);
-        self.due = if self.interleaver.has_any(1 << SOURCES) || self.gap_repairs.is_due() {
+        let at_once =
+            self.interleaver.has_any(1 << SOURCES | Shape::AT_ONCE) || self.gap_repairs.is_due();
+        self.due = if at_once {
             Time::default()
         } else {
             let repeat =
                 self.interleaver.oldest(REPEATS).map_or(NEVER, |it| self.repeat_due(labels, it));
-            let copy =
-                if self.interleaver.has_any(Shape::AT_ONCE) { self.hold.until() } else { NEVER };
-            let delayed = self.interleaver.due(Shape::LATER, labels, window);
-            copy.min(delayed).min(repeat).min(self.dense_due())
+            self.interleaver.due(labels, window).min(repeat).min(self.dense_due())
         };
     }
 
@@ -299,7 +279,6 @@ impl Lane {
             return false;
         }
         let since = now + backlog - plan.window.duration;
-        self.hold.release();
         self.expire_sources(labels, since);
         let source = match self.plan.newest_first {
             true => self.newest_source(),
@@ -384,7 +363,7 @@ impl Lane {
     #[inline]
     fn dense_due(&self) -> Time {
         if self.dense_credit >= ONE.into() {
-            return self.hold.until();
+            return Time::default();
         }
         self.unprotected_since + self.plan.window.last_chance
     }

@@ -83,29 +83,3 @@ fn symbols_that_leave_the_window_leave_every_branch() {
     assert_eq!(path.0.source_bytes(), 1_000);
     assert_eq!(sent(&mut path, 40), [[2], [2]]);
 }
-
-/// When a lane that may hold its copies for 10 ms sends, and how many. It gets a symbol at each of these `times`.
-fn held_copies(times: &[u64], control_at: u64) -> Vec<(u64, usize)> {
-    let window = first().window.with_hold(TimeDelta::from_millis(10));
-    let mut path = admitted(Allocation { sources: Share::default(), window, ..first() }, &[]);
-    Vec::from_iter((0..60).filter_map(|now| {
-        let (lane, labels) = &mut path;
-        if times.contains(&now) {
-            labels.push(at(now), 1_000);
-            lane.admit(labels, labels.numbers().end - 1, false, false);
-        }
-        lane.settle(labels);
-        if now == control_at {
-            lane.release(labels);
-        }
-        lane.is_due(at(now), TimeDelta::ZERO).then(|| (now, sent(&mut path, now).len()))
-    }))
-}
-
-#[test]
-fn copies_are_held_only_for_frames_that_are_expected_in_time() {
-    assert_eq!(held_copies(&[0, 20, 40], 59), [(0, 1), (20, 1), (40, 1)]);
-    let frames = Vec::from_iter((0..=40).step_by(4));
-    assert_eq!(held_copies(&frames, 59)[3..], [(20, 3), (32, 3), (46, 2)]);
-    assert_eq!(held_copies(&frames, 26)[3..], [(20, 3), (26, 1), (36, 3), (50, 1)]);
-}

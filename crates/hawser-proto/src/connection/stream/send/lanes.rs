@@ -116,11 +116,6 @@ impl SendStream {
         &mut self.lanes[index]
     }
 
-    /// See [`Lane::release`].
-    pub fn release(&mut self, index: usize) {
-        self.lanes[index].release(&self.window.labels);
-    }
-
     /// How close a path's packets should be, while that can still repair one of its symbols.
     pub fn spacing(&self, now: Time, index: usize) -> Option<Spacing> {
         let plan = self.lanes[index].plan();

@@ -51,11 +51,6 @@ impl Senders {
         lanes.map(until).fold(NEVER, Time::min)
     }
 
-    /// Lets all that the streams hold for one path leave with its control packet.
-    pub fn release(&mut self, index: usize) {
-        self.streams_mut(self.live).for_each(|stream| stream.release(index));
-    }
-
     /// Begins the next run on one path, if a packet is due and the path has room.
     pub fn pop(&mut self, now: Time, index: usize, path: &mut Path) -> Option<Run> {
         self.queue_hop_repairs(now, path);
