@@ -47,8 +47,6 @@ pub(super) struct Feeds {
     /// The time that it has spent on each kind of [`Feed`], and up to when.
     spent: [TimeDelta; 5],
     counted_to: Time,
-    /// It has taken bulk of high priority, and the thread is behind.
-    has_urgent_bulk: bool,
 }
 
 /// What a turn does with a stream's messages. Each kind has its own time, so that none can starve another.
@@ -149,8 +147,6 @@ impl Endpoint {
             if chosen == Some(Feed::Urgent) && waited.is_some() {
                 self.feeds.urgent.push((handle, next.stream));
             }
-            self.feeds.has_urgent_bulk |= self.line.load.is_behind
-                && (chosen, next.priority) == (Some(Feed::Bulk), Priority::High);
             costliest = costliest.max(chosen);
             if let Some(kind) = chosen
                 && self.feeds.waiting.last().is_some_and(|it| it.handle == handle)
@@ -221,7 +217,7 @@ impl Feeds {
         self.last_turn = last_turn;
         self.is_long = is_full || !self.left.is_empty();
         self.waiting.append(&mut self.left);
-        (self.is_in_order, self.spent, self.has_urgent_bulk) = Default::default();
+        (self.is_in_order, self.spent) = Default::default();
     }
 
     /// Whether a turn that has `lasted` so long takes another stream of this kind.
@@ -232,8 +228,6 @@ impl Feeds {
             (Feed::Paused, _) | (_, Priority::High) => spent < SENDERS_TURN || lasted < TICK,
             // On a shared core the other work can take most of the time. One connection then gets what is left.
             (Feed::Bulk, _) if self.is_late(lasted) => spent == TimeDelta::ZERO,
-            // A path sends one burst in a turn, so long turns would throttle video of high priority.
-            (Feed::Bulk, _) if self.has_urgent_bulk => spent < SENDERS_TURN / 2,
             (Feed::Slow | Feed::Bulk, _) => spent < SENDERS_TURN,
         }
     }

@@ -13,6 +13,8 @@ use super::ConnectionHandle;
 /// Fewer packets than this fill no thread. If it is behind all the same, the cause is its host or other work, and to
 /// give up streams would only lose more.
 const MIN_FULL_RATE: f64 = 3_000.0;
+/// The line creeps if it moves back by less than this. A further stream must then fit twice, since rates are uneven.
+const SMALL_STEP: f64 = 1.05;
 /// A stream is *large* with so many times the usual rate. Equal streams measure differently.
 const LARGE_FROM: f64 = 1.25;
 /// The streams of a connection with so many times the median rate go last among their equals.
@@ -60,14 +62,27 @@ impl Order {
                 true => 1.0,
                 false => factor,
             };
+        // A step is a rough guess, so high priority is paused only once all else has been.
+        let runs = |it: &&Entry| it.load.place != Place::Paused;
+        let high =
+            self.entries.iter().take_while(|it| runs(it) && it.load.priority == Priority::High);
+        let (high, before) = (high.count(), self.entries.iter().filter(runs).count());
+        let spared = if factor >= 1.0 || high < before { high.max(1) } else { 1 };
         let mut carried = 0.0;
         let fits = |(index, it): &(usize, &Entry)| {
-            let fits = *index == 0 || carried + it.load.rate <= room;
+            let margin = if factor < SMALL_STEP && *index >= before { 2.0 } else { 1.0 };
+            let fits = *index < spared || carried + margin * it.load.rate <= room;
             carried += if fits { it.load.rate } else { 0.0 };
             fits
         };
         let line = self.entries.iter().enumerate().take_while(fits).count();
-        self.credit = if line < self.entries.len() { (room - carried - 1.0).max(0.0) } else { 0.0 };
+        // Near its capacity, a thread earns each further stream afresh.
+        let has_crept = line > before && factor < SMALL_STEP;
+        self.credit = if line < self.entries.len() && !has_crept {
+            (room - carried - 1.0).max(0.0)
+        } else {
+            0.0
+        };
         let (mut ahead, whole) = (0.0, if is_light { f64::INFINITY } else { carried.max(1.0) });
         self.entries.drain(..).enumerate().map(move |(index, entry)| {
             ahead += entry.load.rate;
