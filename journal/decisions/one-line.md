@@ -59,6 +59,7 @@ With the fibre down, the next path takes its part. Without that, the test of rai
 - **A sender says what it sheds.** Its streams have queues of their own, so the least wait of a window understated that, and the first pause took 275 to 425 ms. Now it takes 175 to 250.
 - **Patience for any backlog at the peer,** and not only for that after a silence, left a flooded receiver without extra repairs. It lost 12 messages in 4 s, where a cut loses none.
 - **What a socket drops in a stall is no excess.** It tells of that only later, and one stall of a second paused 80 of 130 slow streams.
+- **To rank each stream by its own size** let one crane with 16 cameras pause all its neighbours. A separate review found that on real processes, and also that the fair queue hid one runaway crane from the line. Both now go by the connection's rate.
 - **To shed repairs before sources** gained nothing, and with the fibre cut it cost 3% of the commands.
 - **To read 32 batches in a turn of a swamped thread** was deleted. It had delayed the start of idle peers (the table's row).
 

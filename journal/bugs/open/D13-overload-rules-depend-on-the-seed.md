@@ -24,5 +24,6 @@ Status: open
 
 The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
 A full receiver that stalls for 30 ms in 450 raises 3 alarms in place of 35, but still pauses a stream or two. A slower debt and a longer excuse did not end that. The receiver with 16 cranes now raises its alarm. Video of high priority still misses 0.3% as a sender's overload begins.
+A relay that is back at 0.8 of its capacity still refuses a crane after 500 ms on five seeds of eight, as its old controller did on the first. The likely cause is the repairs of the senders that it takes back.
 
 [The manual](../../../docs/limits.md#stalls-and-overload) lists it.

@@ -44,6 +44,6 @@ So in the simulator, dead cranes cost a message only on a thread that was overlo
 ## With one line
 
 The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
-A dead peer's streams weigh nothing in the order, as before. The figure did not change.
+A dead peer's streams weigh nothing in the order, as before. Its test now passes on all eight seeds. It was not played again on real processes.
 
 [The manual](../../../docs/limits.md#security) lists it.

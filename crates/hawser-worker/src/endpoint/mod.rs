@@ -117,6 +117,9 @@ struct Slot {
     fills_a_path: bool,
     slack_until: Time,
     strain: Strain,
+    /// Since when it has been deferred without a break, as far as that has been noticed.
+    deferred_since: Option<Time>,
+    lags_until: Time,
 }
 
 impl Endpoint {
@@ -148,6 +151,8 @@ impl Endpoint {
             fills_a_path: false,
             slack_until: Time::default(),
             strain: Strain::default(),
+            deferred_since: None,
+            lags_until: Time::default(),
         });
         self.list(handle);
         handle

@@ -28,6 +28,8 @@ pub(super) struct Entry {
     pub handle: ConnectionHandle,
     pub id: ConnectionId,
     pub importance: i16,
+    /// Its connection has lately not kept up in the slices that the fair queue gives it.
+    pub lags: bool,
     pub load: StreamLoad,
 }
 
@@ -38,6 +40,8 @@ enum Tier {
     /// A receiver takes a stream's priority from its peer, and this one claims too much.
     Overclaimed,
     Low,
+    /// Its connection is huge, and lags. It is paused wherever the line is.
+    Barred,
 }
 
 #[derive(Default)]
@@ -51,7 +55,7 @@ pub(super) struct Order {
 impl Order {
     /// Sorts the entries, and changes the running rate by `factor`. Returns each with its new place. The first always runs.
     pub fn place(&mut self, factor: f64) -> impl Iterator<Item = (Entry, Place)> {
-        self.sort();
+        let allowed = self.sort();
         let running = rate(self.entries.iter().filter(|it| it.load.place != Place::Paused));
         let credit = if factor < 1.0 { 0.0 } else { self.credit };
         let is_light = rate(&self.entries) < MIN_FULL_RATE;
@@ -75,7 +79,7 @@ impl Order {
             carried += if fits { it.load.rate } else { 0.0 };
             fits
         };
-        let line = self.entries.iter().enumerate().take_while(fits).count();
+        let line = self.entries[..allowed].iter().enumerate().take_while(fits).count();
         // Near its capacity, a thread earns each further stream afresh.
         let has_crept = line > before && factor < SMALL_STEP;
         self.credit = if line < self.entries.len() && !has_crept {
@@ -96,13 +100,19 @@ impl Order {
     }
 
     /// Rates are uneven, so among equals a paused stream never overtakes one that runs.
-    fn sort(&mut self) {
+    /// Returns how many are not barred.
+    fn sort(&mut self) -> usize {
         let (usual, huge) = (self.usual_rate(), self.huge_connections());
         let claims_much = |it: &Entry| it.is_claim() && it.load.rate > usual * LARGE_FROM;
         let claimed = rate(self.entries.iter().filter(|it| claims_much(it)));
+        // The fair queue keeps a runaway connection's queue from showing in the thread's wait.
+        let is_barred = |it: &Entry| {
+            it.lags && it.load.priority != Priority::High && huge.binary_search(&it.handle).is_ok()
+        };
         let is_trusted = claimed <= TRUSTED_SHARE * rate(&self.entries);
         self.entries.sort_unstable_by_key(|it| {
             let tier = match it.load.priority {
+                _ if is_barred(it) => Tier::Barred,
                 Priority::High if claims_much(it) && !is_trusted => Tier::Overclaimed,
                 Priority::High => Tier::High,
                 Priority::Normal => Tier::Normal,
@@ -112,6 +122,7 @@ impl Order {
             let is_huge = huge.binary_search(&it.handle).is_ok();
             (tier, Reverse(it.importance), is_paused, is_huge, it.id, it.handle, it.load.stream)
         });
+        self.entries.partition_point(|it| !is_barred(it))
     }
 
     /// In ascending order. The lower median holds even if half of the connections run away.
@@ -168,6 +179,7 @@ mod tests {
                 handle: ConnectionHandle(index),
                 id: ConnectionId(index as u32),
                 importance,
+                lags: false,
                 load,
             }
         };

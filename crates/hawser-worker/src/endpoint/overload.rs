@@ -18,6 +18,10 @@ const FULL_TURN: TimeDelta = TimeDelta::from_millis(5);
 const ALARM_AFTER: TimeDelta = TimeDelta::from_millis(500);
 const BREAK: TimeDelta = TimeDelta::from_millis(200);
 
+/// A connection *lags* once it has been deferred for so long, beside what a stall excuses. It counts as that for the
+/// second time, which alone is too short for an alarm.
+const LAGS_AFTER: TimeDelta = TimeDelta::from_millis(200);
+const LAGS_FOR: TimeDelta = TimeDelta::from_millis(400);
 /// A thread that is this busy is *starved* while some of its input waits this long.
 const STARVED_BUSY: f64 = 0.98;
 const STARVED_WAIT: TimeDelta = TimeDelta::from_millis(25);
@@ -79,29 +83,36 @@ impl Endpoint {
     }
 
     fn measure_streams(&mut self) {
-        for (slot, Slot { connection, .. }) in &mut self.slots {
+        for (slot, Slot { connection, deferred_since, lags_until, .. }) in &mut self.slots {
             let (handle, config) = (ConnectionHandle(slot), connection.config());
             let (id, importance) = (config.id, config.importance);
+            if self.fair_queue.is_deferred(handle)
+                && self.clock - *deferred_since.get_or_insert(self.clock)
+                    > LAGS_AFTER + self.line.stall() * 2
+            {
+                *lags_until = self.clock + LAGS_FOR;
+            }
+            let lags = self.clock < *lags_until;
             // A dead peer's messages are hardly sent. If they counted, a live peer would be paused in its place.
             let weight = f64::from(connection.has_peer(self.turn_began));
             connection.measure_streams(self.clock, |mut load| {
                 load.rate *= weight;
-                self.order.entries.push(Entry { handle, id, importance, load });
+                self.order.entries.push(Entry { handle, id, importance, lags, load });
             });
         }
     }
 
     fn place_streams(&mut self, factor: f64) {
         let (mut order, mut paused) = (std::mem::take(&mut self.order), 0);
-        for (Entry { handle, load, .. }, place) in order.place(factor) {
+        for (Entry { handle, load, lags, .. }, place) in order.place(factor) {
             if self.slots[handle.0].connection.set_place(self.clock, load.stream, place) {
                 self.connection_mut(handle);
             }
             if place == Place::Paused {
                 paused += 1;
                 self.note_strain(handle, TimeDelta::ZERO);
-            } else if self.line.is_drawn() && self.fair_queue.is_deferred(handle) {
-                self.note_loss(handle);
+            } else if lags || (self.line.is_drawn() && self.fair_queue.is_deferred(handle)) {
+                self.note_strain(handle, ALARM_AFTER);
             }
         }
         if factor != 1.0 {

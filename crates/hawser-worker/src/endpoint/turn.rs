@@ -283,6 +283,7 @@ impl Endpoint {
         self.end_step(driver, handle);
         if is_finished && self.clock < until {
             self.fair_queue.remove_if_empty(handle);
+            self.slots[handle.0].deferred_since.take_if(|_| !self.fair_queue.is_deferred(handle));
         }
     }
 
