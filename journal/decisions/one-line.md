@@ -60,6 +60,7 @@ With the fibre down, the next path takes its part. Without that, the test of rai
 - **Patience for any backlog at the peer,** and not only for that after a silence, left a flooded receiver without extra repairs. It lost 12 messages in 4 s, where a cut loses none.
 - **What a socket drops in a stall is no excess.** It tells of that only later, and one stall of a second paused 80 of 130 slow streams.
 - **To rank each stream by its own size** let one crane with 16 cameras pause all its neighbours. A separate review found that on real processes, and also that the fair queue hid one runaway crane from the line. Both now go by the connection's rate.
+- **To shed whatever the deadline** cost light streams with 2 s to spare 16% at a starved sender, and 3% at a receiver. The waits now grow with the thread's least slack.
 - **To shed repairs before sources** gained nothing, and with the fibre cut it cost 3% of the commands.
 - **To read 32 batches in a turn of a swamped thread** was deleted. It had delayed the start of idle peers (the table's row).
 

@@ -445,6 +445,26 @@ fn one_long_stall_pauses_none_of_many_slow_streams() {
     });
 }
 
+/// Its input waits for far longer than 50 ms, but no stream on the thread minds that.
+#[test]
+fn a_starved_thread_sheds_nothing_of_light_streams_with_long_deadlines() {
+    on_seeds([1], |run| {
+        for end in End::BOTH {
+            let text = format!(
+                "about = 'A test.'\nseed = {}\nseconds = 0.6\ndeadline_ms = 2000
+                [[streams]]\ncount = 6\n{}
+                [[paths]]\nname = 'only'\nrate_mbit = 45\nnear = {{ delay_ms = 2 }}\nfar = {{ delay_ms = 6 }}
+                [{end}_thread]\nconnections = 6\nmessage_us = 60\npacket_us = 20\n{}",
+                run.seed,
+                steady(400, 400),
+                stalls(9, 10)
+            );
+            let outcome = hawser_sim::run(&text.parse().unwrap_or_else(|error| panic!("{error}")));
+            run.share("on_time", outcome.report.on_time, 1.0);
+        }
+    });
+}
+
 #[test]
 fn a_large_stream_resumes_beside_many_quiet_ones() {
     on_seeds([1], |run| {

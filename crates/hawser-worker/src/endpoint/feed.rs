@@ -111,13 +111,14 @@ impl Endpoint {
         let mut costliest = None;
         self.feeds.counted_to = self.clock;
         while let Some(next) = self.feeds.waiting.pop_if(|it| it.handle == handle) {
-            let (began, connection) = (self.clock, &mut self.slots[handle.0].connection);
-            let Some(demand) = connection.demand(began, next.stream) else { continue };
+            let began = self.clock;
+            let Some(demand) = self.connection(handle).demand(began, next.stream) else { continue };
             let longest_wait = match demand.place {
-                Some(place) => self.line.longest_wait(place),
+                Some(place) => self.longest_wait(place),
                 None => self.line.longest_wait(0.0).max(demand.deadline),
             };
             let is_overdue = began - next.since > longest_wait.min(demand.deadline + NUMBER_WITHIN);
+            let connection = &mut self.slots[handle.0].connection;
             let kind = Feed::of(demand);
             let choices = [kind, Feed::Paused, Feed::Count];
             let may_shed = is_overdue || demand.is_paused;

@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 
 use hawser_proto::for_worker::{Place, StreamLoad};
 use hawser_wire::{ConnectionId, Priority};
+use rustc_hash::FxHashMap;
 
 use super::ConnectionHandle;
 
@@ -107,7 +108,7 @@ impl Order {
         let claimed = rate(self.entries.iter().filter(|it| claims_much(it)));
         // The fair queue keeps a runaway connection's queue from showing in the thread's wait.
         let is_barred = |it: &Entry| {
-            it.lags && it.load.priority != Priority::High && huge.binary_search(&it.handle).is_ok()
+            it.lags && it.load.priority != Priority::High && huge.contains_key(&it.handle)
         };
         let is_trusted = claimed <= TRUSTED_SHARE * rate(&self.entries);
         self.entries.sort_unstable_by_key(|it| {
@@ -119,23 +120,21 @@ impl Order {
                 Priority::Low => Tier::Low,
             };
             let is_paused = it.load.place == Place::Paused;
-            let is_huge = huge.binary_search(&it.handle).is_ok();
-            (tier, Reverse(it.importance), is_paused, is_huge, it.id, it.handle, it.load.stream)
+            let size = huge.get(&it.handle);
+            (tier, Reverse(it.importance), is_paused, size, it.id, it.handle, it.load.stream)
         });
         self.entries.partition_point(|it| !is_barred(it))
     }
 
-    /// In ascending order. The lower median holds even if half of the connections run away.
-    fn huge_connections(&self) -> Vec<ConnectionHandle> {
+    /// Each with its size, in doublings of the limit. The lower median holds even if half of the connections run away.
+    fn huge_connections(&self) -> FxHashMap<ConnectionHandle, u32> {
         let connections = self.entries.chunk_by(|a, b| a.handle == b.handle);
         let rates = connections.map(|it| (it[0].handle, rate(it)));
         let mut rates = Vec::from_iter(rates.filter(|it| it.1 >= 1.0));
         rates.sort_by(|a, b| a.1.total_cmp(&b.1));
         let median = rates.get(rates.len().saturating_sub(1) / 2).map_or(0.0, |it| it.1);
-        let mut huge =
-            Vec::from_iter(rates.iter().filter(|it| it.1 > median * HUGE_FROM).map(|it| it.0));
-        huge.sort_unstable();
-        huge
+        let sizes = rates.iter().map(|it| (it.0, (it.1 / (median * HUGE_FROM)) as u64));
+        sizes.filter_map(|(handle, size)| Some((handle, size.checked_ilog2()?))).collect()
     }
 
     /// The median of the streams of normal priority that a claim would displace. Those beside a larger claim of their

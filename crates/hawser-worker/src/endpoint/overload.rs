@@ -125,6 +125,12 @@ impl Endpoint {
         self.resting = if paused > 0 { resting.map(usize::from).sum() } else { 0 };
     }
 
+    /// After this wait, the input of a stream with this `place` is shed. A queue harms nobody while all have time to spare.
+    pub(super) fn longest_wait(&self, place: f64) -> TimeDelta {
+        let slack = self.slacks.earliest().map_or(TimeDelta::ZERO, |it| it - Time::default());
+        self.line.longest_wait(place).max(slack - LONGEST_HORIZON * 2)
+    }
+
     /// About how many connections have their main streams running.
     pub(super) fn running_count(&self) -> usize {
         self.slots.len().saturating_sub(self.resting).max(1)
