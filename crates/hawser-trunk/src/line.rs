@@ -61,6 +61,8 @@ pub struct Line {
     pub inputs: Inputs,
     /// The busy share that it moves back to, if that is not the usual one.
     pub target: Option<f64>,
+    /// Every stream can spare this long.
+    pub harmless_wait: TimeDelta,
     window: Window,
     /// The longest wait of this turn's input, if it has had any.
     turn_wait: Option<TimeDelta>,
@@ -188,7 +190,7 @@ impl Line {
     fn waits(&self) -> (TimeDelta, TimeDelta) {
         let (horizon, grace) = (self.horizon(), self.horizon() / 2);
         let least = grace - (grace - CAUGHT_UP).scaled(share(self.debt, self.patience()));
-        let least = least.max(self.stall * EXCUSE);
+        let least = least.max(self.stall * EXCUSE).max(self.harmless_wait);
         (least, (horizon - least).max(grace))
     }
 

@@ -114,7 +114,7 @@ impl Endpoint {
             let began = self.clock;
             let Some(demand) = self.connection(handle).demand(began, next.stream) else { continue };
             let longest_wait = match demand.place {
-                Some(place) => self.longest_wait(place),
+                Some(place) => self.line.longest_wait(place),
                 None => self.line.longest_wait(0.0).max(demand.deadline),
             };
             let is_overdue = began - next.since > longest_wait.min(demand.deadline + NUMBER_WITHIN);

@@ -56,6 +56,8 @@ impl Endpoint {
             busy: self.meter.end_turn(length),
             may_rest: !has_queue && length < FULL_TURN,
         };
+        let slack = self.slacks.earliest().map_or(TimeDelta::ZERO, |it| it - Time::default());
+        self.line.harmless_wait = slack - LONGEST_HORIZON * 2;
         let steps = self.line.inputs.honest;
         let Some(factor) = self.line.end_turn(worked) else { return };
         self.meter.end_window(self.clock, steps, self.slots.len());
@@ -123,12 +125,6 @@ impl Endpoint {
         let resting =
             self.slots.iter_mut().map(|(_, it)| it.connection.has_paused(Priority::Normal));
         self.resting = if paused > 0 { resting.map(usize::from).sum() } else { 0 };
-    }
-
-    /// After this wait, the input of a stream with this `place` is shed. A queue harms nobody while all have time to spare.
-    pub(super) fn longest_wait(&self, place: f64) -> TimeDelta {
-        let slack = self.slacks.earliest().map_or(TimeDelta::ZERO, |it| it - Time::default());
-        self.line.longest_wait(place).max(slack - LONGEST_HORIZON * 2)
     }
 
     /// About how many connections have their main streams running.

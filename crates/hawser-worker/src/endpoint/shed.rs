@@ -59,7 +59,7 @@ impl Endpoint {
         };
         let is_in_the_way = worth.place.is_some_and(|place| {
             // A small socket overflows before any wait is long, and does so again while its gaps are decoded.
-            waited > self.longest_wait(place)
+            waited > self.line.longest_wait(place)
                 || (self.line.load.overflows && head.kind != Kind::Source && place > FRONT)
         });
         if worth.is_needed && waited <= worth.may_wait && !is_in_the_way {
