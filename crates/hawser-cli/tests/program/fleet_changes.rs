@@ -274,3 +274,24 @@ fn mistakes_in_keys_models_and_targets_are_named() {
         fixture.refuses(RUN, &[words]);
     }
 }
+
+#[test]
+fn a_revoked_crane_with_no_relay_keeps_no_key_and_gets_none_back() {
+    let (fixture, inventory) = (Fixture::new(), INVENTORY.replace("ROUTE", DIRECT));
+    let [stolen, new] = [1, 2].map(|it| hawser_proto::PrivateKey::from_bytes([it; 32]).public());
+    let write = |revoked: &str, key| {
+        let text =
+            format!("revoked_cranes = [{revoked}]\n{inventory}\n[keys]\ncrane-0017 = '{key}'");
+        fixture.write("inventory.toml", &text);
+    };
+    write("", stolen);
+    fixture.run(RUN);
+    for _ in 0..2 {
+        write("'17'", stolen);
+        fixture.refuses(RUN, &["keys.crane-0017", "has been revoked"]);
+        write("'17'", new);
+        fixture.run(RUN);
+    }
+    write("", new);
+    fixture.refuses(RUN, &["have been revoked"]);
+}

@@ -71,13 +71,16 @@ fn write_files(args: Make) -> anyhow::Result<ExitCode> {
 
     let ports = inventory.compare_ports(output.ports(key.is_new())?).map_err(in_inventory)?;
     let plan = fleet::plan(&inventory, &key, &output).map_err(in_inventory)?;
-    let warnings = plan.warnings.iter().cloned().chain(ports.warnings);
+    let mut thefts = output.thefts()?;
+    let of_thefts = thefts.update(&inventory, &output).map_err(in_inventory)?;
+    let warnings = plan.warnings.iter().cloned().chain(ports.warnings).chain(of_thefts);
     warn(&Vec::from_iter(warnings.map(in_inventory)));
     if key.keep(&key_file)? {
         let advice = "Back it up, and copy it to no host.";
         errln!("Every secret of the fleet comes from {}. {advice}", key_file.display());
     }
     output.retire(ports.retired)?;
+    output.keep_thefts(&thefts)?;
     output.list_targets(&inventory)?;
     output.update(&plan)?;
     Ok(ExitCode::SUCCESS)

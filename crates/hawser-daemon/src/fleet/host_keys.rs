@@ -75,6 +75,12 @@ impl Inventory {
         }
     }
 
+    /// Those of a machine that do not follow from the fleet's key.
+    pub(super) fn own_keys(&self, machine: Machine<'_>) -> impl Iterator<Item = PublicKey> {
+        let listed = machine.names().find_map(|it| self.keys.get(&it));
+        listed.into_iter().flat_map(|it| it.0.iter().flatten().copied())
+    }
+
     pub(super) fn check_keys(&self) -> Result<(), ConfigError> {
         let (mut unused, mut owners) = (BTreeSet::from_iter(self.keys.keys()), HashMap::new());
         for machine in self.machines() {

@@ -4,12 +4,17 @@
 //! The relays refuse the earlier versions, but an old relay takes the new one, so the files can be deployed in any order.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 
 use hawser::config::{ConfigError, RevokedEntry};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::inventory::Inventory;
+use super::machines::Machine;
 use super::numbers::Numbers;
+use super::output::Output;
+use super::succession::Ends;
+use crate::secrets;
 
 /// The numbers of cranes or of desks, with one entry for each theft.
 #[derive(Default, Deserialize)]
@@ -23,6 +28,67 @@ impl Revocations {
 
     fn numbers(&self) -> BTreeSet<u16> {
         self.0.iter().flat_map(Numbers::iter).collect()
+    }
+}
+
+/// What the output remembers of each revoked machine, by the name of its file.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Thefts(BTreeMap<String, Theft>);
+
+#[derive(Default, Serialize, Deserialize)]
+struct Theft {
+    count: u32,
+    /// Those that it had at each revocation. See [`Ends::into_keys`].
+    keys: BTreeSet<PathBuf>,
+}
+
+impl Thefts {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Adds the inventory's new revocations, and refuses it if a stolen secret would work. Returns a warning if that
+    /// depends on whether a centre's host was the one stolen.
+    pub fn update(
+        &mut self,
+        inventory: &Inventory,
+        output: &Output,
+    ) -> Result<Option<ConfigError>, ConfigError> {
+        let (machines, mut has_news) = (inventory.machines(), false);
+        for machine in &machines {
+            let (key, count) = match machine {
+                Machine::Crane(crane) => ("revoked_cranes", inventory.revoked_cranes.count(*crane)),
+                Machine::Desk(desk) => {
+                    ("revoked_desks", inventory.revoked_desks.count(desk.number))
+                }
+                Machine::Centre(_) | Machine::Relay(_) => continue,
+            };
+            let name = machine.file();
+            let known = self.0.get(&name).map_or(0, |it| it.count);
+            if count < known {
+                let message = format!(
+                    "{name} would get secrets again that have been revoked; remove no entry"
+                );
+                return Err(ConfigError::new(key, message));
+            } else if count > known {
+                let old = output.endpoint(name.as_ref());
+                let theft = self.0.entry(name).or_default();
+                theft.keys.extend(old.iter().map(Ends::of).flat_map(Ends::into_keys));
+                (theft.count, has_news) = (count, true);
+            }
+        }
+        let stolen = BTreeSet::from_iter(self.0.values().flat_map(|it| &it.keys));
+        let is_stolen = |key| stolen.contains(&secrets::key_file(key));
+        if let Some(machine) = machines.iter().find(|&&it| inventory.own_keys(it).any(is_stolen)) {
+            let message =
+                "this key has been revoked with its machine; list only a new one, or `derived`";
+            return Err(ConfigError::new(format!("keys.{}", machine.name()), message));
+        }
+        let mut hosts = machines.iter().filter(|it| has_news && matches!(it, Machine::Centre(_)));
+        let message = "no revocation replaces a centre's own keys; if one of its hosts was stolen, list only a new key for it";
+        Ok(hosts
+            .any(|&it| inventory.own_keys(it).count() > 0)
+            .then(|| ConfigError::new("keys", message)))
     }
 }
 

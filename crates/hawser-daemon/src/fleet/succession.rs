@@ -63,6 +63,11 @@ impl Ends {
         });
         Self(ends.collect())
     }
+
+    /// The machine's keys, each by the name that its file has or would have.
+    pub fn into_keys(self) -> impl Iterator<Item = PathBuf> {
+        self.0.into_iter().flat_map(|it| it.keys)
+    }
 }
 
 /// The ends that differ between the last run and this one.
@@ -82,24 +87,17 @@ impl Succession {
         let [old, new] = &self.0;
         check_numbers(old, new)?;
         check_first_key(old, new)?;
-        Ok(check_cranes(old, new)?.into_iter().chain(check_own_keys(old, new)?).collect())
+        let warnings = check_cranes(old, new)?;
+        check_own_keys(old, new).map(|()| warnings)
     }
 }
 
 /// While a step of a rotation is deployed, each end must accept the key that the other uses, both before and after it.
-/// Returns a warning if a revoked machine keeps its key.
-fn check_own_keys(old: &Peers, new: &Peers) -> Result<Option<ConfigError>, ConfigError> {
-    let mut warning = None;
+fn check_own_keys(old: &Peers, new: &Peers) -> Result<(), ConfigError> {
     for (file, ends) in old {
         let later = BTreeMap::from_iter(new.get(file).into_iter().flatten().map(|it| (it.id, it)));
         for (old, new) in ends.iter().filter_map(|it| Some((it, later.get(&it.id)?))) {
-            let (name, versions) = (file.display(), old.token_version.zip(new.token_version));
-            if versions.is_some_and(|(old, new)| new < old) {
-                let message = format!(
-                    "{name} would get secrets again that have been revoked; remove no entry of `revoked_cranes` or `revoked_desks`"
-                );
-                return Err(ConfigError::new("", message));
-            }
+            let name = file.display();
             if !keeps_one(&old.keys, &new.keys) {
                 continue;
             }
@@ -110,15 +108,9 @@ fn check_own_keys(old: &Peers, new: &Peers) -> Result<Option<ConfigError>, Confi
                 );
                 return Err(ConfigError::new("keys", message));
             }
-            if versions.is_some_and(|(old, new)| new > old) && !file.starts_with("centres") {
-                let message = format!(
-                    "{name} is revoked, but keeps its own key; if that machine was stolen, list only a new one, or `derived`"
-                );
-                warning.get_or_insert(ConfigError::new("keys", message));
-            }
         }
     }
-    Ok(warning)
+    Ok(())
 }
 
 fn keeps_one<T: PartialEq>(old: &[T], new: &[T]) -> bool {
