@@ -171,8 +171,7 @@ fn the_command_changes_desks_and_a_cranes_restart_ends_control_but_not_watching(
 
     terminal.crane.stop(Signal::TERM);
     terminal.crane = fixture.start("endpoint fleet/cranes/crane-0007.toml");
-    drop(video);
-    Applications::new(7300, 7430).assert_messages_come_through();
+    video.restarted().assert_messages_come_through();
     assert_eq!(terminal.modes(), "watch - watch");
     confirm("desk release desk-0003");
     assert_eq!(terminal.modes(), "watch - -");

@@ -22,6 +22,12 @@ impl Applications {
         Self { input, output, author: Author::new(), sent: 0 }
     }
 
+    /// New programs on the same sockets. Another test's child can hold a copy of one, so its port cannot be bound again.
+    pub fn restarted(self) -> Self {
+        while self.output.recv(&mut [0]).is_ok() {}
+        Self { author: Author::new(), sent: 0, ..self }
+    }
+
     pub fn message_len(index: u64) -> usize {
         Author::HEADER + fastrand::Rng::with_seed(index).usize(..3_000)
     }
