@@ -27,10 +27,27 @@ The runs of 6978f0dd last 14 or 16 s. Those of dd0ef602 last 8 s, with the cut a
 - 0.10 to 0.21% of the messages were named `late` needlessly at 250 cranes (N20).
 - Until 8d0a5308, the lab's NAT cost a crane that changed its thread many messages. That is in the rows of dd0ef602. It made short messages miss 0.32 to 0.55%.
 
+## With fewer runs and the one line
+
+**There is no clean comparison with a4f87b33 yet.** In three series of 5a981f5b, ad160b28 and 916a167c, the benchmark's host stole up to 56% of the time, and both builds missed up to 99%.
+In the first of them a fault in the script also lost a4f87b33's figures. No run had a breach. These are all their runs with under 5% stolen, of 6 or 8 s:
+
+| | µs: sender, relays, receiver | missed, % |
+| --- | --- | --- |
+| `250-cranes-trunked`, rings | 10.5, 9.0, 10.0 = 29.5; 10.5, 9.1, 10.5 = 30.1 | 17; 13 |
+| the same, UDP gateways | 11.4, 8.7, 12.0 = 32.2 | 7.2 |
+| the same with a4f87b33 | 13.2, 8.6, 12.2 = 34.0 | 19 |
+| `--pps 100 --bytes 64` | 193; 184; 189; 233 | 0.082; 0.023; 0.009; 0.16 |
+| `250-cranes-video-up`, rings | 29.7; 28.4 | 9.4; 6.8 |
+| `250-cranes-edge`, rings | 29.9; 30.1 | 1.9; 8.8 |
+| `250-cranes --streams 128` | 54.1; 56.7 | 0.039; 0.15 |
+
+All but the short messages had stalls of 14 to 84 ms, so these cannot show whether the line misses more or less at 250 cranes. [Fewer runs](../decisions/fewer-runs.md) gained under 1% there, and [pinning](../decisions/pinning.md) was not kept.
+
 ## Why so little
 
 **A wrong guess, again:** we judged each change with 64 cranes on ten cores, where the total fell to about 0.7. On the quiet machine even 128 cranes gain less, and the relays next to nothing.
-The counts fell much further than the times: clock readings from 30 to 4.6, system calls from 1.22 to 0.38, and runs sent from 1.00 to 0.68. So instructions and calls are not the limit there. Memory's delay probably is, but no profile at full size was taken on a quiet machine.
+The counts fell much further than the times: clock readings from 30 to 4.6, system calls from 1.22 to 0.38, and runs sent from 1.00 to 0.68. So instructions and calls are not the limit there. [A profile at full size](../decisions/pinning.md) shows mostly misses of the cache.
 
 **The review's design is only partly built.** The sender has lanes and the receiver has runs, but a record still passes through `Connection`, `Session` and `Path`. There is no flat array for each thread, and timers do not wait for a frame.
 The budgets of [the sender](../decisions/lanes.md), [the receiver](../decisions/runs-at-the-receiver.md) and [the relay](../decisions/relay-speed.md) say where each microsecond goes at 64 cranes. The roofline is 7.4 µs.

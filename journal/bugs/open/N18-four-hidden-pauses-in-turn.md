@@ -26,6 +26,8 @@ but `edge/jitter-spells` then missed 0.3% in place of 0.02%. With a rise that mu
 
 **What no fix can mend.** A longer route hides the receiver's pause from every path, and becomes shorter again at the sender's pause. The samples are then those of [a queue on the way back](../limits/N17-false-late.md) that drains.
 
+**Seed 20,152 is not safely mended.** It had 58 silently late messages while standby paths [held their redundancy](../../decisions/fewer-runs.md), which should not matter to the clock. That was not traced.
+
 **Still open.** Of 3,000 more days, from seed 70,000, four break the rule: 70,013, 70,062, 70,171 and 72,804. They were not traced. All those days together have 287 silently late messages in 9.6 million.
 So mending one cause after another has not made such days rarer. The check compares single samples, and would have to be replaced by one that follows the offset of all paths together.
 
