@@ -44,7 +44,7 @@ The time goes on misses of the cache, and nearly all of a run's misses fall in t
 
 ## What has got worse
 
-- **The new test of a relay's return was lowered from 99.9% to 50% after it had failed,** as a ceiling of D13. Its second reader does not accept that. Nothing tests a back-off in resuming.
+- **The new test of a relay's return was lowered from 99.9% to 50% after it had failed,** as a ceiling of D13. Its second reader does not accept that. Its limit for a stall rose too: one of 100 ms loses 96 ms at a relay, against 86 before. Nothing tests a back-off in resuming.
 - A receiving centre pays up to 0.7 µs more for each message, and its cranes save 1.0. A relay adds up to 2 ms, and the median delay may be over the 1.5 ms more that are allowed. Memory for each crane rose by 2 to 7%.
 - The source has grown by a quarter since a4f87b33, where the aim was to shrink it. The manual has 344 KB, where the aim is 235, and most of its tables of misses are older than 0.2.0.
 - A scrape of 4,000 peers has 3.7 MB. The endpoint's unit has lost `PrivateUsers`. An overloaded host may log without limit for its unframed receivers.
@@ -64,4 +64,4 @@ The time goes on misses of the cache, and nearly all of a run's misses fall in t
 ## Tests to watch
 
 `endpoints_hold_many_peers…` and `peers_on_different_threads_share_a_port…` each failed once at a load of over 100. b6403fb8 mends a fault that fits both, but neither was reproduced.
-`adversity video::` passes by one frame, and `congestion/flapping-route` by the luck of its samples.
+`adversity video::` passes by one frame, and `congestion/flapping-route` by the luck of its samples. `relay_overload` passes with a relay's `MAX_LOAD` at 0.94, and fails at 0.95.
