@@ -29,7 +29,21 @@ The runs of 6978f0dd last 14 or 16 s. Those of dd0ef602 last 8 s, with the cut a
 
 ## With fewer runs and the one line
 
-**There is no clean comparison with a4f87b33 yet.** In three series of 5a981f5b, ad160b28 and 916a167c, the benchmark's host stole up to 56% of the time, and both builds missed up to 99%.
+105ddad1 by turns with a4f87b33, on the idle development machine of 32 cores, for 8 s with the cut after 4 s. That machine was faster than the benchmark's, and a4f87b33 passed on it too.
+
+| `250-cranes-trunked` | µs in all | ratio | missed, % | median delay, ms |
+| --- | --- | --- | --- | --- |
+| a4f87b33 | 31.2, 31.3, 30.6 | | 0.012, 0.024, 0.016 | 29.2 |
+| rings | 24.7, 26.0, 25.2 | 0.81 | 0.010, 0.010, 0.016 | 28.5 |
+| UDP gateways | 26.6, 27.6, 28.4 | 0.88 | 0.015, **0.247**, 0.040 | 28.9 |
+| rings, 320 cranes, `--no-trunk-proxy` | 25.2, 24.7, 25.1 | | 0.023, 0.013, 0.021 | 28.4 |
+| the same with 400; 500 with `--no-proxies` | | | **1.9**; **2.2** | |
+| `250-cranes-edge`, rings | 26.0 | | 0.020 | 28.0 |
+
+On the benchmark's machine, with 2 to 30% stolen, the same commit took 31.6, 29.4 and 29.7 µs and missed 0.71, 4.3 and 12%. a4f87b33 took 37.0, 33.2 and 23.7, and missed 6.3, 21 and 62%.
+In `video-up` they missed 0.06, 15 and 2.1%, against 6.6, 12 and 18%.
+
+In three earlier series of 5a981f5b, ad160b28 and 916a167c, the benchmark's host stole up to 56% of the time, and both builds missed up to 99%.
 In the first of them a fault in the script also lost a4f87b33's figures. No run had a breach. These are all their runs with under 5% stolen, of 6 or 8 s:
 
 | | µs: sender, relays, receiver | missed, % |
