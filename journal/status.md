@@ -1,67 +1,66 @@
 # Status
 
-The work on 0.3 began at a4f87b33. **Hawser is not ready for a port.** [46 bugs are open](bugs/open), 11 [cannot be mended](bugs/limits), and 140 are fixed.
+This is 0.3.0. **It is ready for trials, and not for a port.** [44 bugs are open](bugs/open), 11 [cannot be mended](bugs/limits), and 144 are fixed.
 
-In place: the mended hand-over, lanes and runs, AEGIS (wire version 4, free to change until the release), rings, hop receipts, moves between threads, sick relays, spares, one line for overload,
-metered paths, the HTTP API, desks, RTP cameras, the example terminal, incidents, each crane's metrics, the survey, and fleets with own keys.
-
-## First: the wrong answers that are left
+## The worst open bugs
 
 | bug | what |
 | --- | --- |
-| N18 | hidden pauses of both ends in turn leave messages silently late, on about one such day in 1,000. Four more fixes did not make that rarer, so the check must be replaced |
-| N20 | needless `late` reports: 0.001 to 0.2% at 250 cranes, and up to 11% on a host that steals a third of the time. The aim is 0.002%. The fixes of N18 added a cause |
-| H27, H28 | a restarted desk can leave an old picture; an assignment that waits at a paused host can displace a later one |
-| U5 | a survey records no fade during its bursts |
-| D15 | a runaway crane's losses are reported late. It is a regression |
+| N18 | **Hidden pauses of both ends in turn can leave messages silently late,** by up to 5 ms in the known cases. The new check has 4 such days among the 5,860 hardest, where the old one had 6 others, and a ninth as many such messages |
+| N20 | needless `late` reports: 0.02 to 0.07% at 250 cranes, and 4% on starved hosts |
+| S27 | on long, lossy paths, a second process with the same key and generation can displace a live, idle one. It has no expected failure |
+| O12 | the whole port has not passed. With the fibre cut, a host's stall costs up to twice its length |
+| D15, D10, D3 | a full thread reports losses late, by up to 0.75 s. A runaway crane's neighbours missed 21% in one run of four |
+| K9, S10 | copies do better on 3% of networks; other streams can cost an urgent one its share |
 
-H27, H28, U5 and D15 have no expected failure yet.
+[The manual](../docs/limits.md) also has these, with no file or test: a desk that loses its state directory can leave an old picture; busy neighbours that start together miss much of their first second;
+and an overloaded sender's alarm once took 2.85 s, which may be new. Two awkward orders of [revoking own keys](runs/promise-checks.md) are only described in the manual.
 
-## The data plane: no bar of processor time is met
-
-| at 250 cranes, as a ratio to a4f87b33 | latest | bar |
-| --- | --- | --- |
-| all roles, with rings; with UDP gateways | 0.81; 0.88 | 0.50; 0.62 |
-| the centre, sending; receiving | 0.73; 0.82 | 0.45; 0.35 |
-| short messages | 0.75 | 0.4 |
-| no trunks, 128 cranes | 0.90 | 0.62 |
-| relays at the edge | 0.96 | 0.58 |
-| cranes that pass on 32 cores | 320, in runs of 8 s on a fast hour | 400; 500 |
-
-Only the first and the last row are of today's code: most of [its runs](runs/data-plane.md) were spoiled by their host. [Fewer runs](decisions/fewer-runs.md) gained under 1%. [Pinning](decisions/pinning.md) gained 9%, missed more, and was removed.
-The time goes on misses of the cache, and nearly all of a run's misses fall in the second of the cut. Flat lanes for each thread are still not built.
-
-## The other bars
+## The bars
 
 | | met | not met |
 | --- | --- | --- |
-| [overload](decisions/one-line.md), in virtual time | all bars at the ends | a relay's return within 500 ms, and its senders' 10% after a stall. Placement on relays is not built |
-| [the planner](decisions/one-planner.md) | one pass; `metered`; `lean` under jitter | half the constants (130, from 129); one controller; copies do better on 11 of 400 networks; `fades` on real processes |
-| [desks](decisions/desks.md) | a change takes 25 ms and the hop 1 ms; 200 desks made 10,008 changes, once, before the last fixes | |
-| [incidents](decisions/incidents.md) | 350 of 353 causes | the other three were wrong, and not "unknown" |
-| [the survey](decisions/survey.md) | rates within 3.8% | 18 of 20 verdicts agree with a real run |
-| [fleets](decisions/a-real-fleet.md) | rotation, revocation, and 40,000 cranes in 18 s and 86 MiB | |
+| wrong answers | the reproductions of each family; no breach of safety in [the outside checks](runs/promise-checks.md) | N18; needless `late` under 0.002% on real processes. The last check still found one wrong answer, of `release`, which is mended |
+| the house | five crates, one turn, eight seeds, one rig, a README of 5 KB | a manual of 235 KB (333); half of the test build; tests that no shift of the samples breaks |
+| [the data plane](runs/data-plane.md) | a relay's 500,000 packets, on 0.73 to 0.89 of the cores | **every bar of processor time,** below. Memory for each crane rose by 2 to 7% |
+| [recovery](runs/port-at-scale.md) | 4,000 start in 5.5 s, and 1,500 are taken in 1.9 s; half a pool is back in 0.33 s; spares change with no epoch | idle cranes reach a spare in 6 s, not 2; leaving a sick relay was not timed, and its alarm can be missing. Placement on relays is not built |
+| [overload](decisions/one-line.md) | the bars in virtual time, with little slack, but for one | a relay's stall of 100 ms loses up to 94 ms, not 85; five timed cases of overload and stalls |
+| [fewer misses](runs/sweeps-of-0.3.md) | the edge files: `fades` 0.0087% at an air ratio of 1.38; 2,000 port days, 0.0005% as before; `metered` | `fades` on real processes, 0.031% for 0.02%; `250-cranes-edge`, 0.037% for 0.03%; copies better on 2.8% of networks, for 0.5%; [half the constants, and one controller](decisions/one-planner.md) |
+| [links, hosts and files](runs/release-0.3.md) | 29 of 30 scripts | `w2-narrow-router` missed 0.16% in one run of 13, under load; not traced |
+| [desks](decisions/desks.md) | a change in 25 ms, at worst 55; the hop in 1 ms; 10,608 changes under faults; GStreamer and ffmpeg | |
+| [incidents](decisions/incidents.md), [fleets](decisions/a-real-fleet.md) | 720 of 729 causes, and none wrong; rotation, revocation, and 40,000 cranes in 18 s | |
+| [the survey](decisions/survey.md) | rates within 3.3% | 16 of 20 verdicts agree with a real run |
+| [one machine](runs/whole-port.md#one-machine) | 250 and 320 cranes through a cut, on the faster of two machines | 400 (1.0%) and 500; 192 with every fault (0.17%); 4,000 nearly idle (0.12 to 0.57%); the uneven port (2 to 3%) |
+| [many machines](runs/whole-port.md) | 200 cranes with every fault, once, on chosen machines (0.072%) | 400 (0.19%) and 1,008 (4.0%, and 0.04% without stalls). **4,000 were not tried** |
+| [beside the others](decisions/beside-the-others.md) | | a tenth of the best peer's misses (an eighth to two fifths); half of its time (0.67 of RIST's, 0.52 of SRT's) |
+| [checks](runs/promise-checks.md) | an hour's soak, and short runs of the fuzzers, before the last fixes; 200,000 seeds of the swarm with no breach, 57,000 of them on the release | 13 of 147 timed cases broke, and 6 were spoiled. 114 of those seeds fail other demands, or one in 1,750 against one in 2,900 before, and most are not traced |
+| [the release](runs/release-0.3.md) | the upgrade costs each crane 0.6 s; stored files of both formats; old programs; three kinds of package | the wheel has no GStreamer plugin; not every statement of the manual was checked |
+
+| at 250 cranes, as a ratio to a4f87b33 | measured | bar |
+| --- | --- | --- |
+| all roles, with rings; with UDP gateways | 0.85; 0.89 | 0.50; 0.62 |
+| the centre, sending; receiving | 0.74; 0.77 | 0.45; 0.35 |
+| short messages | 0.75 | 0.4 |
+| no trunks, 128 cranes | 0.82 | 0.62 |
+| relays at the edge | 0.81 | 0.58 |
+
+So a core carries 16 cranes in place of 13.7, where the goal was 27. The roofline is 7.4 µs a message, and it takes 31. The profile is flat, and flat lanes for each thread were never built.
 
 ## What has got worse
 
-- **The new test of a relay's return was lowered from 99.9% to 50% after it had failed,** as a ceiling of D13. Its second reader does not accept that. Its limit for a stall rose too: one of 100 ms loses 96 ms at a relay, against 86 before. Nothing tests a back-off in resuming.
-- A receiving centre pays up to 0.7 µs more for each message, and its cranes save 1.0. A relay adds up to 2 ms. Memory for each crane rose by 2 to 7%.
-- The source has grown by a quarter since a4f87b33, where the aim was to shrink it. The manual has 344 KB, where the aim is 235, and most of its tables of misses are older than 0.2.0.
-- A scrape of 4,000 peers has 3.7 MB. The endpoint's unit has lost `PrivateUsers`. An overloaded host may log without limit for its unframed receivers.
+- The source has grown by over a third since a4f87b33, where the aim was to shrink it.
+- A relay adds up to 2 ms. A scrape of 4,000 peers has 3.7 MB. The endpoint's unit has lost `PrivateUsers`. An overloaded host may log without limit for its unframed receivers.
 - The cipher's SIV mode is our own composition, and has had no outside analysis.
 - X10: an outsider can withhold only whole symbols. The ceilings of T33 and O9 [were loosened](decisions/seeds.md) after they had failed, and [other checks](runs/cost-of-right-answers.md) are weaker too.
 
 ## Not done
 
-- Not traced: a centre's memory rose from 46 to 58 MiB under forced moves, and a relay's grew in a soak.
-- Not run on today's code: 2,000 port days, `compare-scenarios`, `--veth`, `bench relay`, the timed outside check, the scripts of cold starts and takeovers, and lying relays on real processes.
-- The comparison with SRT and RIST, the whole port, and the release.
-- A shift of the random numbers can still break a test. All seeds share one phase of the start, and many tests have one seed.
-- The test build is not halved. Only the clock has the field's words. `tests/system` has its proxies and record in both Rust and Python.
+- Not run on this code: `compare-scenarios`, lying relays on real processes, the ARM64 package, and `cargo deny check advisories`. The upgrade and the packages were tried before the last few fixes.
+- A centre's memory rose from 13.5 to 14.8 MiB in the soak's last quarter, so a slow leak is not ruled out.
 - Not tried: over 1,024 neighbours, the effect of the units' CPU weight, and hostile Acks and Parts in the fuzzers. Routes with a socket's own values, `tunnel_loop` and a relay's `send_fails` have no test.
-- The stored files in the tests are of 0.2.0. Those of 2b92335 were opened once, outside the tests.
+- Only the clock has the field's words. `tests/system` has its proxies and record in both Rust and Python.
 
 ## Tests to watch
 
-`endpoints_hold_many_peers…` and `peers_on_different_threads_share_a_port…` each failed once at a load of over 100. b6403fb8 mends a fault that fits both, but neither was reproduced.
-`adversity video::` passes by one frame, and `congestion/flapping-route` by the luck of its samples. `relay_overload` passes with a relay's `MAX_LOAD` at 0.94, and fails at 0.95.
+`stalls_that_overload_a_receiver_do_not…` and `a_relay_keeps_its_bars` are near their limits. `adversity video::` passes by one frame.
+`endpoints_hold_many_peers…` and `peers_on_different_threads_share_a_port…` each failed once at a load of over 100.

@@ -13,7 +13,7 @@ The losing options were weighed by reasoning, and none was built.
 | who a client is | a DNS name in a certificate from the port's authority | its CN needs an X.509 parser. Pinned certificates need an edit on every host at each renewal |
 | the commands' client | hyper's, on the same tokio and rustls | reqwest and ureq add a second stack, and the commands must check an abstract socket's owner |
 | requests on a connection | one | keep-alive would save a handshake of about 8 ms, but see the next row. It would also outlast a revoked client |
-| the age of a take | it must start within 2 s of its connection. TLS shows that no request is older, and on the Unix socket the client must not have hung up | a token from an earlier request, as the commands have, is too much to ask of `curl`. It stays as an option |
+| the age of a take | it must start within 2 s of its connection. [See below](#the-age-of-a-command) | a token from an earlier request, as the commands have, is too much to ask of `curl`. It stays as an option |
 | "if free" | the console forgets a state that has a controller, so the crane's next answer decides | a look at what the console knows: that is up to 250 ms old, and would refuse a take just after another centre's release |
 | events | the log's lines, through a ring that drops for a slow reader and says so | a second vocabulary, to be kept in step. The price is a `controller` line for each stream, and no events while the log is blocked |
 | reload | a request on the channel that SIGHUP uses, with a reply | the old counters, which the command polled |
@@ -22,6 +22,22 @@ The losing options were weighed by reasoning, and none was built.
 An unknown key or any query in a command is refused, since a misspelt `if_free` would displace a controller.
 
 **Desks** fit in as `/v1/desks/NAME`, with further rights in `may`, a `desk` in each crane, and further actions in the `command` line. `operator` and `if_free` already mean what they will need.
+
+## The age of a command
+
+The two seconds first counted from `accept`. An outside check then saw an assignment wait 3.2 s at a paused host's Unix socket, and displace a later one.
+I had thought TLS safe, since its request is sent after the handshake. But its *client* waits in the kernel's queue just the same, and the test that I wrote for the Unix socket failed there too.
+So did the design of `hawser desk` and `hawser take`: their first request waited, and the command came on a fresh connection.
+
+| option | outcome |
+| --- | --- |
+| the kernel's time of arrival | Not built. A Unix stream has none |
+| a token from an earlier request, always | Not built. It is too much to ask of `curl`, and the request for the token waits just as well |
+| the desk orders all hosts' assignments by when they were given | Not built. It needs the same unknown time |
+| **a connection is no older than the last look that found the listener's queue empty** | **Chosen,** for both listeners. It costs five wake-ups a second for each, and takes up to 0.2 s of the two. Under a flood, the queue's length gives the bound |
+
+The commands take the time that their list took off its `listed_at`. A release of a crane, a drain and a reload have no limit: they give nobody control.
+Two commands that are under way at once can still act in either order, as they could at one host.
 
 ## Times
 

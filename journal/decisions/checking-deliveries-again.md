@@ -65,6 +65,46 @@ A fibre whose route flaps then still named 0.3% (`congestion/flapping-route`), s
 On days with at most four pauses of any kind, needless reports stayed as they were (278,000 against 280,000). Two wrong guesses: to cap such an echo at the bound, and not end the wait, left 7 bad days.
 And a path that returns from a cut beats its own drifted bound, so the record is taken with the drift upwards.
 
+## Three limits for a later echo
+
+Four more conditions left one bad day in 1,000 ([N18](../bugs/open/N18-four-hidden-pauses-in-turn.md)). They are replaced, together with those of the last section.
+
+**What can be known.** Let *r* and *s* be the time that the receiver and the sender have hidden. An echo is *s* − *r* less the delay back, and a heartbeat is *s* − *r* plus the forward delay *f*.
+A delivery needs a lower bound of *s* at its stamp less *r* at its hand-over. Its first echo is one, but for a pause of the sender in that round trip. Any other echo can be carried to the delivery along the heartbeats.
+That cancels every pause between them, however many, and is too high only by as much as *f* was greater at the delivery than at that echo. So a later echo proves the least of these:
+
+1. Itself, carried back. That fails if the route has since become shorter.
+2. The earlier echoes, carried forward. That fails if the route grew with the pause. Only falls that are clear of jitter count.
+3. Nothing, near a sample that is clearly quicker than ever. Queues make none, so this costs harmless days next to nothing.
+
+A slower path's handicap now grows only by an echo with higher samples on both sides of it. It was the difference of two best echoes, which could hide a pause for good.
+
+| | before | after |
+| --- | --- | --- |
+| pauses in turn: days that break the test's rule | 4 of 3,000 from seed 70,000; 0 of 3,000 from 100,000 | 0 of 4,000, from 700,000 |
+| the tenth of such days on which the fibre's route becomes shorter: the same 3,580 from 500,000, and 2,280 from 800,000 | 4 and 2 | 1 and 3 |
+| the same: days with any silently late message; such messages | 44; 8,418 | 49; 926 |
+| 500 days with no hidden pause, from 100,000: named needlessly | 15,693 | 15,514 |
+| pauses in turn: named needlessly, a day | 500 | 540 |
+| the same: silently late but excused, in 1,000 days | 22 and 96 in the two sweeps, with the unexcused | 95 |
+| real processes, 30 streams on five cores, four runs of 600,000 messages: named needlessly | 44; 6; 25; 309 | 33; 37; 8; 2 |
+| instructions of `ClockBound::sample`, for 16,000 messages | 15.4 million | 10.3 million |
+
+The 3,580 days were played before the last fix of the next table. So the hardest days have a ninth as many silently late messages, but are not shown to break the rule less often.
+
+`HAWSER_DAYS=500000,40000 cargo test -p hawser-sim --test adversity many_days -- --ignored --nocapture` plays such days. The aim was less code, and that failed again: there are 112 lines more.
+
+| tried | what happened | what is done |
+| --- | --- | --- |
+| An echo counts only with the heartbeat that brought it | Both must be lucky at once: 21,040 needless reports in the fourth row | Any heartbeat until the next fall |
+| Limits 1 and 2 alone, with each fall of more than the jitter | No bad day in 10,000, but `edge/jitter-spells` named 3,500 in place of 3 | A fall must be twice the jitter and the spread of the last three |
+| The same with a fall of 1.7 times the jitter | 3 bad days of the hardest 1,800, and 45 with a silence | Limit 3, which alone made that 1 and 8 |
+| A handicap grows by any echo between higher samples | That last bad day: the path's best echo was from before a pause | Only by one near the path's best |
+| Records count from a session's first sample, and each short round trip counts as a fall | A radio that stalls (`k9-network-900810`) named 0.45% | A path needs 16 samples first |
+| No short round trip counts as a fall | 2 bad days of 4,516, with pauses of twice the jitter | One that exceeds the jitter does |
+| A handicap holds until the path's echoes rise | Seed 315,631: the fibre's way back shrank by just the pause, and over 2,000 messages were silently late, as in the old check | A fall of its heartbeats leaves the check to a path with no handicap |
+| The bound may always fall to the best echo of 0.8 s, since the next check mends it | Seed 601,903: the sender paused just then | Near a record it falls to the latest echoes, as it did before |
+
 ## What failed
 
 | wrong guess | what happened | what is done |

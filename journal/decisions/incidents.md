@@ -20,7 +20,7 @@ has 0.25% in all. (`perf record`, 64 cranes of `250-cranes-trunked`, 8 s, the te
 ## The cause
 
 `incidents::random` plays 200 faults of 0.1 to 3 s at 20 random sites, a third of them with the fibre already cut: cuts both ways and one way, killed relays, 70 to 300 ms more delay,
-60 to 85% loss, floods, SIGSTOP and restarts. Both ends' lines are judged. Each row is a fresh seed, and only the last two ran on quiet cores.
+60 to 85% loss, floods, SIGSTOP and restarts. Both ends' lines are judged. Each run is a fresh seed.
 
 | rules | right | unknown | wrong | no line |
 | --- | --- | --- | --- | --- |
@@ -28,9 +28,18 @@ has 0.25% in all. (`perf record`, 64 cranes of `250-cranes-trunked`, 8 s, the te
 | the step in which the longest silence ended | 365 | 0 | 12 | 3 |
 | and a cut needs an empty step on every path; at a load average of 200 or more | 200 | 3 | 43 | 125 |
 | and only a stall as long as the silence explains it | 367 | 0 | 1 | 0 |
-| **and a feed counts as a visit; a third of the sites send only one way** | **350** | 0 | 3 | 0 |
+| and a feed counts as a visit; a third of the sites send only one way | 350, 362 | 0, 0 | 3, 3 | 0 |
+| and a cut is a silence that stands alone | 362, 368 | 2, 0 | 1, 0 | 0 |
+| and a pause of under 100 ms amid heavy loss is unknown | 372, 359 | 3, 2 | 0, 1 | 0 |
+| and heavy loss needs two steps on each path | 372, 357, 368 | 1, 2, 4 | 1, 0, 0 | 0 |
+| **and those 100 ms are 500; on shared cores** | **350, 370** | 5, 3 | **0, 0** | 1, 0 |
 
-The three wrong ones called heavy loss a cut. For cuts and stalls, `gap_ms` was off by 14 ms at the median, and 44 ms at worst.
+The last wrong ones were all of one kind. A cut makes one hole and heavy loss makes many, but only the longest was looked at. A peer that sends only reports is silent for up to 0.3 s at such loss.
+The last four rules were chosen on the stored traces of 3,809 lines from the runs before, so only the last row tests them afresh. Replayed, the old rules get 111 of those wrong, and these 6, with 59 unknown.
+Three of those runs are not in the table, since two thirds of their faults were heavy loss. The first had 31 wrong of 352, by the old rules. The third, by the seventh row's, had 9 wrong and 22 with no line of 357, as its machine stalled for seconds.
+All 6 are from that run: five in the stall, and a loss of 174 ms that left a single silence, which still looks like a cut.
+
+For cuts and stalls, `gap_ms` was off by 14 ms at the median, and 44 ms at worst.
 
 Wrong guesses:
 

@@ -70,3 +70,54 @@ It had a controller of its own, with 17 constants. It now follows the same line,
 At twice its capacity, `relay_overload` has 90 to 93% of that in whole connections from the third second on.
 
 **A line that always creeps back failed there.** Every few seconds it reached the edge, the senders answered the shedding with repairs, and only 64 to 74% stayed whole. So a relay's share stops growing at a load of 94%.
+
+## A runaway crane
+
+The fair queue hides one connection's queue from the line, so such a connection has [a rule of its own](../../docs/runtime.md#overload). Its first form caused [D15](../bugs/open/D15-runaway-crane-reports-losses-late.md).
+In virtual time, one crane sends 16 streams of 6,000 messages a second beside five ordinary cranes and seven parked ones. Figures are of seed 1, from 0.3 to 4 s.
+
+| | losses reported late | the worst neighbour's video | its own commands | its streams on time, summed |
+| --- | --- | --- | --- | --- |
+| 916a167c | 8,463 | 63% | 70% | 0.2 |
+| **with the parts below** | 0 | 100% | 100% | 3.2 |
+| but shedding is part of its slice | 6,162 | 100% | 100% | 3.5 |
+
+- **Huge streams take the line's credit one at a time,** and otherwise half of the measured room. Before, all 16 resumed together.
+- **A back-off.** A stream that never fits ran for about half of the time, and now runs for a fifth. It ends at 1.6 s, so that one which fits again is back within 2 s.
+- **A step stops at a huge connection,** and the next waits until the sockets can have drained. That changes nothing in virtual time. On real processes the sockets held 100 ms, and the third step in that time paused all neighbours.
+- **A full queue drops data before control packets, and a slice is at least an eighth of the connection's intake.** Neither changes the table, and neither was measured alone on real processes.
+- **A connection that has streams paused loses half of the others, and not all.** Its best two streams had 95 and 92% in place of 93 and 81%.
+- *Failed:* to give up after 50 ms in place of 200 at a relapse. It saved the neighbours nothing, and the crane delivered up to a third less.
+
+On real processes, a real-time program took 70% of the centre's core, and one crane started 14 streams of 3,000 messages a second. These are release builds, by turns, two runs each.
+The five neighbours alone took half to nine tenths of what was left, since the core's speed changed with the machine's load.
+
+| | losses reported late | the neighbours missed, from 300 ms on | its own commands missed |
+| --- | --- | --- | --- |
+| c538f867 | 1,457; 8,511 | 0.6; 8.2% | 21; 27% |
+| the same beside seven parked cranes | 7,136; 5,069 | 26; 3.2% | 26; 17% |
+| ff8576e5 | 0; 0 | 0; 0 | 0; 1.2% |
+| the same beside seven parked cranes | 0; 0 | 0; **21%** | 1.6; 1.2% |
+
+That last run was not traced. A debug build still had 685 late reports in one run of six, all in the overload's first 100 ms.
+
+**Long deadlines.** While every stream could spare a second, a queue of 0.86 s counted as no excess, and an overloaded sender reported losses 0.7 s late. Now one of 250 ms does.
+
+## The relay's return
+
+"Back to 0.8" failed on five seeds of eight, with 63 to 97% for the worst stream. **The wrong guess** was that the relay still refused cranes.
+
+- **The senders had taken the relay's queue for their link's capacity,** and so sent at their video's mean rate. The rule that ends a passing fault waits for a path with no queue at all, which a relay at 0.8 never is.
+  Now the flag *dropped* also restores the capacity, but only in the first 3 s after it fell, so a liar gains little. That alone mends seven seeds of eight. With the next part and without this one, all of seven fail.
+- **A sender that had been refused from its start still assumed 5% of loss,** and cost 2.3 times as much when it was taken back. It no longer does for 1 s after that flag. This mended the eighth.
+
+The bar then held on seven seeds each with a `MAX_LOAD` of 0.92 and of 0.96. A sender that has seen a queue sends hardly any repairs, so the path's own loss of 0.01% can still take two of a stream's 1,400 messages: one seed in 22 did.
+At twice the capacity, one seed of eight has had 69% in place of 85 to 90%.
+
+**"11% more bytes after a stall of 40 ms" was the test's error.** It added up the busier hop of each tenth of a second, so what the relay had held up counted twice, and rounding left the stall's own tenth out. The senders sent 0.1% less in all. Each hop is now compared by itself.
+
+**A stall of 100 ms costs 87 to 94 ms, where an end's limit is 85.** The socket is full after 78 ms, and drops the newest 22, which would have been in time. Of the rest, 50 ms are late, and to read them makes 12 more so. Even with no repairs at all it is 75 to 78.
+To forward for the whole window, and not only until its last repair, gained 3 ms. 2 or 5 ms more than that were worse again. To send no repairs while an only path is silent gained 4 ms, which is not worth a rule ("Try to send no repairs while a clean only path is silent", 7697d946).
+So that limit is an expected failure, beside the promise of 100 ms.
+
+`cranes_gain_nothing_by_calling_their_video_urgent` passed only while the line fell between equal numbers of both halves, and one more connection broke it. It now compares with the relay's order, to 5% in place of 10%.

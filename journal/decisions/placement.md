@@ -43,8 +43,21 @@ With moves, 250 cranes of small messages missed 0.3 to 0.5%, where a4f87b33 miss
 the ones that had moved at the cranes' end. The lab gave a crane's hop one mapping, so its two sockets took each other's replies. No real NAT does that. With a mapping for each socket, two runs on a busy machine missed 0.03 and 0.04%,
 and no moved stream was among the worst.
 
+## Overload as a signal, tried and removed
+
+On a machine with no free core, an overloaded thread got only half of one, and so gave nothing away while three others were idle. In 00d98f78 a thread that has paused streams for a whole interval counts as full.
+
+| missed, % | before | with it |
+| --- | --- | --- |
+| `uneven-port` on a quiet machine, by turns | 2.0, 3.0, 2.1 | 2.1, 3.5, 2.2 |
+| the same at half the rates, where it should not act | 0.021, 0.005, 0.006 | 0.005, 0.15, 0.42 |
+| eight cranes whose first thread shares a core with six loops, on a busy machine | 29, 40, 50 | 32, 58, 66 |
+
+It gained nothing. On the quiet machine nearly all misses come in the first second, before any measurement could end. Placing connections by their paths' rates at the start would be the next thing to try.
+
 ## Not done
 
+- A thread that gets under half of a core gives nothing away, even if it is overloaded.
 - Relays, and their threads, still follow the group.
 - A connection stays if it listens, or has a tunnel or a two-way stream. The kernel steers the first two by the group.
 - One with a reduced MTU stays, since its new trunk would have to find that again.

@@ -5,7 +5,7 @@ Dense windows keep it in 20-packet bursts but not in fades of mean 10 ms (0.126%
 with foresight would miss 0.002%. We wanted one rule for both kinds of loss at 2.8 or less.
 
 Every number here is from `crates/hawser-model`, not from the real scheduler. That crate was removed once the simulator
-could answer the same questions. Its last commit is 993049b, and `scripts/draw-performance` builds it from there.
+could answer the same questions. Its last commit is 993049b.
 Cells are **percent missed (wire ratio)**.
 Unless a row says otherwise: console traffic, a 58 ms budget, 25 and 40 ms, 40 and 30 Mbit/s, 5% loss on each path; "fades"
 have a mean of 10 ms and "bursts" are 20 packets. A *lag* is an age as a share of the path's horizon, the budget less its delay.

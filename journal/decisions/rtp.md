@@ -32,3 +32,21 @@ The added stream costs no more than the noise. In three runs of 6 s on [the smal
 
 **Silence** is found at the gateway, with one flag for each message, since only the gateway can tell a frozen camera's RTCP from its pictures.
 A receiver counts only while it hears its peer, so that a cut is `down` and not `silent` too.
+
+## Across a desk's restart
+
+[The splice](small-terminal.md) was only in memory, so after a restart a player met a new source, and kept the old crane's picture.
+On the small terminal, a desk was killed and given another crane eight times. The table says how often its player showed that crane within 4 s of the command.
+
+| the desk goes on with | Chromium 156 behind MediaMTX 1.17.1 | ffmpeg | GStreamer's `rtpbin` |
+| --- | --- | --- | --- |
+| the new camera's own source, as before | 1 | 3 | 0 |
+| an SSRC from the player's address, and timestamps from the wall clock | 8 | 0 | 0 or 1 |
+| the saved source, with a number that is up to 2,900 ahead | 8 | 8 | 1 |
+| **and the saved UDP port** | **8, in 83 to 277 ms** | **8, in 148 to 271 ms** | **8, in 71 to 300 ms** |
+
+The second row is what remains when the state directory is lost. I had hoped that it would do, with no file. But no clock gives a 16-bit number that is always ahead, and ffmpeg drops all that is behind.
+I had also not thought of the port: `rtpbin` takes a known SSRC from another port for a collision. A gap of any size in the numbers does not trouble it.
+
+A thread saves a number that is ahead, once in 1,450 packets. Not built: shared memory, which would be exact but is lost at a boot, while the player may be on another host;
+and a mapped file, whose pages can make the worker wait for the disk. A disk that lags by more than those packets lets the numbers go back by the excess, so ffmpeg then waits for as many.

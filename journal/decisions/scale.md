@@ -102,7 +102,7 @@ A relay with over 1,000 connections was not part of these runs. On one overloade
 
 #### How it was run
 
-The scenario is [`kestrel-trunked.toml`](../../scenarios/scale/kestrel-trunked.toml), for 60 s, in [the lab's two layouts](../../docs/testing.md#two-layouts-for-a-port), with
+The scenario is [`kestrel-trunked.toml`](../../scenarios/scale/kestrel-trunked.toml), for 60 s, in [the lab's two layouts](../../crates/hawser-lab/README.md#two-layouts-for-a-port), with
 `--group-size 1 --pps-per-thread 20000`. Each machine for ends held 20 consoles and 20 cranes, with two threads for each role. About 185 Gbit/s crossed the real network in each large run.
 
 - **These runs do not show what trunks save.** With groups of one, a trunk holds one connection. A group of 32 would put 0.9 Gbit/s between one pair of machines, and this network stalls at far less.
@@ -198,7 +198,7 @@ only as even as the hash and the limits make them, and that a centre's machine i
 
 ## The runs of 0.1
 
-The scenario is [`kestrel.toml`](../../scenarios/scale/kestrel.toml), in [the lab](../../docs/testing.md#on-many-machines): 60 s, the fibre cut for
+The scenario is [`kestrel.toml`](../../scenarios/scale/kestrel.toml), in [the lab](../../crates/hawser-lab/README.md#on-many-machines): 60 s, the fibre cut for
 every crane at 20 s, and a 5G relay dead from 40 to 50 s. Consoles were in three centres, with relays and cranes on other machines, so
 every packet crossed the real network twice. Pools were smaller than the scenario's 32, with one relay on each machine.
 

@@ -1,6 +1,6 @@
 # Tests that do not depend on one seed
 
-[The manual](../../docs/testing.md#seeds) has the rule, and `hawser-testkit/src/seeds.rs` its code. Unless said otherwise, the figures here are of a4f87b33.
+[The manual](../../crates/hawser-sim/README.md#seeds) has the rule, and `hawser-testkit/src/seeds.rs` its code. Unless said otherwise, the figures here are of a4f87b33.
 
 ## The problem
 

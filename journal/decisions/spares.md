@@ -20,6 +20,9 @@ A crane takes no second such word for 30 s, since a load that is too much for on
 **The crane keeps the order, and the console the capacity.** All of a dead machine's cranes make their offers at once, so a count in the standby's request would overshoot. The console takes a seat when it accepts an offer, from a counter that its threads share.
 With none left it says *full*, and the crane goes on to the next. An earlier spare that is heard but cannot answer delays the next by a second.
 
+**A spare that restarts counts its cranes first.** It had taken every first offer for a resumption, and so ended with twice its capacity. Now each crane that has not answered yet reserves room, for up to 3 s.
+If there is then none for a first offer, the spare asks again as *full*, which only its own cranes accept. To say *full* for the first second was simpler, but would upset the order of spares that start together.
+
 **A list changes in the running connection,** if each console that stays keeps its number, key and name. Other edits still start the connection again. To list every crane's consoles from the start would have been simpler, but such a crane needs a take after each boot.
 
 ## What was measured

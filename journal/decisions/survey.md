@@ -10,8 +10,16 @@
 | in the package | `listen` and `probe` | `judge`: the package has no simulator |
 | `min_delay` | a path's excess over the quickest path, which holds for any offset of the clocks | half the round trip: it overstates the quick direction of 40 and 12 ms by 14 |
 | losses | probes go in pairs. A fade takes both, and a run of datagrams often splits them. Fades are replayed in time, and runs by count | all in time: a run of 20 would last 20 ms, and cost video three times as many datagrams |
-| capacity | bursts of 0.2 s at 1.6 times the recent rate, left out of the trace | a full link throughout: it hides the idle delays, and costs a metered link 30 times as much |
+| capacity | bursts of 0.2 s at 1.6 times the recent rate | a full link throughout: it hides the idle delays, and costs a metered link 30 times as much |
 | the user's traffic | rate, frames and keyframes | a capture |
+
+## Fades in a burst
+
+At first the trace left out 1.5 s from each burst's start, which is a quarter of the time. A blackout of 3 s was then recorded as 1.5 s.
+Now it leaves out nothing. From a burst's start until the delay is back to what it was, the trace gets the usual delay, and keeps only what a silence of 20 ms has lost or held back.
+
+I first took 20 ms without a steady probe for such a silence. But at 10 Mbit/s with a queue of 4 ms, the burst fell into step with the probes and crowded them out for longer.
+So a datagram of the burst now stands in when no steady one has come for 4 ms.
 
 ## Results
 
@@ -20,16 +28,31 @@ then run for 25 s with each path cut, on fresh losses. Nothing was tuned on thes
 
 | sites (`HAWSER_SEED` names the first of ten) | worst rate | verdicts that agree |
 | --- | --- | --- |
-| 847355 and 851128 | 3.8% off | 18 of 20 |
+| 106439 and 811865 | 3.3% | 16 of 20 |
+| before fades in a burst were recorded: 847355 and 851128 | 3.8% off | 18 of 20 |
 | before the last three fixes below: 558315 and 549401 | 5.0% | 15 of 20 |
 | the same: 603184 and 214722 | 3.5% | 16 of 20 |
 
-**The aim was that every verdict agrees, so that test fails on most draws.** All 11 that differ had real misses of under 0.18%, where the limit is 0.1%. Five were too cautious, and six too hopeful.
-Eight were foretold within a factor of three of the limit, where the verdict warns that it is close: a minute holds only a few coincidences of fades, and 0.1% is three commands in 25 s.
-Sites 851133 and 214722 were foretold no miss, and had 0.18% and 0.12%. That was not traced; the machine's other cores were busy.
+**The aim was that every verdict agrees. It is missed, and that test fails on most draws.** In the first row, the verdict warned that it was close at 8 sites, and the four that differ are among those.
+They were foretold 0.068, 0.084, 0.106 and 0.107%, and had 0.204, 0.162, 0 and 0.052%, where the limit is 0.1%. Of the 11 that differ in the other rows, eight had that warning.
+Sites 851133 and 214722 were foretold no miss, and had 0.18% and 0.12%.
 
-In virtual time (`HAWSER_SEEDS=200 cargo test -p hawser-survey random`), on harsher sites and with 30 s each, 5 of about 1,200 rates were off by 10% or more.
-Four were 10% too high, on links of 4 or 5 Mbit/s that lose 10%, and one was 15% too low. No MTU was wrong, and no `min_delay` too high. An hour of three links with 2 Mbit/s of video is judged in 40 s on seven cores.
+**The cause is that a site's runs do not agree with each other.** Misses come from fades that coincide, 25 s hold only a few of those, and 0.1% is three commands.
+In virtual time, 70 such sites were each surveyed for 60 s, and then simulated six times for 25 s on their true links, with the fibre or the 5G cut. At 28 of them, the six runs fell on both sides of the limit.
+
+| the verdict comes from | runs that agree with it |
+| --- | --- |
+| the recording, as now | 87.9% |
+| the mean of four replays, three with the paths shifted against each other | 87.4% |
+| the worse of those two | 86.4% |
+| the majority of the six runs themselves, which no verdict can beat | 90.7% |
+
+So even a perfect survey would agree at all of 20 sites in about one draw of seven. I had expected the shifts to help, since they give more coincidences.
+Nor does more time remove the sites that lie at the limit: with ten minutes each of survey and simulated run, 18 of 21 fresh sites agreed, and both figures of the other three were between 0.075 and 0.137%.
+The trial is `tests/sites/exp.rs` in f0de1945, "Record a survey's fades in its bursts too".
+
+In virtual time (`HAWSER_SEEDS=200 cargo test -p hawser-survey random`), on harsher sites and with 30 s each, 4 of about 1,200 rates were off by 10% or more.
+Three were 10% too high, on links of 4 or 5 Mbit/s that lose 10%, and one was 16% too low. No MTU was wrong, and no `min_delay` too high. An hour of three links with 2 Mbit/s of video is judged in 40 s on seven cores.
 
 ## What went wrong
 

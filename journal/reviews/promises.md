@@ -5,7 +5,8 @@ Figures of speed and cost are left out. *The brief* and *design.md* are the cust
 
 A *record* is every send, every frame that a client got, every JSON line, and the time of every fault. *On time* means delivered within the stream's deadline.
 
-**The last verdicts are of 437369a4 (2027-01-06) for the stream check, the hand-over check and all the fault cases, and of f9645b3 for the rest.** *Spoiled* means that the machine stalled, so the run shows nothing. [promise-checks.md](../runs/promise-checks.md) has every run. *Not checked* means that none of those runs played the promise.
+[The last section](#what-030-changes-and-adds) brings the list up to 0.3.0, and [the check of that release](../runs/promise-checks.md#2027-01-08-the-check-of-030) has its verdicts.
+**Those in the tables here are older: of 437369a4 (2027-01-06) for the stream check, the hand-over check and all the fault cases, and of f9645b3 for the rest.** *Spoiled* means that the machine stalled, so the run shows nothing. [promise-checks.md](../runs/promise-checks.md) has every run. *Not checked* means that none of those runs played the promise.
 Names such as H1 are known bugs; a `bug-` file in this folder tells what became of one.
 
 ## The brief's five promises
@@ -149,3 +150,27 @@ These were listed from `docs/` after those parts had been built. Their verdicts 
 | P92 | P1, P2, P5 and P12 hold from crane to desk and back, also after a hidden pause of the host | desks.md | ages on the true clock, and numbers against the sends | held in `desks-` |
 | P93 | A change takes under 100 ms, and the host adds under 2 ms to a message for a desk in its room | desks.md | the API's times, and ages beside a stream that ends at the host | held in `desks-times` |
 | P94 | A watcher can send nothing, costs the radios nothing but a keyframe, and holds up no other desk | desks.md | | not checked from outside |
+
+## What 0.3.0 changes and adds
+
+These were listed from the README and `docs/` at c538f867. What weakens a promise is now all in [the limits](../../docs/limits.md).
+
+| | what the manual says now | source |
+| --- | --- | --- |
+| P2 | It also holds across a hidden pause of one end. `late` means "may have been late" | clocks.md |
+| P9 | `hawser fleet` and `hawser init` write no file without a claim, so it holds for all that they write | clocks.md, A long cut |
+| P14, P32, P33 | At twice a thread's capacity, commands keep 99.9% from 300 ms on, and losses are reported within 100 ms. Back at 0.8 of it, every stream is whole within 500 ms | runtime.md, Overload |
+| P40 | A take of over 16 cranes may last longer than 3 s. A take acts once at most, and a release is repeated until it arrives | handover.md, The commands |
+| P42 | A controller that is alive also loses its busy cranes, once it has lost `takeover_after` and a fifth of its time to stalls | handover.md, Spares |
+| P43 | After a boot, a listed crane obeys nobody until a take, whatever its disk holds. A restart of its process keeps the controller | handover.md, top |
+
+| | new promise | source | checked as |
+| --- | --- | --- | --- |
+| P84 | After a revocation and a reload, relays and peers refuse the stolen machine within a second. No later run of `hawser fleet` makes its secrets work again, and its number stays usable | fleet.md, A stolen crane | traffic of the stolen file, and of its successor; sequences of edits |
+| P85 | A key's rotation ends no epoch, and any host may restart meanwhile | fleet.md, Rotating a key | P1, P5 and P43 while keys rotate under random faults |
+| P86 | `hawser drain --console` hands each crane to a standby, and returns when the machine controls none | handover.md, Spares | its answer against the cranes' controllers |
+| P87 | The log has a line for each epoch and each controller, and its counts stay exact | log.md, The rate limit | a sender's lines against its sends and the takes |
+| P88 | A take or an assignment that has waited 2 s at a paused host does nothing | api.md, Limits; desks.md | whose commands arrive after a newer assignment |
+| P89 | A desk's player sees one RTP source across changes of crane and restarts of the desk | cameras.md | needs real players |
+| P95 | A survey's verdict agrees with real runs, and an `incident` line names the true cause of a gap | survey.md; monitoring.md | needs emulated sites |
+| P96 | All that 0.2.0 stored opens, and a running port moves crane by crane | CHANGELOG.md | needs both versions |

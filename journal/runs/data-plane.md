@@ -1,6 +1,36 @@
 # The new data plane against a4f87b33
 
-**No bar of processor time is met.** At 250 cranes a message takes 0.83 of a4f87b33's time with rings, and 0.90 with UDP gateways. The bars are 0.50 and 0.62.
+**No bar of processor time is met.** At 250 cranes a message takes 0.85 of a4f87b33's time with rings, and 0.89 with UDP gateways. The bars are 0.50 and 0.62.
+
+## Before the release
+
+ee5f7479 by turns with a4f87b33, three runs of 10 to 20 s each, on the benchmark's machine. Up to 13% of its time was stolen in the first round, 8% in the second and 1% in the third. No run had a breach.
+
+| µs a message | a4f87b33 | now | ratio of medians | bar | missed, %: a4f87b33; now |
+| --- | --- | --- | --- | --- | --- |
+| `250-cranes-trunked`, rings | 32.2, 37.1, 37.0 | 30.5, 31.5, 31.3 | 0.85 | 0.50 | 24, 5.7, 4.8; 3.6, 8.7, 0.33 |
+| its sender alone | 12.5, 14.1, 13.6 | 10.4, 11.0, 10.4 | 0.76 | 0.45 | |
+| with UDP gateways | | 32.8, 32.7, 33.7 | 0.89 | 0.62 | 11, 9.0, 0.84 |
+| `250-cranes-video-up`, rings | 32.1, 35.1, 35.0 | 29.2, 29.9, 29.7 | 0.85 | 0.50 | 24, 8.1, 7.6; 0.12, 0.32, 0.012 |
+| its receiver alone | 10.2, 11.1, 11.1 | 8.4, 8.7, 8.6 | 0.77 | 0.35 | |
+| `250-cranes --streams 128` | 59.1, 64.9, 64.9 | 54.5, 52.9, 52.8 | 0.82 | 0.62 | 0.26, 0.014, 0.025; 0.012, 0.014, 0.011 |
+| `--pps 100 --bytes 64` | 241, 229, 210 | 184, 172, 171 | 0.75 | 0.4 | 0.042, 0.025, 0.042; 0.006, 0.007, 0.010 |
+| `250-cranes-edge`, rings | 34.0, 38.0, 38.2 | 31.1, 29.9, 30.6 | 0.81 | 0.58 | 21, 6.7, 5.2; 1.8, 0.22, 0.093 |
+
+The applications take 4.0 µs with rings and 5.8 with UDP. The median delay of short messages rose by 1.5 ms.
+A last profile by source line, at 64 cranes, had no line over 0.33 µs, and none outside the codec and the cipher over 0.16. So no local change was tried.
+
+ec46915d has the release's data plane. Three more runs by turns, with 1 to 6% stolen:
+
+| | a4f87b33 | ec46915d | ratio |
+| --- | --- | --- | --- |
+| `250-cranes-trunked` for 20 s, rings: µs | 36.5, 36.5, 37.4 | 30.7, 31.3, 31.0 | 0.85 |
+| the same: missed, % | 6.7, 7.2, 3.3 | 0.36, 0.095, 0.70 | |
+| `bench relay --window 64`: cores | 3.2, 2.5, 2.5 | 1.8, 1.9, 2.0 | 0.73 |
+| `--window 256` | 5.7, 4.8, 4.4 | 4.1, 4.4, 4.2 | 0.87 |
+| `--streams 4000` | 6.0, 5.2, 5.3 | 4.8, 4.7, 4.5 | 0.89 |
+
+## The first measurements
 
 Each row is three runs of each build, by turns, with fresh seeds, on a 32-core EPYC virtual machine that ran nothing else. Times are medians in µs for each message: sender, relays, receiver.
 a4f87b33 always has UDP gateways. No run had a breach.

@@ -7,7 +7,7 @@ average, holds barely at 30 ms, and fails at 40.** It also fails if the radios f
 The tables are older than the fixes for slow streams and for long fades, which have newer figures.
 On real processes, single runs in fades of 10 and 20 ms have missed more than 0.1%: see the known limits.
 
-`scripts/draw-performance` redraws this section's plots and tables from fresh seeds, in about an hour of processor time.
+At c538f867, `scripts/draw-performance` still redrew this section, with its models, from fresh seeds, in about an hour of processor time.
 Measured at 0789c85 with `--seed 30359`; the baseline commit is f9762e5.
 
 Every figure for `copies` on this page is older than f075106. Until then that policy did not slow down for a queue, so its figures on congested and recorded links no longer hold.

@@ -828,3 +828,110 @@ In virtual time, two of K1's files of slow streams miss exactly as much as at ce
 
 **200 cranes in the lab failed.** All three runs of `scripts/lab-200-cranes` missed about 85%, on ten cores beside that load. In `centre-killed`, 140 losses were reported late. Played again in turns, that run missed 84% both with ceaafcab and with this build.
 So these cores could not carry 200 cranes at that time, and the runs say nothing about their faults.
+
+## 2027-01-08: the check of 0.3.0
+
+An outside check, with clients, proxies and a judge that share no code with `tests/system`. Its scripts are not in this repository. The machine was a virtual one with 32 cores.
+
+Each crane, console, desk and relay was a process with its own `/dev/shm`, disk and links. The paths took 8, 25 and 40 ms, and both radios lost 5%. Clients in C sent video, commands and an unordered stream, by gateways, rings or the linked library.
+
+- **A random run** has three to six faults or commands a second, which overlap: kills, stops and pauses of ends, relays and applications; boots; old, empty and damaged disks; cuts, blackouts, queues and replays; reloads; takes, releases, drains and assignments.
+  Some runs add hidden pauses and drift, rotations of all keys, overloads, or threads that seem busy in turn, so that connections keep moving. Only safety is judged, and delivery at the end.
+- **A calm run** has one fault at a time, at 2,000 messages a second. It also judges shares and times.
+
+### Before the last fixes
+
+There were 36 runs at c538f867, 0bfd96a7 and ff8576e5, nearly all on busy cores: 16 million sends, 3,700 faults, 1,900 takes, 1,000 assignments and 3,900 moves between threads.
+**No message was wrong, repeated, out of order, silently late, or from the wrong console or desk.** The judge caught all 12 kinds of lie that were planted in a record.
+
+Six of the runs failed at first. One showed F6 below. In three the judge was wrong, and their records held once it was mended: it wanted an epoch in the library's `Lost`, and refused a takeover that followed a boot and a take.
+In one, the rig's boots left `/dev/shm` as it was. In the last, spares took cranes from a host that the machine had starved, as they should. Two more runs delivered nothing, by mistakes in the rig's set-up.
+
+Revocation and b6403fb8 were read, and some 30 single statements of the manual were tried on real processes.
+
+| | what was found at c538f867, or for F9 at 0bfd96a7 | promise | state |
+| --- | --- | --- | --- |
+| F1 | A crane that left the fleet in the edit that revoked it was not noted. When its number came back, its stolen key or file worked again | P84 | mended in 4ad2c7e4 |
+| F2 | If an own key is replaced one run before the revocation, the new key is noted as stolen, and the old one is not | P84 | unchanged. The manual now asks for one edit |
+| F3 | A stolen host's revocation also revokes the own keys of all its cranes | P84 | unchanged. The manual now says so, and its steps work |
+| F4, F5 | A revocation was refused while a host rotated from `derived`, and with direct pools and `takeover_after` | P84 | mended in 4ad2c7e4 |
+| F6 | After a link had flapped for 13 s, a crane's log lost two of five `controller` lines, and two epochs with their counts | P87 | mended in cecc8b1c |
+| F7 | A full spare that restarted took over twice its `capacity` | P81 | mended in ab9551ef |
+| F8 | An overloaded sender whose deadlines were all 1 s reported losses 0.7 s late. A build from just before b6403fb8 reported none late | P14 | better since 3c30c6c8: 0.24 s, which still breaks P14 |
+| F9 | A drain said that its console controlled no crane, while one that it did not hear still obeyed it | P86 | since 04fcfcfd it names such cranes. It still succeeds, and they stay with the stopped console |
+
+H28 showed in three tries of five at c538f867, and in none after its fix. The fix of N18, at 5ccada1c, met 430 hidden pauses in turn, with a steady latency of 57 ms: 1,542 messages were truly late, and each was named.
+
+**A limping controller** stood still for 150 ms in every 230, while its application went on sending. In 11 such spells and 2.3 million sends, each was numbered or refused, and each confirmed number reached the application as a message or a loss.
+
+### A soak of an hour
+
+At c538f867, on three cores that builds shared. Eight cranes, a host, a spare and six or seven relays met 1,629 faults and commands. None of 14.4 million messages broke a safety rule, nothing crashed, and all 273 takes worked.
+3.6% of the video missed, with the faults and the machine's stalls counted. The longest gaps, of up to 2.8 s, came while all the ends said `overloaded`.
+
+| MiB of memory after | half a minute | 15 minutes | 30 | 45 | 60 |
+| --- | --- | --- | --- | --- | --- |
+| the host | 9.0 | 13.2 | 13.4 | 13.5 | 14.8 |
+| the spare | 8.6 | 12.0 | 12.2 | 12.5 | 12.5 |
+| four cranes in one process | 5.5 | 8.3 | 8.6 | 8.9 | 8.9 |
+| the largest of four relays | 3.7 | 4.5 | 4.5 | 4.7 | 4.7 |
+
+Memory rose in steps, as high-water marks do. The host's was still rising, so an hour does not rule out a slow leak. The cranes' descriptors rose from 46 to about 61, by new source ports, of which each path keeps at most eight.
+
+### The last check, at ec46915d
+
+A release build, on 22 cores. **No message was wrong, repeated, out of order, silently late, or from the wrong console or desk. One command gave a wrong answer.**
+
+**The outside check** played 11 runs, with 5.7 million sends and 1,164 faults, and 25 single cases. All held but one run, which showed **F10**: a release succeeded while the crane went on obeying a console that had just got it (P40).
+That came in three tries of three, also at a4f87b33. It is mended in f3088697, whose debug build passed that case, two others about releases, and two random runs. Nothing else was played on it.
+Of 22 planted lies, 21 were caught under their own rule. The other named a send that did not exist, which falls under another.
+
+| in the three calm runs | result |
+| --- | --- |
+| the fibre cut (P3) | 18 of 506,817 video messages missed, and 8 of 25,238 commands |
+| a radio cut (P3); another end's fault (P36) | none of 175,992 video messages; none of 207,328 |
+| a relay killed, stopped or paused (P4) | 20 of 68,786 |
+| the longest time to resume after a restart (P23); after a pause or a blackout (P26) | 238 ms; 37 ms |
+| the slowest report of a loss (P14) | 24 ms after its deadline |
+
+**`tests/system/run --timed`** played 147 of its 148 cases: **128 held, 13 were broken, and 6 were spoiled.** No safety rule was broken. Percentages are misses.
+
+| broken | case | result |
+| --- | --- | --- |
+| P31 | `overload-sending` | the alarm came after 2.85 s. It held in one run of c538f867, so this may be new. It was not traced |
+| P14 | `overload-crowded` | 3,196 reports, after up to 162 ms |
+| P32 | `overload-restart` | 4 of 1,299 urgent messages |
+| P14 | `stalls-idle-peers`; `narrow-last-trickle` | reports after up to 260 ms (D10); 264 ms (S9) |
+| P6, P14, P26 | `stalls-idle-crowded` | up to 4.8% before the stall, reports after 748 ms, and 0.9 s to resume (D10) |
+| P6 | `narrow-frames` | 0.48% (S7) |
+
+`overload-deep` (P14 and P32) and `long-cut-fleet` (2.1% with no claim) were spoiled. `stalls-sending`, `-receiving`, `-busy` and `-in-a-cut` held, as did the eight other `overload-` cases. Two light runs of the outside check shared the cores during the `narrow-` cases.
+
+**A build shared the cores for two minutes,** and the other ten cases that did not hold ran then. They were played once more with no build, to tell it from a regression. That replaces no verdict.
+
+| case | the verdict | with no build |
+| --- | --- | --- |
+| `cut-microwave`; `cut-one-way` | **broken:** P3, with 0.19%, and P7; P3, with 0.22% | held |
+| `idle` | **broken:** P14, P16 and P26, with 18 to 38% | held |
+| `relay-upgrade` | **broken:** P28, with 0.24% | held |
+| `cut-at-centre`; `everyday` | spoiled: 0.24%; 2.8% | held |
+| `random-bursts`; `fades-10ms` | spoiled: 0.15%; 0.77% | **broken:** P8, by one stream each, with 0.106%; 0.111% |
+| `fades-40ms` | **broken:** P8, with up to 3.9% | **broken:** up to 0.55% (K10) |
+| `every-fault-briefly` | **broken:** P36, with 0.43% | **broken:** 0.36%, and 0.46% at c538f867. A proxy was 100 ms late in each run. It was not traced |
+
+**Not played:** `desks-whole-port`; the API's TLS port (P78, P80); hostile relays, peers and ring clients (P37, P44, P58 to P61, P77); an overloaded relay (P35); Python and GStreamer (P54, P56); real players (P89);
+the survey and the causes of incidents (P95); the upgrade (P96); and P50, P55, P62, P66, P67, P71, P74, P82, P83 and P94. Nothing here ran at a whole port's size.
+
+### Tests that were changed after c538f867
+
+They were read, and no mutation was tried.
+
+| test | verdict |
+| --- | --- |
+| the stored files; the set-up of the RTP splice's tests; the survey's restart; the fair queue and the order; a paused console | the same assertions, or more |
+| a relay's bars: no ceiling after an overload, and 15 ms less in a stall | stricter. At 100 ms the new limit is an expected failure, and the old one stays |
+| the bytes after a stall, now for each hop, and with the stall's own tenth of a second | as strict, with one ceiling fewer |
+| `cranes_gain_nothing_by_calling_their_video_urgent`, replaced after it had failed by one connection | as strict: one displaced honest connection breaks the new limit. It now copies the relay's order |
+| the lab's consoles, which wait for a full ring | as strict: the wait counts against the deadline |
+| N18's four seeds, now assertions, with the same excuse. Another seed is the expected failure | stricter |
+| the recorder's new test of silences, rewritten with its rule | as exact, but one short silence alone is no longer played |

@@ -53,6 +53,12 @@ flags=$(PKG_CONFIG_SYSROOT_DIR=$ROOT PKG_CONFIG_PATH=$ROOT/usr/lib/pkgconfig pkg
 printf '#include <hawser.h>\nint main(void) { return 0; }\n' | cc -x c - -Wl,--no-as-needed $flags -o linked
 LD_LIBRARY_PATH=${ROOT:+$ROOT/usr/lib} ./linked
 
+# GStreamer finds the plugin where it looks by default, and the package does not depend on it.
+plugins=${ROOT:+$ROOT$(pkg-config --variable=pluginsdir gstreamer-1.0)}
+GST_PLUGIN_PATH=$plugins GST_REGISTRY=$PWD/registry gst-inspect-1.0 hawsersink >element
+grep -q "Filename  *$ROOT\(/usr\)\?/lib/" element
+if dpkg-deb --field "$package" Depends | grep -e gstreamer -e glib; then exit 1; fi
+
 # A relay runs from /etc/hawser: in the system, as the unit's user and with no capability.
 grep -q '^hawser:' "$ROOT/etc/passwd"
 "$hawser" keygen --pool "$ROOT/etc/hawser/pool.secret"

@@ -10,7 +10,7 @@ use hawser_proto::{Epoch, Seq, Time, TimeDelta};
 
 use crate::tape::Tape;
 
-/// Where a send stream's ring of messages has its positions, and its bytes. See `docs/rings.md`.
+/// Where a send stream's ring of messages has its positions, and its bytes. See `hawser::ring`.
 const PLACES: [u64; 4] = [256, 264, 384, 4_096 + (136 << 10)];
 const MOST_RECORDS: usize = ((1 << 20) + (72 << 10)) / 64;
 const SLOTS: usize = 100;

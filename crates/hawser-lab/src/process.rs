@@ -73,6 +73,13 @@ impl Process {
         Self { name: name.into(), command, child: None, earlier: Reading::default(), state: None }
     }
 
+    /// Makes a service keep its cranes' controllers with its state, so that no later lab finds them.
+    pub fn isolate_controllers(&mut self) -> Result<()> {
+        let state = self.state.as_ref().context("it is no service")?;
+        self.command.env("RUNTIME_DIRECTORY", state);
+        Ok(fs::create_dir_all(state)?)
+    }
+
     /// Discards its standard error.
     pub fn discard_stderr(&mut self) {
         self.command.stderr(Stdio::null());

@@ -11,8 +11,8 @@ use serde::Serialize;
 use crate::Outcome;
 
 const FADES: &str = "loss = 0.05, burst_packets = 20, burst_shape = 'fixed'";
-/// A stall ends a second after the warm-up. The bytes are compared over these seconds.
-const AROUND_STALL_S: std::ops::Range<f64> = 0.9..1.4;
+/// A stall ends a second after the warm-up. The bytes are compared over the five tenths of a second that begin in this range.
+const AROUND_STALL_S: std::ops::Range<f64> = 0.89..1.39;
 
 /// Whose thread is short of time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -216,15 +216,19 @@ impl Thread {
                 let [calm, stalled] =
                     ["", &stall].map(|it| play([0.6, 0.0], [0.5, 1.5].map(warm), it));
                 let bytes = [&calm, &stalled].map(|it| bytes_around_stall(it, warm(0.0)));
-                let more = 100.0 * (bytes[1] / bytes[0] - 1.0);
+                let [near, far] = [0, 1].map(|hop| bytes[1][hop] / bytes[0][hop]);
+                let more = 100.0 * (near.max(far) - 1.0);
                 let lost_ms = (1.0 - stalled.report.on_time) * 1e3;
-                // An end still delivers the last of what the stall held up.
-                let saved_ms = if node == Node::Relay { 0.0 } else { 15.0 };
-                vec![
+                // The last of what the stall held up is still in time. But a full socket drops just that, and here a
+                // relay has the only path.
+                let is_aim = node == Node::Relay && stalled.diagnostics.socket_overflows > 0;
+                let bars = [
                     no_pause(0.6, &stalled, ""),
-                    most("video lost, ms", lost_ms, f64::from(ms) - saved_ms),
                     most("more bytes sent, %", more, 10.0),
-                ]
+                    Bar { is_aim, ..most("video lost, ms", lost_ms, f64::from(ms) - 15.0) },
+                ];
+                let promise = is_aim.then(|| most("the same, as promised", lost_ms, ms.into()));
+                bars.into_iter().chain(promise).collect()
             }
             Case::StolenTime => {
                 let stolen = preempted(10.0, 30.0);
@@ -247,10 +251,11 @@ fn pauses(Outcome { diagnostics, .. }: &Outcome) -> f64 {
     (diagnostics.paused + counts.sum::<u64>()) as f64
 }
 
-fn bytes_around_stall(outcome: &Outcome, warm_up_s: f64) -> f64 {
+/// On the near hops, and on the far ones. The busier hop of each moment would count twice what a relay has held up.
+fn bytes_around_stall(outcome: &Outcome, warm_up_s: f64) -> [f64; 2] {
     let moments =
         outcome.report.timeline.iter().filter(|it| AROUND_STALL_S.contains(&(it.at_s - warm_up_s)));
-    moments.flat_map(|moment| &moment.path_bytes).sum::<u64>() as f64
+    [0, 1].map(|hop| moments.clone().map(|it| it.hop_bytes[hop]).sum::<u64>() as f64)
 }
 
 impl Bar {

@@ -11,16 +11,11 @@ fn keeps_its_bars(node: Node) {
             let Bar { case, figure, value, limit, is_least, is_aim } = bar;
             let name = format!("{case}: {figure}");
             match is_least {
+                _ if is_aim && name.contains("100 ms: video lost") => {
+                    run.at_most(&name, value, limit).known_bug("D1", 97.0);
+                }
                 _ if is_aim => {}
-                // Senders that it takes back distrust the path, and their repairs overload it again.
-                _ if node == Node::Relay && case == Case::Relief.to_string() => {
-                    run.at_least(&name, value, limit).known_bug("D13", 50.0).on_at_most(8);
-                }
                 true => _ = run.at_least(&name, value, limit),
-                // With one path, its senders take the delay for a fault of that path.
-                _ if node == Node::Relay && name.contains("40 ms: more bytes") => {
-                    run.at_most(&name, value, limit).known_bug("D1", 14.0).on_at_most(8);
-                }
                 false => _ = run.at_most(&name, value, limit),
             }
         }

@@ -697,3 +697,43 @@ fn an_overloaded_sender_with_one_peer_keeps_a_stream_whole() {
         run.share("the best stream", best, 0.999);
     });
 }
+
+/// One crane with commands, and with so many cameras of this rate and size that they fill a thread several times. The
+/// shares of the main streams leave it out.
+fn runaway(cameras: u32, pps: u32, bytes: u32) -> String {
+    let camera = |n| format!("[[streams.also]]\nname = 'c{n}'\n{}", steady(pps, bytes));
+    format!(
+        "[[streams]]\ncount = 1\ntraffic = 'steady'\npps = 0.01\nbytes = 64\nrate_times = {}
+        {}{COMMANDS}\npriority = 'high'\n",
+        (cameras * pps * (bytes + 80)).div_ceil(2_000_000),
+        String::from_iter((0..cameras).map(camera))
+    )
+}
+
+/// Beside parked cranes, the five neighbours have many times the median rate too.
+#[test]
+fn a_runaway_crane_gets_its_losses_reported_in_time_and_costs_its_neighbours_nothing() {
+    on_seeds([1], |run| {
+        for parked in [String::new(), format!("[[streams]]\ncount = 7\n{}", steady(150, 100))] {
+            let streams = runaway(16, 6_000, 100) + &cranes(5) + &parked;
+            let outcome = play(run, Receiver, &streams, (0.3, 2.0), "");
+            assert!(alarms(&outcome) > 0, "no alarm");
+            demands::state(run, &outcome.report, |_, _| {});
+            run.at_least("the worst neighbour", outcome.report.worst_stream_on_time, 0.999);
+            run.share("its commands", commands(&outcome), 0.999);
+        }
+    });
+}
+
+/// Each try fills the thread for a quarter of a second.
+#[test]
+fn a_stream_that_never_fits_is_tried_ever_more_seldom() {
+    on_seeds([1], |run| {
+        let streams = runaway(1, 60_000, 1_200) + &cranes(5);
+        let outcome = play(run, Receiver, &streams, (0.3, 5.0), "");
+        let tried = 1.0 - outcome.diagnostics.shed as f64 / 300_000.0;
+        run.at_most("the share of the time in tries", tried, 0.28);
+        run.at_least("the same, to show that it is tried", tried, 0.12);
+        run.share("the worst neighbour", outcome.report.worst_stream_on_time, 0.999);
+    });
+}

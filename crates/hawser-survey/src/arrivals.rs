@@ -1,7 +1,10 @@
 //! What a receiver makes of one path's probes.
 
-use crate::Micros;
 use crate::wire::{Arrival, BurstSeen, Probe};
+use crate::{MILLI, Micros};
+
+/// A full link may drop every steady probe. After so long, one of the burst shows that it has not faded.
+const STANDS_IN_AFTER: Micros = 4 * MILLI;
 
 #[derive(Default)]
 pub struct Arrivals {
@@ -10,6 +13,8 @@ pub struct Arrivals {
     /// The newest burst.
     pub burst: Option<BurstSeen>,
     first_of_burst: First,
+    /// When the last probe was sent that the caller keeps.
+    last_kept: Micros,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -20,17 +25,23 @@ struct First {
 }
 
 impl Arrivals {
-    /// Returns the arrival of a steady probe, which the caller keeps.
+    /// Returns the arrival, if the caller is to keep it.
     pub fn take(&mut self, path: u8, arrived: Micros, probe: Probe) -> Option<Arrival> {
-        match probe {
-            Probe::Steady { number, sent } => {
-                return Some(Arrival {
-                    path,
-                    number,
-                    sent,
-                    lag: arrived.wrapping_sub(sent) as i32,
-                });
+        self.measure(arrived, probe);
+        let (number, sent) = match probe {
+            Probe::Steady { number, sent } => (Some(number), sent),
+            Probe::Burst { sent, .. } if sent.saturating_sub(self.last_kept) >= STANDS_IN_AFTER => {
+                (None, sent)
             }
+            Probe::Burst { .. } | Probe::Sized(_) => return None,
+        };
+        self.last_kept = self.last_kept.max(sent);
+        Some(Arrival { path, number, sent, lag: arrived.wrapping_sub(sent) as i32 })
+    }
+
+    fn measure(&mut self, arrived: Micros, probe: Probe) {
+        match probe {
+            Probe::Steady { .. } => {}
             Probe::Sized(bytes) => self.mtu = self.mtu.max(bytes),
             Probe::Burst { id, sent, bytes, bytes_before } => match &mut self.burst {
                 Some(seen) if seen.id == id => {
@@ -50,6 +61,5 @@ impl Arrivals {
                 }
             },
         }
-        None
     }
 }

@@ -6,7 +6,6 @@ use anyhow::{Context, Result};
 
 use crate::capacity::Bursts;
 use crate::clocks::Offsets;
-use crate::probes::STEADY_FROM;
 use crate::recording::{Direction, Path, Recording, SharedFades};
 use crate::trace::{Samples, Trace};
 use crate::wire::BurstSeen;
@@ -82,7 +81,6 @@ impl Observations {
         });
         Ok(Recording {
             seconds: traces[0][UP].len() as f64 / 1e3,
-            watched_seconds: f64::from(until.saturating_sub(STEADY_FROM)) / 1e6,
             is_clock_claim_false: is_claim_false,
             crane_stalls_ms,
             centre_stalls_ms,

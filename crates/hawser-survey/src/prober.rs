@@ -81,6 +81,8 @@ struct Listener {
 struct Fetches {
     next_page: u32,
     next_at: Micros,
+    /// All that reached the listener before this time has been fetched.
+    whole_until: Micros,
     /// The pages that have been asked for: when to ask again, and how often that has been done.
     open: BTreeMap<u32, (Micros, usize)>,
 }
@@ -143,6 +145,9 @@ impl Prober {
                 }
             }
             Message::Page(page, arrivals) if self.fetches.open.remove(&page).is_some() => {
+                if let Some(last) = arrivals.last().filter(|_| page < self.fetched()) {
+                    self.fetches.whole_until = last.sent;
+                }
                 for arrival in arrivals {
                     if let Some(seen) = self.seen.paths.get_mut(usize::from(arrival.path)) {
                         seen[UP].samples.note(now, arrival);
@@ -186,6 +191,12 @@ impl Prober {
     /// Ends the survey early. Returns false if that leaves too little to keep.
     pub fn cut_short(&mut self, now: u64) -> bool {
         self.until = self.seconds(now) * SECOND;
+        self.until >= STEADY_FROM + SECOND
+    }
+
+    /// After an error, ends the survey with what has been fetched. Returns false if that is too little to keep.
+    pub fn salvage(&mut self) -> bool {
+        self.until = self.until.min(self.fetches.whole_until.saturating_sub(LINGER));
         self.until >= STEADY_FROM + SECOND
     }
 
@@ -243,7 +254,7 @@ impl Prober {
 
     /// The path and the page to ask for next. The widest path that works is tried first.
     fn fetch(&mut self, now: Micros) -> Option<(usize, u32)> {
-        let Fetches { next_page, next_at, open } = &mut self.fetches;
+        let Fetches { next_page, next_at, open, .. } = &mut self.fetches;
         if now < *next_at {
             return None;
         }

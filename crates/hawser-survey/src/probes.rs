@@ -18,13 +18,13 @@ const LEAST_MTU: u16 = 576;
 const SIZE_STRIDE: u32 = 89;
 const SIZE_EVERY: Micros = 4 * MILLI;
 const BURSTS_FROM: Micros = 3 * SECOND;
-const BURST_LASTS: Micros = 200 * MILLI;
+pub const BURST_LASTS: Micros = 200 * MILLI;
 /// These follow each other quickly, to find the rate.
 const FIRST_BURSTS: u16 = 12;
 const FIRST_BURST_EVERY: Micros = 500 * MILLI;
 const BURST_EVERY: Micros = 6 * SECOND;
 /// A burst and its queue are over within this time, even if the link has a fifth of the rate that it had.
-const BURST_DISTURBS: Micros = 1_500 * MILLI;
+pub const BURST_DISTURBS: Micros = 1_500 * MILLI;
 /// After a stall, a burst makes up for no more time than this.
 const MOST_CATCH_UP: Micros = 2 * MILLI;
 /// The recording of delays and losses begins then.
@@ -41,9 +41,9 @@ pub fn burst_start(id: u16) -> Micros {
     }
 }
 
-/// Whether only steady probes are on their way at `time`.
-pub fn is_quiet(time: Micros) -> bool {
-    time.checked_sub(STEADY_FROM).is_some_and(|it| it % BURST_EVERY < BURST_EVERY - BURST_DISTURBS)
+/// The starts of the bursts that lie within the recording of delays and losses.
+pub fn later_bursts() -> impl Iterator<Item = Micros> {
+    (FIRST_BURSTS..).map(burst_start)
 }
 
 /// The probes of one direction of one path.

@@ -14,10 +14,8 @@ const FIGURES: &str = "survey.toml";
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Recording {
-    /// The length of the traces.
+    /// The length of the traces, in which the hosts were also watched for stalls.
     pub seconds: f64,
-    /// How long the hosts were watched for stalls. Unlike the traces, it includes the bursts.
-    pub watched_seconds: f64,
     /// The probes contradicted the operator's claim about the wall clocks, so it was not used.
     pub is_clock_claim_false: bool,
     /// Each time of over 5 ms for which the crane's host did not run the probes.
@@ -190,12 +188,7 @@ impl fmt::Display for Recording {
         }
         for (host, stalls) in [("crane", &self.crane_stalls_ms), ("centre", &self.centre_stalls_ms)]
         {
-            write!(
-                f,
-                "\nStalls of the {host}'s host in {:.0} s: {}",
-                self.watched_seconds,
-                stalls.len()
-            )?;
+            write!(f, "\nStalls of the {host}'s host in {:.0} s: {}", self.seconds, stalls.len())?;
             stalls.iter().max().iter().try_for_each(|it| write!(f, ", of up to {it} ms"))?;
         }
         if self.is_clock_claim_false {

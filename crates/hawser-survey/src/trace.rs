@@ -1,9 +1,10 @@
 //! From the steady probes of one direction of a path to a delay for each millisecond.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::ops::Range;
 
-use crate::probes::{PAIR_EVERY, STEADY_FROM, is_quiet};
+use crate::probes::{BURST_DISTURBS, BURST_LASTS, PAIR_EVERY, STEADY_FROM, later_bursts};
 use crate::recording::Runs;
 use crate::wire::Arrival;
 use crate::{MILLI, Micros, quantile};
@@ -12,30 +13,45 @@ use crate::{MILLI, Micros, quantile};
 const STALL: Micros = 5 * MILLI;
 /// Losses that go by datagrams begin or end within a pair half of the time, and fades hardly ever.
 const SPLIT_SHARE: f64 = 0.25;
+/// Fewer can be chance.
+const LEAST_SPLITS: usize = 4;
 /// A run of losses that is so many times longer than the median is a fade in any case.
 const FADE_TIMES: f64 = 8.0;
+/// A link that is only full still delivers some probes in so many milliseconds.
+const SILENT_MS: usize = 20;
 
-/// By number, when each steady probe was sent and its lag. A lost one is `MISSING`.
+/// When each probe was sent, and its lag.
 #[derive(Default)]
-pub struct Samples(Vec<(Micros, i32)>);
+pub struct Samples {
+    /// By number. A lost one is `MISSING`.
+    steady: Vec<(Micros, i32)>,
+    /// Those of bursts that stand in for steady ones, by the millisecond.
+    stand_ins: BTreeMap<usize, (Micros, i32)>,
+}
 
 const MISSING: (Micros, i32) = (Micros::MAX, 0);
 
-/// The delay in each quiet millisecond, in milliseconds. It is NaN for a loss.
+/// The delay in each millisecond, in milliseconds. It is NaN for a loss.
 pub struct Trace(Vec<f32>);
 
 impl Samples {
     /// An arrival that cannot have been sent by `now` is ignored.
     pub fn note(&mut self, now: Micros, Arrival { number, sent, lag, .. }: Arrival) {
-        if number <= now / MILLI + 10_000 {
-            self.0.resize(self.0.len().max(number as usize + 1), MISSING);
-            self.0[number as usize] = (sent, lag);
+        let place = number.unwrap_or(sent / MILLI) as usize;
+        if place > (now / MILLI + 10_000) as usize {
+            return;
+        }
+        if number.is_some() {
+            self.steady.resize(self.steady.len().max(place + 1), MISSING);
+            self.steady[place] = (sent, lag);
+        } else {
+            self.stand_ins.insert(place, (sent, lag));
         }
     }
 
     /// The number, time and lag of each probe that was sent before `until` and has arrived.
     pub fn arrived(&self, until: Micros) -> impl Iterator<Item = (usize, Micros, i32)> {
-        let all = self.0.iter().enumerate().map(|(number, &(sent, lag))| (number, sent, lag));
+        let all = self.steady.iter().enumerate().map(|(number, &(sent, lag))| (number, sent, lag));
         all.filter(move |&(_, sent, _)| sent < until)
     }
 
@@ -59,14 +75,49 @@ impl Samples {
             delays.push(delay(sent, lag) as f32 / 1e3);
             next = number + 1;
         }
-        let goes_on = self.0.get(next).is_some_and(|&it| it != MISSING);
+        let goes_on = self.steady.get(next).is_some_and(|&it| it != MISSING);
         let rest = delays.last().copied().filter(|_| goes_on).unwrap_or(f32::NAN);
         delays.resize((until / PAIR_EVERY) as usize * 2, rest);
-        Trace((0..).zip(delays).filter(|(ms, _)| is_quiet(ms * MILLI)).map(|it| it.1).collect())
+        for (&ms, &(sent, lag)) in self.stand_ins.range(..delays.len()) {
+            delays[ms] = delay(sent, lag) as f32 / 1e3;
+        }
+        delays.drain(..delays.len().min((STEADY_FROM / MILLI) as usize));
+        let mut trace = Trace(delays);
+        trace.take_out_bursts();
+        trace
     }
 }
 
 impl Trace {
+    /// Takes out the queue and the drops of each burst. A silence is the link's own, so what that has lost or held
+    /// back stays.
+    fn take_out_bursts(&mut self) {
+        let (len, losses, overall) = (self.len(), self.losses(), self.delay_ms(0.5) as f32);
+        let starts = later_bursts().map(|it| ((it - STEADY_FROM) / MILLI) as usize);
+        for start in starts.take_while(|&it| it < len) {
+            let before = Self([&self.0[start - 1_000..start], &[overall]].concat());
+            let [usual, high] = [0.5, 0.9].map(|share| before.delay_ms(share) as f32);
+            let [over, latest] =
+                [BURST_LASTS, BURST_DISTURBS].map(|it| len.min(start + (it / MILLI) as usize));
+            let drained = (over..latest).find(|&ms| self.0[ms] <= high + 1.0).unwrap_or(latest);
+            let mut last = self.0[start - 1].max(usual);
+            let mut held = last - usual;
+            for ms in start..drained {
+                let loss = losses.get(losses.partition_point(|it| it.end <= ms));
+                held = (held - 1.0).max(0.0);
+                match loss.filter(|it| it.contains(&ms)) {
+                    Some(fade) if fade.len() >= SILENT_MS => continue,
+                    Some(_) => {}
+                    None => {
+                        let jump = self.0[ms] - std::mem::replace(&mut last, self.0[ms]);
+                        held += if jump >= SILENT_MS as f32 { jump } else { 0.0 };
+                    }
+                }
+                self.0[ms] = usual + held;
+            }
+        }
+    }
+
     pub fn len(&self) -> usize {
         self.0.len()
     }
@@ -107,7 +158,7 @@ impl Trace {
         let longest = FADE_TIMES * quantile(runs.iter().map(|it| it.len() as f64), 0.5);
         runs.retain(|it| it.len() as f64 <= longest && it.len() < 1_000);
         let splits: usize = runs.iter().map(|it| it.start % 2 + it.end % 2).sum();
-        if splits as f64 <= SPLIT_SHARE * 2.0 * runs.len() as f64 {
+        if splits < LEAST_SPLITS || splits as f64 <= SPLIT_SHARE * 2.0 * runs.len() as f64 {
             return None;
         }
         let usual = self.delay_ms(0.5) as f32;

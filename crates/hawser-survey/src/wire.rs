@@ -92,11 +92,12 @@ pub struct Status {
     pub burst: Option<BurstSeen>,
 }
 
-/// A steady probe that has arrived.
+/// A probe that has arrived, and goes into the recording.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Arrival {
     pub path: u8,
-    pub number: u32,
+    /// A steady probe's. One of a burst has none, and stands for those that the burst has crowded out.
+    pub number: Option<u32>,
     pub sent: Micros,
     /// The receiver's clock at the arrival, minus `sent`.
     pub lag: i32,

@@ -24,6 +24,8 @@ const MAX_EXTRA: TimeDelta = TimeDelta::from_millis(1);
 const QUEUE_BYTES: usize = 4 << 20;
 /// The memory that a queued datagram takes beside its bytes.
 const DATAGRAM_OVERHEAD: usize = 96;
+/// A full queue drops its oldest data, and passes over up to so many other datagrams for that. Those reveal the losses.
+const MOST_SPARED: usize = 32;
 /// The most repairs that a turn takes in for a deferred connection. That is far more than its slice can decode.
 const MAX_REPAIRS: u32 = 1_024;
 /// Each path has so many beyond that, so that one relay's flood does not cost the others theirs.
@@ -63,7 +65,8 @@ struct Intake {
 /// It is never empty.
 struct Queue<L> {
     socket: usize,
-    datagrams: VecDeque<(L, Vec<u8>)>,
+    /// Each with whether it is data.
+    datagrams: VecDeque<(L, Vec<u8>, bool)>,
     bytes: usize,
 }
 
@@ -156,8 +159,12 @@ impl<K: Copy + Eq + Hash, L> FairQueue<K, L> {
     /// By how much a connection's slice is longer for the intake of the others. No slice bounds that time, so a flood
     /// makes the turns long. With one short slice in each, its neighbour would never catch up.
     pub fn owed(&self, connection: K) -> TimeDelta {
-        let own = self.intake.get(&connection).map_or(TimeDelta::ZERO, |it| it.time);
-        (self.total_intake - own) / self.order.len().max(1) as u64
+        (self.total_intake - self.intake_of(connection)) / self.order.len().max(1) as u64
+    }
+
+    /// The time that this turn has taken to queue or shed a connection's datagrams.
+    pub fn intake_of(&self, connection: K) -> TimeDelta {
+        self.intake.get(&connection).map_or(TimeDelta::ZERO, |it| it.time)
     }
 
     /// The length of a deferred connection's slice. With less than the others may use in a turn, an honest one
@@ -193,7 +200,14 @@ impl<K: Copy + Eq + Hash, L> FairQueue<K, L> {
     }
 
     /// Queues a datagram, and defers its connection. Returns how many old ones were dropped for it.
-    pub fn push(&mut self, connection: K, socket: usize, label: L, datagram: &[u8]) -> u64 {
+    pub fn push(
+        &mut self,
+        connection: K,
+        socket: usize,
+        label: L,
+        datagram: &[u8],
+        is_data: bool,
+    ) -> u64 {
         self.defer(connection);
         let queues = self.deferred.entry(connection).or_default();
         let index = queues.iter().position(|queue| queue.socket == socket).unwrap_or_else(|| {
@@ -206,10 +220,11 @@ impl<K: Copy + Eq + Hash, L> FairQueue<K, L> {
         bytes.reserve_exact(datagram.len());
         bytes.extend_from_slice(datagram);
         queue.bytes += DATAGRAM_OVERHEAD + bytes.capacity();
-        queue.datagrams.push_back((label, bytes));
+        queue.datagrams.push_back((label, bytes, is_data));
         let mut dropped = 0;
         while queue.bytes > QUEUE_BYTES {
-            queue.pop();
+            let oldest_data = queue.datagrams.iter().take(MOST_SPARED).position(|it| it.2);
+            queue.remove(oldest_data.unwrap_or(0));
             dropped += 1;
         }
         dropped
@@ -244,7 +259,7 @@ impl<K: Copy + Eq + Hash, L> FairQueue<K, L> {
     pub fn pop(&mut self, connection: K) -> Option<(L, Vec<u8>)> {
         let queues = self.deferred.get_mut(&connection)?;
         let mut queue = queues.pop_front()?;
-        let datagram = queue.pop();
+        let datagram = queue.remove(0);
         if !queue.datagrams.is_empty() {
             queues.push_back(queue);
         }
@@ -274,8 +289,8 @@ impl<K: Copy + Eq + Hash, L> FairQueue<K, L> {
 }
 
 impl<L> Queue<L> {
-    fn pop(&mut self) -> Option<(L, Vec<u8>)> {
-        let (label, datagram) = self.datagrams.pop_front()?;
+    fn remove(&mut self, index: usize) -> Option<(L, Vec<u8>)> {
+        let (label, datagram, _) = self.datagrams.remove(index)?;
         self.bytes -= DATAGRAM_OVERHEAD + datagram.capacity();
         Some((label, datagram))
     }
@@ -354,13 +369,27 @@ mod tests {
     #[test]
     fn a_flood_on_one_socket_drops_only_its_own_oldest_datagrams() {
         let mut fair = FairQueue::default();
-        assert_eq!(fair.push('a', 1, 0, b"quiet"), 0);
-        let dropped: u64 = (0..10_000).map(|number| fair.push('a', 2, number, &[0; 1_000])).sum();
-        assert_eq!(fair.push('a', 1, 1, b"quiet"), 0);
+        assert_eq!(fair.push('a', 1, 0, b"quiet", true), 0);
+        let dropped: u64 =
+            (0..10_000).map(|number| fair.push('a', 2, number, &[0; 1_000], true)).sum();
+        assert_eq!(fair.push('a', 1, 1, b"quiet", true), 0);
 
         let popped = Vec::from_iter(std::iter::from_fn(|| fair.pop('a')).map(|(label, _)| label));
         assert_eq!(popped[..4], [0, dropped, 1, dropped + 1]);
         assert_eq!(popped.len() as u64 + dropped, 10_002);
         assert!(popped.len() * 1_000 < QUEUE_BYTES);
+    }
+
+    #[test]
+    fn data_pushes_out_no_control_packet_but_a_flood_of_those_does() {
+        let first_left = |control_every: u32| {
+            let mut fair = FairQueue::default();
+            for number in 0..10_000 {
+                fair.push('a', 0, number, &[0; 1_000], number % control_every != 0);
+            }
+            [(); 3].map(|()| fair.pop('a').unwrap().0)
+        };
+        assert_eq!(first_left(500), [0, 500, 1_000]);
+        assert!(first_left(1)[0] > 5_000);
     }
 }

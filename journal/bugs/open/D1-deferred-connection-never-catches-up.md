@@ -183,6 +183,6 @@ At e49cb26a, `stalls-receiving` missed 18% of the video, against 2.5% for 99ec7f
 
 The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
 Silence on all paths is now taken for a stall. A stall of 100 ms makes the senders send 6% more in that half second, where it was 16%, and a nearly full receiver misses nothing that is sent after it.
-**Left:** stalls of 30 ms in every 300 still add 8%, since the quickest path is doubted at once. To wait for that one too gave 3 to 5%, but made a true cut four times as costly. A relay on an only path that stalls for 40 ms makes its senders send 11% more; the cause was not traced.
+**Left:** stalls of 30 ms in every 300 still add 8%, since the quickest path is doubted at once. To wait for that one too gave 3 to 5%, but made a true cut four times as costly. A relay on an only path that stalls for 100 ms [loses 87 to 94 ms](../../decisions/one-line.md#the-relays-return), where an end loses under 85. Expected to fail: that figure of `a_relay_keeps_its_bars`.
 
 [The manual](../../../docs/limits.md#stalls-and-overload) lists it.

@@ -24,6 +24,10 @@ Status: open
 
 The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
 A full receiver that stalls for 30 ms in 450 raises 3 alarms in place of 35, but still pauses a stream or two. A slower debt and a longer excuse did not end that. The receiver with 16 cranes now raises its alarm. Video of high priority still misses 0.3% as a sender's overload begins.
-A relay that is back at 0.8 of its capacity still refuses a crane after 500 ms on five seeds of eight, as its old controller did on the first. The likely cause is the repairs of the senders that it takes back.
+A relay that was back at 0.8 of its capacity had a stream that was not whole on five seeds of eight. [That is mended.](../../decisions/one-line.md#the-relays-return)
+
+**One cause is mended in ec46915d.** A stall counted as idle time while a thread measured its room, so it could resume all its streams at once, and pause them again.
+The new check of the clocks shifted the samples, and two ceilings then broke. With the fix and the same ceilings, the fifth row keeps its limit, and the fourth has 92.9% in place of 90.2%.
+That is near its ceiling of 92%: the thread still needs over a second to pause enough.
 
 [The manual](../../../docs/limits.md#stalls-and-overload) lists it.

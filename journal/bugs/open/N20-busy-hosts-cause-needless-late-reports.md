@@ -26,8 +26,9 @@ The 250 cranes were not measured again on a quiet machine.
 The tests of pauses pass, if a simulated host that was paused gives the time of the read. But the misses in all did not fall, and it is not known whether the added losses are luck.
 It also changes every simulation with a thread, and `stalls.rs` and `overload.rs` were not run to their end. Settle those two points, and then restore it.
 
-**The fixes of N18 added a cause.** `clock/mod.rs` suspects a step even when the fall is only its allowance for jitter. At ad160b28, seed 8801 of `congestion/flapping-route` had 563 needless reports, and none without those fixes.
-The file passes again only because later changes shifted its samples. To leave such falls out mends that seed, but narrows the guard against pauses, and has had no sweep of them.
+**Two causes went with [the old check](../../decisions/checking-deliveries-again.md#three-limits-for-a-later-echo).** It suspected a step even when a fall was only its allowance for jitter: 563 needless reports on one seed of `congestion/flapping-route`.
+And each correction reached on until the echoes rose, for up to 0.8 s, so small ones could overlap and add up. One now reaches only to the next tick's echo, whose gain was not measured by itself.
+Seed 4,200,021,596 of the swarm still has about 100 commands counted as missed after a restart, with either check. They seem to be needless reports, and were not traced.
 
 **What is left.** A wait in a relay that lasts 0.8 s is a queue on the way back, and [no receiver can tell that from a pause](../limits/N17-false-late.md). Its share was not measured.
 The ends' own waits are not proved to be unavoidable.

@@ -183,6 +183,9 @@ struct Options {
     /// When to hand them over
     #[arg(long, value_name = "SECONDS", requires = "hand_over")]
     hand_over_at: Option<f64>,
+    /// Kill their senders instead, and let spares take them over
+    #[arg(long, requires = "hand_over")]
+    to_spares: bool,
     /// How the applications reach their endpoints
     #[arg(long, value_enum, default_value_t)]
     interface: Interface,
@@ -298,7 +301,8 @@ impl Options {
         let restart = |(centre, at_s)| CentreRestart { centre, at_s, for_s: self.restart_after };
         let centre_restart = self.restart_centre.zip(self.restart_at).map(restart);
         let handover = self.hand_over.zip(self.hand_over_at);
-        let handover = handover.map(|(cranes, at_s)| Handover { cranes, at_s });
+        let handover =
+            handover.map(|(cranes, at_s)| Handover { cranes, at_s, to_spares: self.to_spares });
         let (program, bundle_bytes) = (env::current_exe()?, bundle_bytes.map(usize::from));
         let settings = Settings {
             program,

@@ -295,3 +295,33 @@ fn a_revoked_crane_with_no_relay_keeps_no_key_and_gets_none_back() {
     write("", new);
     fixture.refuses(RUN, &["have been revoked"]);
 }
+
+#[test]
+fn a_stolen_crane_that_leaves_the_fleet_is_remembered() {
+    let (fixture, inventory) = (Fixture::new(), INVENTORY.replace("ROUTE", DIRECT));
+    let stolen = hawser_proto::PrivateKey::from_bytes([1; 32]).public();
+    let (revoked, keys) =
+        ("revoked_cranes = ['17']\n", format!("\n[keys]\ncrane-0017 = '{stolen}'"));
+    for text in [[&*inventory, &keys], [revoked, &inventory.replace("'17'", "'18'")]] {
+        fixture.write("inventory.toml", &text.concat());
+        fixture.run(RUN);
+    }
+    assert!(!fixture.path("out/cranes/crane-0017.toml").exists());
+    fixture.write("inventory.toml", &[revoked, &inventory, &keys].concat());
+    fixture.refuses(RUN, &["keys.crane-0017", "has been revoked"]);
+    fixture.write("inventory.toml", &inventory);
+    fixture.refuses(RUN, &["have been revoked"]);
+}
+
+#[test]
+fn a_revocation_is_held_up_neither_by_a_rotation_nor_by_a_standby_with_no_relay() {
+    let own = hawser_proto::PrivateKey::from_bytes([1; 32]).public();
+    let rotation = format!("\n[keys]\na = 'derived {own}'");
+    for more in [format!("{STANDBY}takeover_after = '1s'"), rotation] {
+        let (fixture, inventory) = (Fixture::new(), INVENTORY.replace("ROUTE", DIRECT) + &more);
+        for revoked in ["", "revoked_cranes = ['17']\n"] {
+            fixture.write("inventory.toml", &[revoked, &inventory].concat());
+            output(&mut fixture.command(RUN));
+        }
+    }
+}

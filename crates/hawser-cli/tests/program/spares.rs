@@ -76,6 +76,36 @@ fn spares_come_and_go_within_an_epoch_and_a_drain_fills_them_in_order_up_to_thei
 }
 
 #[test]
+fn a_full_spare_that_restarts_gets_its_own_cranes_back_and_no_more() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = Fixture::in_memory();
+    write_fleet(&fixture, SPARES);
+    let _relay = fixture.start("relay out/relays/fibre-1.toml");
+    let _cranes = [1, 2, 3].map(|it| fixture.start(&format!("endpoint {it}.toml")));
+    let north = fixture.start("endpoint out/centres/north/a.toml");
+    let mut take = fixture.command(&format!("take --all --pid {}", north.pid()));
+    eventually("it has them all", || take.output().unwrap().status.success());
+    let drain = format!("drain --pid {} --wait 1s", north.pid());
+    fixture.refuses(&drain, &["still controls 3"]);
+    for _ in 0..2 {
+        let spare = fixture.start("endpoint out/centres/south/b.toml");
+        eventually("the spare is full", || controlled(&spare) >= 2 && controlled(&north) <= 1);
+        fixture.refuses(&drain, &["still controls 1"]);
+        assert_eq!(controlled(&spare), 2);
+    }
+}
+
+#[test]
+fn a_drain_names_the_cranes_that_it_does_not_hear() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = Fixture::in_memory();
+    write_fleet(&fixture, SPARES);
+    let north = fixture.start("endpoint out/centres/north/a.toml");
+    let said = fixture.run(&format!("drain --pid {}", north.pid()));
+    assert!((1..=3).all(|it| said.contains(&format!("crane-000{it}"))), "{said}");
+}
+
+#[test]
 fn a_drain_leaves_the_console_alone_if_the_relay_is_stopped_or_dead() {
     let Some(()) = in_own_network() else { return };
     let fixture = Fixture::in_memory();

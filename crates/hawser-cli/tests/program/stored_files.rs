@@ -12,9 +12,12 @@ use crate::fixture::{Fixture, Service, output};
 use crate::handover::next_named;
 use crate::namespace::in_own_network;
 
-fn stored(name: &str) -> Fixture {
+/// The second was given out before 0.2.0, and has no number of its own.
+const RELEASES: [&str; 2] = ["0.2.0", "2b92335"];
+
+fn stored(release: &str, name: &str) -> Fixture {
     let (fixture, script) = (Fixture::in_memory(), "cp -R \"$0\"/. . && chmod -R go= .");
-    let from = format!("{}/tests/stored/0.2.0/{name}", env!("CARGO_MANIFEST_DIR"));
+    let from = format!("{}/tests/stored/{release}/{name}", env!("CARGO_MANIFEST_DIR"));
     output(Command::new("sh").args(["-c", script, &from]).current_dir(fixture.path("")));
     fixture
 }
@@ -61,26 +64,51 @@ fn expect_obeyed(fixture: &Fixture, wanted: &[u16]) {
 #[test]
 fn the_files_of_init_open_and_their_keys_and_tokens_carry_a_message() {
     let Some(()) = in_own_network() else { return };
-    for (name, files) in [("two-way", ["sender", "receiver"]), ("tunnel", ["crane", "centre"])] {
-        let fixture = stored(name);
-        files.iter().for_each(|it| _ = output(&mut fixture.command(&format!("check {it}.toml"))));
+    for release in RELEASES {
+        for (name, files) in [("two-way", ["sender", "receiver"]), ("tunnel", ["crane", "centre"])]
+        {
+            let fixture = stored(release, name);
+            files
+                .iter()
+                .for_each(|it| _ = output(&mut fixture.command(&format!("check {it}.toml"))));
+        }
+        let fixture = stored(release, "plain");
+        let _relays =
+            ["fibre", "5g", "microwave"].map(|it| fixture.start(&format!("relay relay-{it}.toml")));
+        let _ends = ["sender", "receiver"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
+        expect_heard(&[7300], &[7300]);
     }
-    let fixture = stored("plain");
-    let _relays =
-        ["fibre", "5g", "microwave"].map(|it| fixture.start(&format!("relay relay-{it}.toml")));
-    let _ends = ["sender", "receiver"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
-    expect_heard(&[7300], &[7300]);
 }
 
 #[test]
 fn a_fleets_inventory_and_key_give_the_same_files() {
-    assert_eq!(output(&mut stored("fleet").command("fleet inventory.toml --out out")), "");
+    for fixture in RELEASES.map(|it| stored(it, "fleet")) {
+        assert_eq!(output(&mut fixture.command("fleet inventory.toml --out out")), "");
+    }
+}
+
+#[test]
+fn a_fleet_divides_into_the_cranes_that_have_moved_and_the_rest() {
+    let fixture = stored("0.2.0", "fleet");
+    let run =
+        |part| output(&mut fixture.command(&format!("fleet inventory.toml --out out {part}")));
+    let cranes = |host| {
+        let text = fixture.read(&format!("out/centres/north/{host}.toml"));
+        Vec::from_iter((1..=4).filter(|it| text.contains(&format!("crane-000{it}"))))
+    };
+    let crane = fixture.read("out/cranes/crane-0002.toml");
+    assert!(run("--except 1-2").contains("removed centres/north/spare.toml"));
+    assert_eq!(cranes("host"), [3, 4]);
+    assert!(run("--only 2-3").contains("removed cranes/crane-0004.toml"));
+    assert_eq!([cranes("host"), cranes("spare")], [vec![2, 3], vec![2]]);
+    assert_eq!(fixture.read("out/cranes/crane-0002.toml"), crane);
+    assert!(run("--except 1-4").contains("removed centres/north/host.toml"));
 }
 
 #[test]
 fn running_cranes_keep_their_controllers_and_releases_when_all_hosts_are_upgraded_together() {
     let Some(()) = in_own_network() else { return };
-    let fixture = stored("fleet");
+    let fixture = stored("0.2.0", "fleet");
     // The copies in memory must be from this boot, and this user's.
     let boot =
         fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap().trim().replace('-', "");
@@ -101,7 +129,7 @@ fn running_cranes_keep_their_controllers_and_releases_when_all_hosts_are_upgrade
 fn after_a_boot_the_stored_state_keeps_each_release_and_grants_nothing() {
     let Some(()) = in_own_network() else { return };
     for has_one_row in [false, true] {
-        let fixture = stored("fleet");
+        let fixture = stored("0.2.0", "fleet");
         // That is the format of version 0.
         for file in
             [1, 2, 4].map(|it| format!("state/controller-{it}")).iter().filter(|_| has_one_row)
@@ -112,10 +140,25 @@ fn after_a_boot_the_stored_state_keeps_each_release_and_grants_nothing() {
     }
 }
 
+/// A listed crane obeys nobody after a boot, whatever its disk has. `take_waiting` shows what it has read there.
+#[test]
+fn take_waiting_takes_the_crane_that_was_stored_as_held_and_leaves_the_released_one() {
+    let Some(()) = in_own_network() else { return };
+    // 2b92335 stored nothing for a crane with no list.
+    for (release, wanted) in RELEASES.iter().zip([&[20001, 20003][..], &[20001, 20003, 20004]]) {
+        let (fixture, host) = (stored(release, "fleet"), "out/centres/north/host.toml");
+        fixture.write(
+            host,
+            &fixture.read(host).replace("consoles =", "take_waiting = true\nconsoles ="),
+        );
+        expect_obeyed(&fixture, wanted);
+    }
+}
+
 #[test]
 fn a_stored_release_holds_if_the_upgrade_comes_with_a_new_id() {
     let Some(()) = in_own_network() else { return };
-    let (fixture, file) = (stored("fleet"), "out/cranes/crane-0004.toml");
+    let (fixture, file) = (stored("0.2.0", "fleet"), "out/cranes/crane-0004.toml");
     let text = fixture.read(file).replace("id = 4", "id = 5");
     let path = "[[peer.path]]\nname = 'direct'\nlisten = '127.0.0.1:7320'";
     fixture.write(file, &(text.split_once("[[peer.path]]").unwrap().0.to_owned() + path));

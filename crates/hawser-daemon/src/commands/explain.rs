@@ -133,7 +133,7 @@ impl Found {
     fn print(&self) -> anyhow::Result<()> {
         let (began, incident) = (local(self.times.start), &self.record.incident);
         let who = Some(incident.in_control()).filter(|it| !it.is_empty());
-        let who = who.map(|it| format!(" In control: {}.", it.escape_debug())).unwrap_or_default();
+        let who = who.map(|it| format!(" In control: {it}.")).unwrap_or_default();
         outln!("{began} {:>6} ms  {}{who}", incident.gap_ms, incident.cause.meaning())
     }
 }

@@ -4,10 +4,11 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use hawser::config;
+use hawser::config::text::Text;
 
 use crate::commands::service::warn;
 use crate::errln;
-use crate::fleet::{self, FleetKey, Inventory, Output};
+use crate::fleet::{self, FleetKey, Inventory, Numbers, Output};
 
 /// Each thread holds a centre's whole file, and more would only wait for the disk.
 const MOST_THREADS: usize = 4;
@@ -51,6 +52,12 @@ struct Make {
     /// The key that every secret is derived from, made on the first run [default: DIR/fleet.key]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
+    /// Make the files as if the centres listed only these cranes, such as "1-20, 35"
+    #[arg(long, value_name = "NUMBERS", value_parser = Numbers::parse)]
+    only: Option<Numbers>,
+    /// Make the files as if the centres did not list these cranes
+    #[arg(long, value_name = "NUMBERS", value_parser = Numbers::parse)]
+    except: Option<Numbers>,
 }
 
 pub fn run(Args { command, make }: Args) -> anyhow::Result<ExitCode> {
@@ -64,7 +71,11 @@ pub fn run(Args { command, make }: Args) -> anyhow::Result<ExitCode> {
 
 fn write_files(args: Make) -> anyhow::Result<ExitCode> {
     let in_inventory = |error: config::ConfigError| error.in_file(&args.inventory);
-    let inventory = Inventory::parse(&config::read(&args.inventory)?).map_err(in_inventory)?;
+    let mut inventory = Inventory::parse(&config::read(&args.inventory)?).map_err(in_inventory)?;
+    inventory.retain_cranes(|crane| {
+        args.only.as_ref().is_none_or(|it| it.contains(crane))
+            && args.except.as_ref().is_none_or(|it| !it.contains(crane))
+    });
     let output = Output::survey(&args.out)?;
     let key_file = args.key.clone().unwrap_or_else(|| args.out.join("fleet.key"));
     let key = FleetKey::open(&key_file, output.is_empty())?;

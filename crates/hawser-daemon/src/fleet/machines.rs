@@ -18,6 +18,13 @@ pub enum Machine<'a> {
 }
 
 impl Inventory {
+    /// Takes the other cranes out of the centres, and with them each host that is left with none.
+    pub fn retain_cranes(&mut self, keeps: impl Fn(u16) -> bool) {
+        for table in self.centres.values_mut().flat_map(|it| [&mut it.hosts, &mut it.standby]) {
+            table.retain(|_, cranes| cranes.retain(&keeps));
+        }
+    }
+
     pub(super) fn machines(&self) -> Vec<Machine<'_>> {
         let mut all = Vec::from_iter(self.pools.iter().flat_map(relays).map(Machine::Relay));
         for (centre, tables) in &self.centres {

@@ -23,6 +23,7 @@ mod wiring;
 
 pub use inventory::Inventory;
 pub use keys::FleetKey;
+pub use numbers::Numbers;
 pub use output::Output;
 pub use plan::plan;
 pub use status::status;

@@ -18,6 +18,12 @@ impl Numbers {
     pub fn contains(&self, number: u16) -> bool {
         self.0.contains(&number)
     }
+
+    /// Returns whether any is left.
+    pub(super) fn retain(&mut self, keeps: impl Fn(u16) -> bool) -> bool {
+        self.0.retain(|&it| keeps(it));
+        !self.0.is_empty()
+    }
 }
 
 impl Text for Numbers {

@@ -47,6 +47,17 @@ impl Thefts {
         self.0.is_empty()
     }
 
+    /// The ids of the connections that the inventory revokes, and the last run did not.
+    pub fn news(&self, inventory: &Inventory) -> BTreeSet<u32> {
+        let known = |it: Machine<'_>| self.0.get(&it.file()).map_or(0, |it| it.count);
+        let (cranes, desks) = (&inventory.revoked_cranes, &inventory.revoked_desks);
+        let cranes =
+            cranes.numbers().into_iter().filter(|&it| cranes.count(it) > known(Machine::Crane(it)));
+        let desks =
+            inventory.desks().filter(|&it| desks.count(it.number) > known(Machine::Desk(it)));
+        cranes.map(u32::from).chain(desks.flat_map(|it| it.hosts()).map(|it| it.1)).collect()
+    }
+
     /// Adds the inventory's new revocations, and refuses it if a stolen secret would work. Returns a warning if that
     /// depends on whether a centre's host was the one stolen.
     pub fn update(
@@ -55,9 +66,11 @@ impl Thefts {
         output: &Output,
     ) -> Result<Option<ConfigError>, ConfigError> {
         let (machines, mut has_news) = (inventory.machines(), false);
-        for machine in &machines {
+        // A stolen crane may have left the fleet, and its number may return.
+        let cranes = inventory.revoked_cranes.numbers().into_iter().map(Machine::Crane);
+        for machine in machines.iter().copied().chain(cranes) {
             let (key, count) = match machine {
-                Machine::Crane(crane) => ("revoked_cranes", inventory.revoked_cranes.count(*crane)),
+                Machine::Crane(crane) => ("revoked_cranes", inventory.revoked_cranes.count(crane)),
                 Machine::Desk(desk) => {
                     ("revoked_desks", inventory.revoked_desks.count(desk.number))
                 }
@@ -80,8 +93,7 @@ impl Thefts {
         let stolen = BTreeSet::from_iter(self.0.values().flat_map(|it| &it.keys));
         let is_stolen = |key| stolen.contains(&secrets::key_file(key));
         if let Some(machine) = machines.iter().find(|&&it| inventory.own_keys(it).any(is_stolen)) {
-            let message =
-                "this key has been revoked with its machine; list only a new one, or `derived`";
+            let message = "this key has been revoked, since its machine had it when that was; list only a new one, or `derived`";
             return Err(ConfigError::new(format!("keys.{}", machine.name()), message));
         }
         let mut hosts = machines.iter().filter(|it| has_news && matches!(it, Machine::Centre(_)));

@@ -29,7 +29,6 @@ struct End {
     public_key: Option<PublicKey>,
     consoles: Vec<Listed>,
     may_be_taken_over: bool,
-    token_version: Option<u32>,
 }
 
 #[derive(PartialEq)]
@@ -56,10 +55,6 @@ impl Ends {
                 keys: [it.public_key].into_iter().chain(it.second_public_key).collect(),
             })),
             may_be_taken_over: peer.takeover_after.is_some(),
-            token_version: peer.paths.iter().find_map(|path| match &path.token {
-                Some(Secret::Inline(token)) => Some(token.claims().version()),
-                _ => None,
-            }),
         });
         Self(ends.collect())
     }
@@ -82,23 +77,23 @@ impl Succession {
         }
     }
 
-    /// Returns the warnings.
-    pub fn check(&self) -> Result<Vec<ConfigError>, ConfigError> {
+    /// Returns the warnings. A theft cannot wait for another deployment, so the `revoked` connections may break.
+    pub fn check(&self, revoked: &BTreeSet<u32>) -> Result<Vec<ConfigError>, ConfigError> {
         let [old, new] = &self.0;
         check_numbers(old, new)?;
         check_first_key(old, new)?;
-        let warnings = check_cranes(old, new)?;
-        check_own_keys(old, new).map(|()| warnings)
+        let warnings = check_cranes(old, new, revoked)?;
+        check_own_keys(old, new, revoked).map(|()| warnings)
     }
 }
 
 /// While a step of a rotation is deployed, each end must accept the key that the other uses, both before and after it.
-fn check_own_keys(old: &Peers, new: &Peers) -> Result<(), ConfigError> {
+fn check_own_keys(old: &Peers, new: &Peers, revoked: &BTreeSet<u32>) -> Result<(), ConfigError> {
     for (file, ends) in old {
         let later = BTreeMap::from_iter(new.get(file).into_iter().flatten().map(|it| (it.id, it)));
         for (old, new) in ends.iter().filter_map(|it| Some((it, later.get(&it.id)?))) {
             let name = file.display();
-            if !keeps_one(&old.keys, &new.keys) {
+            if revoked.contains(&old.id) || !keeps_one(&old.keys, &new.keys) {
                 continue;
             }
             if !(old.keys.contains(&new.keys[0]) && new.keys.contains(&old.keys[0])) {
@@ -184,7 +179,11 @@ fn check_first_key(old: &Peers, new: &Peers) -> Result<(), ConfigError> {
 }
 
 /// Compares each crane's own file with its last.
-fn check_cranes(old: &Peers, new: &Peers) -> Result<Vec<ConfigError>, ConfigError> {
+fn check_cranes(
+    old: &Peers,
+    new: &Peers,
+    revoked: &BTreeSet<u32>,
+) -> Result<Vec<ConfigError>, ConfigError> {
     let files = old.iter().filter(|(file, _)| file.starts_with("cranes"));
     let cranes = files.filter_map(|(file, peers)| peers.first().zip(new.get(file)?.first()));
     let those = |is_so: &dyn Fn(&End, &End) -> bool| {
@@ -192,8 +191,6 @@ fn check_cranes(old: &Peers, new: &Peers) -> Result<Vec<ConfigError>, ConfigErro
         Some(Vec::from_iter(ids).join(", ")).filter(|it| !it.is_empty())
     };
     let has_left = |it: &Listed, new: &End| new.consoles.iter().all(|new| new.name != it.name);
-    let is_revoked =
-        |old: &End, new: &End| old.token_version.is_some() && new.token_version > old.token_version;
 
     // Between two reloads the controller may be unheard, while a standby is heard.
     if let Some(ids) = those(&|old, new| {
@@ -205,7 +202,7 @@ fn check_cranes(old: &Peers, new: &Peers) -> Result<Vec<ConfigError>, ConfigErro
             || (old.consoles.iter().any(|it| has_left(it, new))
                 && new.consoles.iter().any(|it| has_left(it, old)));
         old.may_be_taken_over
-            && !is_revoked(old, new)
+            && !revoked.contains(&old.id)
             && (!keeps_one(&old.keys, &new.keys) || is_replaced)
     }) {
         let message = format!(
@@ -230,8 +227,7 @@ fn check_cranes(old: &Peers, new: &Peers) -> Result<Vec<ConfigError>, ConfigErro
             .first()
             .is_some_and(|host| has_left(host, new) && keys.all(|it| !host.keys.contains(it)))
     });
-    // A theft cannot wait for another deployment, so this is not refused.
-    let may_move = those(&|old, new| new.may_be_taken_over && is_revoked(old, new)).map(|ids| {
+    let may_move = those(&|old, new| new.may_be_taken_over && revoked.contains(&old.id)).map(|ids| {
         let message = format!(
             "a standby could take cranes {ids} over while their revocation is rolled out; if they are still in use, \
              deploy to the host that controls them before you deploy to its standbys"

@@ -28,6 +28,8 @@ const MESSAGES: (u64, TimeDelta) = (200, TimeDelta::from_secs(1));
 const EXACT_LOSSES: (u64, TimeDelta) = (10_000, TimeDelta::from_millis(1));
 /// The same for epochs, link changes and alarms.
 const CHANGES: (u64, TimeDelta) = (50, TimeDelta::from_secs(1));
+/// Lines about epochs and controllers have at least these, however the link flaps.
+const EPOCHS: (u64, TimeDelta) = (20, TimeDelta::from_millis(500));
 /// A target rate gets a line when it has changed by this factor, or its missed share has crossed
 /// this many millionths. The application hears of much smaller changes.
 const TARGET_CHANGE: f64 = 1.25;
@@ -44,6 +46,7 @@ pub(crate) struct StreamLog {
     /// other.
     messages: RateLimit,
     changes: RateLimit,
+    epochs: RateLimit,
     /// A stream with [`Losses::Exact`] needs none.
     share: Option<Share>,
     /// The events that wait for a limit. Any line that is allowed takes them along, to keep the order.
@@ -78,6 +81,7 @@ impl StreamLog {
             target: None,
             messages: limit(if losses == Losses::Exact { EXACT_LOSSES } else { MESSAGES }),
             changes: limit(CHANGES),
+            epochs: limit(EPOCHS),
             held: Backlog::summary(),
             holds_messages: false,
             share: (losses == Losses::Summarised).then(|| logger.new_share()),
@@ -128,9 +132,11 @@ impl StreamLog {
         self.held.push(record.clone());
         self.holds_messages |= !is_change;
         // A summary keeps only one epoch, so these must not wait for the other streams.
-        let has_turn = bounds_an_epoch(&record.event) || self.has_turn(record.at);
+        let is_bound = bounds_an_epoch(&record.event);
+        let has_turn = is_bound || self.has_turn(record.at);
         let limit = if is_change { &mut self.changes } else { &mut self.messages };
-        if has_turn && limit.allows(record.at) {
+        let is_reserved = is_bound && self.epochs.allows(record.at);
+        if (has_turn && limit.allows(record.at)) || is_reserved {
             self.release(record.at);
         }
         record
@@ -289,6 +295,18 @@ mod tests {
             events.last(),
             Some(&Event::EpochEnded { epoch: Epoch(200), next: 0, confirmed: 0, clean: true })
         );
+    }
+
+    #[test]
+    fn a_link_that_flaps_holds_up_no_line_about_an_epoch() {
+        let mut stream = StreamLog::for_test();
+        for epoch in (1..=15).map(Epoch) {
+            let flaps = (0..100).flat_map(|_| [ConnectionEvent::LinkDown, ConnectionEvent::LinkUp]);
+            for event in flaps.chain([ConnectionEvent::NewEpoch(epoch)]) {
+                stream.write(StreamEvent::Connection(event));
+            }
+            assert!(stream.held.front().is_none());
+        }
     }
 
     const STREAMS: usize = 500;

@@ -9,11 +9,13 @@ use std::path::Path;
 
 use anyhow::Result;
 use hawser::config::{
-    EndpointFile, PathEntry, PeerEntry, ReceiveEntry, RecodeEntry, RelayEntry, RelayFile, Secret,
-    SendEntry, text, to_toml,
+    ConsoleEntry, EndpointFile, PathEntry, PeerEntry, ReceiveEntry, RecodeEntry, RelayEntry,
+    RelayFile, Secret, SendEntry, text, to_toml,
 };
 use hawser_daemon::log::Line;
-use hawser_proto::{PoolSecret, PrivateKey, Recode, Redundancy, Route, SendConfig, TokenClaims};
+use hawser_proto::{
+    Console, PoolSecret, PrivateKey, Recode, Redundancy, Route, SendConfig, TimeDelta, TokenClaims,
+};
 
 use super::plan::Plan;
 use super::proxy::Way;
@@ -22,6 +24,8 @@ use hawser_sim::transport::{self, role};
 
 /// Any free port, so that a run leaves the usual one to a real service on the same machine.
 const METRICS: Option<SocketAddr> = Some(SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0)));
+/// The least that a crane allows.
+const TAKEOVER_AFTER: TimeDelta = TimeDelta::from_millis(500);
 
 /// The stream that a line of an endpoint's log is about. A peer is named by the number of its main
 /// stream, and an `also` stream by its place in its group.
@@ -49,8 +53,8 @@ pub struct Site<'a> {
     pub way: Way<'a>,
     /// Its index among the processes behind that proxy.
     pub process: usize,
-    /// Its generation.
-    pub generation: u32,
+    /// It takes them over from another endpoint.
+    pub is_successor: bool,
 }
 
 impl ConfigWriter<'_> {
@@ -116,9 +120,8 @@ impl ConfigWriter<'_> {
         let key = |role| PrivateKey::from_bytes(self.random(&format!("{role:?} key"), main));
         let role = role(site.end);
         let paths = (0..self.0.scenario.paths.len()).map(|path| self.path(main, path, site));
-        PeerEntry {
+        let mut peer = PeerEntry {
             key: Some(Secret::Inline(key(role))),
-            generation: Some(site.generation),
             paths: paths.collect(),
             ..PeerEntry::new(
                 &main.to_string(),
@@ -126,7 +129,26 @@ impl ConfigWriter<'_> {
                 self.0.connection_id(main).0,
                 key(role.peer()).public(),
             )
+        };
+        if !self.0.has_spare(main) {
+            return PeerEntry { generation: Some(site.is_successor.into()), ..peer };
         }
+
+        let spare = PrivateKey::from_bytes(self.random("spare's key", main));
+        let console = |name: &str, public_key| ConsoleEntry {
+            name: name.into(),
+            public_key,
+            second_public_key: None,
+            number: None,
+        };
+        let own = key(transport::role(End::Sender));
+        peer.consoles = vec![console("own", own.public()), console("spare", spare.public())];
+        match site.end {
+            End::Sender if site.is_successor => peer.key = Some(Secret::Inline(spare)),
+            End::Sender => peer.take_waiting = true,
+            End::Receiver => (peer.public_key, peer.takeover_after) = (None, Some(TAKEOVER_AFTER)),
+        }
+        peer
     }
 
     fn sender(&self, stream: StreamRef, name: &str, gateway: SocketAddr) -> SendEntry {
@@ -152,11 +174,12 @@ impl ConfigWriter<'_> {
     }
 
     fn path(&self, main: usize, path: usize, site: Site<'_>) -> PathEntry {
-        let Site { end, home, way, process, .. } = site;
+        let Site { end, home, way, process, is_successor } = site;
         // The route is set below, in the file's own form.
         let told = transport::path_config(&self.0.scenario, main, path, end, Route::Listen);
         let (connection, rate) = (self.0.connection_id(main), told.rate);
-        let claims = TokenClaims::new(connection, role(end), rate, u32::MAX.into());
+        let mut claims = TokenClaims::new(connection, role(end), rate, u32::MAX.into());
+        claims.console = Console::from_bits((is_successor && self.0.has_spare(main)).into());
         let relays = self.0.pool(main, path).map(|relay| RelayEntry {
             name: Some(format!("relay-{relay}")),
             address: way.address(process, main, path, relay).to_string(),

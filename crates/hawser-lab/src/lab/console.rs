@@ -5,9 +5,11 @@ use std::collections::BinaryHeap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
 use std::sync::OnceLock;
+use std::thread;
+use std::time::Duration;
 
 use anyhow::Result;
-use hawser::Sender;
+use hawser::{SendError, Sender};
 use hawser_daemon::adapters::udp::frame::{Body, Frame};
 use hawser_io::{Inbox, Options, Poller, Socket, now};
 use serde::{Deserialize, Serialize};
@@ -36,6 +38,8 @@ pub struct Console<'a, 'peers> {
     target: u64,
     payloads: Payloads,
     sent: u64,
+    /// A full ring has held it up. Until it has caught up, its messages' delays count from their planned times.
+    is_behind: bool,
     /// The stream's checker, if it is on this host. If not, each message carries `stamp`.
     checker: Option<&'a SharedChecker<'peers>>,
     stamp: Stamp,
@@ -103,7 +107,7 @@ pub fn play(
         turns.pop();
         let console = &mut consoles[position];
         console.prepare(planned, &mut burst);
-        console.send(&socket, origin, &mut burst, &mut load);
+        console.send(&socket, origin, planned, &mut burst, &mut load);
         load.lateness.record(console.stamp.at - planned);
         turns.extend(turn(position, console));
     }
@@ -141,6 +145,7 @@ impl<'a, 'peers> Console<'a, 'peers> {
             target: 0,
             payloads,
             sent: 0,
+            is_behind: false,
             checker,
             stamp: Stamp::default(),
         }
@@ -166,13 +171,25 @@ impl<'a, 'peers> Console<'a, 'peers> {
         }
     }
 
-    /// Sends them back to back, in one call.
-    fn send(&mut self, socket: &Socket, origin: Nanos, burst: &mut Burst, load: &mut Load) {
+    /// Sends them back to back. It waits for room in a ring, because the checker expects each message
+    /// of an epoch to take a number.
+    fn send(
+        &mut self,
+        socket: &Socket,
+        origin: Nanos,
+        planned: Nanos,
+        burst: &mut Burst,
+        load: &mut Load,
+    ) {
         let Burst { bytes, positions } = burst;
         // Hold the lock until the call returns, so that the checker sees no delivery before its
         // send.
-        let locked = self.checker.map(SharedChecker::lock);
-        let at = now();
+        let mut locked = self.checker.map(SharedChecker::lock);
+        let mut at = now();
+        self.is_behind &= at > origin + planned + MILLI;
+        if self.is_behind {
+            at = origin + planned.max(self.stamp.at);
+        }
         self.stamp.at = at - origin;
         if let Some((_, entry)) = self.successor.take_if(|&mut (from, _)| at - origin >= from) {
             self.entry = entry;
@@ -182,23 +199,48 @@ impl<'a, 'peers> Console<'a, 'peers> {
                 self.stamp.apply(index, &mut bytes[position.clone()]);
             }
         }
-        let messages = positions.iter().map(|position| &bytes[position.clone()]);
-        let (dropped, refused) = match self.entry {
-            Entry::Gateway(gateway) => (socket.send(messages.map(|it| (gateway, it))), 0),
-            Entry::Ring(sender) => (
-                0,
-                messages.filter(|it| sender.get().is_none_or(|to| to.send(it).is_err())).count(),
-            ),
-        };
-        let by = now();
-        if let Some(mut locked) = locked {
-            locked.sent(at..by, positions.iter().map(Range::len));
-            if refused > 0 {
-                locked.refused(by, refused as u64);
+        let mut rest = &positions[..];
+        let by = loop {
+            let messages = rest.iter().map(|position| &bytes[position.clone()]);
+            let (done, refused) = self.entry.offer(socket, messages, load);
+            let by = now();
+            if let Some(mut locked) = locked.take().filter(|_| done > 0) {
+                locked.sent(at..by, rest[..done].iter().map(Range::len));
+                if refused > 0 {
+                    locked.refused(by, refused);
+                }
             }
-        }
+            rest = &rest[done..];
+            if rest.is_empty() {
+                break by;
+            }
+            self.is_behind = true;
+            thread::sleep(Duration::from_nanos(SLOT));
+            locked = self.checker.map(SharedChecker::lock);
+        };
         self.stamp.returned(by - origin);
         self.sent += positions.len() as u64;
-        load.drops += dropped as u64;
+    }
+}
+
+impl Entry<'_> {
+    /// Sends until a ring is full. Returns how many messages are done with, and how many of those were refused.
+    fn offer<'m>(
+        self,
+        socket: &Socket,
+        messages: impl ExactSizeIterator<Item = &'m [u8]>,
+        load: &mut Load,
+    ) -> (usize, u64) {
+        let count = messages.len();
+        match self {
+            Self::Gateway(gateway) => {
+                load.drops += socket.send(messages.map(|it| (gateway, it))) as u64;
+                (count, 0)
+            }
+            Self::Ring(sender) => messages
+                .map(|it| sender.get().ok_or(SendError::NoEpoch)?.send(it))
+                .take_while(|outcome| *outcome != Err(SendError::TooFast))
+                .fold((0, 0), |(done, refused), it| (done + 1, refused + u64::from(it.is_err()))),
+        }
     }
 }

@@ -127,8 +127,13 @@ fn prepare(
     let (mut services, mut proxies) = (services::relays(plan, layout, settings)?, Vec::new());
     for end in End::BOTH {
         let (hop, proxy) = (Hop::beside(end), services::hop_proxy(plan, layout, settings, end)?);
-        let site =
-            Site { end, home: layout.home, way: Way::Through(&proxy), process: 0, generation: 0 };
+        let site = Site {
+            end,
+            home: layout.home,
+            way: Way::Through(&proxy),
+            process: 0,
+            is_successor: false,
+        };
         let config = ConfigWriter(plan).emulator_endpoint(site, user_streams)?;
         proxies.push(proxy);
         if let Some(directory) = files {
@@ -140,7 +145,7 @@ fn prepare(
         let process =
             Process::service(&settings.program, name, &["endpoint".as_ref()], &config, None)?;
         let targets = vec![scenario::Process::End { stream: 0, end }];
-        services.push(Service { process, job, targets, starts_later: false, socket: None });
+        services.push(Service { process, job, targets, is_successor: false, socket: None });
     }
     Ok((services, proxies))
 }

@@ -222,7 +222,7 @@ impl<'a> Host<'a> {
         let Some(socket) = &service.socket else { return Vec::new() };
         let Self { plan: Plan { scenario, .. }, run_state, counters, .. } = self;
         let end = if service.job == Job::Sender { End::Sender } else { End::Receiver };
-        let (mains, later) = (Vec::from_iter(service.streams()), service.starts_later);
+        let (mains, later) = (Vec::from_iter(service.streams()), service.is_successor);
         let streams = |mains: &[usize], are_sent: bool| {
             let all = mains.iter().flat_map(|&main| scenario.streams_of(main));
             Vec::from_iter(all.filter(|&it| (scenario.stream(it).source() == end) == are_sent))
@@ -276,7 +276,7 @@ impl<'a> Host<'a> {
         for index in 0..processes.services.len() {
             let service = &processes.services[index];
             let (job, streams) = (service.job, Vec::from_iter(service.streams()));
-            if service.starts_later {
+            if service.is_successor && !self.plan.has_spare(streams[0]) {
                 continue;
             }
             // In a cluster the other hosts may not have started yet.

@@ -63,6 +63,9 @@ pub struct Handover {
     pub cranes: usize,
     /// When.
     pub at_s: f64,
+    /// The old senders are killed instead, and the new ones are spares: they have stood by from the
+    /// start, and take over with no command.
+    pub to_spares: bool,
 }
 
 /// What to change in a scenario, so that it fits the machines at hand.
@@ -200,7 +203,7 @@ impl Plan {
         self.handover.map_or(Ok(()), |handover| self.check_handover(handover))
     }
 
-    fn check_handover(&self, Handover { cranes, at_s }: Handover) -> Result<()> {
+    fn check_handover(&self, Handover { cranes, at_s, .. }: Handover) -> Result<()> {
         let (scenario, streams) = (&self.scenario, self.scenario.stream_count());
         ensure!((1..=streams).contains(&cranes), "--hand-over must be from 1 to {streams}");
         ensure!((0.0..scenario.seconds).contains(&at_s), "hand over while the traffic runs");
@@ -228,10 +231,11 @@ impl Plan {
                 }));
             }
         }
-        // This starts the new senders, since they are the ones that are not running.
+        // A restart starts the new senders, since they are the ones that are not running.
         incidents.extend(self.handed_over().map(|stream| {
             let process = Process::End { stream, end: End::Sender };
-            Incident { at: self.handover_time(), process, change: Change::Restart }
+            let change = if self.has_spare(stream) { Change::Kill } else { Change::Restart };
+            Incident { at: self.handover_time(), process, change }
         }));
         incidents.sort_by_key(|incident| incident.at);
         incidents
@@ -242,7 +246,7 @@ impl Plan {
     pub(super) fn as_checked(&self, process: Process, change: Change) -> Vec<Change> {
         match process {
             Process::End { stream, end: End::Sender } if self.handed_over().contains(&stream) => {
-                vec![Change::Kill, change]
+                vec![Change::Kill, Change::Restart]
             }
             _ => vec![change],
         }
@@ -253,7 +257,12 @@ impl Plan {
         0..self.handover.map_or(0, |handover| handover.cranes)
     }
 
-    /// When they are.
+    /// Whether the main stream `main` goes to a spare.
+    pub(super) fn has_spare(&self, main: usize) -> bool {
+        self.handover.is_some_and(|it| it.to_spares && main < it.cranes)
+    }
+
+    /// When the streams are handed over.
     pub(super) fn handover_time(&self) -> Nanos {
         self.handover.map_or(Nanos::MAX, |handover| time::seconds(handover.at_s))
     }

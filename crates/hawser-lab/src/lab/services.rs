@@ -38,8 +38,8 @@ pub struct Service {
     pub job: Job,
     /// The scenario's processes that it runs. A fault on any of them applies to it.
     pub targets: Vec<scenario::Process>,
-    /// It waits for an incident to start it.
-    pub starts_later: bool,
+    /// It takes its streams over from another.
+    pub is_successor: bool,
     /// Where an endpoint's applications attach, if they use rings.
     pub socket: Option<SocketFile>,
 }
@@ -47,7 +47,7 @@ pub struct Service {
 /// One endpoint's share of the streams.
 struct Endpoint {
     streams: Vec<usize>,
-    /// It takes them over from another, so it starts only at the hand-over.
+    /// It takes them over from another.
     is_successor: bool,
 }
 
@@ -57,6 +57,7 @@ pub fn target_of<'a>(services: &'a mut [Service], incident: &Incident) -> Option
     services.iter_mut().find(|service| {
         service.targets.contains(&incident.process)
             && service.process.is_alive() != (incident.change == Change::Restart)
+            && !(service.is_successor && incident.change == Change::Kill)
     })
 }
 
@@ -93,7 +94,7 @@ pub fn relays(plan: &Plan, layout: &Layout, settings: &Settings) -> Result<Vec<S
         let process =
             Process::service(&settings.program, name, &command(layout, "relay"), &config, None)?;
         let targets = vec![scenario::Process::Relay { path, relay }];
-        Ok(Service { process, job: Job::Relay, targets, starts_later: false, socket: None })
+        Ok(Service { process, job: Job::Relay, targets, is_successor: false, socket: None })
     });
     relays.collect()
 }
@@ -175,8 +176,7 @@ pub fn endpoints(
             Some(thread) => super::threads_for(streams.len() as f64 / thread.connections as f64),
             None => settings.threads(&plan.scenario, plan.work(&streams)),
         };
-        let generation = is_successor.into();
-        let site = Site { end, home: layout.home, way, process: index, generation };
+        let site = Site { end, home: layout.home, way, process: index, is_successor };
         let socket = settings.rings.then(SocketFile::new);
         let config = ConfigWriter(plan).endpoint(
             site,
@@ -188,22 +188,25 @@ pub fn endpoints(
             End::Sender => (Job::Sender, format!("the sender of stream {}", streams[0])),
             End::Receiver => (Job::Receiver, format!("the receiver of stream {}", streams[0])),
         };
-        let process = Process::service(
+        let mut process = Process::service(
             &settings.program,
             name,
             &command(layout, "endpoint"),
             &config,
             clock_ahead_s,
         )?;
+        if end == End::Receiver && plan.has_spare(streams[0]) {
+            process.isolate_controllers()?;
+        }
         let targets =
             streams.iter().map(|&stream| scenario::Process::End { stream, end }).collect();
-        services.push(Service { process, job, targets, starts_later: is_successor, socket });
+        services.push(Service { process, job, targets, is_successor, socket });
     }
     Ok(services)
 }
 
 /// Groups the main streams by process. A stream that a fault names has its own process at both ends, and
-/// senders of different centres never share one.
+/// senders of different centres never share one, nor do those that are lost to spares with others.
 fn process_groups(plan: &Plan, layout: &Layout, end: End) -> Vec<Endpoint> {
     let named = plan.scenario.incidents().into_iter().filter_map(|i| match i.process {
         scenario::Process::End { stream, .. } => Some(stream),
@@ -214,9 +217,10 @@ fn process_groups(plan: &Plan, layout: &Layout, end: End) -> Vec<Endpoint> {
     for (place, &stream) in layout.streams(end).iter().enumerate() {
         let centre = (0..plan.centres).find(|&c| plan.centre_streams(c).contains(&stream));
         let site = if end == End::Sender { centre } else { Some(place / MOST_CONNECTING) };
+        let is_lost = end == End::Sender && plan.has_spare(stream);
         let key = match named.get(&stream) {
-            Some(_) => (Some(stream), None, 0),
-            None => (None, site, (work / MOST_SHARED) as usize),
+            Some(_) => (Some(stream), None, 0, false),
+            None => (None, site, (work / MOST_SHARED) as usize, is_lost),
         };
         if plan.scenario.shares(Hop::beside(end)) {
             work += plan.work(&[stream]);

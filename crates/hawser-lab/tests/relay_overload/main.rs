@@ -374,25 +374,40 @@ fn an_urgent_stream_is_not_barred_for_its_own_repeats() {
 #[test]
 fn cranes_gain_nothing_by_calling_their_video_urgent() {
     let connections = (2.0 * capacities(WITH_COMMANDS)[9].connections) as u16;
-    // Returns the video that each half of the connections got. The second half has these priorities.
+    let half = |id| usize::from(id >= connections / 2);
+    // Returns the video that each connection got. The second half of them has these priorities.
     let video = |priorities: Priorities| {
-        let half = |id| usize::from(id >= connections / 2);
         let mut world = World::new(connections, |id| [WITH_COMMANDS, priorities][half(id)]);
-        let mut video = [0; 2];
+        let mut video = Vec::from_iter((0..connections).map(|id| (id, 0)));
         for counts in &overload(&mut world)[1..] {
-            for (id, streams) in (0..).zip(&counts.messages) {
+            for ((id, video), streams) in video.iter_mut().zip(&counts.messages) {
                 let (offered, delivered) = streams[COMMAND];
-                assert!(half(id) == 1 || delivered == offered, "an honest crane lost a command");
-                video[half(id)] += streams[VIDEO].1;
+                assert!(half(*id) == 1 || delivered == offered, "an honest crane lost a command");
+                *video += streams[VIDEO].1;
             }
         }
-        video.map(f64::from)
+        video
     };
-    let (honest, lying) = (video(WITH_COMMANDS), video(&[Priority::High; 2]));
-    println!("video: {honest:?} if both halves are honest, and {lying:?} if the second lies");
+    let halves = |video: &[(u16, u32)]| {
+        [0, 1].map(|it| {
+            video.iter().filter(|(id, _)| half(*id) == it).map(|it| f64::from(it.1)).sum()
+        })
+    };
+    let mut shares = video(&[Priority::High; 2]);
+    let [honest, lying]: [[f64; 2]; 2] = [halves(&video(WITH_COMMANDS)), halves(&shares)];
+    // The same amounts, if they went by the relay's order alone. One connection more or less is over a tenth of a half's,
+    // so the honest run, which has room for fewer, cannot show that.
+    let mut amounts = Vec::from_iter(shares.iter().map(|it| it.1));
+    amounts.sort_unstable();
+    shares.sort_by_key(|it| u32::from(it.0).wrapping_mul(0x9E37_79B9));
+    shares.iter_mut().for_each(|it| it.1 = amounts.pop().unwrap());
+    let by_order = halves(&shares);
+    println!(
+        "video: {honest:?} if both halves are honest, {lying:?} if the second lies, and {by_order:?} by the order"
+    );
     // The lying half loses its commands, and so leaves more room for the video of both halves.
     assert!(lying[0] >= honest[0], "the honest half loses by it");
-    assert!(lying[1] / lying[0] <= 1.1 * honest[1] / honest[0], "it gains on the honest half");
+    assert!(lying[1] / lying[0] <= 1.05 * by_order[1] / by_order[0], "it gains on the honest half");
 }
 
 #[test]

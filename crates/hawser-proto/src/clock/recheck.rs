@@ -5,10 +5,13 @@
 //! cut into intervals at the reports, and each waits for an echo that comes up to the bound that it used. If none
 //! does, its messages may have been older by the shortfall, and a [`Correction`] says so.
 //!
-//! Most echoes are short by jitter or a queue, so an interval waits for better ones than its first. A pause of the
-//! *sender* would make those look better than they are. It would raise the upper bounds as much, so any rise of
-//! these is taken off, for good if it follows a sign of a pause. A second pause of this end would take that rise back, so an echo counts only while the
-//! offset seems to stay: it falls with the later echoes, and one that is above the bound itself ends the wait.
+//! An interval's first echo counts as it is. But most are short by jitter or a queue, so it waits for better ones, and a
+//! pause of the *sender* would make those look better than they are. The heartbeats move with every pause, so they limit
+//! what a later echo can prove. Pauses stay unseen only if all three limits fail:
+//!
+//! - It counts less the rise of the heartbeats from the interval to that echo.
+//! - It counts no higher than the earlier echoes did, less the falls of the heartbeats from those to the interval.
+//! - It does not count at all near a *record*: a sample that is clearly quicker than ever, which no queue explains.
 
 use std::collections::VecDeque;
 
@@ -21,12 +24,10 @@ use super::offset::{Bound, Offset, TOLERANCE, UNBOUNDED, drift, duration};
 /// How long an interval waits for a better echo, and for a sender that is silent. Most queues and
 /// outages of a radio are shorter.
 pub const PATIENCE: TimeDelta = TimeDelta::from_millis(800);
+/// This covers the wait of the intervals before a record, and of those for as long after it.
+const STRICT_FOR: TimeDelta = TimeDelta::from_millis(1_600);
 /// The reports of one tick end only one interval.
 const SHORTEST_INTERVAL: TimeDelta = TimeDelta::from_millis(15);
-/// A sample that is better by less than this is not worth another round trip.
-pub const NOISE: Offset = TOLERANCE / 16;
-/// Three heartbeats in a row span this, by both clocks. One or two slow ones are only a stall.
-const LASTING: TimeDelta = TimeDelta::from_millis(30);
 /// While so many wait, the newest goes on growing, and its bound loosens by drift.
 const MAX_INTERVALS: usize = 64;
 /// Fewer echoes than this may all be short by jitter alone, so they do not lower the bound.
@@ -40,6 +41,10 @@ pub struct Recheck {
     /// Oldest first. The last has no end yet.
     intervals: VecDeque<Interval>,
     reported_at: Time,
+    /// Until this time, only an interval's first echo counts.
+    strict_until: Time,
+    /// When the heartbeats last fell.
+    fell_at: Time,
     /// From this time on, the sender counts as gone.
     silent_at: Time,
     ticks_unheard: u32,
@@ -56,32 +61,41 @@ struct Interval {
     by_wall: Option<Offset>,
     /// The lower bound that later samples give, and when the first of them came.
     proven: Option<Bound>,
-    /// The highest echo from after its end, and when the sender got that report.
-    best: Option<(Offset, Time)>,
-    /// That echo at the time of a later heartbeat, and by how much the upper bound had risen then. The next
-    /// echo must agree, since another pause of this end would have hidden the rise.
-    candidate: Option<(Bound, Offset)>,
-    /// When an echo first came that was clearly above the proven bound. The sender may have paused just before.
-    rose_at: Option<Time>,
+    /// The highest echo from after its end.
+    best: Option<Offset>,
+    /// The highest since the heartbeats last fell, and when the sender got that report.
+    candidate: Option<(Offset, Time)>,
+    /// The greatest rise of any heartbeat above its path's level.
+    most_risen: Offset,
+    /// When the report of its first echo left, and when one of a later tick was first echoed.
+    first_left: Time,
+    followed_at: Option<Time>,
+    /// A correction reaches this far, once an echo was clearly above the proven bound. The sender may have paused just
+    /// after the first, and the next intervals' echoes would not show that.
+    reach: Option<Time>,
     echoes: u32,
-    /// The heartbeat since which all have shown a rise, and the least of those rises.
-    risen: Option<(Bound, Offset)>,
-    /// The greatest rise that has lasted while the echoes rose as much. The sender may have paused for so long, so a route that
-    /// becomes shorter does not take it back.
-    kept_rise: Offset,
-    /// An echo was better than any drained queue explains. Nothing later can show how much of that was a pause.
-    is_closed: bool,
+    /// The most that later echoes can prove: what the earlier ones showed with their jitter, less each fall since.
+    ceiling: Offset,
+    /// When the last fall came that lowered it.
+    fell_at: Time,
     /// Each path's least upper bound since its start.
-    least_upper: [Offset; MAX_PATHS],
-    /// One bit for each path that can show a rise: it has brought a heartbeat after the end, and from no later
-    /// than the stamp of the one with the first echo.
-    witnesses: u16,
-    first_stamp: Option<Time>,
+    levels: [Offset; MAX_PATHS],
+    /// One bit for each path that was heard between its end and its first echo. Only those can show a rise.
+    heard: u16,
+}
+
+/// What a new echo shows.
+#[derive(Clone, Copy, Debug)]
+pub struct Answer {
+    pub echo: Echo,
+    /// The offset was at least this, if neither end paused while the report was on its way.
+    pub lower: Offset,
+    /// By how much jitter alone may have made that too low.
+    pub jitter: Offset,
 }
 
 impl Interval {
-    fn new(start: Time, used: Offset, by_wall: Option<Offset>) -> Self {
-        let least_upper = [UNBOUNDED; MAX_PATHS];
+    fn new(start: Time, used: Offset, by_wall: Option<Offset>, fell_at: Time) -> Self {
         Self {
             start,
             end: None,
@@ -90,36 +104,49 @@ impl Interval {
             proven: None,
             best: None,
             candidate: None,
-            rose_at: None,
+            most_risen: 0,
+            first_left: start,
+            followed_at: None,
+            reach: None,
             echoes: 0,
-            risen: None,
-            kept_rise: 0,
-            is_closed: false,
-            least_upper,
-            witnesses: 0,
-            first_stamp: None,
+            ceiling: -UNBOUNDED,
+            fell_at,
+            levels: [UNBOUNDED; MAX_PATHS],
+            heard: 0,
         }
     }
 
-    /// A witness's heartbeat is so far above that path's least.
-    fn handle_rise(&mut self, upper: Bound, rise: Offset, keeps_from: Offset) {
-        let Some((offset, arrived)) = self.best else { return };
-        let (first, least) = self.risen.unwrap_or((upper, rise));
-        if upper.stamp() >= first.stamp() {
-            self.risen = (rise > TOLERANCE).then_some((first, least.min(rise)));
-            let both = least.min(rise).min(offset - self.proven.map_or(offset, |it| it.offset));
-            if (upper.at - first.at).min(upper.stamp() - first.stamp()) >= LASTING
-                && both > keeps_from
-            {
-                self.kept_rise = self.kept_rise.max(both);
-            }
+    /// Takes in the answer to a report from after its end. The heartbeats last fell at `fell_at`.
+    fn handle_answer(&mut self, now: Time, answer: Answer, fell_at: Time) {
+        let Answer { echo, lower, jitter } = answer;
+        // After a long time with no echo, drift explains that much.
+        let offset = lower + drift(now - self.end.unwrap_or(now) - PATIENCE);
+        let without_rise = offset - self.most_risen + jitter;
+        if self.best.is_none() {
+            // A round trip that was shorter than ever is ruled out only by an echo that has not risen with the heartbeats.
+            let shown =
+                self.proven.map_or(offset, |step| offset.min(step.offset.max(without_rise)));
+            self.proven = Some(Bound { offset: shown, at: now });
+            (self.ceiling, self.first_left) = (self.ceiling.max(shown + jitter), echo.left);
+        } else if fell_at <= self.fell_at {
+            // No later fall has taken a rise back, so this shows that the earlier ones were no pause.
+            self.ceiling = self.ceiling.max(without_rise);
         }
-        let rise = rise.max(self.kept_rise);
-        let is_better =
-            |(old, old_rise): (Bound, Offset)| offset - rise > old.offset - old_rise + NOISE;
-        if upper.stamp() >= arrived && self.candidate.is_none_or(is_better) {
-            self.candidate = Some((Bound { offset, at: upper.at }, rise));
+        if echo.left >= fell_at {
+            self.candidate = self.candidate.max(Some((offset, echo.arrived)));
         }
+        if echo.left - self.first_left >= SHORTEST_INTERVAL {
+            self.followed_at.get_or_insert(now);
+        }
+        if self.proven.is_some_and(|it| offset - it.offset > TOLERANCE) {
+            self.reach = self.followed_at.or(Some(now));
+        }
+        (self.best, self.echoes) = (self.best.max(Some(offset)), self.echoes + 1);
+    }
+
+    /// By how much this heartbeat is above its path's level, if that is known.
+    fn rise(&self, path: usize, upper: Bound) -> Option<Offset> {
+        (self.heard >> path & 1 != 0).then(|| (upper.offset - self.levels[path]).max(0))
     }
 
     /// By how much its messages may be older than they seemed, if the offset was at least `proven`.
@@ -143,7 +170,12 @@ impl Recheck {
     pub fn use_bound(&mut self, lower: Bound, by_wall: Option<Offset>) {
         match self.intervals.back_mut() {
             Some(open) => (open.used, open.by_wall) = (open.used.max(lower.offset), by_wall),
-            None => self.intervals.push_back(Interval::new(lower.at, lower.offset, by_wall)),
+            None => self.intervals.push_back(Interval::new(
+                lower.at,
+                lower.offset,
+                by_wall,
+                self.fell_at,
+            )),
         }
     }
 
@@ -153,7 +185,10 @@ impl Recheck {
         let Some(open) = self.intervals.back_mut() else { return };
         if has_room && now - open.start >= SHORTEST_INTERVAL {
             open.end = Some(now);
-            let next = Interval::new(now, lower, open.by_wall);
+            let next = Interval {
+                ceiling: open.ceiling,
+                ..Interval::new(now, lower, open.by_wall, self.fell_at)
+            };
             self.intervals.push_back(next);
         } else if !has_room {
             open.used = lower.max(open.used - drift(now - self.reported_at));
@@ -161,83 +196,80 @@ impl Recheck {
         self.reported_at = now;
     }
 
+    /// Takes in a heartbeat's upper bound. The sender has promised the next within `interval`.
+    pub fn handle_heartbeat(&mut self, path: usize, upper: Bound, interval: TimeDelta) {
+        (self.silent_at, self.ticks_unheard) = (upper.at + interval + PATIENCE, 0);
+        for it in &mut self.intervals {
+            it.levels[path] = upper.offset.min(it.levels[path]);
+            it.heard |= u16::from(it.end.is_some() && it.best.is_none()) << path;
+            it.most_risen = it.most_risen.max(it.rise(path, upper).unwrap_or(0));
+        }
+    }
+
+    /// The heartbeats have fallen `by` this much `since` that time, so this end may have paused for as long.
+    pub fn handle_fall(&mut self, now: Time, since: Time, by: Offset) {
+        self.fell_at = now;
+        // That may have taken a rise back, so the next heartbeats say nothing of the earlier echoes.
+        self.intervals.iter_mut().for_each(|it| it.candidate = None);
+        for it in self.unanswered().take_while(|it| it.end.is_none_or(|end| end >= since)) {
+            (it.ceiling, it.fell_at) = (it.ceiling.min(it.used) - by, now);
+        }
+    }
+
+    /// The offset may just have fallen to `lower`. Unless an echo comes, the intervals without one are corrected by that.
+    /// If the step `is_clear` of jitter, it also counts as a fall.
+    pub fn suspect_step(&mut self, lower: Bound, is_clear: bool) {
+        for it in self.unanswered() {
+            if is_clear {
+                (it.ceiling, it.fell_at) = (it.ceiling.min(lower.offset), lower.at);
+            }
+            let proven = it.proven.get_or_insert(lower);
+            proven.offset = proven.offset.min(lower.offset);
+        }
+    }
+
+    /// A sample was so much quicker than ever that no queue or jitter explains it.
+    pub fn handle_record(&mut self, now: Time) {
+        self.strict_until = now + STRICT_FOR;
+    }
+
+    /// The intervals that have had no echo, newest first.
+    fn unanswered(&mut self) -> impl Iterator<Item = &mut Interval> {
+        self.intervals.iter_mut().rev().take_while(|it| it.best.is_none())
+    }
+
+    pub fn handle_answer(&mut self, now: Time, answer: Answer) {
+        for it in &mut self.intervals {
+            if it.end.is_some_and(|end| end <= answer.echo.left) {
+                it.handle_answer(now, answer, self.fell_at);
+            } else if answer.echo.left >= it.fell_at && it.best.is_none() {
+                it.ceiling = it.ceiling.max(answer.lower + answer.jitter);
+            }
+        }
+    }
+
+    /// Lets the echoes count that this heartbeat was stamped after, less its rise.
+    pub fn confirm(&mut self, path: usize, upper: Bound) {
+        self.intervals.retain_mut(|it| {
+            if let Some((offset, _)) = it.candidate.filter(|it| it.1 <= upper.stamp())
+                && upper.at >= self.strict_until
+                && let Some(rise) = it.rise(path, upper)
+                && let Some(proven) = &mut it.proven
+            {
+                proven.offset = proven.offset.max(it.ceiling.min(offset - rise));
+            }
+            it.end.is_none() || it.unchecked() > TOLERANCE
+        });
+    }
+
     /// An echo shows that the offset was at least `lower` when its report left. The intervals after
     /// that are judged by it too, since a message in them may have waited through a pause of each end.
     /// Those that began after `stepped_at` are not, if the report left before that.
     pub fn raise_used(&mut self, left: Time, lower: Offset, stepped_at: Time) {
-        let is_after = |it: &&mut Interval| it.best.is_none() && it.end.is_none_or(|it| it > left);
-        for interval in self.intervals.iter_mut().rev().take_while(is_after) {
+        for interval in self.unanswered().take_while(|it| it.end.is_none_or(|it| it > left)) {
             if left >= stepped_at || interval.start < stepped_at {
                 interval.used = interval.used.max(lower);
             }
-        }
-    }
-
-    /// An echo confirms the bound up to `lower`, for the intervals that ended before its report left. It `is_record`
-    /// if its path has had none as high.
-    pub fn handle_echo(&mut self, now: Time, echo: Echo, lower: Offset, is_record: bool) {
-        let is_before = |it: &&mut Interval| it.end.is_some_and(|end| end <= echo.left);
-        for interval in self.intervals.iter_mut().take_while(is_before) {
-            // After a long time with no echo, drift explains that much.
-            let offset = lower + drift(now - interval.end.unwrap_or(now) - PATIENCE);
-            interval.is_closed |= is_record && lower > interval.used + TOLERANCE;
-            if interval.best.is_none() {
-                let first = interval.proven.get_or_insert(Bound { offset, at: now });
-                first.offset = first.offset.min(offset);
-            }
-            if interval.best.is_none_or(|(best, _)| offset > best + NOISE) {
-                interval.best = Some((offset, echo.arrived));
-            }
-            if interval.proven.is_some_and(|it| offset - it.offset > TOLERANCE) {
-                interval.rose_at.get_or_insert(now);
-            }
-            if let (Some(proven), Some((best, rise))) = (&mut interval.proven, interval.candidate)
-                && echo.left >= best.at
-                && !interval.is_closed
-            {
-                proven.offset = proven.offset.max(offset.min(best.offset) - rise);
-            }
-            interval.echoes += 1;
-        }
-    }
-
-    /// Takes in a heartbeat's upper bound. The sender has promised the next within `interval`. A lasting rise of more
-    /// than `keeps_from` is taken for its pause.
-    pub fn handle_heartbeat(
-        &mut self,
-        path: usize,
-        upper: Bound,
-        interval: TimeDelta,
-        keeps_from: Offset,
-    ) {
-        (self.silent_at, self.ticks_unheard) = (upper.at + interval + PATIENCE, 0);
-        self.intervals.retain_mut(|interval| {
-            let least = &mut interval.least_upper[path];
-            let is_comparable = *least < UNBOUNDED;
-            interval.first_stamp = interval.first_stamp.or(interval.best.map(|_| upper.stamp()));
-            let is_early = interval.first_stamp.is_none_or(|it| upper.stamp() <= it);
-            interval.witnesses |= u16::from(interval.end.is_some() && is_early) << path;
-            *least = upper.offset.min(*least);
-            if is_comparable && interval.witnesses >> path & 1 != 0 {
-                interval.handle_rise(upper, upper.offset - interval.least_upper[path], keeps_from);
-            }
-            interval.end.is_none() || interval.unchecked() > TOLERANCE
-        });
-    }
-
-    /// The offset may have fallen by this much, and the earlier echoes with it.
-    pub fn lower_echoes(&mut self, by: Offset) {
-        for interval in &mut self.intervals {
-            interval.best.iter_mut().for_each(|(best, _)| *best -= by);
-            interval.candidate.iter_mut().for_each(|(best, _)| best.offset -= by);
-        }
-    }
-
-    /// The offset may just have fallen to `lower`. That counts as a first echo for the intervals without one.
-    pub fn suspect_step(&mut self, lower: Bound) {
-        for interval in self.intervals.iter_mut().filter(|it| it.best.is_none()) {
-            let proven = interval.proven.get_or_insert(lower);
-            proven.offset = proven.offset.min(lower.offset);
         }
     }
 
@@ -247,14 +279,17 @@ impl Recheck {
         let oldest = self.intervals.front()?;
         let proven = oldest.proven.filter(|it| now - it.at > PATIENCE)?;
         let (since, by) = (oldest.start, oldest.shortfall(Some(proven)));
-        let highest = oldest.best.filter(|_| oldest.echoes >= ENOUGH_ECHOES);
-        let (mut until, mut rose_at) = (since, None);
+        // Near a record, its first echoes may be from before another pause.
+        let answered = self.intervals.iter().take_while(|it| it.echoes >= ENOUGH_ECHOES);
+        let count = if now < self.strict_until { MAX_INTERVALS } else { 1 };
+        let highest = answered.take(count).last().and_then(|it| it.best);
+        let (mut until, mut reach) = (since, None);
         for interval in &mut self.intervals {
             if interval.start == until
                 && interval.shortfall(interval.proven.or(Some(proven))) > TOLERANCE
             {
                 (until, interval.used) = (interval.end.unwrap_or(now), interval.used - by);
-                rose_at = rose_at.max(interval.rose_at);
+                reach = reach.max(interval.reach);
             } else if interval.start > since {
                 break;
             }
@@ -263,15 +298,10 @@ impl Recheck {
         }
         if until > since {
             // What the sender stamped before its own pause is as late, although later echoes do not show it.
-            let until = until.max(rose_at.unwrap_or(until));
+            let until = until.max(reach.unwrap_or(until));
             self.correct(Correction { since, until, by: duration(by) });
         }
-        highest.map(|(offset, _)| offset)
-    }
-
-    /// The highest echo of the newest interval that has had enough. Those of an older one may be from before a pause.
-    pub fn lately_echoed(&self) -> Option<Offset> {
-        Some(self.intervals.iter().rfind(|it| it.echoes >= ENOUGH_ECHOES)?.best?.0)
+        highest
     }
 
     /// Gives up if the sender has been silent for too long.
@@ -279,8 +309,10 @@ impl Recheck {
         self.ticks_unheard += 1;
         if now > self.silent_at && self.ticks_unheard >= SILENT_TICKS {
             (self.silent_at, self.ticks_unheard) = (now + PATIENCE, 0);
-            let next =
-                self.intervals.back().map(|open| Interval::new(now, open.used, open.by_wall));
+            let next = self
+                .intervals
+                .back()
+                .map(|open| Interval::new(now, open.used, open.by_wall, self.fell_at));
             self.give_up();
             self.intervals.extend(next);
         }

@@ -3,6 +3,7 @@
 //! A queue can only lengthen a round trip. So this is either a shorter route, or this end's clock has stood still.
 //! Lowering the bound at once keeps the next messages from being late, and an echo soon tells which it was.
 
+use super::falls::Jitter;
 use super::offset::{Bound, Offset, TOLERANCE};
 use super::recheck::PATIENCE;
 
@@ -23,16 +24,20 @@ impl MinRtt {
         &mut self,
         upper: Bound,
         lower: Offset,
-        jitter: Offset,
+        [forward, back]: [Jitter; 2],
         is_newest: bool,
     ) -> Option<Offset> {
         let rtt = upper.offset - lower;
+        if self.previous.is_some_and(|it| forward.is_step((upper.offset - it).abs())) {
+            // This may be another pause, after which the last short round trip could seem real.
+            self.suspect = None;
+        }
         let lasting = self.previous.replace(upper.offset).map_or(rtt, |it| rtt.max(it - lower));
         let least = self.least.get_or_insert(rtt);
         if let Some((suspect, seen)) = self.suspect.filter(|it| upper.at - it.0.at <= PATIENCE) {
             // As far as echoes have restored the lower bound since, the round trip was really that short. A pause
             // of the sender restores it too, but then the heartbeats do not stay as quick.
-            *least = (*least).min(seen.max(suspect.offset - lower).max(lasting - jitter));
+            *least = (*least).min(seen.max(suspect.offset - lower).max(lasting - back.range()));
         }
         if is_newest && *least - rtt > TOLERANCE {
             self.suspect = Some((upper, rtt));

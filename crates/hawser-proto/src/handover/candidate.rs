@@ -234,8 +234,8 @@ impl Candidate {
         self.usual = Request { intent, term };
         let outcome = match self.command.as_mut()? {
             Command::AwaitDisk => Err(HandoverError::NoAnswer),
-            Command::Release { had_control: true } => Ok(()),
-            Command::Release { had_control: false } => Err(HandoverError::NotInControl),
+            Command::Release { had_control: true } if controller.is_none() => Ok(()),
+            Command::Release { .. } => Err(HandoverError::NotInControl),
             Command::Take { .. } if has_moved_on && is_new_term => Err(HandoverError::Overtaken),
             Command::Take { .. } if has_moved_on => Err(HandoverError::NoAnswer),
             Command::Take { from, .. } => {
@@ -287,5 +287,23 @@ impl Candidate {
     /// Takes in a Term frame.
     pub fn handle_term(&mut self, term: Term) {
         self.usual.term = self.usual.term.later(term);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_release_succeeds_only_if_the_crane_then_obeys_nobody() {
+        let refused = Err(HandoverError::NotInControl);
+        for (controller, outcome) in [(None, Ok(())), (Console::new(1), refused)] {
+            let mut candidate = Candidate::new(Console::FIRST, Handover::default());
+            let term = Term::NONE.next();
+            candidate.handle_confirmation(term);
+            candidate.release().unwrap();
+            let busy = ControlState { term: term.next(), controller };
+            assert_eq!(candidate.handle_busy(busy, SessionId(1)), Some(outcome));
+        }
     }
 }

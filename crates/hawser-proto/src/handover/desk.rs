@@ -21,6 +21,8 @@ pub struct Desk(Arc<Shared>);
 #[derive(Debug, Default)]
 struct Shared {
     seats: AtomicU32,
+    /// Each [`Reservation`] holds a clone.
+    reserved: Arc<()>,
     is_draining: AtomicBool,
     /// In nanoseconds: the last turn to leave that a crane was given.
     last_turn: AtomicU64,
@@ -31,6 +33,12 @@ struct Shared {
 /// One crane that the endpoint controls, or is about to. It counts until it is dropped.
 #[derive(Debug)]
 pub struct Seat(Desk);
+
+/// Room for a crane that has not answered yet, and may have been this endpoint's before a restart.
+#[derive(Debug)]
+pub struct Reservation {
+    _counted: Arc<()>,
+}
 
 impl Desk {
     /// While it drains, it takes no crane over, and offers each that it has to the standbys.
@@ -64,9 +72,20 @@ impl Desk {
         Seat(self.clone())
     }
 
-    pub(crate) fn seat_within(&self, capacity: Option<u32>) -> Option<Seat> {
+    pub(crate) fn reserve(&self) -> Reservation {
+        Reservation { _counted: self.0.reserved.clone() }
+    }
+
+    /// A seat, if there is room beside all reservations but the crane's `own`.
+    pub(crate) fn seat_within(
+        &self,
+        capacity: Option<u32>,
+        own: Option<&Reservation>,
+    ) -> Option<Seat> {
+        let reserved = Arc::strong_count(&self.0.reserved) as u32 - 1 - u32::from(own.is_some());
         let add = |seats| {
-            (!self.is_draining() && capacity.is_none_or(|it| seats < it)).then_some(seats + 1)
+            (!self.is_draining() && capacity.is_none_or(|it| seats + reserved < it))
+                .then_some(seats + 1)
         };
         self.0.seats.fetch_update(Relaxed, Relaxed, add).ok().map(|_| Seat(self.clone()))
     }

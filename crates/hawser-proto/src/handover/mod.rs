@@ -23,7 +23,7 @@ mod tests;
 
 pub use arbiter::{Arbiter, Grounds};
 pub use candidate::Candidate;
-pub use desk::{Desk, Seat};
+pub use desk::{Desk, Reservation, Seat};
 use hawser_wire::{Console, TimeDelta};
 pub use record::{ControlRecord, Standing};
 

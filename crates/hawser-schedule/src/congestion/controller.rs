@@ -166,6 +166,8 @@ pub struct Controller {
     clear_at: Time,
     /// The first congested interval after [`FAULT_MEMORY`] with none.
     congested_since: Time,
+    /// When the capacity was first lowered after [`FAULT_MEMORY`] without that, and when last.
+    lowered: Option<[Time; 2]>,
     /// The deepest queue since `clear_at`.
     deepest_queue: TimeDelta,
     level: Level,
@@ -199,6 +201,7 @@ impl Controller {
             congested_at: None,
             clear_at: now,
             congested_since: now,
+            lowered: None,
             deepest_queue: TimeDelta::ZERO,
             level: Level::default(),
             history: History::default(),
@@ -266,7 +269,9 @@ impl Controller {
                 self.note_congestion();
                 // A jump of a clock looks like a queue, but does not change the RTT.
                 self.deepest_queue = self.deepest_queue.max(standing.min(rtt));
-                self.repair_limit.lower_to(self.present_rate());
+                if !self.is_application_limited() {
+                    self.repair_limit.lower_to(self.present_rate());
+                }
                 if standing > of_slack(allowed.start) {
                     self.lower_capacity();
                 }
@@ -294,6 +299,14 @@ impl Controller {
         self.capacity = self.capacity.min(self.ceiling);
         self.rates.data = self.fit_to_queue(self.capacity);
         self.rates.repairs = self.rates.repairs.min(ceiling);
+    }
+
+    /// The relay says that it has stalled or been overloaded, and has ended that itself. Its queue did not show the link's
+    /// capacity. It is believed only while the fault may be a passing one, so that it cannot keep a full link flooded.
+    pub fn excuse_queue(&mut self, now: Time) {
+        if self.lowered.is_some_and(|[first, _]| now - first <= PASSING_FAULT) {
+            [self.capacity, self.measured] = [self.ceiling; 2];
+        }
     }
 
     /// Forgets all congestion. Repairs still go only a little beyond a proven rate.
@@ -355,6 +368,14 @@ impl Controller {
         self.capacity > rate * SPARE_CAPACITY
     }
 
+    /// Whether the streams have paused, so that the last delivery rate says nothing of the link, as in BBR. A link that
+    /// had slowed down so much would hold its packets for a whole interval, or drop them.
+    fn is_application_limited(&self) -> bool {
+        let Interval { delivery_rate, queue, loss, .. } = self.history.last();
+        let least = MIN_CAPACITY.min(self.history.highest_rate(LONG_FILTER) * LEAST_SHARE);
+        delivery_rate < least && queue < TICK && loss == 0.0
+    }
+
     fn present_rate(&self) -> f64 {
         self.history.highest_rate(self.history.fresh_of(SHORT_FILTER))
     }
@@ -364,6 +385,9 @@ impl Controller {
         let rates = (0..LONG_FILTER).map(|age| self.history.mean_rate(age..age + 2));
         let measured = rates.fold(MIN_CAPACITY, f64::max);
         if measured < self.capacity {
+            let now = self.updated_at;
+            let recent = self.lowered.filter(|&[_, last]| now - last < FAULT_MEMORY);
+            self.lowered = Some([recent.map_or(now, |[first, _]| first), now]);
             (self.capacity, self.measured) = (measured, measured);
         }
     }
@@ -528,11 +552,59 @@ mod tests {
         controller.is_limited()
     }
 
+    /// The repair limit of a path that delivers 20 Mbit/s, and then only 60 kbit/s with this queue.
+    fn repair_limit_after(queue_ms: u64) -> u64 {
+        let mut controller = Controller::new(Time::default(), Rate(40_000_000));
+        let (slack, rtt) = (TimeDelta::from_millis(33), TimeDelta::from_millis(50));
+        let conditions = Conditions { slack, whole_slack: slack, rtt, loss: 0.0, recoded: 0.0 };
+        for tick in 1..=55 {
+            let queue = TimeDelta::from_millis(if tick < 49 { 0 } else { queue_ms });
+            let queue = queue + TimeDelta::from_millis(if tick < 50 { 0 } else { 4 });
+            let delivery_rate = if tick <= 50 { 20e6 } else { 60e3 };
+            let interval =
+                Interval { queue, peak_queue: queue, delivery_rate, ..Interval::default() };
+            _ = controller.handle_interval(Time::default() + TICK * tick, interval, conditions);
+        }
+        controller.rates().repairs.0
+    }
+
+    #[test]
+    fn a_stream_that_pauses_in_a_short_queue_is_not_taken_for_a_slow_link() {
+        assert_eq!(repair_limit_after(4), 17_000_000);
+        assert!(repair_limit_after(40) < 60_000);
+    }
+
     #[test]
     fn an_ecn_mark_makes_a_short_queue_count_but_not_no_queue() {
         assert_eq!(
             [is_limited(5, true), is_limited(5, false), is_limited(0, true)],
             [true, false, false]
         );
+    }
+
+    #[test]
+    fn a_relay_can_excuse_a_full_link_only_for_its_first_seconds() {
+        let ms = TimeDelta::from_millis;
+        let mut controller = Controller::new(Time::default(), Rate(40_000_000));
+        let interval = Interval {
+            queue: ms(20),
+            peak_queue: ms(30),
+            delivery_rate: 1e7,
+            is_marked: true,
+            ..Interval::default()
+        };
+        let conditions = Conditions {
+            slack: ms(33),
+            whole_slack: ms(33),
+            rtt: ms(50),
+            loss: 0.05,
+            recoded: 0.0,
+        };
+        let excused = (1..1_500).map(|tick| TICK * tick).filter(|&since| {
+            _ = controller.handle_interval(Time::default() + since, interval, conditions);
+            controller.excuse_queue(Time::default() + since);
+            controller.capacity == controller.ceiling
+        });
+        assert!(excused.max().is_some_and(|last| (ms(3_000)..ms(3_100)).contains(&last)));
     }
 }

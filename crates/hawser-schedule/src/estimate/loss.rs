@@ -16,6 +16,8 @@ const MIN_EVIDENCE: f64 = 1_000.0;
 /// The loss rate that a new path is assumed to have: the worst that the 99.9% promise covers. The assumption
 /// fades out over [`MIN_EVIDENCE`] packets. On a clean path its repairs would only be in the way of sources.
 const INITIAL_LOSS: f64 = 0.05;
+/// It is not made for this long after its relay's overload. The senders that a relay takes back would cost it twice as much.
+const SPARING_FOR: TimeDelta = TimeDelta::from_secs(1);
 /// Any path may lose a burst that has not been seen yet: so many packets, with this remaining duration.
 const UNSEEN_BURST: f64 = 12.0;
 const UNSEEN_BURST_LEFT: TimeDelta = TimeDelta::from_millis(10);
@@ -59,6 +61,8 @@ pub struct LossEstimator {
     updated: (Time, LossCounters, u64),
     /// Reports until this time are about an outage.
     outage_until: Time,
+    /// See [`SPARING_FOR`].
+    sparing_until: Time,
 }
 
 impl LossEstimator {
@@ -73,6 +77,7 @@ impl LossEstimator {
             first_gap_at: None,
             updated: (now, LossCounters::default(), 0),
             outage_until: Time::default(),
+            sparing_until: Time::default(),
         }
     }
 
@@ -136,6 +141,7 @@ impl LossEstimator {
         if let Some(previous) = self.previous.take() {
             (self.recent, self.long_term, self.drops_until) = previous;
         }
+        self.sparing_until = now + SPARING_FOR;
         self.exclude_outage(now);
     }
 
@@ -146,7 +152,8 @@ impl LossEstimator {
 
     /// A loss rate that rises quickly and falls slowly.
     pub fn cautious(&self) -> f64 {
-        let assumed = INITIAL_LOSS * (1.0 - self.long_term.evidence() / MIN_EVIDENCE);
+        let initial = if self.updated.0 < self.sparing_until { 0.0 } else { INITIAL_LOSS };
+        let assumed = initial * (1.0 - self.long_term.evidence() / MIN_EVIDENCE);
         self.long_term.loss().max(self.recent.loss()).max(assumed)
     }
 

@@ -75,12 +75,18 @@ impl EncodingWindow {
 
     /// A relay's window, from the last chance that the sender has told it.
     pub fn with_last_chance(last_chance: TimeDelta, packet_time: TimeDelta) -> Self {
-        let duration = last_chance + (last_chance / 15).max(Self::MIN_MARGIN);
+        let duration = Self::duration_for(last_chance);
         let window = Self::new(duration + packet_time * 2, TimeDelta::ZERO, packet_time);
         Self { last_chance, ..window }
     }
 
-    /// The same with less batching. Repairs that are the last chance against a long fade lose most by leaving early.
+    /// The duration of that window.
+    #[inline]
+    pub fn duration_for(last_chance: TimeDelta) -> TimeDelta {
+        last_chance + (last_chance / 15).max(Self::MIN_MARGIN)
+    }
+
+    /// The same window with less batching. Repairs that are the last chance against a long fade lose most by leaving early.
     pub fn punctual(self) -> Self {
         Self { batching: self.batching / 4, ..self }
     }

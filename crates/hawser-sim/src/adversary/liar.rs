@@ -60,8 +60,9 @@ pub struct Liar {
     /// Packets that have not left yet, by time and then in the order in which they were made.
     pending: BTreeMap<(Nanos, u64), HopPacket>,
     made: u64,
-    /// The parts so far of a record that the honest relay has split. A lie is about whole records.
-    parts: Vec<u8>,
+    /// The parts so far of each record that the honest relay has split, by destination and serial.
+    /// They may come in any order. A lie is about whole records.
+    parts: BTreeMap<(SocketAddr, [u8; 4]), Vec<Vec<u8>>>,
 }
 
 struct HopKey {
@@ -80,7 +81,7 @@ impl Liar {
             lie: None,
             pending: BTreeMap::new(),
             made: 0,
-            parts: Vec::new(),
+            parts: BTreeMap::new(),
         }
     }
 
@@ -122,11 +123,15 @@ impl Liar {
         }
         for (mut head, mut body) in honest {
             if head[0] >> 4 == kind::PART {
-                self.parts.extend(&body[6..]);
-                if body[4] + 1 < body[5] {
+                let (record, count) = ((to, *body.first_chunk().expect("a serial")), body[5]);
+                let mut parts = self.parts.remove(&record).unwrap_or_default();
+                parts.push(body);
+                if parts.len() < count.into() {
+                    self.parts.insert(record, parts);
                     continue;
                 }
-                let whole = std::mem::take(&mut self.parts);
+                parts.sort_by_key(|part| part[4]);
+                let whole: Vec<u8> = parts.iter().flat_map(|part| &part[6..]).copied().collect();
                 let len = usize::from(u16::from_be_bytes([whole[2], whole[3]]));
                 (head, body) = ([whole[0], whole[1]], whole[4..][..len].to_vec());
             }

@@ -149,6 +149,8 @@ pub struct Moment {
     pub max_ms: f64,
     /// The bytes offered to each path's busier hop.
     pub path_bytes: Vec<u64>,
+    /// Those offered to the near hops of all paths, and to the far ones.
+    pub hop_bytes: [u64; 2],
     /// The share of datagrams that each path dropped.
     pub path_dropped: Vec<f64>,
     /// The queueing delay on each path, unless it carried nothing.
@@ -365,6 +367,7 @@ fn timeline(scenario: &Scenario, verdict: &Verdict, wire: &Wire) -> Vec<Moment> 
             p99_ms: as_millis(slot.delays.quantile(0.99)),
             max_ms: as_millis(slot.delays.quantile(1.0)),
             path_queueing: flows.clone().map(Queueing::of).collect(),
+            hop_bytes: [0, 1].map(|hop| flows.clone().map(|it| it[hop].bytes).sum()),
             path_bytes: flows.map(|[near, far]| near.bytes.max(far.bytes)).collect(),
             path_dropped: dropped.collect(),
         }

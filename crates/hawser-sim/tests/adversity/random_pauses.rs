@@ -89,11 +89,16 @@ impl Day {
     }
 
     fn expect_every_silence_excused(&self) {
-        for message in late(&self.play()).filter(|it| !it.is_named_late) {
+        assert_eq!(self.unexcused(&self.play()), None);
+    }
+
+    /// Describes the first message that was silently late by more than its excuse.
+    fn unexcused(&self, rig: &Rig) -> Option<String> {
+        late(rig).filter(|it| !it.is_named_late).find_map(|message| {
             let at = message.delivered_at.unwrap();
             let (sent, by) = (message.at, at - message.at - 60 * MS);
-            assert!(by <= self.excuse(at), "sent at {sent}, late by {by}: {self:?}");
-        }
+            (by > self.excuse(at)).then(|| format!("sent at {sent}, late by {by}: {self:?}"))
+        })
     }
 
     fn fibre_delay(&self) -> Nanos {
@@ -194,7 +199,7 @@ fn pauses_in_turn_do_not_cover_each_other() {
     // Each once showed a fault.
     for seed in [
         5_040, 5_081, 5_086, 5_170, 5_242, 5_322, 5_378, 5_581, 5_619, 5_648, 6_170, 20_129,
-        20_256, 41_800, 41_864, 51_340, 51_656,
+        20_256, 41_800, 41_864, 51_340, 51_656, 402_568, 601_903,
     ] {
         Day::draw(seed).with_pauses_in_turn().expect_every_silence_excused();
     }
@@ -225,5 +230,86 @@ fn no_day_with_pauses_in_turn_makes_a_message_silently_late() {
     let rigs =
         [70_013, 70_062, 70_171, 72_804].map(|it| Day::draw(it).with_pauses_in_turn().play());
     let silent = rigs.iter().flat_map(late).filter(|it| !it.is_named_late).count();
-    hawser_testkit::known_bug("N18", "silently late", || assert_eq!(silent, 0, "silently late"));
+    assert_eq!(silent, 0, "silently late");
+}
+
+#[test]
+fn a_route_that_becomes_shorter_does_not_cover_pauses_in_turn() {
+    // Each once showed a fault.
+    for seed in
+        [202_962, 206_805, 214_290, 216_782, 230_393, 231_322, 237_498, 315_631, 318_233, 333_843]
+    {
+        Day::draw(seed).with_pauses_in_turn().expect_every_silence_excused();
+    }
+}
+
+#[test]
+fn pauses_in_turn_of_twice_the_jitter_do_not_cover_each_other() {
+    let day = Day::draw(506_666).with_pauses_in_turn();
+    let fault = day.unexcused(&day.play());
+    hawser_testkit::known_bug("N18", "silently late", || assert_eq!(fault, None, "silently late"));
+}
+
+/// Sweeps for a change of the clock's check. `HAWSER_DAYS` gives the first seed and their number.
+mod many_days {
+    use rayon::prelude::*;
+
+    use super::*;
+
+    fn sweep(draw: impl Fn(u64) -> Option<Day> + Sync + Send) {
+        let days = std::env::var("HAWSER_DAYS").unwrap_or("100000,1000".into());
+        let (first, count) = days.split_once(',').expect("two numbers");
+        let [first, count] = [first, count].map(|it| it.parse::<u64>().expect("a number"));
+        let play = |day: Day| {
+            let rig = day.play();
+            let (all, late) = (&rig.history().messages, Vec::from_iter(late(&rig)));
+            let silent = late.iter().filter(|it| !it.is_named_late).count();
+            let needless = all.iter().filter(|it| it.is_named_late).count() + silent - late.len();
+            (day.unexcused(&rig), [1, usize::from(silent > 0), all.len(), silent, needless])
+        };
+        let days = (first..first + count).into_par_iter().filter_map(draw);
+        let (faults, counts): (Vec<_>, Vec<_>) = days.map(play).unzip();
+        let names = ["days", "with a silence", "messages", "silently late", "named needlessly"];
+        for (index, name) in names.iter().enumerate() {
+            print!("{} {name}; ", counts.iter().map(|it| it[index]).sum::<usize>());
+        }
+        assert_eq!(Vec::from_iter(faults.into_iter().flatten()), [""; 0]);
+    }
+
+    #[test]
+    #[ignore = "a thousand days take a minute of processor time"]
+    fn with_any_pauses() {
+        sweep(|seed| Some(Day::draw(seed)));
+    }
+
+    #[test]
+    #[ignore = "a thousand days take a minute of processor time"]
+    fn with_pauses_in_turn() {
+        sweep(|seed| Some(Day::draw(seed).with_pauses_in_turn()));
+    }
+
+    /// The hardest tenth of those days.
+    #[test]
+    #[ignore = "a thousand days take a minute of processor time"]
+    fn with_a_route_that_becomes_shorter() {
+        sweep(|seed| {
+            let day = Day::draw(seed).with_pauses_in_turn();
+            let checks = day.pauses[0].during.start..day.pauses.last()?.during.end + 800 * MS;
+            let shrinks = |it: &Trouble| {
+                let is_longer = it.longer.is_some_and(|[forward, _]| forward > 0);
+                it.path == FIBRE && is_longer && checks.contains(&it.during.end)
+            };
+            day.changes.iter().any(shrinks).then_some(day)
+        });
+    }
+
+    #[test]
+    #[ignore = "a thousand days take a minute of processor time"]
+    fn with_no_hidden_pause() {
+        sweep(|seed| {
+            let mut day = Day::draw(seed);
+            day.pauses.iter_mut().for_each(|it| it.is_hidden = false);
+            Some(day)
+        });
+    }
 }

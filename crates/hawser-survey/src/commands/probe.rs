@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use hawser::config::text::{Text, check_name};
 use hawser_daemon::{outln, secrets};
 use hawser_io::{Inbox, Options, Poller, Socket};
@@ -69,14 +69,28 @@ pub fn run(Args { folder, links, seconds, up_to, clock_error, secret }: Args) ->
     let outcome = drive(&mut prober, &links, &mut sockets, seconds);
     (0..3).for_each(|_| send(&links, &sockets, prober.farewells()));
 
-    let mut recording = outcome.and_then(|()| prober.finish())?;
+    let failure = match outcome {
+        Ok(false) => bail!("interrupted; nothing was recorded"),
+        Err(error) if !prober.salvage() => return Err(error),
+        outcome => outcome.err(),
+    };
+    let mut recording = prober.finish()?;
     recording.paths.iter_mut().zip(links).for_each(|(path, link)| path.interface = link.interface);
     let saved = recording.save(&folder);
     outln!("{recording}")?;
-    saved.map(|()| ExitCode::SUCCESS)
+    saved?;
+    let kept =
+        format!("{} has only the {:.0} s before a failure", folder.display(), recording.seconds);
+    failure.map_or(Ok(ExitCode::SUCCESS), |it| Err(it.context(kept)))
 }
 
-fn drive(prober: &mut Prober, links: &[Link], sockets: &mut [Socket], seconds: u32) -> Result<()> {
+/// Returns false if it was interrupted twice, or too early.
+fn drive(
+    prober: &mut Prober,
+    links: &[Link],
+    sockets: &mut [Socket],
+    seconds: u32,
+) -> Result<bool> {
     let (mut poller, mut inbox) = (Poller::new()?, Inbox::new()?);
     (0..).zip(&*sockets).try_for_each(|(token, socket)| poller.add(socket, token))?;
     let (signalled, mut was_signalled) = (Arc::new(AtomicBool::new(false)), false);
@@ -91,7 +105,9 @@ fn drive(prober: &mut Prober, links: &[Link], sockets: &mut [Socket], seconds: u
         send(links, sockets, prober.poll(now, wall)?);
         progress.set_position(prober.seconds(now).into());
         if signalled.swap(false, Relaxed) {
-            ensure!(!was_signalled && prober.cut_short(now), "interrupted; nothing was recorded");
+            if was_signalled || !prober.cut_short(now) {
+                return Ok(false);
+            }
             was_signalled = true;
         }
         for &token in poller.wait(Some(now + MILLISECOND / 2))? {
@@ -99,7 +115,7 @@ fn drive(prober: &mut Prober, links: &[Link], sockets: &mut [Socket], seconds: u
             inbox.iter().for_each(|it| prober.handle(it.arrived_by, it.bytes));
         }
     }
-    Ok(())
+    Ok(true)
 }
 
 /// One at a time, since a run might be queued or lost as a whole.

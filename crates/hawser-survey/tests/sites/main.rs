@@ -170,12 +170,17 @@ fn a_cell_whose_rate_swings_and_a_fibre_that_fails_for_good_are_both_recorded() 
 }
 
 #[test]
-fn a_survey_outlasts_new_ports_but_not_its_listener() {
+fn a_survey_outlasts_new_ports_and_keeps_what_it_has_when_its_listener_restarts() {
     let site = site(1, 14, &[FIBRE]);
     let recording = survey(&site, Hosts { ports_change: true, ..Hosts::default() }).unwrap();
     assert!((1..200).contains(&recording.paths[0].up.longest_fade_ms));
-    let error = survey(&site, Hosts { listener_restarts: true, ..Hosts::default() }).unwrap_err();
+    let restart =
+        |at_s| survey(&site, Hosts { listener_restarts_at_s: Some(at_s), ..Hosts::default() });
+    let error = restart(11).unwrap_err();
     assert!(error.to_string().contains("restarted"), "{error}");
+    let kept = restart(13).unwrap();
+    let is_clean = kept.paths[0].directions().iter().all(|it| it.1.loss == 0.0);
+    assert!((1.0..3.0).contains(&kept.seconds) && is_clean, "{kept}");
 }
 
 #[test]
@@ -208,4 +213,32 @@ fn a_listener_answers_no_stranger_and_a_replay_starts_no_probes() {
             assert_eq!(listener.prober(), None);
         }
     }
+}
+
+/// A burst goes up at 14.5 s, and one comes down at 20.5 s.
+#[test]
+fn a_fade_is_recorded_whole_also_in_a_burst_whose_own_queue_and_drops_are_not() {
+    for queue_ms in [4, 400] {
+        for (at_s, ms) in [(13.5, 3_000), (14.55, 40), (14.72, 40), (15.3, 10), (20.55, 100)] {
+            let path = format!("rate_mbit = 10, queue_ms = {queue_ms}, far.delay_ms = 8");
+            let mut site = site(1, 23, &[path]);
+            let fault = format!("do = 'cut'\npath = 'p0'\nat_s = {at_s}\nfor_s = {}e-3", ms);
+            site.faults.push(toml::from_str(&fault).unwrap());
+            let recording = survey(&site, Hosts::default()).unwrap();
+            for (_, it) in recording.paths[0].directions() {
+                let is_whole = (ms * 6 / 10..=ms + 130).contains(&it.longest_fade_ms);
+                assert!(it.fades == 1 && is_whole && it.p99_ms < 12.0, "{fault}\n{recording}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_link_that_holds_everything_back_in_a_burst_is_recorded_as_late() {
+    let mut site = site(1, 17, &["rate_mbit = 10, queue_ms = 400, far.delay_ms = 8"]);
+    let fault =
+        "do = 'hold'\npath = 'p0'\nat_s = 14.6\nfor_s = 0.155\nhold_s = 0.15\nrelease_ms = 0.01";
+    site.faults.push(toml::from_str(fault).unwrap());
+    let recording = survey(&site, Hosts::default()).unwrap();
+    assert!(recording.paths[0].directions().iter().all(|it| it.1.p99_ms > 60.0), "{recording}");
 }

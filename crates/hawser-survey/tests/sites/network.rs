@@ -16,7 +16,7 @@ pub struct Hosts {
     pub clock_error_ms: Option<f64>,
     /// The prober stands still for so long at 15 s, which is just after a burst.
     pub stall_ms: u64,
-    pub listener_restarts: bool,
+    pub listener_restarts_at_s: Option<u64>,
     /// A NAT gives the prober other ports at 11 s.
     pub ports_change: bool,
 }
@@ -70,7 +70,7 @@ pub fn survey(site: &Scenario, hosts: Hosts) -> anyhow::Result<Recording> {
     let at_listener =
         |it: Nanos| (777 * SECOND + it).strict_add_signed(it as i64 * hosts.drift_ppm / 1_000_000);
     for now in (0..).step_by(MILLI as usize / 2) {
-        if hosts.listener_restarts && now == 11 * SECOND {
+        if hosts.listener_restarts_at_s.is_some_and(|it| now == it * SECOND) {
             listener = Listener::new(key(), [3; 32]);
         }
         let source = |path| {
@@ -87,7 +87,11 @@ pub fn survey(site: &Scenario, hosts: Hosts) -> anyhow::Result<Recording> {
             links[path][1].offer(now, to, &bytes);
         }
         if !(15 * SECOND..15 * SECOND + hosts.stall_ms * MILLI).contains(&now) {
-            for (path, bytes) in prober.poll(now, now as i64)? {
+            let datagrams = prober.poll(now, now as i64);
+            if datagrams.is_err() && prober.salvage() {
+                break;
+            }
+            for (path, bytes) in datagrams? {
                 links[path][0].offer(now, source(path), &bytes);
             }
         }

@@ -272,8 +272,13 @@ impl Relay {
             let entry = self.entries.get(&(payer, origin.path));
             let is_standby = entry.and_then(|it| Some(it.is_standby(it.author_in(origin.trunk)?)));
             let queue = usize::from(is_standby != Some(false));
-            self.drops.overflowed +=
-                self.fair_queue.push(payer, queue, (origin, record.head), record.body);
+            self.drops.overflowed += self.fair_queue.push(
+                payer,
+                queue,
+                (origin, record.head),
+                record.body,
+                record.head.kind.has_symbols(),
+            );
             let demand = if self.has_many_deferred() { Demand::Honest } else { Demand::Excess };
             return self.admission.overload.count(demand);
         }

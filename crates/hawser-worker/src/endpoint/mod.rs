@@ -4,9 +4,11 @@
 //! virtual time too. This file has the calls that add, find and remove connections. [`read`] picks the
 //! next socket, [`route`] takes in its datagrams, [`shed`] drops those that there is no time for,
 //! [`feed`] takes in messages, [`turn`] serves the connections, [`order`] ranks their streams,
-//! [`overload`] pauses those that there is no time for, and [`load`] tells the peers how the thread is doing.
+//! [`overload`] pauses those that there is no time for, [`lag`] finds a connection that takes too much by itself,
+//! and [`load`] tells the peers how the thread is doing.
 
 mod feed;
+mod lag;
 mod load;
 mod moving;
 mod order;
@@ -31,6 +33,7 @@ use slab::Slab;
 
 use self::feed::Feeds;
 pub use self::feed::Portion;
+use self::lag::Lag;
 use self::load::Meter;
 pub use self::moving::Moving;
 use self::order::Order;
@@ -117,9 +120,7 @@ struct Slot {
     fills_a_path: bool,
     slack_until: Time,
     strain: Strain,
-    /// Since when it has been deferred without a break, as far as that has been noticed.
-    deferred_since: Option<Time>,
-    lags_until: Time,
+    lag: Lag,
 }
 
 impl Endpoint {
@@ -151,8 +152,7 @@ impl Endpoint {
             fills_a_path: false,
             slack_until: Time::default(),
             strain: Strain::default(),
-            deferred_since: None,
-            lags_until: Time::default(),
+            lag: Lag::default(),
         });
         self.list(handle);
         handle

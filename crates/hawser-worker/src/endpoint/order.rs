@@ -29,8 +29,9 @@ pub(super) struct Entry {
     pub handle: ConnectionHandle,
     pub id: ConnectionId,
     pub importance: i16,
-    /// Its connection has lately not kept up in the slices that the fair queue gives it.
+    /// Its connection has just been found to [lag](super::lag), or lately.
     pub lags: bool,
+    pub is_held: bool,
     pub load: StreamLoad,
 }
 
@@ -45,6 +46,9 @@ enum Tier {
     Barred,
 }
 
+/// The huge connections, each with its size in doublings of the limit.
+type Sizes = FxHashMap<ConnectionHandle, u32>;
+
 #[derive(Default)]
 pub(super) struct Order {
     /// Those of one connection must be added together.
@@ -56,34 +60,51 @@ pub(super) struct Order {
 impl Order {
     /// Sorts the entries, and changes the running rate by `factor`. Returns each with its new place. The first always runs.
     pub fn place(&mut self, factor: f64) -> impl Iterator<Item = (Entry, Place)> {
-        let allowed = self.sort();
-        let running = rate(self.entries.iter().filter(|it| it.load.place != Place::Paused));
-        let credit = if factor < 1.0 { 0.0 } else { self.credit };
+        let huge = self.huge_connections();
+        let mut allowed = self.sort(&huge);
         let is_light = rate(&self.entries) < MIN_FULL_RATE;
+        if !is_light && self.blame_the_last(factor, &huge) {
+            allowed = self.sort(&huge);
+        }
+        let (running, barred) =
+            (running_rate(&self.entries), running_rate(&self.entries[allowed..]));
+        // To bar streams is enough for now, and is no reason to resume others.
+        let factor = match factor {
+            _ if barred == 0.0 => factor,
+            ..1.0 => factor.max(1.0 - barred / running),
+            _ => 1.0 - barred / running,
+        };
+        let credit = if factor < 1.0 { 0.0 } else { self.credit };
+        let growth = match is_light {
+            true if factor > 1.0 => f64::INFINITY,
+            true => 1.0,
+            false => factor,
+        };
         // The one more keeps rounding from pausing the last stream that runs.
-        let room = (running + credit + 1.0)
-            * match is_light {
-                true if factor > 1.0 => f64::INFINITY,
-                true => 1.0,
-                false => factor,
-            };
+        let room = (running + credit + 1.0) * growth;
+        let safe_room = running.midpoint((running + 1.0) * growth);
+        let before = self.entries.iter().filter(|it| it.runs()).count();
         // A step is a rough guess, so high priority is paused only once all else has been.
-        let runs = |it: &&Entry| it.load.place != Place::Paused;
-        let high =
-            self.entries.iter().take_while(|it| runs(it) && it.load.priority == Priority::High);
-        let (high, before) = (high.count(), self.entries.iter().filter(runs).count());
+        let is_high = |it: &&Entry| it.runs() && it.load.priority == Priority::High;
+        let high = self.entries.iter().take_while(is_high).count();
         let spared = if factor >= 1.0 || high < before { high.max(1) } else { 1 };
-        let mut carried = 0.0;
+        let (mut carried, mut has_resumed_huge) = (0.0, false);
         let fits = |(index, it): &(usize, &Entry)| {
             let margin = if factor < SMALL_STEP && *index >= before { 2.0 } else { 1.0 };
+            // The credit may be room that is not there. So huge streams are tried on it one by one, and not while
+            // they are held. Otherwise they get half of what has just been measured.
+            let resumes_huge = !it.runs() && huge.contains_key(&it.handle);
+            let room =
+                if resumes_huge && (it.is_held || has_resumed_huge) { safe_room } else { room };
             let fits = *index < spared || carried + margin * it.load.rate <= room;
             carried += if fits { it.load.rate } else { 0.0 };
+            has_resumed_huge |= fits && resumes_huge;
             fits
         };
         let line = self.entries[..allowed].iter().enumerate().take_while(fits).count();
         // Near its capacity, a thread earns each further stream afresh.
         let has_crept = line > before && factor < SMALL_STEP;
-        self.credit = if line < self.entries.len() && !has_crept {
+        self.credit = if line < self.entries.len() && !has_crept && !has_resumed_huge {
             (room - carried - 1.0).max(0.0)
         } else {
             0.0
@@ -100,10 +121,30 @@ impl Order {
         })
     }
 
+    /// A step forward is a rough guess. If the last connection that runs is huge and makes up half of the step, it is taken
+    /// to lag, and the others are spared. Returns whether it is.
+    fn blame_the_last(&mut self, factor: f64, huge: &Sizes) -> bool {
+        let last = self.entries.iter().rfind(|it| it.runs()).map(|it| it.handle);
+        let Some(last) = last.filter(|it| factor < 1.0 && huge.contains_key(it)) else {
+            return false;
+        };
+        let tail = self.entries.iter().rev().filter(|it| it.runs());
+        let tail = tail.take_while(|it| it.handle == last && it.load.priority != Priority::High);
+        let is_enough = rate(tail) >= running_rate(&self.entries) * (1.0 - factor) / 2.0;
+        self.entries.iter_mut().for_each(|it| it.lags |= is_enough && it.handle == last);
+        is_enough
+    }
+
     /// Rates are uneven, so among equals a paused stream never overtakes one that runs.
     /// Returns how many are not barred.
-    fn sort(&mut self) -> usize {
-        let (usual, huge) = (self.usual_rate(), self.huge_connections());
+    fn sort(&mut self, huge: &Sizes) -> usize {
+        // One that has streams paused already is not far beyond what fits, and keeps half of the others.
+        for streams in self.entries.chunk_by_mut(|a, b| a.handle == b.handle) {
+            let running = streams.iter().filter(|it| it.runs()).count();
+            let kept = if running < streams.len() { running / 2 } else { 0 };
+            streams.iter_mut().filter(|it| it.runs()).take(kept).for_each(|it| it.lags = false);
+        }
+        let usual = self.usual_rate();
         let claims_much = |it: &Entry| it.is_claim() && it.load.rate > usual * LARGE_FROM;
         let claimed = rate(self.entries.iter().filter(|it| claims_much(it)));
         // The fair queue keeps a runaway connection's queue from showing in the thread's wait.
@@ -119,15 +160,14 @@ impl Order {
                 Priority::Normal => Tier::Normal,
                 Priority::Low => Tier::Low,
             };
-            let is_paused = it.load.place == Place::Paused;
             let size = huge.get(&it.handle);
-            (tier, Reverse(it.importance), is_paused, size, it.id, it.handle, it.load.stream)
+            (tier, Reverse(it.importance), !it.runs(), size, it.id, it.handle, it.load.stream)
         });
         self.entries.partition_point(|it| !is_barred(it))
     }
 
-    /// Each with its size, in doublings of the limit. The lower median holds even if half of the connections run away.
-    fn huge_connections(&self) -> FxHashMap<ConnectionHandle, u32> {
+    /// The lower median holds even if half of the connections run away.
+    fn huge_connections(&self) -> Sizes {
         let connections = self.entries.chunk_by(|a, b| a.handle == b.handle);
         let rates = connections.map(|it| (it[0].handle, rate(it)));
         let mut rates = Vec::from_iter(rates.filter(|it| it.1 >= 1.0));
@@ -152,10 +192,18 @@ impl Order {
 }
 
 impl Entry {
+    fn runs(&self) -> bool {
+        self.load.place != Place::Paused
+    }
+
     /// Whether it has high priority only on the peer's word.
     fn is_claim(&self) -> bool {
         self.load.is_received && self.load.priority == Priority::High
     }
+}
+
+fn running_rate(entries: &[Entry]) -> f64 {
+    rate(entries.iter().filter(|it| it.runs()))
 }
 
 fn rate<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> f64 {
@@ -179,15 +227,18 @@ mod tests {
                 id: ConnectionId(index as u32),
                 importance,
                 lags: false,
+                is_held: false,
                 load,
             }
         };
         let mut order =
             Order { entries: streams.iter().enumerate().map(entry).collect(), credit: 0.0 };
         factors.map(|factor| {
-            let placed = order
-                .place(factor)
-                .map(|(it, place)| Entry { load: StreamLoad { place, ..it.load }, ..it });
+            let placed = order.place(factor).map(|(it, place)| Entry {
+                load: StreamLoad { place, ..it.load },
+                lags: false,
+                ..it
+            });
             order.entries = placed.collect();
             let running = order.entries.iter().filter(|it| it.load.place != Place::Paused);
             running.map(|it| it.handle.0).collect()
@@ -219,5 +270,13 @@ mod tests {
     #[test]
     fn streams_that_cannot_fill_a_thread_are_not_paused() {
         assert_eq!(running(&[(Priority::Normal, 0, 1_000.0); 2], [0.4]), [[0, 1]]);
+        let uneven = [200.0, 2_000.0].map(|rate| (Priority::Normal, 0, rate));
+        assert_eq!(running(&uneven, [0.4]), [[0, 1]]);
+    }
+
+    #[test]
+    fn a_step_stops_at_a_huge_connection_that_is_half_of_it() {
+        let streams = [6_000.0, 2_000.0, 2_000.0, 2_000.0].map(|rate| (Priority::Normal, 0, rate));
+        assert_eq!(running(&streams, [0.4]), [[1, 2, 3]]);
     }
 }

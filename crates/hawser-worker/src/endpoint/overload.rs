@@ -18,10 +18,6 @@ const FULL_TURN: TimeDelta = TimeDelta::from_millis(5);
 const ALARM_AFTER: TimeDelta = TimeDelta::from_millis(500);
 const BREAK: TimeDelta = TimeDelta::from_millis(200);
 
-/// A connection *lags* once it has been deferred for so long, beside what a stall excuses. It counts as that for the
-/// second time, which alone is too short for an alarm.
-const LAGS_AFTER: TimeDelta = TimeDelta::from_millis(200);
-const LAGS_FOR: TimeDelta = TimeDelta::from_millis(400);
 /// A thread that is this busy is *starved* while some of its input waits this long.
 const STARVED_BUSY: f64 = 0.98;
 const STARVED_WAIT: TimeDelta = TimeDelta::from_millis(25);
@@ -85,35 +81,37 @@ impl Endpoint {
     }
 
     fn measure_streams(&mut self) {
-        for (slot, Slot { connection, deferred_since, lags_until, .. }) in &mut self.slots {
+        for (slot, Slot { connection, lag, .. }) in &mut self.slots {
             let (handle, config) = (ConnectionHandle(slot), connection.config());
             let (id, importance) = (config.id, config.importance);
-            if self.fair_queue.is_deferred(handle)
-                && self.clock - *deferred_since.get_or_insert(self.clock)
-                    > LAGS_AFTER + self.line.stall() * 2
-            {
-                *lags_until = self.clock + LAGS_FOR;
-            }
-            let lags = self.clock < *lags_until;
+            let lags = self.fair_queue.is_deferred(handle)
+                && lag.note_deferral(self.clock, self.line.stall());
+            let is_held = lag.is_held(self.clock);
             // A dead peer's messages are hardly sent. If they counted, a live peer would be paused in its place.
             let weight = f64::from(connection.has_peer(self.turn_began));
             connection.measure_streams(self.clock, |mut load| {
                 load.rate *= weight;
-                self.order.entries.push(Entry { handle, id, importance, lags, load });
+                self.order.entries.push(Entry { handle, id, importance, lags, is_held, load });
             });
         }
     }
 
     fn place_streams(&mut self, factor: f64) {
         let (mut order, mut paused) = (std::mem::take(&mut self.order), 0);
-        for (Entry { handle, load, lags, .. }, place) in order.place(factor) {
+        for (Entry { handle, load, lags, is_held, .. }, place) in order.place(factor) {
+            if lags && place == Place::Paused && load.place != Place::Paused {
+                // The sockets are still full of its packets, and that is no reason to pause its neighbours.
+                let backlog = self.line.load.wait.min(LONGEST_HORIZON * 2);
+                self.line.note_step(self.clock, backlog * 2);
+                self.slots[handle.0].lag.begin_hold(self.clock);
+            }
             if self.slots[handle.0].connection.set_place(self.clock, load.stream, place) {
                 self.connection_mut(handle);
             }
             if place == Place::Paused {
                 paused += 1;
                 self.note_strain(handle, TimeDelta::ZERO);
-            } else if lags || (self.line.is_drawn() && self.fair_queue.is_deferred(handle)) {
+            } else if is_held || (self.line.is_drawn() && self.fair_queue.is_deferred(handle)) {
                 self.note_strain(handle, ALARM_AFTER);
             }
         }

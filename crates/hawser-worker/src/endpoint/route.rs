@@ -299,7 +299,8 @@ impl Endpoint {
         intake.last_trunk = None;
         if self.fair_queue.is_deferred(handle) {
             let socket = input.envelope().socket;
-            let dropped = self.fair_queue.push(handle, socket, input, bytes);
+            let is_data = matches!(input, Input::Record(_, head) if head.kind.has_symbols());
+            let dropped = self.fair_queue.push(handle, socket, input, bytes, is_data);
             self.drop_excess(dropped);
             self.read_clock(intake.driver);
             return;

@@ -5,6 +5,7 @@
 //! [`FairQueue`](hawser_trunk::fair_queue::FairQueue) has deferred.
 
 use hawser_proto::for_worker::RESUME_AT;
+use hawser_trunk::fair_queue::SLICE;
 use hawser_wire::{TICK, Time, TimeDelta};
 
 use super::{ConnectionHandle, Driver, Endpoint, Slot};
@@ -18,6 +19,9 @@ const MIN_TIMER_TIME: TimeDelta = TimeDelta::from_micros(250);
 const SEARCH_PARTS: u64 = 8;
 /// Most of their cost is in sending. So what this many have written is sent before the time is checked.
 const SEARCH_BATCH: usize = 8;
+/// A connection that makes the turns long with its datagrams has few slices, which could not even hold its control packets.
+/// So it gets at least one part in this many of the time that those took to queue, and is then served in the same turn.
+const INTAKE_PARTS: u64 = 8;
 /// Once this many bytes are waiting they are sent, while they are still in the cache. A full thread
 /// writes less in a usual turn, so each trunk's datagrams leave together.
 const FLUSH_BYTES: usize = 512 << 10;
@@ -259,21 +263,29 @@ impl Endpoint {
     }
 
     /// If a connection's packets use all of its slice, the next slice starts by serving it, so that
-    /// neither kind of work can starve the other.
+    /// neither kind of work can starve the other. Shedding is not part of a slice: after a long turn it would take all of
+    /// it, and the control packets would queue up behind it for good.
     fn give_slice(&mut self, driver: &mut impl Driver, handle: ConnectionHandle) {
-        let until = self.clock + self.fair_queue.slice() + self.fair_queue.owed(handle);
+        let (slice, share) =
+            (self.fair_queue.slice(), self.fair_queue.intake_of(handle) / INTAKE_PARTS);
+        let mut until = self.clock + slice.max(share) + self.fair_queue.owed(handle);
         if !std::mem::take(&mut self.slots[handle.0].needs_serving) {
             while let Some((input, bytes)) = self.fair_queue.pop(handle) {
                 if self.sheds(handle, input, &bytes) {
                     self.count_unread(handle, input, &bytes);
                     self.fair_queue.recycle(bytes);
                     driver.count_shed();
+                    let began = self.read_clock(driver);
+                    until += self.clock - began;
                     continue;
                 }
                 _ = self.handle_input(driver, handle, input, &bytes);
                 self.fair_queue.recycle(bytes);
                 self.end_step(driver, handle);
                 if self.clock >= until {
+                    if share > SLICE {
+                        break;
+                    }
                     self.slots[handle.0].needs_serving = true;
                     return;
                 }
@@ -283,7 +295,10 @@ impl Endpoint {
         self.end_step(driver, handle);
         if is_finished && self.clock < until {
             self.fair_queue.remove_if_empty(handle);
-            self.slots[handle.0].deferred_since.take_if(|_| !self.fair_queue.is_deferred(handle));
+            self.slots[handle.0]
+                .lag
+                .deferred_since
+                .take_if(|_| !self.fair_queue.is_deferred(handle));
         }
     }
 

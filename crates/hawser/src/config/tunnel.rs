@@ -158,7 +158,7 @@ impl TunnelEntry {
         let allowed = self.allowed(&members)?;
         // A default route through the tunnel needs policy routing, which is left to the operator.
         let is_routed = |it: &Prefix| {
-            it.prefix_len() > 0 && !self.addresses.iter().any(|own| own.contains(*it))
+            it.prefix_len() > 0 && self.addresses.iter().all(|own| own.network() != it.network())
         };
         let routes = allowed.iter().map(|it| it.0).filter(is_routed);
         let routes = routes.filter(|_| !self.ethernet && self.routes != Some(false)).collect();

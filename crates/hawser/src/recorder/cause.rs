@@ -21,6 +21,8 @@ const KEEPS_SENDING_MS: u64 = 100;
 /// cut, and at most, if they were not.
 const CUT: [f64; 2] = [0.25, 0.5];
 const INTACT: [f64; 2] = [0.125, 0.35];
+/// Heavy loss alone silenced a peer that sends only reports for up to 0.3 s, but never for this long.
+const NO_CHANCE_MS: u64 = 500;
 /// An answer is usually so much earlier than it would have to be.
 const ANSWER_MS: u64 = 30;
 /// A link counts as down after so long a silence.
@@ -132,13 +134,21 @@ impl<'a> Evidence<'a> {
         let [inwards, outwards] = [Direction::Receive, Direction::Send].map(|it| self.silence(it));
         // A shorter pause cannot have cost the messages their deadline, or explains too little of the gap.
         let enough = (self.gap_ms() / 2).max(self.deadline_ms * 2 / 3);
-        if self.longest_run(|it| it.stalled_ms) >= enough.max(inwards.ms / 2) {
-            return Cause::Stalled;
-        }
+        let stalled_ms = self.longest_run(|it| it.stalled_ms);
+        let has_stalled = stalled_ms >= enough.max(inwards.ms / 2);
         // While the peer is not heard, it cannot answer either.
         let longest = if inwards.ms * 2 >= outwards.ms { inwards } else { outwards };
-        let of_silence = (longest.ms >= enough).then(|| self.of_silence(&longest)).flatten();
-        of_silence.unwrap_or_else(|| self.of_losses(longest.ms))
+        let (pause_ms, of_pause) = match has_stalled {
+            true => (stalled_ms, Some(Cause::Stalled)),
+            false => {
+                (longest.ms, (longest.ms >= enough).then(|| self.of_silence(&longest)).flatten())
+            }
+        };
+        match (of_pause, self.of_losses(longest.ms)) {
+            // The pause may be only a part of the loss around it.
+            (Some(_), Cause::PathsLossy) if pause_ms < NO_CHANCE_MS => Cause::Unknown,
+            (of_pause, of_losses) => of_pause.unwrap_or(of_losses),
+        }
     }
 
     /// Packet numbers tell packets that were dropped from those that were never sent, and timestamps tell those from
@@ -166,9 +176,13 @@ impl<'a> Evidence<'a> {
         let least = lacking.iter().copied().reduce(f64::min)?;
         let mean = lacking.iter().map(|it| it.min(1.0)).sum::<f64>() / lacking.len() as f64;
         let absent_ms = sum(&steps[end..steps.len().min(end + 2)], |it| it.absent_ms);
+        // A cut makes one silence, and heavy loss makes many.
+        let stands_out = ms * 3 > self.total(|it| it.unheard_ms) * 2 || ms >= NO_CHANCE_MS;
         match direction {
             _ if are_late => Some(Cause::PathsSlow),
-            _ if least > CUT[0] && mean > CUT[1] => were_dark.then_some(Cause::PathsDown),
+            _ if least > CUT[0] && mean > CUT[1] => {
+                (were_dark && stands_out).then_some(Cause::PathsDown)
+            }
             _ if least > INTACT[0] || mean > INTACT[1] => None,
             Direction::Receive if absent_ms * 2 > ms => Some(Cause::PeerStalled),
             _ => (ms >= self.deadline_ms).then_some(Cause::PathsSlow),
@@ -193,6 +207,10 @@ impl<'a> Evidence<'a> {
         let is_lossy = |it: Packets| {
             f64::from(it.missing) > (f64::from(it.arrived) + f64::from(it.missing)) * LOSSY
         };
+        // A short cut takes as many, but makes only one hole.
+        let has_holes = paths.iter().all(|path| {
+            path[self.within.clone()].iter().filter(|&&it| is_late(it) || is_lossy(it)).count() > 1
+        });
         let packets = paths.iter().flat_map(|path| &path[self.within.clone()]);
         let missing: u64 = packets.map(|it| u64::from(it.missing)).sum();
         let is_upstream = match direction {
@@ -206,7 +224,7 @@ impl<'a> Evidence<'a> {
         } else if all_at_once(&is_late) {
             Cause::PathsSlow
         } else if missing >= lost && all_at_once(&|it| is_late(it) || is_lossy(it)) {
-            Cause::PathsLossy
+            if has_holes { Cause::PathsLossy } else { Cause::Unknown }
         } else if is_upstream {
             Cause::Upstream
         } else if self.total(|it| it.peer_full.into()) > 0 {

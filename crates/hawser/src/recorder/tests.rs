@@ -92,6 +92,29 @@ fn the_same_silence_has_four_causes() {
 }
 
 #[test]
+fn a_cut_is_one_hole_heavy_loss_is_many_and_a_short_pause_amid_those_is_unknown() {
+    let mut bench = Bench::new();
+    for (silences, cause) in [([2, 3, 2], Cause::PathsLossy), ([12; 3], Cause::PathsDown)] {
+        for steps in silences {
+            bench.silence(steps, 50 * steps);
+            bench.flow(1, |_| ());
+        }
+        assert_eq!(bench.verdicts()[0].0, cause);
+    }
+    for (holes, away, cause) in
+        [(3, TICK, Cause::PathsLossy), (1, TICK, Cause::Unknown), (3, STEP, Cause::Unknown)]
+    {
+        let mut bench = Bench::new();
+        bench.flow(holes, |it| {
+            it.vitals.lost += 1;
+            it.paths.iter_mut().for_each(|it| it.receive.missing += 50);
+        });
+        bench.step(away);
+        assert_eq!(bench.verdicts()[0].0, cause);
+    }
+}
+
+#[test]
 fn a_loss_that_a_switchboard_passes_on_is_not_blamed_on_these_paths() {
     let mut bench = Bench::new();
     bench.vitals.is_switched = true;

@@ -1,5 +1,4 @@
-//! Rings in shared memory, between an application and the worker that carries its stream. `docs/rings.md` has the
-//! layout.
+//! Rings in shared memory, between an application and the worker that carries its stream.
 //!
 //! | file | holds |
 //! | --- | --- |
@@ -10,6 +9,31 @@
 //! | [`socket`] | how an application asks `hawser endpoint` for a stream |
 //!
 //! Either side may find anything in the memory. Each word is read once, and is checked before it is used.
+//!
+//! # The memory
+//!
+//! This is version 1. `socket` has the requests, with which a program gets one sealed `memfd` for each stream.
+//! Words are 64 bits, in the host's order. Times are nanoseconds of the service's clock.
+//!
+//! | offset | written by | holds |
+//! | --- | --- | --- |
+//! | 0, 8 | service | its ring's head and base |
+//! | 16, 24 | service | the position before which messages are void, after a hand-over; that up to which the program must read ahead, for a correction of the clock |
+//! | 32, 40, 48 | service | not zero once it writes no more; once it takes no more; while the program must ask for another worker's bell |
+//! | 56 | service | the present epoch, or zero |
+//! | 128 | program | that ring's tail |
+//! | 136, 144, 152 | program | its counts of expired, late and refused messages |
+//! | 256, 264; 384 | program; service | a send stream's ring of messages: head and base; tail |
+//! | 4,096 | service | its ring: the capacity and 72 KiB more. A send stream's has only events, and a capacity of 64 KiB |
+//! | 143,360 | program | a send stream's ring of messages |
+//!
+//! A position counts bytes, and lies at `(position - base) % size`. A record takes a multiple of 64 bytes: its kind
+//! and its length in 32 bits each, the epoch, three values, and a message's bytes. A message's values are its
+//! number, the start of its deadline, and its `valid_until` or the time of its send. `label` has the other kinds. A
+//! writer whose ring is empty moves the base, so only as many pages take memory as a backlog has needed.
+//!
+//! A *bell* is 8 KiB more, with one bit for each stream that has new records, and a word for each sleeper. A
+//! program has one of its own, and one at each worker that it sends through.
 
 mod bell;
 mod inlet;

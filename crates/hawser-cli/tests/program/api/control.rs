@@ -9,7 +9,7 @@ use hawser_daemon::log::{Action, Command, Event};
 use hawser_testkit::eventually;
 use rustix::process::Signal;
 
-use super::{CRANE, NORTH, Port, RELAY, SOUTH, as_client};
+use super::{CRANE, NORTH, Port, RELAY, SOUTH, as_client, pause};
 use crate::fixture::Service;
 use crate::handover::next_named;
 
@@ -164,15 +164,7 @@ fn the_commands_reach_another_host_and_print_what_they_print_on_this_one() {
 fn a_take_whose_client_gave_up_on_a_paused_console_does_nothing() {
     let Some(port) = Port::new() else { return };
     let [_crane, north, _south] = port.start();
-    let sockets = std::fs::read_to_string("/proc/thread-self/net/unix").unwrap();
-    let prefix = format!("hawser/{}-", north.pid());
-    let name = sockets.split(['@', '\n']).find(|name| name.starts_with(&prefix)).unwrap();
-    north.signal(Signal::STOP);
-    let threads = || std::fs::read_dir(format!("/proc/{}/task", north.pid())).unwrap();
-    let is_stopped = |it: std::fs::DirEntry| {
-        std::fs::read_to_string(it.path().join("stat")).unwrap().contains(") T ")
-    };
-    eventually("it is paused", || threads().flatten().all(is_stopped));
+    let name = pause(&north);
     let mut socket =
         UnixStream::connect_addr(&SocketAddr::from_abstract_name(name).unwrap()).unwrap();
     socket.write_all(format!("POST {CRANE}/take HTTP/1.1\r\n\r\n").as_bytes()).unwrap();

@@ -1,8 +1,9 @@
 //! The terminal of `docs/desks.md`, changed by each kind of client and by the command. `tests/system` has its faults.
 
 use std::net::UdpSocket;
-use std::thread;
+use std::process::{Command, Stdio};
 use std::time::Duration;
+use std::{fs, thread};
 
 use hawser_daemon::log::{Action, Event};
 use hawser_daemon::switchboard::{Cause, Mode};
@@ -10,7 +11,7 @@ use hawser_testkit::{TIMEOUT, eventually};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use super::{Port, as_client};
+use super::{Port, as_client, pause};
 use crate::applications::Applications;
 use crate::background::Background;
 use crate::docs::blocks;
@@ -274,4 +275,73 @@ fn a_new_command_stream_ends_control_at_a_host_and_joins_it_at_a_desk() {
     terminal.assign(1, "control");
     terminal.desks[0].reload().unwrap();
     Applications::new(7414, 7304).assert_messages_come_through();
+}
+
+/// It would take the desk from whatever another host has given it meanwhile.
+#[test]
+fn an_assignment_that_has_waited_at_a_paused_host_does_nothing_whichever_way_it_came() {
+    let Some(terminal) = Terminal::start() else { return };
+    let (name, path) = (pause(&terminal.host), "/v1/desks/desk-0001");
+    let mut local = Command::new("curl");
+    local.args(["-s", "--noproxy", "*", "--abstract-unix-socket", &name]);
+    local.arg(format!("http://localhost{path}"));
+    let body = r#"{"crane": "crane-0007", "mode": "control"}"#;
+    let requests = [local, terminal.port.curl("tos", HOST, path)]
+        .map(|mut it| it.args(["-X", "PUT", "-d", body]).stdout(Stdio::piped()).spawn().unwrap());
+    let mut command = terminal.port.0.command("desk watch desk-0003 crane-0007").spawn().unwrap();
+    let count = |table, text: &str| {
+        fs::read_to_string(format!("/proc/thread-self/net/{table}")).unwrap().matches(text).count()
+    };
+    // The listener, `curl`, and the command's check and request.
+    eventually("all wait", || {
+        count("unix", &name) >= 4 && count("tcp", &format!(":{HOST:04X} 01 ")) >= 1
+    });
+    thread::sleep(Duration::from_millis(2_100));
+    terminal.host.signal(Signal::CONT);
+    let answers =
+        requests.map(|it| String::from_utf8(it.wait_with_output().unwrap().stdout).unwrap());
+    let refused = answers.each_ref().map(|it| it.contains("too_old"));
+    assert_eq!((refused, command.wait().unwrap().success()), ([true; 2], false), "{answers:?}");
+    assert_eq!(terminal.modes(), "- - -");
+    terminal.assign(1, "control");
+}
+
+/// A player ignores a source that is new or has gone backwards, and keeps the picture of the crane before.
+#[test]
+fn a_player_sees_one_source_that_goes_forwards_across_the_restarts_of_its_desk() {
+    let Some(mut terminal) = Terminal::start_with("rtp = true\ndeadline = '5s'") else { return };
+    let [screen, camera] = [7410, 0].map(|port| UdpSocket::bind(("127.0.0.1", port)).unwrap());
+    screen.set_nonblocking(true).unwrap();
+    // Each is of another camera, whose numbers and timestamps are lower than the last one's.
+    let picture = |terminal: &Terminal, own: u8| {
+        terminal.assign(1, "control");
+        let (mut got, mut port) = ([0; 13], 0);
+        eventually("its picture comes", || {
+            let packet = [&b"\x80\x60"[..], &[own; 11]].concat();
+            camera.send_to(&packet, "127.0.0.1:7300").unwrap();
+            while let Ok((_, from)) = screen.recv_from(&mut got) {
+                port = from.port();
+            }
+            got[12] == own
+        });
+        let [first, time, source] = [0, 1, 2].map(|it| i32::from_be_bytes(got.as_chunks().0[it]));
+        (source, first as i16, time, port)
+    };
+    let state = terminal.port.0.path("fleet/desks/desk-0001.state");
+    let mut last = picture(&terminal, 0x70);
+    for (own, has_disk) in [(0x50, true), (0x30, false)] {
+        let file = state.join("rtp/127.0.0.1:7410");
+        eventually("it is saved", || file.exists());
+        terminal.desks[0].signal(Signal::KILL);
+        eventually("it is dead", || UdpSocket::bind("127.0.0.1:7419").is_ok());
+        if !has_disk {
+            fs::remove_dir_all(&state).unwrap();
+        }
+        terminal.desks[0] = terminal.port.0.start("endpoint fleet/desks/desk-0001.toml");
+        let next = picture(&terminal, own);
+        assert!(next.0 == last.0 && next.2.wrapping_sub(last.2) > 0, "{last:?} {next:?}");
+        let goes_on = next.1.wrapping_sub(last.1) > 0 && next.3 == last.3;
+        assert!(goes_on || !has_disk, "{last:?} {next:?}");
+        last = next;
+    }
 }

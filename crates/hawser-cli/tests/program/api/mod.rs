@@ -10,6 +10,8 @@ use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
 use hawser_daemon::log::{Event, Line};
+use hawser_testkit::eventually;
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::docs::blocks;
@@ -122,4 +124,18 @@ impl Iterator for Events {
 /// The options with which a command reaches this port as this client.
 fn as_client(client: &str, port: u16) -> String {
     format!("--host 127.0.0.1:{port} --cert {client}.crt --key {client}.key --ca ca.crt")
+}
+
+/// Returns the name of its Unix socket, once all its threads have stopped.
+fn pause(service: &Service) -> String {
+    let sockets = std::fs::read_to_string("/proc/thread-self/net/unix").unwrap();
+    let prefix = format!("hawser/{}-", service.pid());
+    let name = sockets.split(['@', '\n']).find(|name| name.starts_with(&prefix)).unwrap();
+    service.signal(Signal::STOP);
+    let threads = || std::fs::read_dir(format!("/proc/{}/task", service.pid())).unwrap();
+    let is_stopped = |it: std::fs::DirEntry| {
+        std::fs::read_to_string(it.path().join("stat")).is_ok_and(|it| it.contains(") T "))
+    };
+    eventually("it is paused", || threads().flatten().all(is_stopped));
+    name.to_owned()
 }

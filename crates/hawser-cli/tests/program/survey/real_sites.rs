@@ -150,8 +150,9 @@ impl Site {
         }
         let fits = verdict["fits"] == true;
         println!(
-            "site {seed}: rates within {:.1}%; fits: {fits}; misses foretold {:.3}%, and real {:.3}%",
+            "site {seed}: rates within {:.1}%; fits: {fits}; close: {}; misses foretold {:.3}%, and real {:.3}%",
             error * 100.0,
+            verdict["is_close"],
             foretold * 100.0,
             missed * 100.0
         );

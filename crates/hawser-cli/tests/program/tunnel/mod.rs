@@ -122,6 +122,18 @@ fn sent(class: &str) -> u64 {
     status.streams().find(|stream| stream.name == name).unwrap().messages.sent
 }
 
+/// A centre has two such devices while its cranes move to a new version.
+#[test]
+fn a_crane_is_reached_although_an_earlier_device_has_the_same_network() {
+    let Some(()) = may_make_devices() else { return };
+    let tunnel = Tunnel::new();
+    run("ip -n centre link add earlier up type veth peer name its-peer; ip -n centre link set its-peer up
+        ip -n centre address add 10.88.0.1/24 dev earlier");
+    let _ends = tunnel.start();
+    assert!(run("ip -n centre route get 10.88.0.2").contains("hawser0"));
+    assert!(run("ip -n centre route get 10.88.0.3").contains("earlier"));
+}
+
 /// The tunnel's route to the crane's own network is more specific than the fibre's.
 #[test]
 fn a_listener_does_not_answer_into_its_own_tunnel() {

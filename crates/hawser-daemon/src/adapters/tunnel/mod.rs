@@ -164,7 +164,10 @@ impl Tunnel {
             // A device that was made to persist still has the routes of the last run.
             route.ip().map(|ip| self.link.delete_route(ip, route.prefix_len()));
             let added = route.ip().map_or(Ok(()), |ip| self.link.add_route(ip, route.prefix_len()));
-            added.map_err(cannot(format!("route {route} through {}", new.device)))?;
+            // Within its own network, a route only decides between this device and another in that network.
+            if !new.addresses.iter().any(|own| own.contains(route)) {
+                added.map_err(cannot(format!("route {route} through {}", new.device)))?;
+            }
             self.routes.insert(route);
         }
         for route in self.routes.extract_if(.., |route| !wanted.contains(route)) {

@@ -23,6 +23,7 @@ use rustc_hash::FxHashMap;
 use self::egress::{Deliveries, Egress};
 use self::ingress::Ingress;
 use self::rtp::Application;
+pub(crate) use self::rtp::SavedSources;
 use super::kept::KeptSockets;
 use super::ledger::Message;
 use super::{cannot_open, gateway_of, log_ready};
@@ -35,6 +36,8 @@ const COUNT_DISCARDED_EVERY: TimeDelta = TimeDelta::from_millis(15);
 pub(crate) struct UdpAdapter {
     logger: Logger,
     kept: KeptSockets,
+    /// Only a desk has them.
+    sources: Option<SavedSources>,
     senders: FxHashMap<StreamKey, Ingress>,
     /// The senders to feed although their sockets are not readable, each with the time for that: to count what the
     /// socket drops, or to ask for a keyframe.
@@ -63,6 +66,7 @@ impl UdpAdapter {
         Ok(Self {
             logger,
             kept,
+            sources: None,
             senders,
             due,
             sessions,
@@ -73,6 +77,10 @@ impl UdpAdapter {
             batch,
             unflushed,
         })
+    }
+
+    pub fn at_desk(self, sources: SavedSources) -> Self {
+        Self { sources: Some(sources), ..self }
     }
 
     fn start_sender(
@@ -130,7 +138,11 @@ impl Adapter for UdpAdapter {
             Direction::Receive => {
                 self.last_token += 1;
                 let egress = Egress::open(stream, gateway, log, &self.notices, self.last_token);
-                self.receivers.insert(key, egress.map_err(failed)?);
+                let mut egress = egress.map_err(failed)?;
+                if let Some(saved) = stream.rtcp_address().and(self.sources.as_ref()) {
+                    egress.splice(saved, &self.notices);
+                }
+                self.receivers.insert(key, egress);
                 self.tokens.insert(self.last_token, key);
                 gateway.address
             }

@@ -8,7 +8,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use hawser::config::text::check_name;
 
 use super::remote::Remote;
-use crate::monitor::{Assign, Target};
+use crate::monitor::{Assign, Cranes, Target};
 use crate::outln;
 use crate::switchboard::{DeskState, Mode};
 
@@ -55,7 +55,7 @@ enum Action {
 struct Host {
     target: Target,
     desks: Vec<DeskState>,
-    cranes: Vec<String>,
+    cranes: Cranes,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -75,12 +75,18 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 impl Args {
     fn assign(&self, desk: &str, crane: &str, mode: Mode) -> anyhow::Result<()> {
         let mut errors = Vec::new();
-        let has_both = |it: &Host| it.cranes.iter().any(|it| it == crane);
+        let has_both = |it: &Host| it.cranes.controlled.iter().any(|it| it == crane);
         let found = self.hosts(&mut errors)?.find(has_both);
         errors.push(format!("no host that answers has both desk `{desk}` and crane `{crane}`"));
-        let target = found.with_context(|| errors.join("\n"))?.target;
-        let (if_free, operator) = (self.if_free, self.operator.clone());
-        let state = target.assign(desk, &Assign { crane: crane.into(), mode, if_free, operator });
+        let Host { target, cranes, .. } = found.with_context(|| errors.join("\n"))?;
+        let assign = Assign {
+            crane: crane.into(),
+            mode,
+            if_free: self.if_free,
+            listed_at: Some(cranes.listed_at),
+            operator: self.operator.clone(),
+        };
+        let state = target.assign(desk, &assign);
         print(&state.with_context(|| target.to_string())?)
     }
 
@@ -138,12 +144,13 @@ impl Args {
 }
 
 fn ask(target: Target, pid: Option<u32>, desk: Option<String>) -> io::Result<Option<Host>> {
-    let mut desks = if target.is_trusted(pid)? { target.desks()? } else { Vec::new() };
-    desks.retain(|it| desk.as_ref().is_none_or(|name| it.name == *name));
-    if desks.is_empty() {
+    if !target.is_trusted(pid)? {
         return Ok(None);
     }
-    Ok(Some(Host { cranes: target.cranes()?.controlled, target, desks }))
+    // The cranes come first, since a command's age counts from that request.
+    let (cranes, mut desks) = (target.cranes()?, target.desks()?);
+    desks.retain(|it| desk.as_ref().is_none_or(|name| it.name == *name));
+    Ok((!desks.is_empty()).then_some(Host { target, desks, cranes }))
 }
 
 fn print(

@@ -63,7 +63,9 @@ fn drain_console(target: &Target, undo: bool, wait: Duration) -> anyhow::Result<
         return Ok(ExitCode::SUCCESS);
     }
     let started = Instant::now();
-    while let [first, rest @ ..] = &target.cranes()?.controlled[..] {
+    let unheard = loop {
+        let cranes = target.cranes()?;
+        let [first, rest @ ..] = &cranes.controlled[..] else { break cranes.unheard };
         if started.elapsed() >= wait {
             bail!(
                 "it is draining, but still controls {} of its cranes, such as `{first}`; see that each has a \
@@ -72,8 +74,15 @@ fn drain_console(target: &Target, undo: bool, wait: Duration) -> anyhow::Result<
             );
         }
         thread::sleep(ASK_EVERY);
+    };
+    match unheard.is_empty() {
+        true => outln!("{target} controls no crane, and can be stopped")?,
+        false => outln!(
+            "{target} controls no crane that it hears, and can be stopped. Any of these that was its own \
+             stays so until a take or a takeover: {}",
+            unheard.join(", ")
+        )?,
     }
-    outln!("{target} controls no crane, and can be stopped")?;
     Ok(ExitCode::SUCCESS)
 }
 

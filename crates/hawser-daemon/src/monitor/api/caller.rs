@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::extract::FromRequestParts;
 use axum::http::{header, request::Parts};
 use hawser::config::{ApiClient, Right};
-use hawser_proto::Time;
+use hawser_proto::{Time, TimeDelta};
 use rustls::pki_types::CertificateDer;
 
 use super::{Api, Code, Problem};
@@ -15,12 +15,17 @@ use crate::monitor::server::TlsPorts;
 use crate::switchboard::Mode;
 
 const LONGEST_OPERATOR: usize = 200;
+/// A client waits five seconds for an answer, and a take or an assignment can have its effect for up to three. So it
+/// must start within the rest. Otherwise a host that was paused would obey a command that has long been given up.
+pub const STARTS_WITHIN: TimeDelta = TimeDelta::from_secs(2);
 
 #[derive(Clone)]
 pub struct Caller {
     who: Who,
-    /// A time at which it was waiting for its answer, and before this process read its request.
-    pub(super) waiting_at: Option<Time>,
+    /// It had not connected before this. There is none if it has given up.
+    connected_after: Option<Time>,
+    /// A time after it connected, and before this process read its request.
+    pub(super) accepted_at: Time,
 }
 
 #[derive(Clone)]
@@ -49,23 +54,30 @@ pub(super) struct Commander {
 
 impl Caller {
     pub fn anybody() -> Self {
-        Self { who: Who::Anybody, waiting_at: None }
+        Self { who: Who::Anybody, connected_after: None, accepted_at: hawser::now() }
     }
 
-    pub fn operator(user: u32, waiting_at: Option<Time>) -> Self {
-        Self { who: Who::Operator(user), waiting_at }
+    pub fn operator(user: u32, connected_after: Option<Time>) -> Self {
+        Self { who: Who::Operator(user), connected_after, accepted_at: hawser::now() }
     }
 
     pub fn certified(
         chain: Vec<CertificateDer<'static>>,
         ports: TlsPorts,
         from: SocketAddr,
-        connected_at: Time,
+        [connected_after, accepted_at]: [Time; 2],
     ) -> Self {
         Self {
             who: Who::Certified { chain: chain.into(), ports, from },
-            waiting_at: Some(connected_at),
+            connected_after: Some(connected_after),
+            accepted_at,
         }
+    }
+
+    /// The last time at which its command may start. It may say that the command is older than the connection.
+    pub(super) fn start_by(&self, listed_at: Option<u64>) -> Time {
+        let given_at = |it: Time| listed_at.map_or(it, Time::from_nanos).min(it);
+        self.connected_after.map_or(Time::default(), |it| given_at(it) + STARTS_WITHIN)
     }
 
     pub fn is_known(&self) -> bool {

@@ -20,10 +20,6 @@ use crate::log::Action;
 use crate::monitor::sampler::{ANSWER_TIMEOUT, FRESH_FOR, Subject};
 use crate::switchboard::{DeskState, Switchboard};
 
-/// A client waits five seconds for an answer, and a take can have its effect for up to three. So it must start
-/// within the rest. Otherwise a console that was paused would obey a command that was reported as failed.
-pub const TAKE_STARTS_WITHIN: TimeDelta = TimeDelta::from_secs(2);
-
 /// The last list. One request at a time asks the workers, and those that waited for it share the next answer.
 #[derive(Default)]
 pub(super) struct Listing(Arc<Mutex<Option<Arc<List>>>>);
@@ -157,10 +153,9 @@ async fn take_these(
         (_, true) => (Action::TakeIfFree, TakeIf::Free),
         _ => (Action::Take, TakeIf::Always),
     };
-    let at_most = |time: Time, given: Option<u64>| given.map_or(time, Time::from_nanos).min(time);
-    let listed_at = at_most(by.caller.waiting_at.unwrap_or_default(), take.listed_at);
-    let start_by = by.caller.waiting_at.map_or(Time::default(), |_| listed_at + TAKE_STARTS_WITHIN);
-    let times = Some([at_most(listed_at, take.first_listed_at), start_by]);
+    let (first, accepted_at) = (take.first_listed_at.or(take.listed_at), by.caller.accepted_at);
+    let first = first.map_or(accepted_at, Time::from_nanos).min(accepted_at);
+    let times = Some([first, by.caller.start_by(take.listed_at)]);
     command(api, by.acting_for(take.operator)?, action, names, move |control, names| {
         let outcomes = control.take_if(names, condition, times).into_iter();
         Vec::from_iter(outcomes.map(|outcome| match outcome {

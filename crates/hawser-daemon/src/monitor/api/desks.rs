@@ -4,11 +4,10 @@ use axum::body::Bytes;
 use axum::extract::State;
 use axum::response::Response;
 use hawser::config::text::check_name;
-use hawser_proto::Time;
 use serde::{Deserialize, Serialize};
 
 use super::caller::Commander;
-use super::cranes::{Named, TAKE_STARTS_WITHIN};
+use super::cranes::Named;
 use super::{Api, Caller, Code, Problem, Shared, aside, json, parse};
 use crate::log::Action;
 use crate::switchboard::{Assignment, Cause, DeskState, Mode, Refusal, Switchboard};
@@ -26,6 +25,7 @@ pub struct Assign {
     pub mode: Mode,
     #[serde(default)]
     pub if_free: bool,
+    pub listed_at: Option<u64>,
     pub operator: Option<String>,
 }
 
@@ -56,15 +56,15 @@ pub(super) async fn assign(
     Named(name): Named,
     body: Bytes,
 ) -> Result<Response, Problem> {
-    let Assign { crane, mode, if_free, operator } = parse(&body)?;
+    let Assign { crane, mode, if_free, listed_at, operator } = parse(&body)?;
     check(&crane)?;
     let action = match (mode, if_free) {
         (Mode::Watch, _) => Action::Watch,
         (Mode::Control, true) => Action::AssignIfFree,
         (Mode::Control, false) => Action::Assign,
     };
-    let by = by.acting_for(operator.clone())?;
-    command(api, by, name, (action, Some(crane.clone())), move |board, desk, start_by| {
+    let (start_by, by) = (by.caller.start_by(listed_at), by.acting_for(operator.clone())?);
+    command(api, by, name, (action, Some(crane.clone())), move |board, desk| {
         (desk.crane, desk.mode, desk.operator) =
             (Some(crane.clone()), Some(mode), operator.clone());
         board.assign(&desk.name, Assignment { crane, mode, operator }, if_free, start_by)
@@ -79,7 +79,8 @@ pub(super) async fn release(
     body: Bytes,
 ) -> Result<Response, Problem> {
     let by = by.acting_for(parse::<Unassign>(&body)?.operator)?;
-    command(api, by, name, (Action::Unassign, None), |board, desk, start_by| {
+    let start_by = by.caller.start_by(None);
+    command(api, by, name, (Action::Unassign, None), move |board, desk| {
         (desk.crane, desk.mode, desk.operator) = Default::default();
         board.release(&desk.name, start_by)
     })
@@ -92,14 +93,13 @@ async fn command(
     by: Commander,
     name: String,
     (action, crane): (Action, Option<String>),
-    act: impl FnOnce(&Switchboard, &mut DeskState, Time) -> Result<(), Refusal> + Send + 'static,
+    act: impl FnOnce(&Switchboard, &mut DeskState) -> Result<(), Refusal> + Send + 'static,
 ) -> Result<Response, Problem> {
     aside(move || {
         let (board, mut desk) = find(&api, &name)?;
-        let start_by = by.caller.waiting_at.map_or(Time::default(), |it| it + TAKE_STARTS_WITHIN);
         let by = by.at_desk(name, desk.may);
         by.check(&api, action, crane.as_deref())?;
-        let outcome = act(board, &mut desk, start_by).map_err(Problem::from);
+        let outcome = act(board, &mut desk).map_err(Problem::from);
         by.log(&api, action, crane.as_deref(), outcome.as_ref().err());
         outcome.map(|()| json(&desk))
     })

@@ -22,8 +22,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 
-pub(super) use self::caller::Caller;
-pub(super) use self::cranes::{List, Outcomes, Release, TAKE_STARTS_WITHIN, Take};
+pub(super) use self::caller::{Caller, STARTS_WITHIN};
+pub(super) use self::cranes::{List, Outcomes, Release, Take};
 pub(crate) use self::desks::Assign;
 pub(super) use self::desks::Desks;
 pub(super) use self::problem::{Code, Problem};

@@ -3,11 +3,13 @@
 //! Each class of client has its own table of connections, so that neither the network nor another user can keep
 //! the operator out.
 
+mod backlog;
 mod connections;
 mod exchange;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
+use std::os::fd::AsFd;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{self, UnixListener};
 use std::sync::Arc;
@@ -16,11 +18,13 @@ use std::time::Duration;
 
 use axum::Router;
 use hawser::runtime::clock::{entropy, now};
+use hawser_proto::Time;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use tokio::net::{TcpStream, UnixStream};
+use tokio::net::TcpStream;
 use tokio::sync::{oneshot, watch};
 use tokio_rustls::TlsAcceptor;
 
+use self::backlog::Backlog;
 use self::connections::{Client, Connection, Connections};
 use self::exchange::{exchange, refuse};
 use super::api::{self, Api, Caller, Code, Problem};
@@ -105,12 +109,15 @@ impl Service {
 
     async fn serve_local(self, listener: tokio::net::UnixListener) {
         let [users, operators] = [READERS, COMMANDERS].map(Connections::new);
+        let mut backlog = Backlog::of(&listener);
         loop {
-            let (socket, _) = next(|| listener.accept()).await;
+            let ((socket, _), made_after) = backlog.next(|| listener.accept()).await;
+            // A client may have given up while its request lay in the socket.
+            let made_after = is_quiet(&socket, PollFlags::empty()).then_some(made_after);
             let Ok(user) = socket.peer_cred().map(|it| it.uid()) else { continue };
             // Whoever could stop the process with a signal may also command it.
             let (table, caller) = match user == 0 || user == rustix::process::geteuid().as_raw() {
-                true => (&operators, Caller::operator(user, waiting_now(&socket))),
+                true => (&operators, Caller::operator(user, made_after)),
                 false => (&users, Caller::anybody()),
             };
             let connection = table.admit(Client::User(user));
@@ -125,13 +132,14 @@ impl Service {
             let serve = async {
                 let Some(port) = port else { return std::future::pending().await };
                 let listener = next(|| async { register(&port.listener) }).await;
+                let mut backlog = Backlog::of(&listener);
                 loop {
-                    let (socket, from) = next(|| listener.accept()).await;
+                    let ((socket, from), made_after) = backlog.next(|| listener.accept()).await;
                     let connection = table.admit(Client::Address(from.ip()));
                     let acceptor = port.credentials.config.clone().into();
                     tokio::spawn(self.clone().greet(
                         socket,
-                        from,
+                        (from, made_after),
                         connection,
                         acceptor,
                         for_callers.clone(),
@@ -145,7 +153,7 @@ impl Service {
     async fn greet(
         self,
         mut socket: TcpStream,
-        from: SocketAddr,
+        (from, made_after): (SocketAddr, Time),
         connection: Connection,
         acceptor: TlsAcceptor,
         ports: TlsPorts,
@@ -164,7 +172,7 @@ impl Service {
         match connection.run(acceptor.accept(socket).into_fallible()).await {
             Some(Ok(socket)) => {
                 let chain = socket.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
-                let caller = Caller::certified(chain, ports, from, began);
+                let caller = Caller::certified(chain, ports, from, [made_after, began]);
                 if let Err(problem) = caller.may_call() {
                     self.api.log_refusal(from, problem.message);
                 }
@@ -198,8 +206,7 @@ fn register(listener: &TcpListener) -> io::Result<tokio::net::TcpListener> {
     listener.try_clone()?.try_into()
 }
 
-/// The time, unless the client has given up while its request lay in the socket.
-fn waiting_now(socket: &UnixStream) -> Option<hawser_proto::Time> {
-    let (now, mut polled) = (now(), [PollFd::new(socket, PollFlags::empty())]);
-    (poll(&mut polled, Some(&Timespec::default())) == Ok(0)).then_some(now)
+/// Whether a socket has none of these events now, no error, and no peer that has hung up.
+fn is_quiet(socket: impl AsFd, events: PollFlags) -> bool {
+    poll(&mut [PollFd::new(&socket, events)], Some(&Timespec::default())) == Ok(0)
 }

@@ -28,7 +28,7 @@ const PROMISED_MISSES: f64 = 0.001;
 /// A second is listed if the hypervisor took over this share of a machine in it.
 const NOTABLE_STEAL: f64 = 0.05;
 
-/// The outcome of a lab. `docs/testing.md` describes the keys.
+/// The outcome of a lab. The crate's README describes the keys.
 #[derive(Clone, Debug, Serialize)]
 pub struct Summary {
     /// What any driver reports.

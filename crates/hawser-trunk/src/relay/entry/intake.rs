@@ -1,5 +1,6 @@
 //! Whether a relay takes a record in: whose it is, how old, within which rates, and for whom.
 
+use hawser_schedule::interleaving::EncodingWindow;
 use hawser_wire::format::Kind;
 use hawser_wire::format::trunk::{Record, RecordHead, counted_size};
 use hawser_wire::pacer::Pacer;
@@ -60,7 +61,8 @@ impl ForwardingEntry {
         let author = self.author_in(trunk).ok_or(DropReason::UnknownConnection)?;
         let End { attachment, own_rate, .. } = &mut self.ends[author.0];
         let from = attachment.as_mut().ok_or(DropReason::UnknownConnection)?;
-        let fresh_from = now - from.report.horizon.max(FORWARD_BACKLOG);
+        let useful_for = EncodingWindow::duration_for(from.report.horizon);
+        let fresh_from = now - useful_for.max(FORWARD_BACKLOG);
         if arrived < fresh_from {
             return Err(DropReason::Stale);
         }

@@ -6,6 +6,7 @@
 
 mod camera;
 mod packet;
+mod saved;
 mod splice;
 
 use std::borrow::Cow;
@@ -15,6 +16,7 @@ use hawser_io::Socket;
 
 pub(super) use self::camera::Camera;
 pub(super) use self::packet::{Translation, is_rtcp};
+pub(crate) use self::saved::SavedSources;
 pub(super) use self::splice::Splice;
 
 /// The application of a send stream.

@@ -1,5 +1,7 @@
 //! The little that a gateway reads and writes of RTP and RTCP (RFC 3550).
 
+use serde::{Deserialize, Serialize};
+
 const VERSION: u8 = 2;
 const SENDER_REPORT: u8 = 200;
 const RECEIVER_REPORT: u8 = 201;
@@ -19,7 +21,7 @@ pub fn is_rtcp(packet: &[u8]) -> bool {
 }
 
 /// An RTP packet's SSRC, sequence number and timestamp.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Position {
     pub source: [u8; 4],
     pub number: u16,

@@ -1,10 +1,15 @@
 //! Joins the cameras that a desk gets, one after another, into one RTP source (RFC 6828).
 //!
-//! A player that meets other numbers and timestamps keeps showing the old crane's last picture.
+//! A player that meets other numbers and timestamps keeps showing the old crane's last picture. So the source also
+//! outlasts the desk's process. `journal/decisions/rtp.md` has what real players do.
+
+use std::net::SocketAddr;
+use std::time::SystemTime;
 
 use hawser_proto::{Time, TimeDelta};
 
 use super::packet::{self, Position, Translation};
+use super::saved::{Known, SavedSource, SavedSources};
 
 /// A source that is new within an epoch is the same camera after a restart, if the last has been silent for this long.
 const RESTART_AFTER: TimeDelta = TimeDelta::from_millis(200);
@@ -13,11 +18,21 @@ const CLOCK_RATES: [u64; 5] = [90_000, 48_000, 44_100, 16_000, 8_000];
 const MEASURE_OVER: TimeDelta = TimeDelta::from_secs(2);
 /// A longer step could be taken for one backwards.
 const LONGEST_STEP: u64 = 1 << 30;
+/// The saved number is up to so far ahead, and is saved again when half of that is left. A player takes a step of
+/// under 3,000 for a loss (RFC 3550, appendix A.1).
+const LEAD: u16 = 2_900;
 
 /// A camera may send several sources to one port, such as video and FEC. Each follows the last camera's of its payload
 /// type, so there are at most 128.
-#[derive(Default)]
-pub struct Splice(Vec<Source>);
+pub struct Splice {
+    sources: Vec<Source>,
+    player: SocketAddr,
+    /// The port that the player has had them from, or zero.
+    pub from_port: u16,
+    saved: SavedSources,
+    /// Its times are so far ahead of the protocol's, so that they can lie before the boot.
+    ahead: TimeDelta,
+}
 
 /// One source that the player knows.
 struct Source {
@@ -26,7 +41,9 @@ struct Source {
     /// From the present camera to the player.
     translation: Translation,
     /// The newest packet as the player got it, and when it was sent.
-    last: Option<(Position, Time)>,
+    last: (Position, Time),
+    /// The number after which the next process would go on.
+    saved_number: u16,
     /// The timestamp from which the clock's rate is measured.
     since: (u32, Time),
     clock_rate: u64,
@@ -35,59 +52,103 @@ struct Source {
 }
 
 impl Splice {
+    /// Goes on with what this player has had.
+    pub fn new(player: SocketAddr, saved: SavedSources) -> Self {
+        let Known { from_port, sources } = saved.of(player);
+        let sources = sources.into_iter().map(Source::from).collect();
+        let mut own = Self { sources, player, from_port, saved, ahead: wall_ahead() };
+        // The wall clock may have been set back.
+        own.sources.iter_mut().for_each(|it| it.last.1 = it.last.1.min(hawser::now() + own.ahead));
+        own
+    }
+
     pub fn begin_epoch(&mut self) {
-        self.0.iter_mut().for_each(|it| it.is_taken = false);
+        self.sources.iter_mut().for_each(|it| it.is_taken = false);
     }
 
     pub fn translations(&self) -> Vec<Translation> {
-        self.0.iter().filter(|it| it.is_taken).map(|it| it.translation).collect()
+        self.sources.iter().filter(|it| it.is_taken).map(|it| it.translation).collect()
     }
 
     /// Rewrites an RTP packet's header. Returns whether it has begun another translation.
     pub fn pass(&mut self, packet: &mut [u8], sent_at: Time) -> bool {
         let Some(own) = packet::position(packet) else { return false };
-        let (sources, kind) = (&mut self.0, 1 << (packet[1] & 0x7f));
+        let (sources, kind, sent_at) = (&mut self.sources, packet[1] & 0x7f, sent_at + self.ahead);
         let known = sources.iter().position(|it| it.is_taken && it.translation.from == own.source);
-        let index = known.or_else(|| sources.iter().position(|it| it.payload_types & kind != 0));
+        let index =
+            known.or_else(|| sources.iter().position(|it| it.payload_types & 1 << kind != 0));
         let index = index.unwrap_or_else(|| {
-            sources.push(Source::new());
+            sources.push(Source::first(self.player, kind, sent_at));
             sources.len() - 1
         });
-        sources[index].payload_types |= kind;
-        sources[index].pass(packet, own, sent_at)
+        let source = &mut sources[index];
+        let has_new_type = source.payload_types & 1 << kind == 0;
+        source.payload_types |= 1 << kind;
+        let is_new = source.pass(packet, own, sent_at);
+        let number = source.last.0.number;
+        if has_new_type || !(LEAD / 2..=LEAD).contains(&source.saved_number.wrapping_sub(number)) {
+            source.saved_number = number.wrapping_add(LEAD);
+            self.save();
+        }
+        is_new
+    }
+
+    fn save(&self) {
+        let saved = self.sources.iter().map(|it| SavedSource {
+            payload_types: it.payload_types,
+            position: Position { number: it.saved_number, ..it.last.0 },
+            unix_nanos: (it.last.1 + wall_ahead() - self.ahead).as_nanos(),
+            clock_rate: it.clock_rate,
+        });
+        self.saved.save(self.player, Known { from_port: self.from_port, sources: saved.collect() });
+    }
+}
+
+fn wall_ahead() -> TimeDelta {
+    let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Time::from_nanos(wall.as_nanos() as u64) - hawser::now()
+}
+
+impl From<SavedSource> for Source {
+    fn from(SavedSource { payload_types, position, unix_nanos, clock_rate }: SavedSource) -> Self {
+        let (translation, since, is_taken) = Default::default();
+        let (last, saved_number) = ((position, Time::from_nanos(unix_nanos)), position.number);
+        Self { payload_types, translation, last, saved_number, since, clock_rate, is_taken }
     }
 }
 
 impl Source {
-    fn new() -> Self {
-        let (payload_types, translation, last, since, is_taken) = Default::default();
-        Self { payload_types, translation, last, since, clock_rate: CLOCK_RATES[0], is_taken }
+    /// A desk that has lost its disk comes to the same SSRC, and to later timestamps.
+    fn first(player: SocketAddr, payload_type: u8, at: Time) -> Self {
+        let (hash, clock_rate) =
+            (blake3::hash(format!("{player} {payload_type}").as_bytes()), CLOCK_RATES[0]);
+        let position = Position {
+            source: *hash.as_bytes().first_chunk().expect("a hash has 32 bytes"),
+            number: 0,
+            time: (at.as_nanos() / 1_000_000 * (clock_rate / 1_000)) as u32,
+        };
+        let (payload_types, unix_nanos) = (1 << payload_type, at.as_nanos());
+        SavedSource { payload_types, position, unix_nanos, clock_rate }.into()
     }
 
     fn pass(&mut self, packet: &mut [u8], own: Position, sent_at: Time) -> bool {
-        let has_restarted = own.source != self.translation.from
-            && self.last.is_some_and(|(_, at)| sent_at - at >= RESTART_AFTER);
+        let (last, silence) = (self.last.0, sent_at - self.last.1);
+        let has_restarted = own.source != self.translation.from && silence >= RESTART_AFTER;
         let is_new = !std::mem::replace(&mut self.is_taken, true) || has_restarted;
         if is_new {
-            let next = self.last.map_or(own, |(last, at)| {
-                let step = ((sent_at - at).as_micros().saturating_mul(self.clock_rate) / 1_000_000)
-                    .clamp(1, LONGEST_STEP);
-                Position {
-                    number: last.number.wrapping_add(1),
-                    time: last.time.wrapping_add(step as u32),
-                    ..last
-                }
-            });
+            let step = silence.as_micros().saturating_mul(self.clock_rate) / 1_000_000;
+            let next = Position {
+                number: last.number.wrapping_add(1),
+                time: last.time.wrapping_add(step.clamp(1, LONGEST_STEP) as u32),
+                ..last
+            };
             (self.translation, self.since) =
                 (Translation::between(own, next), (next.time, sent_at));
         }
         if let Some(out) = self.translation.apply_to_rtp(packet)
-            && self.last.is_none_or(|(last, at)| {
-                out.number.wrapping_sub(last.number).cast_signed() > 0
-                    || sent_at - at >= RESTART_AFTER
-            })
+            && (out.number.wrapping_sub(last.number).cast_signed() > 0 || silence >= RESTART_AFTER)
         {
-            self.last = Some((out, sent_at));
+            self.last = (out, sent_at);
             self.measure_clock(out.time, sent_at);
         }
         is_new
@@ -108,6 +169,18 @@ impl Source {
 mod tests {
     use super::*;
 
+    /// Its player has had these sources, with the payload types from 96 on, up to this number and the timestamp -1.
+    fn after(sources: &[&[u8; 4]], number: u16) -> Splice {
+        let source = |(kind, &&source): (u8, _)| {
+            let position = Position { source, number, time: u32::MAX };
+            SavedSource { payload_types: 1 << kind, position, unix_nanos: 0, clock_rate: 90_000 }
+                .into()
+        };
+        let (sources, (saved, ahead)) =
+            ((96..).zip(sources).map(source).collect(), Default::default());
+        Splice { sources, player: ([127, 0, 0, 1], 1).into(), from_port: 0, saved, ahead }
+    }
+
     fn pass(
         splice: &mut Splice,
         source: &[u8; 4],
@@ -126,7 +199,7 @@ mod tests {
 
     #[test]
     fn another_crane_or_a_restarted_camera_goes_on_where_the_last_stopped() {
-        let splice = &mut Splice::default();
+        let splice = &mut after(&[b"AAAA"], 65_533);
         assert_eq!(pass(splice, b"AAAA", 65_534, 0, 0), (*b"AAAA", 65_534, 0));
         assert_eq!(pass(splice, b"AAAA", 65_535, 96_500, 2_000), (*b"AAAA", 65_535, 96_500));
         splice.begin_epoch();
@@ -142,13 +215,28 @@ mod tests {
 
     #[test]
     fn a_cameras_second_source_does_not_take_the_place_of_its_video() {
-        let splice = &mut Splice::default();
+        let splice = &mut after(&[b"AAAA", b"aaaa"], 6);
         for (video, fec, number) in [(b"AAAA", b"aaaa", 7), (b"BBBB", b"bbbb", 8)] {
             splice.begin_epoch();
             let mut first = [&b"\x80\x61\0\0\0\0\0\0"[..], fec].concat();
             splice.pass(&mut first, Time::default());
             let (source, spliced, _) = pass(splice, video, 7, 0, 0);
             assert_eq!((&first[8..], source, spliced), (&b"aaaa"[..], *b"AAAA", number));
+        }
+    }
+
+    #[test]
+    fn a_restart_at_any_packet_looks_like_a_loss_to_the_player() {
+        let (player, saved) = (([127, 0, 0, 1], 1).into(), SavedSources::default());
+        let (mut last, ms) = (None, hawser::now().as_nanos() / 1_000_000);
+        for packets in (1..9_000).step_by(97) {
+            let splice = &mut Splice::new(player, saved.clone());
+            for number in 0..packets {
+                let (source, number, _) = pass(splice, b"AAAA", number, 0, ms);
+                if let Some((known, before)) = last.replace((source, number)) {
+                    assert!(source == known && (1..3_000).contains(&number.wrapping_sub(before)));
+                }
+            }
         }
     }
 

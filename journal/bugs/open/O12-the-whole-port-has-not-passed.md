@@ -1,0 +1,14 @@
+# O12. The whole port has not passed
+
+Status: open
+
+**How it shows.** 4,000 cranes were run once, [at 03499c7](../../decisions/scale.md#the-whole-port-at-03499c7). They missed 1.70%, the worst crane 63%, and 168,607 losses were reported late. 1,008 cranes missed 0.42% at f9bbffd.
+[For 0.3.0](../../runs/whole-port.md), on machines that stalled more, 1,008 missed 4.0% and 30%.
+
+**Cause.** Most misses come in seconds in which a host stalls. That is evidence and not a pass. With the fibre cut, a stall costs up to twice its length.
+
+**Lead.** Run it on machines that do not stall.
+
+No test on one machine can show it, because the run needs about 350 cores.
+
+[The manual](../../../docs/limits.md#stalls-and-overload) lists it.

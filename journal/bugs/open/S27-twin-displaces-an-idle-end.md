@@ -1,0 +1,13 @@
+# S27. A second process with the same key and generation can displace a live, idle one
+
+Status: open
+
+**How it showed.** The swarm found it at c538f867, in seed 4200041947, as `needless_handover`. A second receiver calls for 13 s, and the streams are silent for the last ten.
+The sender then ends the epoch, and takes the rival. Every message was accounted for. The shrunk file fails on 7 of 12 other seeds, and as often at a4f87b33.
+
+**The cause** is not traced to the end. The quickest of four paths has a round trip of 108 ms, and loses bursts of 20 packets. The others need 330 ms or more.
+Our guess is that the idle peer's few answers on the quick path are lost, and that it counts as dead before the others arrive.
+
+**The tests.** It has no expected failure yet. `hawser sim --swarm 1 --seed 4200041947` gives the file at that commit.
+
+[The manual](../../../docs/limits.md#slow-resuming-and-late-reports) lists it.
