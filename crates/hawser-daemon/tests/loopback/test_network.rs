@@ -273,11 +273,14 @@ impl Line {
     }
 }
 
-/// Sends on every line until each has delivered 100 more, and checks that all is accounted for.
+/// Sends on each line until it has delivered 100 more, and checks that all is accounted for. A line that is done falls
+/// silent, since an overloaded thread keeps its first streams and pauses the others.
 pub fn exercise(lines: &mut [Line]) {
     let goals: Vec<_> = lines.iter().map(|line| line.checker.delivered + 100).collect();
     eventually("messages get through", || {
-        lines.iter_mut().for_each(|line| line.send(3));
+        let short =
+            lines.iter_mut().zip(&goals).filter(|(line, goal)| line.checker.delivered < **goal);
+        short.for_each(|(line, _)| line.send(3));
         let arrived = |(line, &goal): (&mut Line, _)| {
             line.read();
             line.checker.delivered >= goal
