@@ -147,6 +147,23 @@ fn a_nearly_full_receiver_misses_nothing_that_is_sent_after_a_stall() {
     });
 }
 
+#[test]
+fn a_stop_that_interrupts_the_poll_raises_no_alarm() {
+    for (count, for_ms) in [(6, 500), (10, 200), (10, 1600)] {
+        on_seeds([1], |run| {
+            let every_ms = for_ms + 1000;
+            let stop = format!(
+                "preempted = {{ for_ms = {for_ms}, every_ms = {every_ms}, interrupts = true }}"
+            );
+            let wake_s = f64::from(every_ms) / 1e3;
+            let streams = format!("[[streams]]\ncount = {count}\n{}", steady(2000, 64));
+            let outcome = play(run, Receiver, &streams, (wake_s + 0.3, wake_s + 0.8), &stop);
+            assert_eq!(alarms(&outcome), 0, "{outcome}");
+            run.share("on_time", outcome.report.on_time, 0.999);
+        });
+    }
+}
+
 fn steady(pps: u32, bytes: u32) -> String {
     format!("traffic = 'steady'\npps = {pps}\nbytes = {bytes}\n")
 }

@@ -38,6 +38,9 @@ pub struct ThreadKeys {
 pub struct Preempted {
     pub for_ms: f64,
     pub every_ms: f64,
+    /// It strikes between turns, as a signal that interrupts the poll. The first turn after it finds no socket readable.
+    #[serde(default)]
+    pub interrupts: bool,
 }
 
 impl Default for ThreadKeys {

@@ -56,7 +56,7 @@ fn thread(dice: &mut Dice, connections: usize, usual_load: f64) -> ThreadKeys {
         socket_kib: dice.pick(&[208, usual.socket_kib]),
         preempted: dice.maybe(0.3, |dice| {
             let for_ms = dice.scale(1.0, 100.0);
-            Preempted { for_ms, every_ms: round(for_ms * dice.scale(1.5, 20.0)) }
+            Preempted { for_ms, every_ms: round(for_ms * dice.scale(1.5, 20.0)), interrupts: false }
         }),
     }
 }

@@ -82,7 +82,14 @@ impl Processor {
         let nanos = (micros * 1e3) as Nanos;
         self.time.at += nanos;
         self.ran += nanos;
-        self.time.at += self.keys.preempted.map_or(0, |it| it.wait(self.time.elapsed()));
+        let preempted = self.keys.preempted.filter(|it| !it.interrupts);
+        self.time.at += preempted.map_or(0, |it| it.wait(self.time.elapsed()));
+    }
+
+    /// For how long a poll that would end `at` that time is interrupted.
+    fn interruption(&self, at: Nanos) -> Nanos {
+        let preempted = self.keys.preempted.filter(|it| it.interrupts);
+        preempted.zip(at.checked_sub(self.time.origin)).map_or(0, |(it, elapsed)| it.wait(elapsed))
     }
 
     /// Puts a datagram into a socket, unless that is full. The protocol will see it as from socket `number`.
@@ -105,9 +112,12 @@ impl Processor {
 
     /// Pays for the start of a turn, and names the sockets that have datagrams.
     pub fn begin_turn(&mut self, note: impl FnMut(usize)) {
-        self.has_input = false;
+        let was_interrupted = self.interruption(self.time.at.saturating_sub(1)) > 0;
+        self.has_input = was_interrupted;
         self.spend(TURN_US);
-        (0..self.sockets.len()).filter(|&it| self.sockets[it].bytes > 0).for_each(note);
+        if !was_interrupted {
+            (0..self.sockets.len()).filter(|&it| self.sockets[it].bytes > 0).for_each(note);
+        }
     }
 
     pub fn read(&mut self, socket: usize) -> Read {
@@ -140,11 +150,12 @@ impl Processor {
     /// When its next step begins.
     pub fn next_step_at(&self, Next { earliest, latest }: Next) -> Nanos {
         let timer = latest.map_or(NEVER, |at| self.clock.when(at));
-        let wanted = match self.turn {
-            Turn::Begin => self.clock.when(earliest).max(if self.has_input { 0 } else { timer }),
-            _ => 0,
-        };
-        wanted.max(self.time.at)
+        let wanted = self.clock.when(earliest).max(if self.has_input { 0 } else { timer });
+        let begins = wanted.max(self.time.at);
+        match self.turn {
+            Turn::Begin => begins.saturating_add(self.interruption(begins)),
+            _ => self.time.at,
+        }
     }
 }
 

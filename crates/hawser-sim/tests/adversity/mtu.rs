@@ -193,7 +193,7 @@ fn a_receivers_stalls_do_not_make_a_narrow_path_seem_wider() {
     let mtu_after_a_stall = |millis: u64| {
         let for_ms = millis as f64;
         rig.thread_keys(End::Receiver).preempted =
-            Some(Preempted { for_ms, every_ms: 2.0 * for_ms });
+            Some(Preempted { for_ms, every_ms: 2.0 * for_ms, interrupts: false });
         rig.run(2 * millis * MS);
         rig.thread_keys(End::Receiver).preempted = None;
         rig.run(SECOND);

@@ -65,7 +65,8 @@ fn a_starved_receiver_with_one_peer_raises_the_alarm_within_a_second() {
         setup.scenario.receiver_thread = Some(ThreadKeys::default());
         let mut rig = setup.open();
         assert_eq!(rig.alarms(CRANE), []);
-        rig.thread_keys(End::Receiver).preempted = Some(Preempted { for_ms, every_ms });
+        rig.thread_keys(End::Receiver).preempted =
+            Some(Preempted { for_ms, every_ms, interrupts: false });
         rig.run(SECOND);
         let is_silent = !rig.alarms(CRANE).contains(&Alarm::Overloaded);
         let (missed, sent) = rig.missed(OPENED..OPENED + 800 * MS);
@@ -87,7 +88,8 @@ fn a_thread_that_waits_for_its_core_for_a_moment_pauses_nothing() {
         let mut rig = port(end, CRANES);
         rig.run(SECOND);
         for _ in 0..3 {
-            rig.thread_keys(end).preempted = Some(Preempted { for_ms: 4.0, every_ms: 5.0 });
+            rig.thread_keys(end).preempted =
+                Some(Preempted { for_ms: 4.0, every_ms: 5.0, interrupts: false });
             rig.run(70 * MS);
             rig.thread_keys(end).preempted = None;
             rig.run(430 * MS);
@@ -112,7 +114,8 @@ fn a_sender_that_loses_most_of_its_core_reports_the_first_losses_in_time() {
         rig.traffic[CRANES..].fill(Traffic { per_second: 50, lengths: 64..=64 });
         let mut rig = rig.open();
         rig.traffic[..CRANES].iter_mut().for_each(|video| video.per_second = 3_000);
-        rig.thread_keys(End::Sender).preempted = Some(Preempted { for_ms: 12.0, every_ms: 16.0 });
+        rig.thread_keys(End::Sender).preempted =
+            Some(Preempted { for_ms: 12.0, every_ms: 16.0, interrupts: false });
         rig.run(SECOND);
         assert!(rig.losses().iter().sum::<u64>() > 100_000, "it is not overloaded");
         let late: u64 = rig.checkers().flat_map(|it| it.verdict().offences.values()).sum();
@@ -125,7 +128,7 @@ fn a_sender_that_loses_most_of_its_core_reports_the_first_losses_in_time() {
 fn a_busy_receiver_with_half_of_its_core_for_200_ms_pauses_nothing() {
     let mut rig = port(End::Receiver, 16);
     rig.run(500 * MS);
-    let half = Some(Preempted { for_ms: 10.0, every_ms: 20.0 });
+    let half = Some(Preempted { for_ms: 10.0, every_ms: 20.0, interrupts: false });
     for (preempted, span) in [(None, 300 * MS), (half, 200 * MS), (None, 300 * MS)] {
         rig.thread_keys(End::Receiver).preempted = preempted;
         slow_down(&mut rig, End::Receiver, 3.5, span);
@@ -265,7 +268,8 @@ fn a_stall_does_not_hide_the_start_of_an_overload_from_a_sender() {
     let time_to_alarm = |for_ms: f64| {
         let mut rig = port(End::Sender, 24);
         rig.run(SECOND);
-        rig.thread_keys(End::Sender).preempted = Some(Preempted { for_ms, every_ms: 100.0 });
+        rig.thread_keys(End::Sender).preempted =
+            Some(Preempted { for_ms, every_ms: 100.0, interrupts: false });
         rig.run(100 * MS);
         rig.thread_keys(End::Sender).preempted = None;
         rig.run(100 * MS);
@@ -309,7 +313,8 @@ fn silent_among_idle_peers(times: f64, is_stalled: bool, after: Nanos) -> usize 
     silent_in(&mut rig, 6 * SECOND);
     assert_eq!(silent_in(&mut rig, SECOND), 0, "before the stall");
     let [for_ms, every_ms] = [STALL, rig.now() + STALL].map(|it| (it / MS) as f64);
-    rig.thread_keys(End::Receiver).preempted = is_stalled.then_some(Preempted { for_ms, every_ms });
+    rig.thread_keys(End::Receiver).preempted =
+        is_stalled.then_some(Preempted { for_ms, every_ms, interrupts: false });
     silent_in(&mut rig, STALL);
     rig.thread_keys(End::Receiver).preempted = None;
     silent_in(&mut rig, after);

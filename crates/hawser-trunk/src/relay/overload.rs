@@ -256,3 +256,27 @@ impl Overload {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stall_whose_first_batch_is_empty_makes_a_relay_refuse_nobody() {
+        let ms = TimeDelta::from_millis;
+        for stall in [100, 500, 1600] {
+            let mut overload = Overload::default();
+            let waits = std::iter::once(0).chain((0..stall).rev().step_by(4));
+            for (since, waited) in (0..).zip(waits.map(ms)) {
+                let (now, has_more) = (Time::default() + ms(stall + since), waited > ms(0));
+                overload.note_batch(
+                    now,
+                    Backlog { longest_wait: waited, waited, has_more, overflowed: 0 },
+                );
+                overload.count(Demand::Honest);
+                overload.note_turn(now, ms(has_more.into()));
+                assert!(!overload.refuses_any(), "{since} ms after a stall of {stall} ms");
+            }
+        }
+    }
+}
