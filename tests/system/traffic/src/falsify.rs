@@ -144,23 +144,27 @@ fn drop_lines(record: &mut Record, event: &str) {
     record.lives.iter_mut().for_each(|life| life.lines.retain(|line| line.text("event") != event));
 }
 
-/// Every process raises an alarm as the traffic starts.
-fn raise(record: &mut Record, alarm: &str, percent_held_up: u64) {
+/// Every process raises an alarm as the traffic starts. The machine has held it up so many milliseconds before.
+fn raise(record: &mut Record, alarm: &str, ago: &[u64]) {
     drop_lines(record, "alarm");
     let time = record.start;
     let line = Line(format!(r#"{{"time_ns":{time},"event":"alarm","alarm":"{alarm}"}}"#));
     record.lives.iter_mut().for_each(|life| life.lines.push(line.clone()));
-    record.wire.timing.tenths = vec![(time, 100, percent_held_up)];
+    let mut nodes = Vec::new();
+    for life in &record.lives {
+        nodes.extend((!nodes.contains(&life.node)).then_some(life.node));
+    }
+    let stops = |node| ago.iter().map(move |ms| (node, time - ms * MS));
+    record.holdups = nodes.into_iter().flat_map(stops).collect();
 }
 
 /// The same for an overload, when every process has been woken so many milliseconds before.
 fn raise_after_pauses(record: &mut Record, ago: [u64; 2]) {
-    raise(record, "overloaded", 0);
-    let wakes = |life: &Life| ago.map(|ms| (life.node, record.start - ms * MS));
-    record.wakes = record.lives.iter().flat_map(wakes).collect();
+    raise(record, "overloaded", &ago);
+    record.wakes = std::mem::take(&mut record.holdups);
 }
 
-const PHASED_LIES: [Lie; 30] = [
+const PHASED_LIES: [Lie; 32] = [
     ("a changed byte", 1, |record| record.sinks[BARE].frames[9].hash ^= 1),
     ("a repeated message", 1, |record| record.sinks[BARE].frames.copy_within(8..9, 9)),
     ("two messages swapped", 1, |record| record.sinks[BARE].frames.swap(8, 9)),
@@ -203,18 +207,22 @@ const PHASED_LIES: [Lie; 30] = [
     }),
     ("a datagram over the MTU", 21, |record| record.wire.oversize += 1),
     ("a readable datagram", 57, |record| record.wire.readable += 1),
-    ("an overload on a machine that kept time", 22, |record| raise(record, "overloaded", 9)),
-    ("a peer's overload on such a machine", 22, |record| raise(record, "peer_overloaded", 0)),
+    ("an overload on a machine that kept time", 22, |record| raise(record, "overloaded", &[])),
+    ("an overload after one holdup", 22, |record| raise(record, "overloaded", &[1])),
+    ("an overload after one pause and one holdup", 22, |record| {
+        raise(record, "overloaded", &[1]);
+        record.wakes = record.holdups.clone();
+    }),
+    ("a peer's overload on such a machine", 22, |record| raise(record, "peer_overloaded", &[])),
     ("an overload long after the machine was starved", 22, |record| {
-        raise(record, "overloaded", 0);
-        record.wire.timing.tenths.push((record.start - 1100 * MS, 1000, 1000));
+        raise(record, "overloaded", &[1050, 1100, 1150])
     }),
     ("an overload after pauses a second apart", 22, |record| raise_after_pauses(record, [1, 1001])),
     ("a console's overload when only its crane has stuttered", 22, |record| {
         raise_after_pauses(record, [1, 91]);
         record.wakes.retain(|it| !matches!(it.0, Node::Centre(_)));
     }),
-    ("another alarm on a starved machine", 22, |record| raise(record, "other", 100)),
+    ("another alarm on a starved machine", 22, |record| raise(record, "other", &[1, 51])),
     ("a hop carries 110% of its rate", 21, |record| {
         let lane =
             Lane { path: 0, fullest: 45_000_000 / 8 * 11 / 10, ..record.wire.lanes[0].clone() };

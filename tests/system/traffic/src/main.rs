@@ -4,6 +4,7 @@
 mod cases;
 mod clients;
 mod falsify;
+mod holdups;
 mod judge;
 mod limits;
 mod network;

@@ -4,9 +4,11 @@ use std::fs;
 use std::path::Path;
 use std::process::Child;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc;
 use std::thread::{self, Scope};
 
 use crate::clients::{self, Sender};
+use crate::holdups;
 use crate::limits::{STALL, STUCK};
 use crate::network::{self, Hop};
 use crate::phases;
@@ -273,8 +275,17 @@ pub fn play(case: &Case, hawser: &Path, dir: &Path, cores: &[usize]) -> Record {
     sys::reserve(own);
     let (hawser, dir, cores, centre_cores) =
         (hawser.into(), dir.into(), others.into(), centre_cores.into());
-    let mut site =
-        Site { case, hawser, dir, cores, centre_cores, lives: Vec::new(), children: Vec::new() };
+    let (started, new_processes) = mpsc::channel();
+    let mut site = Site {
+        case,
+        hawser,
+        dir,
+        cores,
+        centre_cores,
+        lives: Vec::new(),
+        children: Vec::new(),
+        started,
+    };
     site.write_files();
     // To grow the table of descriptors later would stall every thread.
     drop((0..900).map(|_| fs::File::open("/dev/null")).collect::<Vec<_>>());
@@ -335,6 +346,8 @@ pub fn play(case: &Case, hawser: &Path, dir: &Path, cores: &[usize]) -> Record {
             scope.spawn(move || canary(core, real_time, shared))
         };
         let canaries: Vec<_> = theirs.iter().filter(|_| sys::owns_the_cores()).map(watch).collect();
+        let holdups =
+            case.phased.then(|| scope.spawn(|| holdups::watch(new_processes, &shared.over)));
         scope.spawn(|| clients::receive(&mut receivers, case, shared));
         site.nodes().into_iter().for_each(|node| site.start(node));
         await_epochs(&mut site);
@@ -371,6 +384,7 @@ pub fn play(case: &Case, hawser: &Path, dir: &Path, cores: &[usize]) -> Record {
         drop(stopper);
         sys::ordinary_time();
 
+        record.holdups = holdups.map(|it| it.join().unwrap()).unwrap_or_default();
         canaries.into_iter().for_each(|canary| record.canaries.add(canary.join().unwrap()));
         for wire in proxies.into_iter().map(|proxy| proxy.join().unwrap()) {
             let all = &mut record.wire;

@@ -6,6 +6,7 @@ use std::fs;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::Sender;
 
 use crate::limits::MTU;
 use crate::plan::{Case, GROUPS, Node, Way};
@@ -20,6 +21,8 @@ pub struct Site<'a> {
     pub centre_cores: Vec<usize>,
     pub lives: Vec<Life>,
     pub children: Vec<Child>,
+    /// Gets the id of each new process.
+    pub started: Sender<(Node, u32)>,
 }
 
 /// Stands for each crane's own address in the inventory.
@@ -334,6 +337,7 @@ impl Site<'_> {
             .stderr(fs::File::create(self.log(life, "err")).unwrap())
             .spawn();
         self.children.push(child.expect("taskset runs"));
+        _ = self.started.send((node, self.children[life].id()));
     }
 
     /// The node's present life, unless it has been told to end or has exited.
@@ -377,20 +381,8 @@ impl Site<'_> {
 
     /// The processor time of a life's threads, in nanoseconds.
     pub fn processor_time(&self, life: usize) -> u64 {
-        let tasks = fs::read_dir(format!("/proc/{}/task", self.children[life].id()))
-            .into_iter()
-            .flatten()
-            .flatten();
-        tasks
-            .filter_map(|task| {
-                fs::read_to_string(task.path().join("schedstat"))
-                    .ok()?
-                    .split(' ')
-                    .next()?
-                    .parse::<u64>()
-                    .ok()
-            })
-            .sum()
+        let threads = sys::threads(self.children[life].id());
+        threads.filter_map(|it| sys::ran_and_waited(&it)).map(|(ran, _)| ran).sum()
     }
 }
 

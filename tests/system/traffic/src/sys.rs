@@ -1,8 +1,10 @@
 //! The few things that the standard library lacks: clocks, timestamps, epoll, cores and signals.
 
 use std::ffi::c_void;
+use std::fs;
 use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
 use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
 use std::ptr::null_mut;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -85,6 +87,18 @@ pub fn sleep_until(time: u64) {
 
 pub fn signal(pid: u32, number: i32) {
     kill(pid as i32, number);
+}
+
+/// The directory of each thread of a process.
+pub fn threads(pid: u32) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten().map(|it| it.path())
+}
+
+/// How long such a thread has run, and how long it has waited for a core, in nanoseconds.
+pub fn ran_and_waited(thread: &Path) -> Option<(u64, u64)> {
+    let text = fs::read_to_string(thread.join("schedstat")).ok()?;
+    let mut numbers = text.split(' ').map(|it| it.parse().ok());
+    numbers.next()?.zip(numbers.next()?)
 }
 
 pub fn allowed_cores() -> Vec<usize> {

@@ -4,6 +4,7 @@ use super::{Fate, Finding, Judge, Verdict};
 use crate::limits::*;
 use crate::plan::{GROUPS, Node, Way};
 use crate::record::{self, *};
+use crate::site;
 use crate::sys::{MS, SIGKILL};
 
 /// A process that is killed may not have written the lines of its last moments.
@@ -56,8 +57,10 @@ impl<'a> Judge<'a> {
             let is_false = |line: &&Line| !self.is_true_alarm(life.node, line);
             let alarm =
                 life.lines.iter().filter(|line| line.text("event") == "alarm").find(is_false);
-            self.check(22, "processes raised a false alarm", alarm.is_none(), |_| {
-                alarm.unwrap().0.clone()
+            self.check(22, "processes raised a false alarm", alarm.is_none(), |judge| {
+                let line = alarm.unwrap();
+                let phase = judge.phase_at(line.number("time_ns")).map_or("", |it| &it.name);
+                format!("{} in \"{phase}\": {}", site::name(life.node), line.0)
             });
         }
     }
@@ -76,14 +79,13 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// Whether in the second before `time` the script stopped `node` more than once, or the machine held up a
-    /// tenth of the datagrams. One stall is no overload (P34).
+    /// Whether in the second before `time` the script stopped `node` more than once, or the machine did. One stall is
+    /// no overload (P34).
     fn was_starved(&self, node: Node, time: u64) -> bool {
         let second = time.saturating_sub(ALARM)..=time;
-        let tenths = self.record.wire.timing.tenths.iter().filter(|it| second.contains(&it.0));
-        let (count, late) = tenths.fold((0, 0), |sum, it| (sum.0 + it.1, sum.1 + it.2));
-        let wakes = self.record.wakes.iter().filter(|it| it.0 == node && second.contains(&it.1));
-        late * 10 > count || wakes.count() > 1
+        [&self.record.wakes, &self.record.holdups].iter().any(|stops| {
+            stops.iter().filter(|it| it.0 == node && second.contains(&it.1)).count() > 1
+        })
     }
 
     /// The last phase to have begun by `time`.
