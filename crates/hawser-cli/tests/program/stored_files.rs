@@ -105,9 +105,8 @@ fn a_fleet_divides_into_the_cranes_that_have_moved_and_the_rest() {
     assert!(run("--except 1-4").contains("removed centres/north/host.toml"));
 }
 
-#[test]
-fn running_cranes_keep_their_controllers_and_releases_when_all_hosts_are_upgraded_together() {
-    let Some(()) = in_own_network() else { return };
+/// The fleet of 0.2.0 just after its processes have stopped.
+fn stored_in_this_boot() -> Fixture {
     let fixture = stored("0.2.0", "fleet");
     // The copies in memory must be from this boot, and this user's.
     let boot =
@@ -118,6 +117,35 @@ fn running_cranes_keep_their_controllers_and_releases_when_all_hosts_are_upgrade
         let text = boot.clone() + &fs::read_to_string(copy.path()).unwrap()[boot.len()..];
         fs::write(fixture.runtime_directory().join(name), text).unwrap();
     }
+    fixture
+}
+
+/// The spare controls crane 1. To a new crane, a console of the old protocol is as good as absent.
+#[test]
+fn an_upgraded_crane_allows_no_takeover_until_it_has_heard_its_controller() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, file) = (stored_in_this_boot(), "out/cranes/crane-0001.toml");
+    fixture.edit(file, "consoles =", "takeover_after = '500ms'\nconsoles =");
+    let spare = fixture.read("out/centres/north/spare.toml");
+    fixture.write("spare.toml", &spare.replace(":2000", ":2100"));
+    let _others = ["relay out/relays/fibre-1.toml", "endpoint out/centres/north/host.toml"]
+        .map(|it| start(&fixture, it));
+    let run_crane = || {
+        let crane = start(&fixture, &format!("endpoint {file}"));
+        std::thread::sleep(std::time::Duration::from_secs(4));
+        crane
+    };
+    drop(run_crane());
+    let (crane, spare) = (run_crane(), start(&fixture, "endpoint spare.toml"));
+    assert_eq!(next_named(&crane).as_deref(), Some("north.spare"));
+    drop(spare);
+    crane.wait_for(|it| *it == Event::Controller { console: Some("north.host".into()) });
+}
+
+#[test]
+fn running_cranes_keep_their_controllers_and_releases_when_all_hosts_are_upgraded_together() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = stored_in_this_boot();
     expect_obeyed(&fixture, &[21001, 20003]);
     // A downgrade must find no grant.
     assert!(fixture.read("state/controller-1").contains(" none\n"));

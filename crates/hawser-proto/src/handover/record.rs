@@ -28,6 +28,9 @@ pub struct ControlRecord {
     pub standing: Standing,
     /// The highest generation that has had a session, by the console's number.
     pub generations: [u32; Console::COUNT as usize],
+    /// The controller was last heard in an earlier version of the protocol. It may be sound and still speak that, so
+    /// its silence is no reason for a takeover.
+    pub awaits_upgrade: bool,
 }
 
 impl<Controller> Standing<Controller> {
@@ -45,7 +48,8 @@ impl<Controller> Standing<Controller> {
 impl ControlRecord {
     /// The record without its controller. A disk may be restored from a backup, so it may forbid and never grant.
     pub fn for_disk(self) -> Self {
-        if self.standing.forbids() { self } else { Self { standing: Standing::Untaken, ..self } }
+        let standing = if self.standing.forbids() { self.standing } else { Standing::Untaken };
+        Self { standing, awaits_upgrade: false, ..self }
     }
 
     /// What a crane starts from, given its disk and its memory from this boot.

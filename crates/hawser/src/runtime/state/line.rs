@@ -4,12 +4,12 @@
 //! ```text
 //! TERM  CONTROLLER
 //! TERM  KEY:NAME:GENERATION:0 ...  CHECKSUM
-//! version 2  STOPPED  CHECKSUM
+//! version 2  MARK  CHECKSUM
 //! ```
 //!
 //! The controller is a public key, `released` or `none`. Each console has the start of its key, and a hash of its name.
-//! `STOPPED` is 1 for [`Standing::Stopped`]. Each checksum covers all before it. Every later version must keep the
-//! first two words and the last of the third row.
+//! `MARK` is 1 for [`Standing::Stopped`], and 2 for [`ControlRecord::awaits_upgrade`]. Each checksum covers all before
+//! it. Every later version must keep the first two words and the last of the third row.
 //!
 //! Version 0 has only the first row, and version 1 the first two. A program of version 1 reads those two, so a
 //! downgrade keeps a release. The second `TERM` is 0 unless the consoles are listed. It keeps that program from taking
@@ -37,6 +37,7 @@ pub struct Line {
     /// With the controller's key.
     standing: Standing<String>,
     consoles: Vec<Entry>,
+    awaits_upgrade: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -77,7 +78,8 @@ impl List {
         Self(peer.config.peers.iter().map(listed).collect())
     }
 
-    pub fn line(&self, ControlRecord { term, standing, generations }: ControlRecord) -> Line {
+    pub fn line(&self, record: ControlRecord) -> Line {
+        let ControlRecord { term, standing, generations, awaits_upgrade } = record;
         let entry = |it: &Listed| Entry {
             key_start: it.key[..KEY_START].to_owned(),
             name: it.name,
@@ -88,6 +90,7 @@ impl List {
             term,
             standing: translate(standing, key_of),
             consoles: self.0.iter().map(entry).collect(),
+            awaits_upgrade,
         }
     }
 
@@ -108,7 +111,8 @@ impl List {
             Standing::Untaken if was_listed && !is_listed => (line.term, Standing::Stopped),
             _ => (line.term, standing),
         };
-        let mut record = ControlRecord { term, standing, ..Default::default() };
+        let awaits_upgrade = line.awaits_upgrade && standing.controller().is_some();
+        let mut record = ControlRecord { term, standing, awaits_upgrade, ..Default::default() };
         for listed in &self.0 {
             let entry =
                 line.entry_of(&listed.key).or_else(|| line.entry_of(listed.second_key.as_ref()?));
@@ -168,9 +172,9 @@ impl Line {
         for Entry { key_start, name, generation } in &self.consoles {
             text += &format!(" {key_start}:{name:x}:{generation}:0");
         }
-        let is_stopped = u8::from(self.standing == Standing::Stopped);
-        let text =
-            with_checksum(&format!("{}\nversion {VERSION} {is_stopped}", with_checksum(&text)));
+        let mark =
+            if self.standing == Standing::Stopped { 1 } else { 2 * u8::from(self.awaits_upgrade) };
+        let text = with_checksum(&format!("{}\nversion {VERSION} {mark}", with_checksum(&text)));
         format!("{text:0$}\n", LINE_LEN - 1)
     }
 
@@ -184,9 +188,9 @@ impl Line {
             [first, second, third] if checked(&rows).is_some() => {
                 let words = Vec::from_iter(third.split(' '));
                 match words.get(1).and_then(|it| it.parse().ok()) {
-                    Some(VERSION) if words.get(2) == Some(&"1") => Self::parse_rows(first, second)
-                        .map(|it| Self { standing: Standing::Stopped, ..it }),
-                    Some(VERSION) => Self::parse_rows(first, second),
+                    Some(VERSION) => {
+                        Self::parse_rows(first, second).map(|it| it.marked(words.get(2).copied()))
+                    }
                     other => return Err(other.map_or(Unreadable::Damaged, Unreadable::Version)),
                 }
             }
@@ -195,6 +199,12 @@ impl Line {
         line.ok_or(Unreadable::Damaged)
     }
 
+    fn marked(self, mark: Option<&str>) -> Self {
+        let standing = if mark == Some("1") { Standing::Stopped } else { self.standing };
+        Self { standing, awaits_upgrade: mark == Some("2"), ..self }
+    }
+
+    /// A program that wrote only these rows spoke an earlier version of the protocol.
     fn parse_rows(first: &str, second: &str) -> Option<Self> {
         let (term, holder) = first.trim_end().split_once(' ')?;
         let standing = match holder {
@@ -204,7 +214,8 @@ impl Line {
         };
         let entries = second.split(' ').filter(|it| it.contains(':'));
         let consoles = entries.map(Entry::parse).collect::<Option<_>>()?;
-        Some(Self { term: Term(term.parse().ok()?), standing, consoles })
+        let awaits_upgrade = matches!(standing, Standing::Held(_));
+        Some(Self { term: Term(term.parse().ok()?), standing, consoles, awaits_upgrade })
     }
 }
 
@@ -298,7 +309,8 @@ mod tests {
     #[test]
     fn the_line_of_version_0_is_read_and_a_later_version_is_named() {
         let line = Line::parse(&format!("{:79}\nleft over", format!("7 {}", key(2)))).unwrap();
-        assert_eq!(list(&[("north", 1), ("south", 2)]).record(&line), held(7, 1));
+        let record = ControlRecord { awaits_upgrade: true, ..held(7, 1) };
+        assert_eq!(list(&[("north", 1), ("south", 2)]).record(&line), record);
         let later = with_checksum("any\nthing\nversion 3 and more");
         assert_eq!(Line::parse(&later), Err(Unreadable::Version(3)));
     }
