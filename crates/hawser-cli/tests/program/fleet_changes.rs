@@ -148,6 +148,26 @@ fn either_end_may_restart_at_any_point_of_a_rotation_and_the_old_key_is_then_use
 }
 
 #[test]
+fn a_key_that_is_replaced_in_one_step_loses_its_session_although_a_second_key_stays() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let fresh = hawser_proto::PrivateKey::from_bytes([1; 32]);
+    for (more, is_own) in [("", false), ("", true), (STANDBY, false)] {
+        let site = Site::start(DIRECT, more);
+        site.make("exception = [{ cranes = '17', also_accept_key_version = 1 }]");
+        assert_eq!(site.deploy(CRANE), 0);
+        let mut file: EndpointFile = config::from_toml(&site.fixture.read("0/main.toml")).unwrap();
+        let peer = &mut file.peers[0];
+        match peer.consoles.first_mut() {
+            _ if is_own => peer.key = Some(config::Secret::Inline(fresh.clone())),
+            Some(controller) => controller.public_key = fresh.public(),
+            None => peer.public_key = Some(fresh.public()),
+        }
+        site.fixture.write("0/main.toml", &file.to_toml().unwrap());
+        assert_eq!(site.services[CRANE].reload().unwrap().stopped, 1, "{more} {is_own}");
+    }
+}
+
+#[test]
 fn a_relay_drops_a_revoked_crane_and_the_status_names_who_lacks_its_file() {
     let Some(()) = rerun_in_namespaces() else { return };
     let mut site = Site::start(RELAYED, "");
