@@ -8,6 +8,7 @@ mod arrivals;
 mod capacity;
 mod clocks;
 pub mod commands;
+mod floor;
 mod listener;
 mod measure;
 mod prober;

@@ -9,7 +9,7 @@ use crate::clocks::Offsets;
 use crate::recording::{Direction, Path, Recording, SharedFades};
 use crate::trace::{Samples, Trace};
 use crate::wire::BurstSeen;
-use crate::{Micros, Plan};
+use crate::{Micros, Plan, floor};
 
 /// The places of the directions in each pair of values: from the prober, and to it.
 pub const UP: usize = 0;
@@ -18,6 +18,8 @@ pub const DOWN: usize = 1;
 const STEADY_MBIT: f64 = 0.4;
 /// A claim leaves a tenth for routes that were not seen, as `docs/clocks.md` says.
 const CLAIMED_SHARE: f64 = 0.9;
+/// A link that a burst overfills, but delays by less than this, has no queue or one that is full already.
+const LEAST_QUEUE_MS: f64 = 2.0;
 /// Two paths share their fades if they lose together so many times more than by chance, and for so long in all.
 const SHARED_TIMES: f64 = 3.0;
 const SHARED_MS: f64 = 100.0;
@@ -121,6 +123,15 @@ fn direction(
     let mut trace = seen.samples.trace(until, |sent, lag| offsets.likely_delay(way, sent, lag));
     let loss = Some(trace.loss()).filter(|&it| it < 1.0 && seen.mtu > 0)?;
     let capacity = seen.bursts.capacity(plan.ceiling_mbit, trace.brief_loss(), STEADY_MBIT)?;
+    // The offsets come from the quickest path, whose own queue could hide this one's from either measure, but not from both.
+    let has_floor = [Offsets::proved_delay, Offsets::likely_delay].iter().all(|delay| {
+        let delays = seen
+            .samples
+            .arrived(until)
+            .map(|(_, sent, lag)| (sent, delay(offsets, way, sent, lag)));
+        floor::is_steady(&Vec::from_iter(delays))
+    });
+    let may_be_busy = !has_floor || (!capacity.is_least && capacity.queue_ms < LEAST_QUEUE_MS);
     let (delay_ms, runs) = (trace.delay_ms(0.0).max(0.0), trace.take_runs());
     let tenths = |value: f64| (value * 10.0).floor() / 10.0;
     let fades = trace.losses();
@@ -131,7 +142,8 @@ fn direction(
         queue_ms: tenths(capacity.queue_ms),
         mtu: seen.mtu,
         delay_ms: tenths(delay_ms),
-        min_delay_ms: tenths(CLAIMED_SHARE * proved_ms),
+        min_delay_ms: if may_be_busy { 0.0 } else { tenths(CLAIMED_SHARE * proved_ms) },
+        may_be_busy,
         p99_ms: tenths(trace.delay_ms(0.99)),
         loss,
         fades: fades.len(),

@@ -17,7 +17,7 @@ const LEAST_MTU: u16 = 576;
 /// Coprime to `SIZES`, so that a fade does not take lengths that are next to each other.
 const SIZE_STRIDE: u32 = 89;
 const SIZE_EVERY: Micros = 4 * MILLI;
-const BURSTS_FROM: Micros = 3 * SECOND;
+pub const BURSTS_FROM: Micros = 3 * SECOND;
 pub const BURST_LASTS: Micros = 200 * MILLI;
 /// These follow each other quickly, to find the rate.
 const FIRST_BURSTS: u16 = 12;

@@ -75,6 +75,9 @@ pub struct Direction {
     pub delay_ms: f64,
     /// A `min_delay` that is true whatever that offset is.
     pub min_delay_ms: f64,
+    /// Other traffic may have kept a queue on it all the time, so that is zero.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_busy: bool,
     /// The 99th percentile of its delay.
     pub p99_ms: f64,
     /// The share of the probes that it lost, in fades and in runs.
@@ -103,6 +106,11 @@ pub struct Runs {
 }
 
 impl Path {
+    /// A `min_delay` that is true in both directions. A file's directions go by the roles, which a survey does not know.
+    pub fn min_delay_ms(&self) -> f64 {
+        self.up.min_delay_ms.min(self.down.min_delay_ms)
+    }
+
     /// Up and down, with those names.
     pub fn directions(&self) -> [(&'static str, &Direction); 2] {
         [("up", &self.up), ("down", &self.down)]
@@ -153,10 +161,9 @@ impl Recording {
     }
 
     fn write_path_lines(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (is_crane, whose) in [(true, "crane, the initiator"), (false, "centre, the responder")]
-        {
+        for (is_crane, whose) in [(true, "crane"), (false, "centre")] {
             write!(f, "\n\nFor the [[peer]] at the {whose}:\n\npath = [")?;
-            for Path { name, address, interface, is_metered, up, down } in &self.paths {
+            for path @ Path { name, address, interface, is_metered, up, down } in &self.paths {
                 let Direction { rate_mbit, mtu, .. } = if is_crane { up } else { down };
                 let route = if is_crane { "connect" } else { "listen" };
                 write!(f, "\n  {{ name = \"{name}\", {route} = \"{address}\"")?;
@@ -165,8 +172,7 @@ impl Recording {
                 }
                 write!(f, ", rate = \"{rate_mbit}Mbit/s\", mtu = {mtu}")?;
                 f.write_str(if *is_metered { ", metered = true" } else { "" })?;
-                let [forth, back] = [up.min_delay_ms, down.min_delay_ms];
-                write!(f, ", min_delay = \"{forth}ms\", min_delay_back = \"{back}ms\" }},")?;
+                write!(f, ", min_delay = \"{}ms\" }},", path.min_delay_ms())?;
             }
             write!(f, "\n]")?;
         }
@@ -190,6 +196,15 @@ impl fmt::Display for Recording {
         {
             write!(f, "\nStalls of the {host}'s host in {:.0} s: {}", self.seconds, stalls.len())?;
             stalls.iter().max().iter().try_for_each(|it| write!(f, ", of up to {it} ms"))?;
+        }
+        for Path { name, .. } in
+            self.paths.iter().filter(|it| it.up.may_be_busy || it.down.may_be_busy)
+        {
+            write!(
+                f,
+                "\n{name} may have had a queue all the time, so it gets no min_delay, and its rate may be only \
+                 its share. For those, survey it while it is idle."
+            )?;
         }
         if self.is_clock_claim_false {
             write!(

@@ -242,7 +242,7 @@ impl Site<'_> {
             let [(way, forth), (_, back)] = directions;
             let trace = self.1.join(format!("{}.{way}", path.name));
             let trace = trace.to_str().context("the folder's name must be UTF-8")?;
-            write_path(&mut text, &path.name, trace, [forth, back])?;
+            write_path(&mut text, path, trace, [forth, back])?;
             writeln!(text, "metered = {}", path.is_metered)?;
         }
         let mut scenario: Scenario = text.parse().context("this cannot be simulated")?;
@@ -251,17 +251,22 @@ impl Site<'_> {
     }
 }
 
-fn write_path(text: &mut String, name: &str, trace: &str, ways: [&Direction; 2]) -> fmt::Result {
-    let [&Direction { rate_mbit, delay_ms, min_delay_ms, swing, runs, .. }, back] = ways;
+fn write_path(
+    text: &mut String,
+    path: &crate::Path,
+    trace: &str,
+    ways: [&Direction; 2],
+) -> fmt::Result {
+    let [&Direction { rate_mbit, delay_ms, swing, runs, .. }, back] = ways;
+    let (name, min_delay_ms) = (&path.name, path.min_delay_ms());
     // A link that was never full has not shown its queue.
     let least_queue_ms = if ways[0].is_rate_least { 10.0 } else { 1.0 };
     let (mtu, queue_ms) = (ways[0].mtu.min(back.mtu), ways[0].queue_ms.max(least_queue_ms));
     writeln!(
         text,
         "[[paths]]\nname = '{name}'\nrelays = 0\nrate_mbit = {rate_mbit:?}\nqueue_ms = {queue_ms:?}\n\
-         mtu = {mtu}\nmin_delay_ms = {min_delay_ms:?}\nmin_delay_back_ms = {:?}\nnear.delay_ms = 0\n\
+         mtu = {mtu}\nmin_delay_ms = {min_delay_ms:?}\nmin_delay_back_ms = {min_delay_ms:?}\nnear.delay_ms = 0\n\
          far.delay_ms = {delay_ms:?}\nfar.back_delay_ms = {:?}\nradio.delays = {}",
-        back.min_delay_ms,
         back.delay_ms,
         toml::Value::from(trace)
     )?;

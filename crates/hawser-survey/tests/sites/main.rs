@@ -8,7 +8,7 @@ use hawser_sim::time::{MILLI, SECOND, as_millis};
 use hawser_survey::verdict::{Site, Traffic, Verdict};
 use hawser_survey::{Key, Listener, Prober, Recording};
 
-use self::network::{Hosts, address, key, plan, site, survey};
+use self::network::{Hosts, Upload, address, key, plan, site, survey};
 
 const FIBRE: &str = "rate_mbit = 45, far.delay_ms = 8";
 const TRAFFIC: Traffic = Traffic {
@@ -96,6 +96,43 @@ fn a_least_delay_is_what_the_quickest_path_or_a_true_claim_about_the_clocks_prov
     assert_eq!(claims(5_000, None), (vec![0, 0, 28, 3], false));
     assert_eq!(claims(0, Some(0.1)), (vec![6, 6, 35, 10], false));
     assert_eq!(claims(5_000, Some(0.1)), (vec![0, 0, 28, 3], true));
+}
+
+#[test]
+fn a_queue_that_other_traffic_keeps_is_not_claimed_as_a_least_delay() {
+    for (mbit, jitter_ms, upload) in [
+        (10, 0, Upload::Window(70)),
+        (10, 3, Upload::Window(45)),
+        (40, 0, Upload::Window(250)),
+        (10, 0, Upload::Window(160)),
+        (10, 0, Upload::Rate(1)),
+        (10, 1, Upload::Rate(2)),
+    ] {
+        let keys = format!("rate_mbit = {mbit}, far.jitter_ms = {jitter_ms}");
+        let site = site(1, 14, &[FIBRE, &format!("{keys}, queue_ms = 150, far.delay_ms = 30")]);
+        let [idle, busy] =
+            [None, Some(upload)].map(|upload| survey(&site, Hosts { upload, ..Hosts::default() }));
+        let idle = idle.unwrap();
+        assert!(idle.paths[1].up.min_delay_ms > 18.0, "{idle}");
+        match busy {
+            Ok(busy) => assert!(busy.paths[1].up.min_delay_ms <= 30.0, "{upload:?}\n{busy}"),
+            // A flood may leave no room for any long probe. Nothing is claimed then.
+            Err(error) => assert!(
+                matches!(upload, Upload::Rate(_))
+                    && error.to_string().contains("carried too little")
+            ),
+        }
+    }
+}
+
+#[test]
+fn the_printed_claims_are_true_whichever_end_is_the_initiator() {
+    for (up, down) in [(45, 18), (18, 45)] {
+        let radio = format!("rate_mbit = 40, far.delay_ms = {up}, far.back_delay_ms = {down}");
+        let printed = survey(&site(1, 12, &[FIBRE, &radio]), Hosts::default()).unwrap().to_string();
+        let claims = printed.split('"').filter_map(|it| it.strip_suffix("ms")?.parse().ok());
+        assert!((8.0..=18.0).contains(&claims.fold(0.0, f64::max)), "{printed}");
+    }
 }
 
 #[test]

@@ -19,7 +19,20 @@ pub struct Hosts {
     pub listener_restarts_at_s: Option<u64>,
     /// A NAT gives the prober other ports at 11 s.
     pub ports_change: bool,
+    /// Other traffic on the last path's way up.
+    pub upload: Option<Upload>,
 }
+
+#[derive(Clone, Copy, Debug)]
+pub enum Upload {
+    /// It keeps so many datagrams on their way, as TCP does.
+    Window(u64),
+    /// It sends so many each millisecond, whatever is lost.
+    Rate(u64),
+}
+
+/// The upload's port.
+const UPLOADER: usize = 9;
 
 pub fn key() -> Key {
     Key::new("the secret")
@@ -69,6 +82,7 @@ pub fn survey(site: &Scenario, hosts: Hosts) -> anyhow::Result<Recording> {
         (Prober::new(key(), plan, [1; 4], 0), Listener::new(key(), [2; 32]));
     let at_listener =
         |it: Nanos| (777 * SECOND + it).strict_add_signed(it as i64 * hosts.drift_ppm / 1_000_000);
+    let (mut uploaded, mut arrived) = (0u64, 0);
     for now in (0..).step_by(MILLI as usize / 2) {
         if hosts.listener_restarts_at_s.is_some_and(|it| now == it * SECOND) {
             listener = Listener::new(key(), [3; 32]);
@@ -77,10 +91,22 @@ pub fn survey(site: &Scenario, hosts: Hosts) -> anyhow::Result<Recording> {
             address(path + if hosts.ports_change && now > 11 * SECOND { 2000 } else { 1000 })
         };
         for (path, [up, down]) in links.iter_mut().enumerate() {
-            up.poll(now, |at, from, bytes| listener.handle(at_listener(at), path, from, bytes));
+            up.poll(now, |at, from, bytes| match from == address(UPLOADER) {
+                true => arrived = u64::from_le_bytes(*bytes.first_chunk().unwrap()),
+                false => listener.handle(at_listener(at), path, from, bytes),
+            });
             down.poll(now, |at, to, bytes| {
                 _ = (to == source(path)).then(|| prober.handle(at, bytes))
             });
+        }
+        let due = hosts.upload.map_or(0, |it| match it {
+            Upload::Window(datagrams) => arrived + datagrams,
+            Upload::Rate(datagrams) => now * datagrams / MILLI,
+        });
+        while uploaded < due {
+            uploaded += 1;
+            let bytes = uploaded.to_le_bytes().repeat(175);
+            links.last_mut().unwrap()[0].offer(now, address(UPLOADER), &bytes);
         }
         let wall = now as i64 + hosts.wall_ahead_ms * MILLI as i64;
         for (path, to, bytes) in listener.poll(at_listener(now), wall) {
