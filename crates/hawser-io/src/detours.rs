@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 
 use crate::question::Question;
+use crate::refusals::MOST_DESTINATIONS;
 use crate::{HostNetwork, Options};
 
 /// The routes are read again this often, in nanoseconds, and this soon for a new peer.
@@ -42,7 +43,10 @@ impl Detours {
     /// Takes the kernel's answer for a socket at this `port`, and asks again if that is due.
     pub fn refresh(&mut self, now: u64, port: u16, options: &Options) {
         for (flow, interface) in self.question.take_answer().into_iter().flatten() {
-            self.flows.entry(flow).and_modify(|way| way.interface = interface);
+            let known = self.flows.entry(flow).and_modify(|way| way.interface = interface);
+            if interface.is_some() {
+                known.or_insert(Way { interface, used_at: now });
+            }
         }
         let interval = if self.has_new_flow { LEAST_INTERVAL } else { REFRESH_EVERY };
         if self.question.is_open() || now < self.asked_at + interval || self.flows.is_empty() {
@@ -51,6 +55,10 @@ impl Detours {
         (self.asked_at, self.has_new_flow) = (now, false);
         self.flows.retain(|_, way| now < way.used_at + 6 * REFRESH_EVERY);
         let (flows, dscp) = (Vec::from_iter(self.flows.keys().copied()), options.dscp);
+        // A flow with no detour is sent in the same way if it is forgotten, and the answer brings back each that needs one.
+        if flows.len() > MOST_DESTINATIONS {
+            self.flows.retain(|_, way| way.interface.is_some());
+        }
         self.question.ask(move || {
             let Ok(mut network) = HostNetwork::read() else { return Vec::new() };
             let mut detour = |(from, to)| network.uplink(None, (from, port).into(), dscp, Some(to));

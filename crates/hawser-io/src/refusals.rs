@@ -10,6 +10,9 @@ use crate::socket::{Socket, lock};
 const RETRY_GSO_AFTER: u64 = 10_000_000_000;
 /// An error is remembered for longer than an idle path waits between two sends.
 const ERROR_LASTS: u64 = 10_000_000_000;
+/// A stranger chooses the addresses that a listener answers, so no table of them may grow beyond this. It is twice a
+/// relay's ends in a port of 4,000 cranes.
+pub(crate) const MOST_DESTINATIONS: usize = 16_384;
 
 #[derive(Debug, Default)]
 pub(crate) struct Refusals {
@@ -27,21 +30,33 @@ impl Refusals {
 
     pub fn note_no_gso(&mut self, to: IpAddr) {
         let now = now();
-        self.no_gso.retain(|_, until| now < *until);
+        make_room(&mut self.no_gso, |&until| now < until);
         self.no_gso.insert(to, now + RETRY_GSO_AFTER);
     }
 
     pub fn note_error(&mut self, to: SocketAddr, number: i32) {
         let now = now();
-        if self.errors.insert(to, (number, now + ERROR_LASTS)).is_none() {
-            self.errors.retain(|_, (_, until)| now < *until);
-        }
+        make_room(&mut self.errors, |&(_, until)| now < until);
+        self.errors.insert(to, (number, now + ERROR_LASTS));
     }
 
     #[inline]
     pub fn note_sent(&mut self, destinations: impl Iterator<Item = SocketAddr>) {
         if !self.errors.is_empty() {
             destinations.for_each(|to| _ = self.errors.remove(&to));
+        }
+    }
+}
+
+/// Frees at least half of a full table, so that a scan is rare. A refusal that is forgotten returns with the next send.
+fn make_room<Address, Refusal>(
+    table: &mut HashMap<Address, Refusal>,
+    counts: impl Fn(&Refusal) -> bool,
+) {
+    if table.len() >= MOST_DESTINATIONS {
+        table.retain(|_, it| counts(it));
+        if table.len() > MOST_DESTINATIONS / 2 {
+            table.clear();
         }
     }
 }
@@ -69,6 +84,17 @@ impl Socket {
 mod tests {
     use super::*;
     use crate::{Inbox, Options};
+
+    #[test]
+    fn errors_for_ever_new_addresses_take_bounded_room_and_the_last_is_known() {
+        let mut refusals = Refusals::default();
+        for number in 0..40_000 {
+            let to = SocketAddr::from((std::net::Ipv4Addr::from(0x7F01_0000 + number), 0));
+            refusals.note_error(to, libc::EINVAL);
+            let errors = &refusals.errors;
+            assert!(errors.len() <= MOST_DESTINATIONS && errors.contains_key(&to));
+        }
+    }
 
     #[test]
     fn a_route_that_refuses_gso_takes_it_from_no_other() {
