@@ -3,6 +3,8 @@
 use std::fmt;
 use std::path::{Path, PathBuf};
 
+use super::redact::redact;
+
 /// A mistake in a configuration file or a builder, or a warning about one. It never holds a secret.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ConfigError {
@@ -78,20 +80,6 @@ impl fmt::Display for ConfigError {
 }
 
 impl std::error::Error for ConfigError {}
-
-/// Hides whatever looks like a key or a token, both of which are base64 ending in `=`. Messages
-/// quote the values that they complain of, and a secret pasted under the wrong key is such a value.
-fn redact(message: &str) -> String {
-    const SHORTEST: usize = 16;
-    let is_base64 = |c: char| c.is_ascii_alphanumeric() || c == '+' || c == '/';
-    let hide = |piece: &str| match piece.strip_suffix('=') {
-        Some(body) if body.len() - body.trim_end_matches(is_base64).len() >= SHORTEST => {
-            format!("{}<secret>", body.trim_end_matches(is_base64))
-        }
-        _ => piece.to_owned(),
-    };
-    message.split_inclusive('=').map(hide).collect()
-}
 
 /// The table that is being resolved, which every complaint about its keys starts with.
 #[derive(Clone, Debug, Default)]

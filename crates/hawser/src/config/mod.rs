@@ -19,6 +19,7 @@ mod file_hash;
 mod host;
 mod path;
 mod prefix;
+mod redact;
 mod relay;
 mod resolver;
 mod rtp;
@@ -141,7 +142,9 @@ pub fn read(file: &Path) -> Result<Zeroizing<String>, ConfigError> {
             true => error.to_string(),
             false => format!("cannot be read: {error}; check its name and permissions"),
         };
-        ConfigError::new("", message).of_reading(&error).in_file(file)
+        // A secret may have been given in place of its file.
+        let name = redact::redact(&file.to_string_lossy());
+        ConfigError::new("", message).of_reading(&error).in_file(name)
     })
 }
 
