@@ -8,7 +8,7 @@ use hawser::config::text::Text;
 
 use crate::commands::service::warn;
 use crate::errln;
-use crate::fleet::{self, FleetKey, Inventory, Numbers, Output};
+use crate::fleet::{self, FleetKey, Inventory, Lock, Numbers, Output};
 
 /// Each thread holds a centre's whole file, and more would only wait for the disk.
 const MOST_THREADS: usize = 4;
@@ -70,6 +70,7 @@ pub fn run(Args { command, make }: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn write_files(args: Make) -> anyhow::Result<ExitCode> {
+    let _lock = Lock::take(&args.out)?;
     let in_inventory = |error: config::ConfigError| error.in_file(&args.inventory);
     let mut inventory = Inventory::parse(&config::read(&args.inventory)?).map_err(in_inventory)?;
     inventory.retain_cranes(|crane| {
@@ -82,8 +83,9 @@ fn write_files(args: Make) -> anyhow::Result<ExitCode> {
 
     let ports = inventory.compare_ports(output.ports(key.is_new())?).map_err(in_inventory)?;
     let plan = fleet::plan(&inventory, &key, &output).map_err(in_inventory)?;
-    let mut thefts = output.thefts()?;
-    let of_thefts = thefts.update(&inventory, &output).map_err(in_inventory)?;
+    let (mut thefts, mut retired) = (output.thefts()?, output.retired_keys()?);
+    let of_thefts = thefts.update(&inventory, &output, &retired).map_err(in_inventory)?;
+    retired.update(&inventory, &plan.succession).map_err(in_inventory)?;
     let warnings = plan.warnings.iter().cloned().chain(ports.warnings).chain(of_thefts);
     warn(&Vec::from_iter(warnings.map(in_inventory)));
     if key.keep(&key_file)? {
@@ -92,6 +94,7 @@ fn write_files(args: Make) -> anyhow::Result<ExitCode> {
     }
     output.retire(ports.retired)?;
     output.keep_thefts(&thefts)?;
+    output.keep_retired_keys(&retired)?;
     output.list_targets(&inventory)?;
     output.update(&plan)?;
     Ok(ExitCode::SUCCESS)

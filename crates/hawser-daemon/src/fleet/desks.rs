@@ -169,6 +169,14 @@ impl<'a> Desk<'a> {
         self.inventory.pools.iter().filter(|it| self.like.pools.contains(&it.name))
     }
 
+    pub fn key_versions(self) -> KeyVersions {
+        KeyVersions {
+            first: self.like.key_version,
+            second: self.like.also_accept_key_version,
+            revocations: self.inventory.revoked_desks.count(self.number),
+        }
+    }
+
     /// One end of its connection to a host, without the paths through pools.
     pub fn peer(
         self,
@@ -181,11 +189,7 @@ impl<'a> Desk<'a> {
             (End::Host, Mode::Watch) => (self.name(), Role::Initiator, Switched::Watcher),
             (End::Desk { .. }, _) => (host.to_string(), Role::Responder, Switched::Host),
         };
-        let versions = KeyVersions {
-            first: self.like.key_version,
-            second: self.like.also_accept_key_version,
-            revocations: self.inventory.revoked_desks.count(self.number),
-        };
+        let versions = self.key_versions();
         let keys_of = |role| {
             let machine =
                 if role == Role::Initiator { Machine::Centre(host) } else { Machine::Desk(self) };

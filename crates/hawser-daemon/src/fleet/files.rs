@@ -10,7 +10,6 @@ use hawser::config::{
 use hawser_proto::{ConnectionId, Console, Role, TokenClaims};
 
 use super::desks::{Desk, End};
-use super::host_keys::KeyVersions;
 use super::inventory::{CentreHost, Inventory, Pool, Side, Stream, TwoWay};
 use super::keys::FleetKey;
 use super::machines::{Machine, Relay, relays};
@@ -169,13 +168,7 @@ impl<'a> Fleet<'a> {
             // It does not name the centre, so that a hand-over changes nothing on the crane.
             Side::Crane => ("centre".to_owned(), Role::Responder, None),
         };
-        let (revocations, model) =
-            (inventory.revoked_cranes.count(crane), inventory.model_of(crane));
-        let versions = KeyVersions {
-            first: inventory.exception(crane, |e| e.key_version).unwrap_or_default(),
-            second: inventory.exception(crane, |e| e.also_accept_key_version),
-            revocations,
-        };
+        let (versions, model) = (inventory.key_versions(crane), inventory.model_of(crane));
         let hosts = inventory.numbered_consoles(crane);
         let keys_of = |&(console, host): &(Console, CentreHost<'_>)| {
             inventory.keys_of(Machine::Centre(host), versions, |version| match console {
@@ -205,7 +198,7 @@ impl<'a> Fleet<'a> {
         let two_way = inventory.two_way.iter().filter(|it| model.has(&it.name));
         let pools =
             inventory.pools.iter().filter(|it| it.cranes != Some(false) && model.has(&it.name));
-        let expires = inventory.expiry(revocations);
+        let expires = inventory.expiry(versions.revocations);
         let claims =
             |pool| TokenClaims { connection: id, role, console, rate: model.rate(pool), expires };
         let mut peer = PeerEntry {

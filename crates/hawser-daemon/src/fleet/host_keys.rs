@@ -58,6 +58,14 @@ enum Key {
 }
 
 impl Inventory {
+    pub(super) fn key_versions(&self, crane: u16) -> KeyVersions {
+        KeyVersions {
+            first: self.exception(crane, |it| it.key_version).unwrap_or_default(),
+            second: self.exception(crane, |it| it.also_accept_key_version),
+            revocations: self.revoked_cranes.count(crane),
+        }
+    }
+
     pub(super) fn keys_of(
         &self,
         machine: Machine<'_>,

@@ -1,19 +1,22 @@
 //! Every host's keys and configuration, from one inventory.
 //!
-//! The output is a pure function of the inventory and the fleet's one key. So there is no database
-//! of what was issued, and a change to the inventory rewrites exactly the files that it concerns.
+//! The hosts' files are a pure function of the inventory and the fleet's one key, so a change to the
+//! inventory rewrites exactly the files that it concerns. What the output remembers of earlier runs
+//! only makes a run refuse, warn or list more.
 
 mod desks;
 mod files;
 mod host_keys;
 mod inventory;
 mod keys;
+mod lock;
 mod machines;
 mod models;
 mod numbers;
 mod output;
 mod plan;
 mod ports;
+mod retired;
 mod revoked;
 mod status;
 mod succession;
@@ -23,6 +26,7 @@ mod wiring;
 
 pub use inventory::Inventory;
 pub use keys::FleetKey;
+pub use lock::Lock;
 pub use numbers::Numbers;
 pub use output::Output;
 pub use plan::plan;

@@ -13,6 +13,7 @@ use super::inventory::Inventory;
 use super::machines::Machine;
 use super::numbers::Numbers;
 use super::output::Output;
+use super::retired::RetiredKeys;
 use super::succession::Ends;
 use crate::secrets;
 
@@ -64,6 +65,7 @@ impl Thefts {
         &mut self,
         inventory: &Inventory,
         output: &Output,
+        retired: &RetiredKeys,
     ) -> Result<Option<ConfigError>, ConfigError> {
         let (machines, mut has_news) = (inventory.machines(), false);
         // A stolen crane may have left the fleet, and its number may return.
@@ -85,7 +87,8 @@ impl Thefts {
                 return Err(ConfigError::new(key, message));
             } else if count > known {
                 let old = output.endpoint(name.as_ref());
-                let theft = self.0.entry(name).or_default();
+                let theft = self.0.entry(name.clone()).or_default();
+                theft.keys.extend(retired.of_absent(name.as_ref()));
                 theft.keys.extend(old.iter().map(Ends::of).flat_map(Ends::into_keys));
                 (theft.count, has_news) = (count, true);
             }

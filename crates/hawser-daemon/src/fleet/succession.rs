@@ -5,11 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use hawser::config::{ConfigError, EndpointFile, Secret};
 use hawser_proto::{PrivateKey, PublicKey};
 
+use super::retired::KeyNames;
 use crate::secrets;
 
 /// Of each file in which they have changed.
@@ -26,9 +28,13 @@ struct End {
     id: u32,
     /// Its own, each by the name that its file has or would have.
     keys: Vec<PathBuf>,
+    /// Those of them that follow from the fleet's key.
+    derived: Vec<PathBuf>,
     public_key: Option<PublicKey>,
     consoles: Vec<Listed>,
     may_be_taken_over: bool,
+    /// Each path's pool of relays, or where it listens.
+    paths: Vec<(Option<String>, Option<SocketAddr>)>,
 }
 
 #[derive(PartialEq)]
@@ -45,9 +51,17 @@ impl Ends {
             Secret::File(name) => Some(name.clone()),
             _ => None,
         };
+        let is_derived = |key: &&Secret<_>| matches!(key, Secret::Inline(_));
         let ends = file.peers.iter().map(|peer| End {
             id: peer.id,
             keys: peer.key.iter().chain(&peer.second_key).filter_map(key).collect(),
+            derived: peer
+                .key
+                .iter()
+                .chain(&peer.second_key)
+                .filter(is_derived)
+                .filter_map(key)
+                .collect(),
             public_key: peer.public_key,
             consoles: Vec::from_iter(peer.consoles.iter().map(|it| Listed {
                 name: it.name.clone(),
@@ -55,6 +69,7 @@ impl Ends {
                 keys: [it.public_key].into_iter().chain(it.second_public_key).collect(),
             })),
             may_be_taken_over: peer.takeover_after.is_some(),
+            paths: peer.paths.iter().map(|it| (it.pool.clone(), it.listen)).collect(),
         });
         Self(ends.collect())
     }
@@ -62,6 +77,16 @@ impl Ends {
     /// The machine's keys, each by the name that its file has or would have.
     pub fn into_keys(self) -> impl Iterator<Item = PathBuf> {
         self.0.into_iter().flat_map(|it| it.keys)
+    }
+}
+
+impl End {
+    /// A path's place is on the wire, so a path that moves is out until both ends have their files. Any of the
+    /// others may be cut just then.
+    fn keeps_its_paths_in(&self, new: &Self) -> bool {
+        let mut kept =
+            self.paths.iter().enumerate().filter(|it| new.paths.contains(it.1)).peekable();
+        kept.peek().is_some() && kept.all(|(place, path)| new.paths.get(place) == Some(path))
     }
 }
 
@@ -77,6 +102,35 @@ impl Succession {
         }
     }
 
+    /// Whether this run makes that file with other ends than the last.
+    pub(super) fn makes(&self, file: &Path) -> bool {
+        self.0[1].contains_key(file)
+    }
+
+    /// Every key of those files, after its file.
+    pub(super) fn new_keys(&self) -> impl Iterator<Item = (&PathBuf, &PathBuf)> {
+        let [_, new] = &self.0;
+        new.iter()
+            .flat_map(|(file, ends)| ends.iter().flat_map(|it| &it.keys).map(move |it| (file, it)))
+    }
+
+    /// For each file that is changed or removed, the keys that its machine had made itself.
+    pub(super) fn old_own_keys(&self) -> impl Iterator<Item = (PathBuf, KeyNames)> {
+        self.0[0].iter().map(|(file, ends)| {
+            let own =
+                ends.iter().flat_map(|end| end.keys.iter().filter(|it| !end.derived.contains(it)));
+            (file.clone(), own.cloned().collect())
+        })
+    }
+
+    /// The derived keys of each end that has only its machine's own now.
+    pub(super) fn derived_keys_given_up(&self) -> impl Iterator<Item = &PathBuf> {
+        let [old, new] = &self.0;
+        lasting(old, new)
+            .filter(|(.., new)| new.derived.is_empty())
+            .flat_map(|(_, old, _)| &old.derived)
+    }
+
     /// Returns the warnings. A theft cannot wait for another deployment, so the `revoked` connections may break.
     pub fn check(&self, revoked: &BTreeSet<u32>) -> Result<Vec<ConfigError>, ConfigError> {
         let [old, new] = &self.0;
@@ -87,22 +141,30 @@ impl Succession {
     }
 }
 
+/// Each end that stays in its file: that file, and the end as it was and as it will be.
+fn lasting<'a>(
+    old: &'a Peers,
+    new: &'a Peers,
+) -> impl Iterator<Item = (&'a PathBuf, &'a End, &'a End)> {
+    old.iter().flat_map(|(file, ends)| {
+        let later = BTreeMap::from_iter(new.get(file).into_iter().flatten().map(|it| (it.id, it)));
+        ends.iter().filter_map(move |it| Some((file, it, *later.get(&it.id)?)))
+    })
+}
+
 /// While a step of a rotation is deployed, each end must accept the key that the other uses, both before and after it.
 fn check_own_keys(old: &Peers, new: &Peers, revoked: &BTreeSet<u32>) -> Result<(), ConfigError> {
-    for (file, ends) in old {
-        let later = BTreeMap::from_iter(new.get(file).into_iter().flatten().map(|it| (it.id, it)));
-        for (old, new) in ends.iter().filter_map(|it| Some((it, later.get(&it.id)?))) {
-            let name = file.display();
-            if revoked.contains(&old.id) || !keeps_one(&old.keys, &new.keys) {
-                continue;
-            }
-            if !(old.keys.contains(&new.keys[0]) && new.keys.contains(&old.keys[0])) {
-                let message = format!(
-                    "this skips a step in the rotation of the key of {name}, so its next handshake could fail; deploy \
+    for (file, old, new) in lasting(old, new) {
+        let name = file.display();
+        if revoked.contains(&old.id) || !keeps_one(&old.keys, &new.keys) {
+            continue;
+        }
+        if !(old.keys.contains(&new.keys[0]) && new.keys.contains(&old.keys[0])) {
+            let message = format!(
+                "this skips a step in the rotation of the key of {name}, so its next handshake could fail; deploy \
                      the old key with the new one second, then the two swapped, and then only the new one"
-                );
-                return Err(ConfigError::new("keys", message));
-            }
+            );
+            return Err(ConfigError::new("keys", message));
         }
     }
     Ok(())
@@ -201,14 +263,14 @@ fn check_cranes(
             || old.consoles.first().is_some_and(|it| has_left(it, new))
             || (old.consoles.iter().any(|it| has_left(it, new))
                 && new.consoles.iter().any(|it| has_left(it, old)));
-        old.may_be_taken_over
+        (old.may_be_taken_over || new.may_be_taken_over)
             && !revoked.contains(&old.id)
-            && (!keeps_one(&old.keys, &new.keys) || is_replaced)
+            && (!keeps_one(&old.keys, &new.keys) || is_replaced || !old.keeps_its_paths_in(new))
     }) {
         let message = format!(
-            "a standby could take cranes {ids} over while a new key or `key_version`, or the replacement of a console, is rolled \
-             out; undo this change, give them `takeover = false` in an [[exception]] and deploy that, then make the \
-             change and deploy it, and then remove `takeover = false`"
+            "a standby could take cranes {ids} over while a new key or `key_version`, the replacement of a console, or a \
+             change in the order of their paths is rolled out; undo this change, give them `takeover = false` \
+             in an [[exception]] and deploy that, then make the change and deploy it, and then remove `takeover = false`"
         );
         return Err(ConfigError::new("takeover_after", message));
     }
