@@ -234,7 +234,7 @@ fn lost_by_a_neighbour(attack: Option<Attack>, preempted: Option<Preempted>) -> 
 #[test]
 fn wide_repairs_cost_a_neighbour_nothing_on_a_fifth_of_a_core() {
     let attack = Some(Attack::WideRepairs);
-    let fifth = Some(Preempted { for_ms: 12.0, every_ms: 15.0 });
+    let fifth = Some(Preempted { for_ms: 12.0, every_ms: 15.0, interrupts: false });
     assert_eq!([lost_by_a_neighbour(None, fifth), lost_by_a_neighbour(attack, None)], [0, 0]);
     let lost = lost_by_a_neighbour(attack, fifth);
     known_bug("D12", "are lost", || assert!(lost == 0, "{lost} are lost"));
