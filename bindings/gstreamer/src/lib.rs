@@ -4,6 +4,7 @@
 //! the other end may also be a UDP gateway or any program that links the library.
 
 mod encoder;
+mod latency;
 mod location;
 mod reader;
 mod sink;

@@ -4,12 +4,12 @@
 //! after a buffer's deadline. So before such a sink, a thread of its own reads ahead.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use hawser::{Event, Expiry, Receiver, RecvError};
+use hawser::{Epoch, Event, Expiry, Receiver, RecvError};
 use parking_lot::Mutex;
 
 /// How soon a wait for a message notices that the pipeline is flushing or stopping.
@@ -24,30 +24,30 @@ pub enum Input {
 
 /// What is known of a message that came in time.
 pub struct Header {
+    pub epoch: Epoch,
     pub seq: u64,
     /// On [`hawser_io::now`], which also counts a suspension of the host.
     pub sent_at: u64,
     pub expiry: Expiry,
+    /// As both ends have agreed it.
+    pub deadline: Duration,
+    /// It must not leave once the stream's count is another.
+    pub voidings: u64,
 }
-
-/// An input that was read ahead, after so many hand-overs.
-type Queued = (u64, Input);
 
 pub struct Reader {
     shared: Arc<Shared>,
-    ahead: Option<(mpsc::Receiver<Queued>, JoinHandle<()>)>,
+    ahead: Option<(mpsc::Receiver<Input>, JoinHandle<()>)>,
 }
 
 struct Shared {
     receiver: Mutex<Receiver>,
-    hand_overs: AtomicU64,
     is_stopping: AtomicBool,
 }
 
 impl Reader {
     pub fn new(receiver: Receiver) -> Self {
-        let (hand_overs, is_stopping) = Default::default();
-        let shared = Shared { receiver: receiver.into(), hand_overs, is_stopping };
+        let shared = Shared { receiver: receiver.into(), is_stopping: false.into() };
         Self { shared: shared.into(), ahead: None }
     }
 
@@ -65,28 +65,26 @@ impl Reader {
     /// It waits only for a moment.
     pub fn next(&self) -> Result<Input, RecvError> {
         let Some((inputs, _)) = &self.ahead else { return self.shared.read() };
-        match inputs.recv_timeout(LOOK_EVERY) {
-            // As in the library, no message of the old console follows a hand-over.
-            Ok((hand_overs, Input::Message(Header { seq, .. }, _)))
-                if hand_overs != self.shared.hand_overs.load(Relaxed) =>
-            {
-                Ok(Input::Other(Event::Lost(seq..seq + 1)))
-            }
-            Ok((_, input)) => Ok(input),
-            Err(RecvTimeoutError::Timeout) => Err(RecvError::Empty),
-            Err(RecvTimeoutError::Disconnected) => Err(RecvError::Closed),
-        }
+        inputs.recv_timeout(LOOK_EVERY).map_err(|error| match error {
+            RecvTimeoutError::Timeout => RecvError::Empty,
+            RecvTimeoutError::Disconnected => RecvError::Closed,
+        })
+    }
+
+    /// Returns all that was read ahead. It waits for the thread, so that the next element finds the stream's receiver
+    /// free.
+    pub fn stop(&mut self) -> Vec<Input> {
+        self.shared.is_stopping.store(true, Relaxed);
+        let Some((inputs, thread)) = self.ahead.take() else { return Vec::new() };
+        let rest = inputs.iter().collect();
+        thread.join().ok();
+        rest
     }
 }
 
 impl Drop for Reader {
-    /// It waits for the thread, so that the next element finds the stream's receiver free.
     fn drop(&mut self) {
-        self.shared.is_stopping.store(true, Relaxed);
-        if let Some((inputs, thread)) = self.ahead.take() {
-            drop(inputs);
-            thread.join().ok();
-        }
+        self.stop();
     }
 }
 
@@ -95,27 +93,28 @@ impl Shared {
         Ok(match self.receiver.lock().recv_timeout(LOOK_EVERY)? {
             Event::Message(message) => {
                 let sent_at = hawser_io::now().saturating_sub(message.age().as_nanos() as u64);
-                let header = Header { seq: message.seq(), sent_at, expiry: message.expiry() };
+                let header = Header {
+                    epoch: message.epoch(),
+                    seq: message.seq(),
+                    sent_at,
+                    expiry: message.expiry(),
+                    deadline: message.deadline(),
+                    voidings: message.voidings(),
+                };
                 Input::Message(header, message.into_bytes())
             }
             event => Input::Other(event),
         })
     }
 
-    fn fill(&self, queue: &SyncSender<Queued>) {
+    fn fill(&self, queue: &SyncSender<Input>) {
         while !self.is_stopping.load(Relaxed) {
             let input = match self.read() {
                 Ok(input) => input,
                 Err(RecvError::Empty) => continue,
                 Err(RecvError::Closed) => return,
             };
-            if let Input::Other(Event::Controller {
-                console: Some(_), is_this_end: false, ..
-            }) = input
-            {
-                self.hand_overs.fetch_add(1, Relaxed);
-            }
-            if queue.send((self.hand_overs.load(Relaxed), input)).is_err() {
+            if queue.send(input).is_err() {
                 return;
             }
         }

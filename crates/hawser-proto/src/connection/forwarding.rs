@@ -31,6 +31,11 @@ impl Connection {
         if has_clock { self.receivers.unchecked_since(stream) } else { Some(now) }
     }
 
+    /// Whether a receive stream's latest epoch has an [origin](crate::Epoch::origin), and not random bits in its place.
+    pub fn has_origin(&self, stream: StreamId) -> bool {
+        self.receivers.has_origin(stream)
+    }
+
     fn tell_soon(&mut self, now: Time) {
         // Somebody waits for it, so it must not be paced.
         self.session.iter_mut().for_each(|it| it.used_at = it.used_at.max(now));

@@ -1,6 +1,7 @@
 //! Two ends in states that no short run reaches, and no outsider can set up.
 
 mod forwarding;
+mod pauses;
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -34,6 +35,8 @@ struct Ends {
     in_flight: [VecDeque<(Time, SocketAddr, Vec<u8>)>; 2],
     /// The initiator gets none of the responder's datagrams.
     is_deaf: bool,
+    /// By how much hidden pauses have set each end's clock back.
+    paused: [TimeDelta; 2],
 }
 
 fn address(end: usize, path: usize) -> SocketAddr {
@@ -105,6 +108,7 @@ impl Ends {
             delay,
             in_flight,
             is_deaf: false,
+            paused: Default::default(),
         }
     }
 
@@ -120,7 +124,7 @@ impl Ends {
             }
             for end in 0..2 {
                 let mut outbox = Outbox::default();
-                self.ends[end].poll_transmit(now, &mut outbox);
+                self.ends[end].poll_transmit(now - self.paused[end], &mut outbox);
                 for (transmit, bytes) in outbox.iter().filter(|_| end == 0 || !self.is_deaf) {
                     self.longest = self.longest.max(wire_len(transmit.to, bytes.len()));
                     let from = address(end, transmit.socket);
@@ -135,9 +139,13 @@ impl Ends {
                 while let Some((_, from, bytes)) =
                     self.in_flight[1 - end].pop_front_if(|it| it.0 <= now)
                 {
-                    _ = self.ends[1 - end].handle_datagram(now, from, &bytes);
+                    _ = self.ends[1 - end].handle_datagram(
+                        now - self.paused[1 - end],
+                        from,
+                        &bytes,
+                    );
                 }
-                while let Some((_, event)) = self.ends[end].poll_event(now) {
+                while let Some((_, event)) = self.ends[end].poll_event(now - self.paused[end]) {
                     match event {
                         Event::Delivered { .. } => self.delivered += 1,
                         Event::Corrected(it) if end == 1 => self.told.push(Event::Corrected(it)),

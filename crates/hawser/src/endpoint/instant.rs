@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use hawser_proto::{Time, TimeDelta};
 
 use crate::now;
+use crate::runtime::clock::allow_for_slew;
 
 pub fn to_instant(time: Time) -> Instant {
     let (instant, present) = (Instant::now(), now());
@@ -18,6 +19,6 @@ pub fn to_instant(time: Time) -> Instant {
 /// A time in the future gives the present.
 pub fn to_time(instant: Instant) -> Time {
     let present = Time::from_nanos(hawser_io::monotonic());
-    let monotonic = present - TimeDelta::from(instant.elapsed());
+    let monotonic = allow_for_slew(present, present - TimeDelta::from(instant.elapsed()));
     Time::from_nanos(hawser_io::from_monotonic(monotonic.as_nanos()))
 }

@@ -11,7 +11,7 @@ use super::changing::Change;
 use super::events::Queue;
 use super::{Event, Events, PeerStats, Receiver, Registry, Sender, Stream};
 use crate::Error;
-use crate::config::{ConsoleNames, Direction, PeerSettings, StreamBuilder, StreamSettings};
+use crate::config::{ConsoleNames, Direction, PeerSettings, StreamBuilder};
 use crate::ring::socket::ListedPeer;
 use crate::runtime::EndpointControl;
 
@@ -75,10 +75,7 @@ impl Peer {
 
     /// Starts one more stream, without disturbing the others. It waits while another thread closes one of its name.
     pub fn add_stream(&self, stream: StreamBuilder) -> Result<Stream, Error> {
-        self.start_stream(stream.settings())
-    }
-
-    pub(super) fn start_stream(&self, settings: StreamSettings) -> Result<Stream, Error> {
+        let settings = stream.settings();
         let name = settings.name.clone();
         let _change = self.begin_change(&name);
         self.control()?.add_stream(self.name(), settings)?;
@@ -160,13 +157,19 @@ impl Peer {
         self.0.listed.lock().paths.get(index).cloned()
     }
 
-    pub(super) fn controller_event(&self, controller: Option<Console>) -> Event {
+    /// An event that has no `name` of its own gets that of the list.
+    pub(super) fn controller_event(
+        &self,
+        controller: Option<Console>,
+        name: Option<String>,
+    ) -> Event {
         let ListedPeer { consoles, console: own, .. } = &*self.0.listed.lock();
         let named = consoles
             .iter()
             .filter_map(|(number, name)| Some((Console::new(*number)?, name.clone())));
+        let listed = |it| ConsoleNames(named.collect(), Default::default()).of(it);
         Event::Controller {
-            console: controller.map(|it| ConsoleNames(named.collect(), Default::default()).of(it)),
+            console: name.or_else(|| controller.map(listed)),
             is_this_end: own.is_some() && controller.map(Console::number) == *own,
         }
     }

@@ -4,8 +4,8 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::ops::Range;
 
 use hawser_proto::{
-    Alarm, ConnectionEvent, Console, Correction, Epoch, MAX_PATHS, Rate, Seq, TargetRate, Time,
-    TimeDelta,
+    Alarm, ConnectionEvent, Console, Correction, Epoch, MAX_MESSAGE, MAX_PATHS, Rate, Seq,
+    TargetRate, Time, TimeDelta,
 };
 
 use crate::runtime::backlog::StreamEvent;
@@ -53,6 +53,16 @@ pub enum Label {
 }
 
 impl Label {
+    /// The bytes that go with it, if it is no message.
+    pub fn bytes(&self) -> &[u8] {
+        match self {
+            Self::Event(_, StreamEvent::NamedController(_, name)) => {
+                &name.as_bytes()[..name.len().min(MAX_MESSAGE)]
+            }
+            _ => &[],
+        }
+    }
+
     pub(super) fn encode(&self, len: usize) -> [u64; LABEL_WORDS] {
         let (kind, epoch, [first, second, third]) = match *self {
             Self::Message { epoch, seq, sent_at, then } => {
@@ -97,6 +107,7 @@ fn encode_event(event: &StreamEvent) -> (u32, [u64; 3]) {
         StreamEvent::Shed { ref among, count } => (SHED, numbers(among, count)),
         StreamEvent::Late(ref range) => (LATE, numbers(range, 0)),
         StreamEvent::Dropped(count) => (SKIPPED, [count, 0, 0]),
+        StreamEvent::NamedController(console, _) => (CONTROLLER, [console.number().into(), 1, 0]),
         StreamEvent::Refused { .. } => unreachable!("only a gateway's log has this event"),
         StreamEvent::Connection(event) => match event {
             ConnectionEvent::NewEpoch(_) => (NEW_EPOCH, [0; 3]),

@@ -3,6 +3,7 @@
 
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
+use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use hawser_proto::Role;
@@ -49,6 +50,13 @@ pub enum Request {
     Bind {
         /// As in the request to attach.
         slot: u32,
+    },
+    /// Makes losses of messages that it has taken, but not used. The answer is [`Reply::Done`].
+    GiveBack {
+        /// As in the request to attach.
+        slot: u32,
+        /// Their epochs and numbers.
+        unused: Vec<(u64, Range<u64>)>,
     },
     /// Gives up the stream that has this slot. The answer is [`Reply::Done`].
     Detach {

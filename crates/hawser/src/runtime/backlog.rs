@@ -8,7 +8,7 @@ use std::mem::discriminant;
 use std::ops::Range;
 
 use hawser_proto::ConnectionEvent::TargetRate;
-use hawser_proto::{ConnectionEvent, Epoch, SendError, Seq, Time};
+use hawser_proto::{ConnectionEvent, Console, Epoch, SendError, Seq, Time};
 
 /// The records kept in full. Beyond these, an epoch gets one more record of each kind, and of the
 /// epochs that begin, only the newest is kept.
@@ -48,6 +48,9 @@ pub enum StreamEvent {
     Late(Range<Seq>),
     /// The connection changed state.
     Connection(ConnectionEvent),
+    /// [`ConnectionEvent::Controller`] with the name that the console had then. A reload may give its number to
+    /// another before the event is read.
+    NamedController(Console, Box<str>),
     /// The sender did not accept some messages.
     Refused {
         /// How many.
@@ -196,6 +199,7 @@ impl StreamEvent {
     fn is_same_kind(&self, other: &Self) -> bool {
         use ConnectionEvent::Alarm;
         match (self, other) {
+            _ if self.names_controller() => other.names_controller(),
             (Self::Connection(Alarm(one)), Self::Connection(Alarm(other))) => one == other,
             (Self::Connection(one), Self::Connection(other)) => {
                 discriminant(one) == discriminant(other)
@@ -209,7 +213,7 @@ impl StreamEvent {
     }
 
     fn names_controller(&self) -> bool {
-        matches!(self, Self::Connection(ConnectionEvent::Controller(_)))
+        matches!(self, Self::Connection(ConnectionEvent::Controller(_)) | Self::NamedController(..))
     }
 
     /// The number of records that this one stands for.

@@ -32,6 +32,7 @@ mod state;
 mod stream;
 mod uplinks;
 mod uptime;
+mod voiding;
 mod worker;
 
 pub use adapter::{Adapter, Luggage, PeerKey, PeerNames, SendStream, Sink, StreamKey, Watcher};

@@ -3,14 +3,17 @@
 use std::cell::Cell;
 
 use hawser_io::{Inbox, Poller};
-use hawser_proto::{Connection, ConnectionStats, Event, Priority, Scope, StreamId, Time};
+use hawser_proto::{
+    Connection, ConnectionEvent, ConnectionStats, Event, Priority, Scope, StreamId, Time,
+};
 use slab::Slab;
 
 use super::adapter::{Adapter, SendStream, Sink, StreamKey, Watcher};
 use super::clock::now;
 use super::removal::CloseGuard;
 use super::uptime::UptimeMeter;
-use crate::config::Direction;
+use super::voiding::Voiding;
+use crate::config::{ConsoleNames, Direction};
 use crate::stats::{ClockSettings, ProtocolStats, StreamSnapshot};
 
 /// A worker's adapters, and what it lends them.
@@ -41,6 +44,8 @@ pub(super) struct Stream {
     pub is_unsettled: Cell<bool>,
     /// Its adapter passes its messages on, and so follows the clock's check of them.
     pub is_passed_on: bool,
+    /// The [origin](hawser_proto::Epoch::origin) of a receive stream's latest epoch, if that has one.
+    pub origin: Cell<Option<u16>>,
     pub closing: Option<CloseGuard>,
     /// Its last counters, once the protocol may have forgotten it.
     pub last: Option<ProtocolStats>,
@@ -102,17 +107,42 @@ impl Stream {
 /// before another gets an event, and the last one when this is dropped.
 pub(super) struct Dispatcher<'a> {
     streams: &'a Slab<Stream>,
+    voiding: &'a Voiding,
+    consoles: Option<&'a ConsoleNames>,
     adapters: &'a mut Adapters,
     /// The adapter that has had events since its last flush.
     unflushed: Option<usize>,
 }
 
 impl<'a> Dispatcher<'a> {
-    pub fn new(streams: &'a Slab<Stream>, adapters: &'a mut Adapters) -> Self {
-        Self { streams, adapters, unflushed: None }
+    pub fn new(
+        streams: &'a Slab<Stream>,
+        voiding: &'a Voiding,
+        consoles: Option<&'a ConsoleNames>,
+        adapters: &'a mut Adapters,
+    ) -> Self {
+        Self { streams, voiding, consoles, adapters, unflushed: None }
     }
 
-    pub fn dispatch(&mut self, scope: Scope, event: Event<'_>) {
+    /// Dispatches each event that `poll` gives.
+    pub fn run(
+        mut self,
+        connection: &mut Connection,
+        mut poll: impl FnMut(&mut Connection) -> Option<(Scope, Event<'_>)>,
+    ) {
+        while let Some((scope, event)) = poll(connection) {
+            let Event::Connection(change) = event else {
+                self.dispatch(scope, event);
+                continue;
+            };
+            self.voiding.follow((scope, change), connection, self.streams, |stream| {
+                self.adapters.all[stream.adapter].void_unread(stream.key);
+            });
+            self.dispatch(scope, Event::Connection(change));
+        }
+    }
+
+    fn dispatch(&mut self, scope: Scope, event: Event<'_>) {
         let mut streams = self.streams.iter().map(|(_, stream)| stream);
         match scope {
             Scope::Stream(id) => {
@@ -131,7 +161,13 @@ impl<'a> Dispatcher<'a> {
         if let Event::Connection(event) = event {
             stream.uptime.update(|meter| meter.after(now(), event));
         }
-        self.adapters.all[stream.adapter].handle_event(stream.key, event);
+        let adapter = &mut self.adapters.all[stream.adapter];
+        match (event, self.consoles) {
+            (Event::Connection(ConnectionEvent::Controller(Some(console))), Some(names)) => {
+                adapter.handle_controller(stream.key, console, &names.of(console));
+            }
+            (event, _) => adapter.handle_event(stream.key, event),
+        }
         self.unflushed = Some(stream.adapter);
         stream.is_unsettled.set(true);
     }

@@ -54,9 +54,14 @@ impl Terminal {
 
     /// With these keys added to its video.
     fn start_with(keys: &str) -> Option<Self> {
+        Self::start_with_first_stream(&format!("name = 'video'\n{keys}"))
+    }
+
+    /// With this text in the place of its first stream's name.
+    fn start_with_first_stream(text: &str) -> Option<Self> {
         let port = Port::new()?;
         port.0.write("inventory.toml", &blocks(GUIDE, "toml").concat());
-        port.0.edit("inventory.toml", "name = \"video\"", &format!("name = 'video'\n{keys}"));
+        port.0.edit("inventory.toml", "name = \"video\"", text);
         write_files(&port);
         let start = |file: &str| port.0.start(&format!("endpoint fleet/{file}.toml"));
         let terminal = Self {
@@ -150,6 +155,34 @@ fn each_client_changes_only_what_its_rights_allow_and_the_log_says_who_did() {
     terminal.desks[1].wait_for(is_displaced);
     assert!(events.any(|it| matches!(it, Event::Command(it) if it.action == Action::Assign
         && [&it.client, &it.desk, &it.operator].map(|it| it.as_deref().unwrap()) == ["tos", "desk-0001", "badge-4411"])));
+}
+
+#[test]
+fn no_command_of_the_old_desk_waits_in_a_cranes_ring_after_an_assignment() {
+    let slew = "name = 'slew'
+        from = 'centre'
+        deadline = '20s'
+        crane_ring = true
+        desk_gateway = '127.0.0.1:7404'
+        [[stream]]
+        name = 'video'";
+    let Some(terminal) = Terminal::start_with_first_stream(slew) else { return };
+    let socket = terminal.port.0.runtime_directory().join("crane-0007.sock");
+    let crane = hawser::Endpoint::attach(socket).unwrap();
+    let mut slew = crane.peers()[0].receiver("slew").unwrap();
+    let joystick = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let write = || joystick.send_to(b"left", "127.0.0.1:7414").unwrap();
+    let mut has_command = || {
+        std::iter::from_fn(|| slew.try_recv().ok())
+            .any(|it| matches!(it, hawser::Event::Message(_)))
+    };
+    terminal.assign(1, "control");
+    eventually("the first desk is obeyed", || write() > 0 && has_command());
+    write();
+    // This is enough for the command to reach the ring, if the machine lets it.
+    thread::sleep(Duration::from_millis(300));
+    terminal.assign(2, "control");
+    assert!(!has_command());
 }
 
 #[test]

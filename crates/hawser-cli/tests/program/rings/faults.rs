@@ -184,6 +184,15 @@ fn a_message_that_waits_in_a_ring_is_not_confirmed_to_its_sender() {
 
 #[test]
 fn no_command_of_the_old_console_waits_in_any_ring_once_another_has_the_crane() {
+    no_command_waits_once_the_controller_is(Some("south.b"));
+}
+
+#[test]
+fn no_command_waits_in_any_ring_after_a_release() {
+    no_command_waits_once_the_controller_is(None);
+}
+
+fn no_command_waits_once_the_controller_is(controller: Option<&str>) {
     let fixture = Fixture::in_memory();
     let stream = |name| {
         format!(
@@ -201,7 +210,7 @@ fn no_command_of_the_old_console_waits_in_any_ring_once_another_has_the_crane() 
     );
     fixture.run("fleet inventory.toml --out out");
     let _relay = fixture.start("relay out/relays/fibre-1.toml");
-    let [(_crane, at_crane), (_first, at_first), (second, _)] =
+    let [(_crane, at_crane), (first, at_first), (second, _)] =
         ["cranes/crane-0001", "centres/north/a", "centres/south/b"].map(|file| {
             let service = fixture.start(&format!("endpoint out/{file}.toml"));
             let socket = fixture
@@ -224,8 +233,11 @@ fn no_command_of_the_old_console_waits_in_any_ring_once_another_has_the_crane() 
     carries(&hoist, &mut at_hoist, 0..10);
     // A take is refused unless its console knows whom it displaces.
     second.wait_for(|it| *it == Logged::Controller { console: Some("north.a".into()) });
-    fixture.run(&format!("take crane-0001 --pid {}", second.pid()));
-    while !matches!(next(&mut at_hoist), Event::Controller { console: Some(it), .. } if it == "south.b")
+    fixture.run(&match controller {
+        Some(_) => format!("take crane-0001 --pid {}", second.pid()),
+        None => format!("release crane-0001 --pid {}", first.pid()),
+    });
+    while !matches!(next(&mut at_hoist), Event::Controller { console, .. } if console.as_deref() == controller)
     {
     }
     assert_eq!(read(&mut at_slew, 1..10).delivered, []);

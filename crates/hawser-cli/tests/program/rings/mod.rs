@@ -2,6 +2,7 @@
 
 mod faults;
 mod hostile;
+mod names;
 mod settings;
 mod uses;
 

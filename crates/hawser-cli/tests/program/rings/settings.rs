@@ -1,9 +1,13 @@
 //! Who may attach, and what the files say.
 
+use std::os::fd::AsFd;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 
 use hawser::config::{self, EndpointFile};
+use hawser::ring::Bell;
+use hawser::ring::socket::{self, ListedStream, Reply, Request};
+use rustix::net::SocketAddrUnix;
 
 use super::*;
 
@@ -92,4 +96,34 @@ fn an_inventory_gives_rings_to_either_end() {
         peers.iter().flat_map(|it| &it.receive).map(|it| (it.ring, it.user.as_deref(), it.gateway)),
     );
     assert_eq!(streams, [(true, Some("desk"), None); 2]);
+}
+
+#[test]
+fn the_restart_of_a_stream_that_a_reload_has_replaced_leaves_its_successor_alone() {
+    let pair = Pair::new(&[("video", ""), ("chat", "")]);
+    let (socket, bell) = (socket::open().unwrap(), Bell::create().unwrap().1);
+    rustix::net::connect(&socket, &SocketAddrUnix::new(pair.socket(CONSOLE)).unwrap()).unwrap();
+    let ask = |request, files: &[_]| {
+        socket::send(&socket, &request, files).unwrap();
+        socket::recv::<Reply>(&socket).unwrap().0
+    };
+    let attaches = || {
+        let stream =
+            ListedStream { name: "video".into(), sends: true, deadline_ns: 20_000_000_000 };
+        matches!(
+            ask(Request::Attach { peer: "peer".into(), stream, slot: 1 }, &[]),
+            Reply::Attached
+        )
+    };
+    ask(Request::Hello { version: socket::VERSION }, &[bell.as_fd()]);
+    pair.sender("video").1.stream().close();
+    assert!(attaches());
+
+    // With no answer from the crane, the old stream goes on closing.
+    pair.crane.signal(rustix::process::Signal::STOP);
+    pair.rewrite(CONSOLE, &[("video", "user = 4242"), ("chat", "")]);
+    pair.console.reload().unwrap();
+    ask(serde_json::from_str(r#"{"detach": {"slot": 1, "restart": true}}"#).unwrap(), &[]);
+    pair.crane.signal(rustix::process::Signal::CONT);
+    assert!(!attaches(), "the old settings are back");
 }

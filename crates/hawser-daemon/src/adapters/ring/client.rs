@@ -24,6 +24,9 @@ pub(super) struct Client {
     /// How many messages it has released, and how many of those are counted as lost and as late.
     released: u64,
     counted: [u64; 2],
+    /// How many of them it has given back, and those losses for its successor.
+    unused: u64,
+    pub given_back: Backlog,
     /// Its own two counts, as they were before it had released those.
     told: [u64; 2],
     /// The corrections that have found no room, as one.
@@ -47,7 +50,7 @@ impl Client {
     /// `greeting` is what it is told first.
     pub fn new(attachment: Attachment, greeting: impl Iterator<Item = Label>) -> Self {
         let mut writer = Writer::new(attachment.memory.outbound());
-        greeting.for_each(|label| assert!(writer.push(&label, &[]), "the ring is new"));
+        greeting.for_each(|label| assert!(writer.push(&label, label.bytes()), "the ring is new"));
         let (messages, records, expired, epoch_from, released, counted, told, correction) =
             Default::default();
         Self {
@@ -59,6 +62,8 @@ impl Client {
             epoch_from,
             released,
             counted,
+            unused: 0,
+            given_back: Backlog::default(),
             told,
             correction,
             corrections: VecDeque::new(),
@@ -85,7 +90,8 @@ impl Client {
         }
         while let Some(Record { epoch, event, .. }) = backlog.front() {
             let position = self.writer.position();
-            if !self.writer.push(&Label::Event(*epoch, event.clone()), &[]) {
+            let label = Label::Event(*epoch, event.clone());
+            if !self.writer.push(&label, label.bytes()) {
                 return false;
             }
             self.records.extend(backlog.pop().filter(|_| lists).map(|it| (position, it)));
@@ -184,6 +190,13 @@ impl Client {
             self.counted[index] += more;
             more
         })
+    }
+
+    /// Counts one more of the released messages as lost. Returns false if all are counted already.
+    pub fn count_unused(&mut self) -> bool {
+        let has_one = self.counted[0] + self.unused < self.released;
+        self.unused += u64::from(has_one);
+        has_one
     }
 
     /// The messages of the latest epoch whose fate is open, in the order of the ring.

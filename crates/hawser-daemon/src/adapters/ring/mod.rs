@@ -32,7 +32,7 @@ use hawser::runtime::{Adapter, Luggage, PeerKey, SendStream, StreamKey, Watcher}
 use hawser::stats::Failures;
 use hawser::{Direction, Error};
 use hawser_io::{Poller, Waker};
-use hawser_proto::{ConnectionEvent, Console, Delivery, Event, Role, Time, Undelivered};
+use hawser_proto::{ConnectionEvent, Console, Delivery, Event, Time, Undelivered};
 use rustc_hash::FxHashMap;
 
 use self::inflow::Inflow;
@@ -56,8 +56,6 @@ pub(crate) struct RingAdapter {
     poller: Poller,
     lines: Lines,
     streams: FxHashMap<StreamKey, Entry>,
-    /// At a crane, the controller that its streams were last told of.
-    controllers: FxHashMap<PeerKey, Option<Console>>,
     /// The streams that have had events since the last flush.
     unflushed: Vec<StreamKey>,
     /// The send streams that are to be fed although their bell has not rung.
@@ -72,20 +70,19 @@ pub(crate) struct RingAdapter {
 
 struct Entry {
     place: Arc<Place>,
-    is_at_crane: bool,
     outflow: Outflow,
     inflow: Option<Box<Inflow>>,
 }
 
-/// What goes to another worker: a crane's controller, and the streams.
-type Packing = (Option<Option<Console>>, Vec<(StreamKey, Entry)>);
+/// What goes to another worker.
+type Packing = Vec<(StreamKey, Entry)>;
 
 impl RingAdapter {
     fn new(logger: Logger, places: Places, number: usize) -> io::Result<Self> {
         let ((sender, commands), poller) = (mpsc::channel(), Poller::new()?);
         let mailbox = Arc::new(Mailbox { number, commands: sender, waker: Waker::new()? });
         poller.add(&mailbox.waker, MAILBOX)?;
-        let (lines, streams, controllers, unflushed, unfinished, unbound, polled_at, scratch) =
+        let (lines, streams, unflushed, unfinished, unbound, polled_at, scratch) =
             Default::default();
         Ok(Self {
             logger,
@@ -95,7 +92,6 @@ impl RingAdapter {
             poller,
             lines,
             streams,
-            controllers,
             unflushed,
             unfinished,
             unbound,
@@ -134,7 +130,11 @@ impl RingAdapter {
             (Question::Detach(id), Some(holder), None) if holder.id == id => {
                 return self.detach(key);
             }
-            (Question::Bind(..) | Question::Detach(_), ..) => return,
+            (Question::GiveBack(id, unused), Some(holder), None) if holder.id == id => {
+                entry.outflow.take_back(unused);
+                Answer::Done
+            }
+            (Question::Bind(..) | Question::GiveBack(..) | Question::Detach(_), ..) => return,
         };
         answer.try_send(outcome).ok();
     }
@@ -189,22 +189,17 @@ impl Adapter for RingAdapter {
         stream.ring.is_some()
     }
 
-    fn remove_peer(&mut self, key: PeerKey) {
-        self.controllers.remove(&key);
-    }
-
     fn can_move(&self, _: bool) -> bool {
         true
     }
 
-    fn pack(&mut self, peer: PeerKey, streams: &[StreamKey], _: Watcher<'_>) -> Luggage {
+    fn pack(&mut self, _: PeerKey, streams: &[StreamKey], _: Watcher<'_>) -> Luggage {
         let streams = streams.iter().map(|&key| (key, self.take_out(key))).collect();
-        Box::<Packing>::new((self.controllers.remove(&peer), streams))
+        Box::<Packing>::new(streams)
     }
 
     fn unpack(&mut self, peer: PeerKey, luggage: Luggage, _: Watcher<'_>) {
-        let (controller, streams) = *luggage.downcast::<Packing>().expect("it is this adapter's");
-        self.controllers.extend(controller.map(|it| (peer, it)));
+        let streams = *luggage.downcast::<Packing>().expect("it is this adapter's");
         for (old, entry) in streams {
             let key = old.with_peer(peer);
             *entry.place.location.lock() = Some((self.mailbox.clone(), key));
@@ -236,8 +231,7 @@ impl Adapter for RingAdapter {
             ((peer.name.clone(), stream.name.clone()), Some((self.mailbox.clone(), key)));
         let place = Arc::new(Place { name, stream: stream.clone(), location: location.into() });
         self.places.add(place.clone());
-        let is_at_crane = peer.config.role == Role::Responder;
-        self.streams.insert(key, Entry { place, is_at_crane, outflow, inflow });
+        self.streams.insert(key, Entry { place, outflow, inflow });
         Ok(())
     }
 
@@ -302,16 +296,6 @@ impl Adapter for RingAdapter {
     }
 
     fn handle_event(&mut self, key: StreamKey, event: Event<'_>) {
-        // An application reads its streams in turn. So before it hears of a new console, no stream may have a
-        // message of the old one left.
-        if let Event::Connection(ConnectionEvent::Controller(console)) = event
-            && self.entry(key).is_at_crane
-            && self.controllers.insert(key.peer(), console) != Some(console)
-            && console.is_some()
-        {
-            let streams = self.streams.iter_mut().filter(|(other, _)| other.peer() == key.peer());
-            streams.for_each(|(_, entry)| entry.outflow.void_messages());
-        }
         let Entry { outflow, inflow, .. } = self.entry(key);
         match (inflow, event) {
             (None, event) => outflow.put(event),
@@ -324,6 +308,15 @@ impl Adapter for RingAdapter {
         if self.unflushed.last() != Some(&key) {
             self.unflushed.push(key);
         }
+    }
+
+    fn handle_controller(&mut self, key: StreamKey, console: Console, name: &str) {
+        self.entry(key).outflow.name_next_controller(name);
+        self.handle_event(key, Event::Connection(ConnectionEvent::Controller(Some(console))));
+    }
+
+    fn void_unread(&mut self, key: StreamKey) {
+        self.entry(key).outflow.void_messages();
     }
 
     fn flush(&mut self) {

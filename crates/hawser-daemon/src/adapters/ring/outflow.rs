@@ -4,6 +4,7 @@
 //! while the ring is full, or while no application is attached. What an application leaves unread goes back into that
 //! backlog, its messages as losses.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use hawser::ring::Label;
@@ -17,6 +18,9 @@ use super::session::Session;
 use super::taken::Taken;
 use crate::adapters::ledger::Ledger;
 
+/// One request gives back at most so many messages, which bounds the worker's work.
+const MOST_GIVEN_BACK: usize = 2_048;
+
 pub(super) struct Outflow {
     client: Option<Client>,
     /// The stream's latest epoch, and whether that goes on.
@@ -26,6 +30,8 @@ pub(super) struct Outflow {
     /// For a receive stream, the state after all that applications have read. For a send stream, the present one.
     context: Context,
     receiving: Option<Receiving>,
+    /// The name for the next event that tells of a controller.
+    controller_name: Option<Box<str>>,
 }
 
 /// What only a receive stream has.
@@ -41,7 +47,7 @@ struct Receiving {
 /// What an application that attaches is told first.
 #[derive(Default)]
 struct Context {
-    controller: Option<ConnectionEvent>,
+    controller: Option<StreamEvent>,
     /// The epoch, and the number after the highest that is accounted for.
     epoch: Option<(Epoch, Seq)>,
     /// The target rate, or that the stream is refused.
@@ -51,8 +57,16 @@ struct Context {
 
 impl Outflow {
     pub fn of_send_stream() -> Self {
-        let (client, backlog, context, receiving) = Default::default();
-        Self { client, epoch: Epoch(0), is_live: false, backlog, context, receiving }
+        let (client, backlog, context, receiving, controller_name) = Default::default();
+        Self {
+            client,
+            epoch: Epoch(0),
+            is_live: false,
+            backlog,
+            context,
+            receiving,
+            controller_name,
+        }
     }
 
     pub fn of_receive_stream(ledger: Ledger, deadline: TimeDelta, is_ordered: bool) -> Self {
@@ -74,11 +88,12 @@ impl Outflow {
 
     /// `next` is a send stream's next number.
     pub fn attach(&mut self, attachment: Attachment, next: Option<Seq>) {
-        let Context { controller, epoch, sending, is_link_down } = self.context;
+        let Context { ref controller, epoch, sending, is_link_down } = self.context;
+        let controller = controller.clone().map(|it| Label::Event(Epoch(0), it));
         let of_event = |it| Label::Event(Epoch(0), StreamEvent::Connection(it));
         let epoch = epoch.map(|(epoch, first)| Label::NewEpoch(epoch, next.unwrap_or(first)));
         let link = is_link_down.then_some(ConnectionEvent::LinkDown);
-        let greeting = [controller.map(of_event), epoch, sending.map(of_event), link.map(of_event)];
+        let greeting = [controller, epoch, sending.map(of_event), link.map(of_event)];
         let client = self.client.insert(Client::new(attachment, greeting.into_iter().flatten()));
         client.set_epoch(self.is_live.then_some(self.epoch));
         self.receiving.iter_mut().for_each(|it| it.taken.begin());
@@ -91,13 +106,36 @@ impl Outflow {
         self.client.iter_mut().for_each(|it| while it.pop_before(u64::MAX).is_some() {});
     }
 
+    /// Makes losses of messages that the application says it has taken and not used.
+    pub fn take_back(&mut self, unused: Vec<(u64, Range<u64>)>) {
+        self.flush();
+        let Some((client, receiving)) = self.client.as_mut().zip(self.receiving.as_mut()) else {
+            return;
+        };
+        let each =
+            unused.into_iter().flat_map(|(epoch, all)| all.map(move |it| (Epoch(epoch), Seq(it))));
+        for (epoch, seq) in each.take(MOST_GIVEN_BACK) {
+            let next = self.context.epoch.filter(|it| it.0 == epoch).map(|it| it.1);
+            if next.is_some_and(|it| seq >= it) || !client.count_unused() {
+                return;
+            }
+            receiving.lose(seq, next.is_some() && epoch == self.epoch);
+            // The next application begins in the epoch that this one has reached.
+            if next.is_some() {
+                let event = StreamEvent::lost(only(seq));
+                client.given_back.push(Record { at: Time::default(), epoch, event });
+            }
+        }
+    }
+
     /// Ends the ring.
     pub fn detach(&mut self) {
         self.flush();
         self.take_counts();
         let Some(mut client) = self.client.take() else { return };
         client.close();
-        let mut later = std::mem::take(&mut self.backlog);
+        let mut later =
+            std::mem::replace(&mut self.backlog, std::mem::take(&mut client.given_back));
         if let Some(receiving) = &mut self.receiving {
             let mut epoch = self.context.epoch.map_or(self.epoch, |it| it.0);
             while let Some(listed) = client.pop_before(u64::MAX) {
@@ -158,8 +196,12 @@ impl Outflow {
     }
 
     /// Takes any event but a message, of a stream in either direction.
-    pub fn tell(&mut self, event: StreamEvent) {
+    pub fn tell(&mut self, mut event: StreamEvent) {
         match event {
+            StreamEvent::Connection(ConnectionEvent::Controller(Some(console))) => {
+                let name = self.controller_name.take();
+                event = name.map_or(event, |it| StreamEvent::NamedController(console, it));
+            }
             StreamEvent::Connection(ConnectionEvent::NewEpoch(epoch)) => {
                 self.take_counts();
                 (self.epoch, self.is_live) = (epoch, true);
@@ -178,6 +220,10 @@ impl Outflow {
         if self.receiving.is_some() || self.client.is_some() {
             self.backlog.push(Record { at: Time::default(), epoch: self.epoch, event });
         }
+    }
+
+    pub fn name_next_controller(&mut self, name: &str) {
+        self.controller_name = Some(name.into());
     }
 
     /// Makes the application's library look at the header.
@@ -279,6 +325,7 @@ impl Context {
 
     fn apply(&mut self, event: &StreamEvent) {
         match *event {
+            StreamEvent::NamedController(..) => self.controller = Some(event.clone()),
             StreamEvent::Lost { ref among, .. } => self.account_for(among.end),
             StreamEvent::Connection(event) => match event {
                 ConnectionEvent::NewEpoch(epoch) => {
@@ -290,7 +337,9 @@ impl Context {
                 }
                 ConnectionEvent::LinkDown => self.is_link_down = true,
                 ConnectionEvent::LinkUp => self.is_link_down = false,
-                ConnectionEvent::Controller(_) => self.controller = Some(event),
+                ConnectionEvent::Controller(_) => {
+                    self.controller = Some(StreamEvent::Connection(event))
+                }
                 ConnectionEvent::Alarm(_) => {}
             },
             _ => {}
@@ -322,7 +371,7 @@ mod tests {
         reader
     }
 
-    fn deliver(outflow: &mut Outflow, numbers: std::ops::Range<u64>) {
+    fn deliver(outflow: &mut Outflow, numbers: Range<u64>) {
         for seq in numbers.map(Seq) {
             let (sent_at, valid_until) = (now(), now() + DEADLINE);
             outflow.put(Event::Delivered { seq, payload: b"", sent_at, valid_until });

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, mpsc};
 
@@ -50,12 +51,15 @@ pub(super) enum Question {
     Attach(Attachment),
     /// The session with this id will ring this bell for its send stream.
     Bind(u64, Arc<WorkerBell>),
+    /// The session with this id has not used the messages of these epochs and numbers.
+    GiveBack(u64, Vec<(u64, Range<u64>)>),
     /// From the session with this id. The channel closes once the worker has let go of the memory.
     Detach(u64),
 }
 
 pub(super) enum Answer {
     Attached,
+    Done,
     /// With the stream's slot in the bell.
     Bound(u32),
     Taken(Arc<Session>),

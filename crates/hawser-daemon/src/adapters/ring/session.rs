@@ -134,10 +134,13 @@ impl Server<'_> {
                 return self.send_outcome(outcome);
             }
             Request::Bind { slot } => {
-                let place =
-                    self.held.values().find(|it| it.slot == slot).map(|it| it.place.clone());
-                let outcome = place.ok_or_else(has_closed).and_then(|it| self.bind(&it));
+                let outcome = self.place_in(slot).and_then(|it| self.bind(&it));
                 return self.send_outcome(outcome);
+            }
+            Request::GiveBack { slot, unused } => {
+                let question = |_: &_| Ok(Question::GiveBack(self.session.id, unused.clone()));
+                let answer = self.place_in(slot).and_then(|it| ask(&it, question));
+                return self.send_outcome(answer.map(|_| (Reply::Done, Vec::new())));
             }
             Request::Detach { slot, restart } => {
                 for (_, held) in Vec::from_iter(self.held.extract_if(|_, it| it.slot == slot)) {
@@ -152,11 +155,20 @@ impl Server<'_> {
         self.send(&Reply::Done)
     }
 
-    /// A stream that a reload has replaced meanwhile has had a new epoch already.
-    fn restart(&self, place: &Place) {
+    fn place_in(&self, slot: u32) -> io::Result<Arc<Place>> {
+        self.held
+            .values()
+            .find(|it| it.slot == slot)
+            .map(|it| it.place.clone())
+            .ok_or_else(has_closed)
+    }
+
+    /// A stream that a reload has replaced meanwhile has had a new epoch already. It may still be closing, but its name
+    /// is its successor's. No reload runs while the control is held.
+    fn restart(&self, place: &Arc<Place>) {
         let (peer, stream) = &place.name;
         if let Some(control) = &*self.directory.control.read()
-            && place.location.lock().is_some()
+            && self.directory.places.find(&place.name).is_some_and(|it| Arc::ptr_eq(&it, place))
             && control.remove_stream(peer, stream).is_ok()
         {
             control.add_stream(peer, place.stream.clone()).ok();

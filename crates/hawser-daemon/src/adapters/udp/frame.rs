@@ -211,6 +211,7 @@ impl Body<'static> {
             )
             | StreamEvent::Shed { .. }
             | StreamEvent::Refused { .. }
+            | StreamEvent::NamedController(..)
             | StreamEvent::Dropped(_) => {
                 return None;
             }

@@ -93,12 +93,10 @@ impl Feed {
 
     /// Reads a receive stream's records into `unread`: up to the first message that is still in time, or `all`.
     pub fn fill(&mut self, unread: &mut Unread, now: Time, all: bool) -> Result<(), Corrupt> {
-        let [void, ahead] =
-            [Word::VoidBefore, Word::ReadAheadTo].map(|it| self.memory.word(it).load(Acquire));
-        if std::mem::replace(&mut self.voided, void) != void {
-            unread.give_up_messages(now, void);
-        }
+        let ahead = self.memory.word(Word::ReadAheadTo).load(Acquire);
         self.reader.look()?;
+        // After the look, so that it is as new as any record.
+        let void = self.follow_voiding(unread, now);
         self.told.get_or_insert([unread.failures.lost, unread.failures.late]);
         while all || !unread.has_message() || self.reader.position() < ahead {
             let position = self.reader.position();
@@ -134,6 +132,15 @@ impl Feed {
             }
         }
         Ok(())
+    }
+
+    /// Gives up the messages in `unread` that the service has made void. Returns the position where those end.
+    pub fn follow_voiding(&mut self, unread: &mut Unread, now: Time) -> u64 {
+        let void = self.memory.word(Word::VoidBefore).load(Acquire);
+        if std::mem::replace(&mut self.voided, void) != void {
+            unread.give_up_messages(now, void);
+        }
+        void
     }
 
     /// Tells the service what the application has been given, and what has failed.
@@ -184,8 +191,28 @@ impl Feed {
         events
     }
 
+    /// The bytes of a record that tells of a controller are its name, if it has one.
+    fn with_name(&self, label: Label) -> Label {
+        let Label::Event(
+            epoch,
+            StreamEvent::Connection(ConnectionEvent::Controller(Some(console))),
+        ) = label
+        else {
+            return label;
+        };
+        let mut name = Vec::new();
+        self.reader.read_payload(&mut name);
+        if name.is_empty() {
+            return label;
+        }
+        Label::Event(
+            epoch,
+            StreamEvent::NamedController(console, String::from_utf8_lossy(&name).into()),
+        )
+    }
+
     fn next(&mut self) -> Result<Option<Label>, Corrupt> {
-        let label = self.reader.pop()?;
+        let label = self.reader.pop()?.map(|it| self.with_name(it));
         match (&label, &mut self.tally) {
             (&Some(Label::Message { seq, .. }), Some(tally)) => tally.add(only(seq)),
             (Some(Label::Event(_, StreamEvent::Lost { among, .. })), Some(tally)) => {

@@ -3,13 +3,14 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_io::Uninherited;
-use hawser_proto::{Time, TimeDelta};
+use hawser_proto::{Epoch, Time, TimeDelta};
 use rustix::net::SocketAddrUnix;
 
 use super::feed::{Doorbell, Feed, Outlet, WorkerBell};
@@ -23,6 +24,9 @@ use crate::ring::{Bell, StreamMemory};
 const PATIENCE: Duration = Duration::from_secs(5);
 /// Two processes estimate the host's time asleep separately, and agree far better than this.
 const CLOCKS_AGREE_WITHIN: TimeDelta = TimeDelta::from_micros(10);
+
+/// So many ranges of numbers fit one request.
+const RANGES_AT_ONCE: usize = 256;
 
 pub(super) struct Link {
     socket: Arc<Uninherited>,
@@ -110,6 +114,14 @@ impl Link {
 
     pub fn detach(&mut self, slot: u32, restart: bool) -> io::Result<()> {
         self.ask(&Request::Detach { slot, restart }).map(drop)
+    }
+
+    /// Returns whether the service has taken all of them.
+    pub fn give_back(&mut self, slot: u32, unused: &[(Epoch, Range<u64>)]) -> bool {
+        unused.chunks(RANGES_AT_ONCE).all(|these| {
+            let unused = these.iter().map(|(epoch, numbers)| (epoch.0, numbers.clone())).collect();
+            matches!(self.ask(&Request::GiveBack { slot, unused }), Ok((Reply::Done, _)))
+        })
     }
 
     /// What to ring for the send stream in `slot`.

@@ -10,6 +10,7 @@ mod keeper;
 mod link;
 
 use std::io;
+use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread::{self, JoinHandle};
 
 use hawser_io::{Uninherited, Waker};
+use hawser_proto::Epoch;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use slab::Slab;
 
@@ -118,6 +120,12 @@ impl Service {
         }
         self.remove(link.as_mut(), stream, restart);
         Stream::register_attached(stream.peer(), stream.settings());
+    }
+
+    /// See [`Stream::give_back`].
+    pub fn give_back(&self, stream: &Stream, unused: &[(Epoch, Range<u64>)]) -> bool {
+        let mut link = self.link.lock();
+        link.as_mut().zip(stream.slot()).is_some_and(|(link, slot)| link.give_back(slot, unused))
     }
 
     /// Lets each stream that the bell names take in its news.

@@ -1,5 +1,6 @@
 //! The handle of one stream, and the way of its events from the worker to a queue.
 
+mod ahead;
 mod rings;
 
 use std::fmt;
@@ -141,6 +142,8 @@ impl Stream {
     /// clean end and a new epoch. This handle stays closed, so use the one that it returns.
     /// It fails if the stream is closed already.
     pub fn restart(&self) -> Result<Self, Error> {
+        // One change, or a reload in between would be undone.
+        let _change = self.peer().begin_change(self.name());
         if !self.is_open() {
             let (peer, stream) = (self.peer().name().into(), self.name().into());
             return Err(Error::NoStream { peer, stream });
@@ -150,8 +153,10 @@ impl Stream {
             service.release(self, true);
             return self.peer().stream(self.name());
         }
-        self.close();
-        self.peer().start_stream(self.settings())
+        let (peer, control) = (self.peer(), self.peer().control()?);
+        control.remove_stream(peer.name(), self.name())?;
+        control.add_stream(peer.name(), self.settings())?;
+        peer.stream(self.name())
     }
 
     pub(super) fn require(&self, direction: Direction) -> Result<(), Error> {
@@ -212,8 +217,13 @@ impl Stream {
             true => queue.list_first(self.clone()),
             false => self.list(&mut state),
         }
+        let voidings = state.unread.voidings;
         drop(state);
-        Some(Event::new(item?, self))
+        let mut event = Event::new(item?, self);
+        if let Event::Message(message) = &mut event {
+            message.voidings = voidings;
+        }
+        Some(event)
     }
 
     /// Takes note of a message that the last check before the return found too old.
@@ -309,8 +319,8 @@ impl Stream {
         self.lock().unread.give_up_messages(now(), u64::MAX);
     }
 
-    pub(super) fn push_shed(&self, first: Seq, count: u64) {
-        self.lock().unread.push_event(now(), StreamEvent::shed(first, count));
+    pub(super) fn push_event(&self, event: StreamEvent) {
+        self.lock().unread.push_event(now(), event);
     }
 
     pub(super) fn announce(&self) {

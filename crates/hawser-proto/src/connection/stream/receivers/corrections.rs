@@ -16,8 +16,9 @@ use crate::event_queue::EventQueue;
 impl Receivers {
     /// Passes on the corrections of the clock bound, and ends the waits for its check.
     pub fn follow_clock(&mut self, now: Time, clock: &mut ClockBound, events: &mut EventQueue) {
+        let has_paused = clock.take_proved_pause();
         while let Some(correction) = clock.take_correction() {
-            self.receivers.iter().for_each(|receiver| receiver.correct(correction, events));
+            self.receivers.iter().for_each(|it| it.correct_after(has_paused, correction, events));
         }
         self.follow_upstream(now, events);
         self.unchecked = clock.unchecked();
@@ -57,10 +58,16 @@ impl Receivers {
 
 impl Receiver {
     pub(super) fn correct(&self, correction: Correction, events: &mut EventQueue) {
+        self.correct_after(false, correction, events);
+    }
+
+    /// The same, given whether this end is proved to have paused.
+    fn correct_after(&self, has_paused: bool, correction: Correction, events: &mut EventQueue) {
         let Some(last) = self.delivered_at else { return };
         // A message may wait in the driver for its whole deadline. But a sender that merely falls silent after
         // the last delivery was confirmed must not cost those.
-        let reach = if correction.is_unbounded() { TimeDelta::ZERO } else { self.deadline };
+        let is_silence = correction.is_unbounded() && !has_paused;
+        let reach = if is_silence { TimeDelta::ZERO } else { self.deadline };
         if last + reach >= correction.since {
             let until = correction.until.min(last) + self.deadline;
             events.correct(self.stats.stream, Correction { until, ..correction });

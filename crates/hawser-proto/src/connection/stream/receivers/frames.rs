@@ -85,6 +85,7 @@ impl Receivers {
                     self.start_epoch(now, index, stream, events);
                     self.receivers[index].priority = priority;
                     self.receivers[index].forwarded = origin.map(|_| Forwarded::new(now).into());
+                    self.receivers[index].has_origin = origin.is_some();
                     self.awaits_upstream |= origin.is_some();
                     self.remove_closed();
                     self.sort_by_urgency();

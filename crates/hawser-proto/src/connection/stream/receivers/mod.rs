@@ -89,6 +89,8 @@ struct Receiver {
     checking: Option<(StreamNumber, Time)>,
     /// Only for an epoch that has an origin.
     forwarded: Option<Box<upstream::Forwarded>>,
+    /// Its latest epoch has one, or had one.
+    has_origin: bool,
     stats: RecvStats,
 }
 
@@ -153,6 +155,7 @@ impl Receivers {
             delivered_at: None,
             checking: None,
             forwarded: None,
+            has_origin: false,
             stats: RecvStats { stream, ..RecvStats::default() },
         });
         Ok(())

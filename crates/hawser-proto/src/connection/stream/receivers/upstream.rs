@@ -78,6 +78,10 @@ impl Receivers {
         }
     }
 
+    pub fn has_origin(&self, stream: StreamId) -> bool {
+        self.position(stream).is_some_and(|it| self.receivers[it].has_origin)
+    }
+
     /// There is none unless some stream is forwarded.
     pub fn is_upstream_down(&self) -> Option<bool> {
         self.receivers.iter().filter_map(|it| Some(it.forwarded.as_ref()?.is_down())).max()
