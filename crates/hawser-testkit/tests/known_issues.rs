@@ -1,4 +1,4 @@
-//! The expected failures, the journal and `docs/limits.md` name the same open bugs.
+//! The expected failures, the journal and the README name the same open bugs.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -65,10 +65,20 @@ fn every_expected_failure_is_open_in_the_journal() {
     assert!(unrecorded.is_empty(), "`journal/bugs/open` has no file for {unrecorded:?}");
 }
 
+#[test]
+fn every_open_bug_is_a_known_issue_of_the_readme() {
+    let readme = read("README.md");
+    let listed = BTreeSet::from_iter(words(readme.split_once("## Known issues").unwrap().1));
+    for file in files(&Path::new(ROOT).join("journal/bugs/open")) {
+        let bug = words(file.file_name().unwrap().to_str().unwrap()).next().unwrap();
+        assert!(listed.contains(&bug), "the README lacks {bug}");
+    }
+}
+
 /// Another test checks that each link leads to a heading.
 #[test]
-fn every_open_bug_points_to_its_place_in_the_manual() {
-    for file in unfixed() {
+fn every_limit_points_to_its_place_in_the_manual() {
+    for file in files(&Path::new(ROOT).join("journal/bugs/limits")) {
         assert!(read(&file).contains("docs/limits.md#"), "{} has no link", file.display());
     }
 }

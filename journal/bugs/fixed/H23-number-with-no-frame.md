@@ -16,3 +16,9 @@ A message that the kernel drops after its epoch's end now gets its `lost` frame 
 Both failed before. The first race is played in `an_error_that_comes_just_after_the_socket_is_empty_still_decides`.
 
 **What stays.** By reading, a route that copies fragments, as IPsec does, gives them no receipt. Nothing then tells a silent drop from a send. [The manual](../../../docs/limits.md#wrong-answers) lists that.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| The kernel drops a gateway's fragmented datagram with no error, before any as long has left or on a route through IPsec | It is only named `late`, and has no frame of its own. If it is dropped at once, later ones are not named | Keep messages under 1,200 bytes |

@@ -27,3 +27,9 @@ When the *receiver* closes, or control changes hands, the sender's epoch ends at
 
 **Tests.** The expected failure demanded a number at the receiver, which no fix can give if the sender's host dies. `a_message_that_gets_no_number_is_among_those_that_its_sender_reports_as_unconfirmed` replaces it, for either end.
 `a_stop_confirms_only_what_the_receiver_has_numbered` has the last row, and `a_sender_that_stops_in_a_blackout_logs_what_was_never_confirmed` real processes.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| An end stops while its peer cannot be reached | The epoch's last messages get no number | Take all from the receiver's `next` on as lost. The sender names them as unconfirmed |

@@ -185,4 +185,11 @@ The overload rules were [replaced](../../decisions/one-line.md). Figures are fro
 Silence on all paths is now taken for a stall. A stall of 100 ms makes the senders send 6% more in that half second, where it was 16%, and a nearly full receiver misses nothing that is sent after it.
 **Left:** stalls of 30 ms in every 300 still add 8%, since the quickest path is doubted at once. To wait for that one too gave 3 to 5%, but made a true cut four times as costly. A relay on an only path that stalls for 100 ms [loses 87 to 94 ms](../../decisions/one-line.md#the-relays-return), where an end loses under 85. Expected to fail: that figure of `a_relay_keeps_its_bars`.
 
-[The manual](../../../docs/limits.md#stalls-and-overload) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| A receiver stalls, or a relay on one of several paths | Its senders doubt the quickest path, and send up to about a tenth more | Leave threads half of their time |
+| An end cannot keep up | It sheds input after 8 to 50 ms, also of long deadlines if any stream of the thread has a short one. If one socket overflows, the other paths get too few repairs | Give each token only the `rate` that it needs |

@@ -149,4 +149,11 @@ The draft's text was not kept, so it was written again from those figures. It fa
 The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
 A swamped thread no longer reads 32 batches in a turn. The live stream now misses nothing from 2 s after the start, where it missed 39%. After the two stalls it has 93% and 73 to 94% on time, about as before. To treat the thread as swamped sooner was worse: 80% and 47%.
 
-[The manual](../../../docs/limits.md#stalls-and-overload) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| Idle peers nearly fill a thread, and it stalls | Streams resume after up to 2.3 s, and losses are reported up to 1.4 s late. On half of a slow core, they cost live streams most of their messages | Use more `threads`, or a longer `keep_alive` |
+| A thread with a hundred connections is full | An idle one says `link_down` up to 400 ms late | Use more `threads` |

@@ -44,4 +44,10 @@ So no expected failure can be written. One run on real processes is too few to c
 The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
 Two drafts brought it back in virtual time: one took the long catching up for a standing queue, and one the sockets' drops for an overload. Both are mended. It was not played again on real processes.
 
-[The manual](../../../docs/limits.md#stalls-and-overload) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| A receiver of 200 slow streams stalls for a second | It can need another second to resume them all | Give a centre its own cores |

@@ -51,4 +51,10 @@ The neighbour loses 247 of 250 messages, and none with the whole core or with no
 The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
 The line does not act in a flood, and the fair queue is unchanged. So it cannot mend this.
 
-[The manual](../../../docs/limits.md#security) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| A hostile peer floods short repairs at a thread that has a fifth of its core | A neighbour loses 7% on average, and rarely half | Give a centre its own cores |

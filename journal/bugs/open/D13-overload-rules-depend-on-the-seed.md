@@ -30,4 +30,12 @@ A relay that was back at 0.8 of its capacity had a stream that was not whole on 
 The new check of the clocks shifted the samples, and two ceilings then broke. With the fix and the same ceilings, the fifth row keeps its limit, and the fourth has 92.9% in place of 90.2%.
 That is near its ceiling of 92%: the thread still needs over a second to pause enough.
 
-[The manual](../../../docs/limits.md#stalls-and-overload) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| A relay's socket fills in its stall | Cranes that have no other path also lose the last 20 ms of the stall, which could still have been in time | Use a second path |
+| A nearly full receiver stalls often | It pauses a few streams though it could catch up, and can miss up to 13% of commands | Give each token only the `rate` that it needs |
+| A sender's overload begins, or a full sender stalls | Video of high priority misses up to 0.4% at first, and with stalls up to a quarter | Give each token only the `rate` that it needs |

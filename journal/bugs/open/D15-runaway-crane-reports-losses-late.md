@@ -19,4 +19,10 @@ With half of the cranes parked, five innocent ones had only 67 to 94% of their v
 **Left.** If merely to read the crane's datagrams takes several times the thread, the shared sockets hold 100 ms before the pause has its effect. That costs the neighbours up to 0.3 s once, and
 some runs had several hundred reports that were up to 40 ms late. It was seen only on real processes, with a debug build on under half of a core, and has no test. A first step that does not wait for the debt would gain about 50 ms.
 
-[The manual](../../../docs/limits.md#stalls-and-overload) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| One crane suddenly sends several times what its thread can even read | Until it is paused, its neighbours miss up to 0.3 s, and some of its own losses are reported up to 40 ms late | Give each token only the `rate` that it needs |

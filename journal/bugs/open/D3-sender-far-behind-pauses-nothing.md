@@ -214,4 +214,11 @@ That overloaded the host: all were spoiled, and missed 40 to 100% of the command
 The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
 It changed little here. With a quarter of its core, a sender still misses 0.7% of its commands, reports 35 losses late, and keeps no video whole. A turn of 4 ms, a rest of 6 ms, a target of 95% and strict order each kept none whole either. A path sends only one burst each time that the thread has its core, and no line can mend that.
 
-[The manual](../../../docs/limits.md#stalls-and-overload) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| A sender becomes overloaded | Its alarm can take 3 s | Watch its processor time too |
+| An overloaded sender has a small share of a slow core | It reports losses up to 360 ms late, can miss up to half of its commands, and may keep no video whole. With too little even for control packets, it loses everything. One that is 95% busy reports a few losses late after a stall | Give it cores of its own |

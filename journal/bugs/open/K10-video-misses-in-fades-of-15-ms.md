@@ -77,4 +77,10 @@ It was found when `frames_keep_their_spacing_through_a_fibre_cut` failed. That t
 **A second reading** of that change (55cb4062) found it right, and added its case to `long_fades_get_more_repairs_only_once_a_cut_has_had_time_to_show_a_queue`.
 By reading: `failing_for` is also zero at the very instant of a failure, so a plan that is made then has the added repairs, until the next one. That was not measured, and was left.
 
-[The manual](../../../docs/limits.md#misses-with-a-path-cut) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| Video takes half of the radios' rate, and fades last 20 to 60 ms | It misses 0.1 to 0.15%, and one stream on real processes 0.96%. A quicker path that flaps keeps the added repairs off | Give each radio room for two whole copies |

@@ -51,4 +51,10 @@ A black-box test then attacked this change, on real processes: 34 of 36 faults c
 **Still open** (`open/k13-*`). Faults within 10 s of the path's return are still relapses. At one every 7 s, the fourth costs 0.4 to 4.9% on four seeds, and a cut at most 0.05%.
 The sender cannot tell them from a relay that passes only the probes. No remedy was built. A lead is to let time in use with no loss shorten the wait.
 
-[The manual](../../../docs/limits.md#congestion-control) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| Under a `budget`, the best path drops much again within 10 s of its return | It is left out for up to 10 s, and up to 5% miss | Remove the budget |

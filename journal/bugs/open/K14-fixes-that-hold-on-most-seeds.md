@@ -30,4 +30,13 @@ So does `steady::frames_keep_their_spacing_through_a_fibre_cut` with no claims. 
 
 **Tests.** Each file has a ceiling in `known-failures.txt`. `HAWSER_SEEDS=64 HAWSER_FILES=NAME scripts/test --test folders -- --nocapture` prints each seed's figure, and `hawser sim FILE --seed N` replays one.
 
-[The manual](../../../docs/limits.md#misses-with-a-path-cut) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| Video and transfers nearly fill the paths | In up to one run of four, a stream that should be whole misses up to 1.4% | Give the transfer low priority, or follow its target rate |
+| A stream of a few messages a second shares one path with long bursts of higher priority | It can miss them all | Give it the higher priority |
+| The only path takes 40 ms, and a stream begins after a silence | It can lose messages in its first 85 ms | Keep a second path |
+| Under a `budget`, the best path's queue has been full | About 1% more can miss afterwards | Remove the budget |

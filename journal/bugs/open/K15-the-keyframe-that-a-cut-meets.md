@@ -9,4 +9,10 @@ All are numbered losses. [About one cut in fifteen does that](../../decisions/la
 
 **Test.** `the_keyframe_that_a_cut_meets_keeps_the_promise_too`. It is the first form of the test beside it, which leaves that frame out. It goes on to further sets of eight seeds, so that luck cannot hide the bug.
 
-[The manual](../../../docs/limits.md#misses-with-a-path-cut) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| The fibre is cut just as a keyframe is sent, with a deadline of 60 ms | About one cut in fifteen takes part of that frame, also within `largest_burst` | Use intra refresh or a longer deadline |

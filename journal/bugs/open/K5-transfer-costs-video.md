@@ -100,4 +100,10 @@ Source files are under `crates/hawser-proto/src/connection/`, and scenario files
 
 The mixes of [the second attack on K4](../fixed/K4-light-low-priority-stream-misses.md) include transfers. Those that fit miss as much as at 05bc39f0. Those that do not fit miss 12.2% in place of 11.6%, and 48% in place of 46% with low priority.
 
-[The manual](../../../docs/limits.md#misses-with-a-path-cut) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| Video and a transfer of the same priority do not both fit | The transfer loses more than an even share. In repeated cuts the video has little margin | Give the transfer low priority, or follow its target rate |

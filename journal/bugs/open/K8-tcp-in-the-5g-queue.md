@@ -17,4 +17,10 @@ So it would have passed by luck, and TCP can get less. Without the test for grow
 
 The first figures are of 2b92335. Source files are under `crates/hawser-proto/src/`. `open/` is in `crates/hawser-sim/tests/`.
 
-[The manual](../../../docs/limits.md#congestion-control) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| After a cut, a TCP download fills a radio's queue of 30 ms | 0.5% miss, where a sender that ignored the queue would miss 0.3% | Keep other traffic out of that queue |

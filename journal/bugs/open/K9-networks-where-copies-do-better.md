@@ -16,4 +16,10 @@ Status: open
 
 The first figures are of 2b92335. `open/` is in `crates/hawser-sim/tests/`.
 
-[The manual](../../../docs/limits.md#congestion-control) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| On about 3% of random networks | More is missed than with plain copies, at worst over five times as much | Compare the policies with `hawser sim` |

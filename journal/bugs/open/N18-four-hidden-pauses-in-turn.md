@@ -51,4 +51,10 @@ but `edge/jitter-spells` then missed 0.3% in place of 0.02%. With a rise that mu
 
 Of 3,000 more days, from seed 70,000, four still broke the rule. So mending one cause after another had not made such days rarer, and only the fourth fix remains.
 
-[The manual](../../../docs/limits.md#wrong-answers) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| A hypervisor hides pauses of both ends within one round trip, or in turn while a route grows and shrinks again or has a third as much jitter. If a route becomes shorter just after them, about one in 1,500 other series of such pauses does it too | Messages can be silently late by the shorter pause | Do not pause or migrate both ends together |

@@ -55,4 +55,11 @@ The kernel's time was played again too, on 14 seeds of the test: 30 were named i
 
 **Test,** expected to fail: `reports_that_wait_at_a_busy_sender_make_no_message_be_named_as_late`.
 
-[The manual](../../../docs/limits.md#wrong-answers) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| The ends and relays are nearly full, and messages are lost | A few messages that waited behind each loss are named `late` too: about 0.3% of all, when 2% are lost. A relay's wait looks just like a pause, so not all of that can be avoided | Leave the hosts more room, or set `clock_error` |
+| A route with jitter becomes shorter | That can look like a hidden pause, and 0.3 s of messages are named `late` | Set `clock_error` |

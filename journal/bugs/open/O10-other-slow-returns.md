@@ -104,4 +104,10 @@ A repeated one finds the stream open, and an overtaken one is ignored. The Open 
 **Second reading** of these fixes, by reading. A close cannot hang: it keeps the tick fast, its wait has the same bound as any other, and the end of that wait or of the session withdraws the invitation.
 The moved test keeps its assertions, and the diskless swarm's excuse is narrower than before.
 
-[The manual](../../../docs/limits.md#slow-resuming-and-late-reports) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| Every path's round trip is over 80 ms | A restart or a take needs over 500 ms | Give each connection one quicker path |

@@ -23,4 +23,4 @@ The figures are of 2b92335.
 
 A separate review ran the liar's case again, on four fresh seeds of 30 s. It cost 0.001%, and the cut 0.038%.
 
-[The manual](../../../docs/limits.md#misses-with-a-path-cut) lists it.
+[The README](../../../README.md#known-issues) lists it.

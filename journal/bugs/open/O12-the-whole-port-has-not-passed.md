@@ -11,4 +11,11 @@ Status: open
 
 No test on one machine can show it, because the run needs about 350 cores.
 
-[The manual](../../../docs/limits.md#stalls-and-overload) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| A whole port runs on virtual machines that stall | [It misses far more than 0.1%](../../../docs/performance.md#the-whole-port), and reports losses late | Use real cores, and [try one machine at full load](../../../docs/performance.md#sizing) |
+| Several faults come in quick succession, on a host that stalls | Cranes that they do not strike have missed 0.4% | Use real cores |

@@ -32,4 +32,10 @@ A separate review found no way to an expected failure, by reading. Simulated pro
 The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
 It was not played again. No rule of one thread can give it the core that the waking cranes take.
 
-[The manual](../../../docs/limits.md#stalls-and-overload) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| Cranes share their centre's cores, and wake from a pause | Others lose up to 70 ms of messages | Give a centre its own cores |

@@ -62,4 +62,10 @@ e94edd5d was read by a separate review, which found no fault. It weakens no exis
 The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
 No better: the neighbour is delayed by 5.2 ms in place of 4.0, since a full thread now takes a turn every 5 ms. Its stream of low priority still stands behind the false claims.
 
-[The manual](../../../docs/limits.md#security) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| Hostile cranes together fill a thread | Their neighbours are delayed by over 1 ms, and their streams of low priority pause. On a nearly full thread, a false high priority displaces normal streams too | Give each token only the `rate` that it needs. Put cranes that you trust less on other threads |

@@ -46,4 +46,10 @@ So in the simulator, dead cranes cost a message only on a thread that was overlo
 The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
 A dead peer's streams weigh nothing in the order, as before. Its test now passes on all eight seeds. It was not played again on real processes.
 
-[The manual](../../../docs/limits.md#security) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| Thousands of cranes on an overloaded thread die together | A live one can lose messages for half a second | Use more `threads` |

@@ -135,4 +135,10 @@ The changed fixture keeps its three assertions. A relapse with less than a fifth
 The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
 At four times its capacity, a receiver keeps every command from 300 ms on. Over the first 0.8 s it still misses 7 to 8%. A shorter patience gave 7% too: reading alone takes more than the core until the senders have stopped.
 
-[The manual](../../../docs/limits.md#stalls-and-overload) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| A receiver gets four times its capacity, or twice with the quickest path cut | It loses urgent commands too for about 0.3 s | Size it for its peak |

@@ -33,4 +33,10 @@ A separate review only covered the fix for thin paths, and found nothing. The mo
 
 Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. Figures are from the simulator, unless they say otherwise.
 
-[The manual](../../../docs/limits.md#misses-with-a-path-cut) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| An urgent stream shares a path with an upload, and has a `target_miss`, a queue of 3 ms or a deadline under 15 ms | It can fall to 99% | Avoid those |

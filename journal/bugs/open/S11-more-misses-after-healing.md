@@ -32,4 +32,10 @@ Source files are under `crates/hawser-proto/src/connection/`, and scenario files
 
 A separate review attacked the choice of the only copy with 30 runs: budgets of 1.05 to 1.15, three lossy paths and a cut. They missed 1.08%, against 1.07% at 05bc39f0. Nothing was changed.
 
-[The manual](../../../docs/limits.md#congestion-control) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| After a restart, one path's round trip takes seconds and the others are lossy | A few more messages miss until it returns | Nothing |

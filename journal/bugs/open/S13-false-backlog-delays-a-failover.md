@@ -19,4 +19,10 @@ That is mended where the report names no new packet. Beside a new one, the error
 
 **Test,** expected to fail: `a_known_arrival_beside_a_new_one_shows_no_backlog`, in `crates/hawser-proto/src/connection/path/estimator.rs`. The scenarios are in `crates/hawser-sim/tests/`.
 
-[The manual](../../../docs/limits.md#congestion-control) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| The sender takes a cut for a receiver that is behind | It reacts up to 44 ms later | Nothing |

@@ -35,4 +35,10 @@ The new draws first included this combination. Seeds 363, 474 and 596 of `a_swar
 No older test lost anything: the swarm never drew it before. Seed 596 is an expected failure, and 363 and 474 are played only with their rates.
 The README, `docs/testing.md` and `swarm/tight.rs` all name the bug. Three of the 13 failures were not looked at.
 
-[The manual](../../../docs/limits.md#slow-resuming-and-late-reports) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| A bulk stream starts on a path with no `rate` | Commands are lost for up to 0.3 s, and on a deep queue are reported late | Set the true `rate` |

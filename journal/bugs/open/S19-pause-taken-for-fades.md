@@ -27,4 +27,10 @@ Source files are under `crates/hawser-proto/src/connection/`, and scenario files
 
 A separate review covered the fix and found no fault. No case of it was run.
 
-[The manual](../../../docs/limits.md#congestion-control) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| A path with no `rate` is congested while the receiver pauses for seconds | About 25 more messages miss | Set the true `rate` |

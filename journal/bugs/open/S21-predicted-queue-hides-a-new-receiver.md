@@ -22,4 +22,10 @@ With that receiver's quickest path at 2.6 Mbit/s it fails on five seeds of five,
 
 Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. All figures are from the simulator.
 
-[The manual](../../../docs/limits.md#slow-resuming-and-late-reports) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| A receiver of a higher generation can be reached only at under 2.7 Mbit/s | The old one gets the stream for up to 1.7 s | Stop the old receiver |

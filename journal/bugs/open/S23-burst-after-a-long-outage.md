@@ -20,4 +20,10 @@ A centre that returns would get that from each of its cranes at once.
 
 Source files are under `crates/hawser-proto/src/`, and scenario files under `crates/hawser-sim/tests/`. All figures are from the simulator.
 
-[The manual](../../../docs/limits.md#slow-resuming-and-late-reports) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| A listener or the only relay returns, and the first handshake meets a burst of 20 losses | Resuming takes up to 1.3 s; with 5G alone, 4% of returns are slow | Keep a second path, and two relays in each pool |

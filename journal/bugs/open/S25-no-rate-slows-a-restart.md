@@ -14,4 +14,10 @@ At 2b92335 that path returns even later. So the difference may be in what the po
 
 **Test,** expected to fail: `crates/hawser-sim/tests/open/S25-*`. All figures are from the simulator.
 
-[The manual](../../../docs/limits.md#slow-resuming-and-late-reports) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| A receiver was dead for a second, and its only good path has a deep queue and no `rate` | Resuming takes up to 2 s | Set the true `rate` |

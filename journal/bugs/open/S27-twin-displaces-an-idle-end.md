@@ -10,4 +10,10 @@ Our guess is that the idle peer's few answers on the quick path are lost, and th
 
 **The tests.** It has no expected failure yet. `hawser sim --swarm 1 --seed 4200041947` gives the file at that commit.
 
-[The manual](../../../docs/limits.md#slow-resuming-and-late-reports) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| Two processes have the same key and generation, and the connection is idle on long, lossy paths | The second can displace the live one. This has no test | Run only one, or give them different generations |

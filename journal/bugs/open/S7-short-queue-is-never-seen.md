@@ -92,4 +92,10 @@ The rest of the second row comes from [S8's limit on the queue](S8-late-reports-
 Another review covered both mends, and found no fault. With the fibre cut and a dip on each radio, eight seeds miss 76 messages, as at 05bc39f0. Before the mends they missed 1,613.
 `best_rate` is never forgotten, so a path whose link falls for good gets no limit for as long as that path lives. Three such links missed within 1.4% of 05bc39f0, or one message more. That is the cost named above.
 
-[The manual](../../../docs/limits.md#slow-resuming-and-late-reports) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| A link has a queue of under 10 ms, and no true `rate` | The first long messages are lost, and video can miss up to 18% | Set the true `rate` |

@@ -103,4 +103,10 @@ Another review covered the room for the highest priority, and played 16 seeds of
 
 With no such stream, or with two or three paths, the misses did not rise. On links far slower than configured they went both ways. The room is worth that cost, since it keeps commands whole.
 
-[The manual](../../../docs/limits.md#slow-resuming-and-late-reports) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| The only working path falls to under half of what is sent on it, or has far less than its `rate` | Losses are reported late until its queue has drained | Set the true `rate` |

@@ -22,4 +22,10 @@ To wait would give up messages that are there and in time, all those of 20 ms fo
 
 By a black-box test, at 68912aa6. Of 12,082 fresh messages, 2 were lost, and no loss was reported late.
 
-[The manual](../../../docs/limits.md#misses-with-a-path-cut) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| `send_at` makes a message older than the one before it, on an ordered stream | The wait for that one ends early. With every second message 20 ms old, 0.9% of the others are lost | Give each source its own stream, or use `delivery = "unordered"` |

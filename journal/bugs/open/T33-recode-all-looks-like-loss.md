@@ -14,4 +14,10 @@ The relay also drops filler, which has no equation.
 
 **Test,** expected to fail: `a_relay_that_recodes_everything_does_not_make_a_clean_path_seem_lossy`.
 
-[The manual](../../../docs/limits.md#congestion-control) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| A relay has `recode = { all = N }` | Its path seems to lose most packets, and senders can give it up | Use that only to size a relay |

@@ -8,4 +8,10 @@ Status: fixed in part
 
 **Test,** expected to fail: `open/W9-bucket-of-two-packets.toml`, in `crates/hawser-sim/tests/`.
 
-[The manual](../../../docs/limits.md#congestion-control) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| The only path has a policer whose bucket holds two packets | Half of a video can miss | Ask for a bucket of 8,000 bytes or more |

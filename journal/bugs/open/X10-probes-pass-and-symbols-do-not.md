@@ -12,4 +12,10 @@ By reading, a route that shares one flow among links of different MTUs would mak
 
 **The test** is `an_outsider_who_withholds_only_whole_symbols_costs_no_message`, an expected failure. It is the body that `control_packets_that_an_outsider_passes_on_do_not_keep_an_end_from_its_new_port` had before parts existed.
 
-[The manual](../../../docs/limits.md#security) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| Somebody on a hop passes its MTU probes, but drops data of the same size | That path loses about half of its long packets for as long as this lasts | Set a lower `mtu`, or have a second path |

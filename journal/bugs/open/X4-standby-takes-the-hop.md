@@ -71,4 +71,4 @@ An old controller's proof counts only until the relay hears of a later change. T
 **A mix of builds.** 05bc39f0 and this build were played as crane, consoles and relays, in all eight combinations, and both ways on direct paths. Each run had two paths, 200 commands a second, a take, and a restart of the crane and of a console.
 Those with relays also had a take during a one-way cut. Every take was confirmed, the streams flowed after each step, and no command came from the wrong console. The load was under a standby's share, so the runs do not show which limit applied.
 
-[The manual](../../../docs/limits.md#slow-resuming-and-late-reports) lists it.
+[The README](../../../README.md#known-issues) lists it.

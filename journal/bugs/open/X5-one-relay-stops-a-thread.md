@@ -81,4 +81,10 @@ The unit test fails if no relay is treated so, and if every one is. Threads with
 The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
 The nearly full thread has 93% on time in place of 87%. The figure is erratic: with the repairs of 80% of the streams shed after an overflow it was 89%, and with those of half 99.8%. But that paused streams on small sockets.
 
-[The manual](../../../docs/limits.md#security) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| A relay sends costly but true equations | It is not quarantined, and can overload a receiving thread that is over 85% busy | Leave threads a quarter of their time |

@@ -9,4 +9,10 @@ On 2 of 17 [seeds](../../decisions/seeds.md), in one of eight cases each, the li
 
 **Test.** `liars::a_stream_leaves_a_liar_for_an_honest_relay_of_the_same_pool` has a ceiling. Seed 8811 shows it, so play `HAWSER_SEEDS=12`.
 
-[The manual](../../../docs/limits.md#security) lists it.
+[The README](../../../README.md#known-issues) lists it.
+
+## What users still see
+
+| when | what happens | what to do |
+| --- | --- | --- |
+| All paths lose 10%, and one relay of a pool lies | A stream can still send it a few hundred packets after the first second | Remove that relay |

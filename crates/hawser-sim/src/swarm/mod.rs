@@ -70,7 +70,7 @@ impl Trial {
     fn of(scenario: &Scenario) -> Self {
         match catch_unwind(|| crate::run(scenario).report) {
             Ok(mut report) => {
-                // An overloaded thread reports losses late: see `docs/limits.md`. It must still report them all.
+                // An overloaded thread reports losses late (D3, D10). It must still report them all.
                 if threads::has_threads(scenario) {
                     report.failures.retain(|it| !it.contains(&Offence::LossOverdue.to_string()));
                 }
