@@ -1,20 +1,16 @@
 # Status
 
-This is 0.3.0. **It is ready for trials, and not for a port.** [44 bugs are open](bugs/open), 11 [cannot be mended](bugs/limits), and 144 are fixed.
+This is 0.3.0. **It is not ready for a port: a crane can obey the wrong console.** [271 bugs are open](bugs/open), some of them twice under different ids. 6 [cannot be mended](bugs/limits), and 168 are fixed, some in part.
+[The README](../README.md#known-issues) lists the open ones, worst first.
 
-## The worst open bugs
+## Next
 
-| bug | what |
-| --- | --- |
-| N18 | **Hidden pauses of both ends in turn can leave messages silently late,** by up to 5 ms in the known cases. The new check has 4 such days among the 5,860 hardest, where the old one had 6 others, and a ninth as many such messages |
-| N20 | needless `late` reports: 0.02 to 0.07% at 250 cranes, and 4% on starved hosts |
-| S27 | on long, lossy paths, a second process with the same key and generation can displace a live, idle one. It has no expected failure |
-| O12 | the whole port has not passed. With the fibre cut, a host's stall costs up to twice its length |
-| D15, D10, D3 | a full thread reports losses late, by up to 0.75 s. A runaway crane's neighbours missed 21% in one run of four |
-| K9, S10 | copies do better on 3% of networks; other streams can cost an urgent one its share |
+1. Merge [the fixes that wait](unmerged/README.md), which cover 26 of the worst bugs.
+2. Mend the regressions since c538f867: OA7 (stored surveys do not open), DA1, RA1, RA3, OA1, OA2, OA3, OA6, OA8, DA5 and DA11.
+3. Try to break the fixes of the library, the rings and `hawsersrc` from outside. CL2's change of a fixture in `udp/egress.rs` needs a second reader.
+4. Give the Z bugs and S27 their expected failures. H27 and H28 are fixed only in part (DA2, DA6, DA3, DA10).
 
-[The manual](../docs/limits.md) also has these, with no file or test: a desk that loses its state directory can leave an old picture; busy neighbours that start together miss much of their first second;
-and an overloaded sender's alarm once took 2.85 s, which may be new. Two awkward orders of [revoking own keys](runs/promise-checks.md) are only described in the manual.
+What the fixes since c538f867 cost in processor time and misses is not measured. The figures below are of 9c558a2c.
 
 ## The bars
 

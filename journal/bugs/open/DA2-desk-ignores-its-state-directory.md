@@ -6,7 +6,7 @@ Status: open
 
 **The case that fails.** A desk's file is on a read-only mount, as in a container, and its `state_directory` is on a volume. It restarts, and gets crane 2. Its player must show that. In the control the file's own folder can be written. `--gstreamer` takes that player for ffmpeg.
 
-**Cause.** Not confirmed yet.
+**Cause.** The saved source ignores `state_directory`. That is from reading.
 
 **Fix.** Not tried yet.
 

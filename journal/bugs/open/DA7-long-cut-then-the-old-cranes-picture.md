@@ -6,7 +6,7 @@ Status: open
 
 **The case that fails.** Crane 1's video, of about 2,000 packets a second, is cut off for 22 s. Once it is back the desk gets crane 2, which its player must show. In the control the cut lasts 8 s.
 
-**Cause.** Not confirmed yet.
+**Cause.** The splice passes on a gap of over 32,768 numbers. That is from reading.
 
 **Fix.** Not tried yet.
 

@@ -6,7 +6,7 @@ Status: open
 
 **The case that fails.** A fleet has `takeover_after`. The run that revokes crane 1 meets a full disk, and says "run this again". With room again, that must list the changes, and the stolen crane must be shut out. The control has room at once.
 
-**Cause.** Not confirmed yet.
+**Cause.** A regression since c538f867. `revoked-keys` is saved first, so the next run finds no new theft. That is from reading.
 
 **Fix.** Not tried yet.
 

@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** Not confirmed yet.
 
-**Fix.** Not tried yet.
+**Fix.** [An attempt](../../unmerged/README.md) is not merged.
 
 **Test.** [Its script](../../../tests/open-bugs/operations/oa3-surveys-own-bursts-become-fades.py) is expected to fail. [The README](../../../README.md#known-issues) lists it.

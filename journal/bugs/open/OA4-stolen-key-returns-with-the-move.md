@@ -6,7 +6,7 @@ Status: open
 
 **The case that fails.** Crane 2 has its own key, as has its host, and a direct path. It is stolen and revoked while `--only 1` leaves it out. The run that brings it back must refuse the stolen key. In the control no run leaves it out.
 
-**Cause.** Not confirmed yet.
+**Cause.** No key is noted for a crane that `--only` leaves out. That is from reading.
 
 **Fix.** Not tried yet.
 

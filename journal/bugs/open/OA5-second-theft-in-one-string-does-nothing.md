@@ -6,7 +6,7 @@ Status: open
 
 **The case that fails.** Cranes 1 and 2 were revoked as "1, 2". Crane 1's new computer is stolen too, and the operator adds it in the same way: "1, 2, 1". That must revoke it, or be refused. The control writes "1, 2", "1".
 
-**Cause.** Not confirmed yet.
+**Cause.** A number that is repeated within one entry counts once. That is from reading.
 
 **Fix.** Not tried yet.
 

@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** Not confirmed yet.
 
-**Fix.** Not tried yet.
+**Fix.** [An attempt](../../unmerged/README.md) is not merged.
 
 **Test.** [Its script](../../../tests/open-bugs/watching/oa7-stored-recording-is-refused.py) is expected to fail. [The README](../../../README.md#known-issues) lists it.

@@ -6,7 +6,7 @@ Status: open
 
 **The case that fails.** 16 connections with no claim (as `init` and `fleet` write them). The radios have JITTER ms of jitter and lose 5%. The fibre is cut for 12 s. Its last sample should loosen by only 0.2 ms a second (clocks.md, A long cut). With --control the radios have no jitter.
 
-**Cause.** Not confirmed yet.
+**Cause.** Probably `quickened` in `clock/handicap.rs`. That is from reading.
 
 **Fix.** Not tried yet.
 
