@@ -29,6 +29,14 @@ pub fn reserve_descriptors() {
     }
 }
 
+/// Keeps peers from attaching descriptors to what they send to a Unix socket, or to those that it accepts. Whoever reads
+/// or closes the socket must wait for such a descriptor to close, for as long as its sender likes. It does nothing
+/// before Linux 6.16.
+pub fn refuse_descriptors(socket: &impl AsRawFd) {
+    const SO_PASSRIGHTS: c_int = 83;
+    set_option(socket, libc::SOL_SOCKET, SO_PASSRIGHTS, 0).ok();
+}
+
 /// Turns a system call's result into a count or the error.
 pub(crate) fn check(result: c_int) -> io::Result<usize> {
     usize::try_from(result).map_err(|_| io::Error::last_os_error())

@@ -6,6 +6,7 @@ use hawser_testkit::eventually;
 use rustix::process::Signal;
 
 use crate::fixture::{Fixture, Service};
+use crate::handover::{expect_named, start_guides};
 use crate::namespace::in_own_network;
 
 const INVENTORY: &str = r#"
@@ -27,9 +28,12 @@ fn write_fleet(fixture: &Fixture, more: &str) {
     }
 }
 
+fn target(console: &Service) -> Target {
+    Target::local().unwrap().into_iter().find(|it| it.pid() == Some(console.pid())).unwrap()
+}
+
 fn controlled(console: &Service) -> usize {
-    let target = Target::local().unwrap().into_iter().find(|it| it.pid() == Some(console.pid()));
-    target.unwrap().cranes().unwrap().controlled.len()
+    target(console).cranes().unwrap().controlled.len()
 }
 
 #[test]
@@ -95,14 +99,39 @@ fn a_full_spare_that_restarts_gets_its_own_cranes_back_and_no_more() {
     }
 }
 
+/// What a drain says that has ended with cranes that may be its console's.
+fn doubt_of(fixture: &Fixture, drain: &str) -> String {
+    let said = fixture.command(&format!("{drain} --wait 1s")).output().unwrap();
+    assert!(said.status.code() == Some(3) && said.stdout.is_empty(), "{said:?}");
+    String::from_utf8(said.stderr).unwrap()
+}
+
 #[test]
 fn a_drain_names_the_cranes_that_it_does_not_hear() {
     let Some(()) = in_own_network() else { return };
     let fixture = Fixture::in_memory();
     write_fleet(&fixture, SPARES);
     let north = fixture.start("endpoint out/centres/north/a.toml");
-    let said = fixture.run(&format!("drain --pid {}", north.pid()));
+    let said = doubt_of(&fixture, &format!("drain --pid {}", north.pid()));
     assert!((1..=3).all(|it| said.contains(&format!("crane-000{it}"))), "{said}");
+}
+
+#[test]
+fn a_drain_waits_for_a_crane_that_is_not_heard_unless_that_was_anothers() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, [crane, north, south]) = start_guides(&["takeover_after"]);
+    let drain = |console: &Service| format!("drain --pid {}", console.pid());
+    crane.signal(Signal::STOP);
+    for console in [&north, &south] {
+        let state = || target(console).get("/v1/cranes/crane-17").unwrap();
+        eventually("the crane is not heard", || state().contains("unknown"));
+    }
+    assert!(doubt_of(&fixture, &drain(&north)).contains("crane-17"));
+    assert!(fixture.run(&drain(&south)).contains("can be stopped"));
+    fixture.run(&format!("{} --undo", drain(&south)));
+    crane.signal(Signal::CONT);
+    assert!(fixture.run(&drain(&north)).contains("can be stopped"));
+    expect_named(&crane, Some("south"));
 }
 
 #[test]
@@ -113,7 +142,7 @@ fn a_drain_leaves_the_console_alone_if_the_relay_is_stopped_or_dead() {
     let _north = fixture.start("endpoint out/centres/north/a.toml");
     fixture.refuses("drain", &["no relay answers", "--console"]);
     let relay = fixture.start("relay out/relays/fibre-1.toml");
-    assert!(fixture.run("drain --console").contains("controls no crane"));
+    assert!(doubt_of(&fixture, "drain --console").contains("crane-0001"));
     relay.signal(Signal::STOP);
     std::thread::scope(|scope| {
         scope.spawn(|| fixture.refuses("drain", &["no relay answers"]));

@@ -1,13 +1,21 @@
-//! Another user of the machine listens under names like those of Hawser's processes, and never answers.
+//! Another user of the machine listens under names like those of Hawser's processes, and never answers. Or it sends
+//! them descriptors.
 
+use std::io::{IoSlice, Write};
+use std::mem::MaybeUninit;
+use std::net::{TcpListener, TcpStream};
+use std::os::fd::AsFd;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram, UnixListener, UnixStream};
 use std::process::Command;
+use std::time::Duration;
 use std::{fs, thread};
 
 use hawser_daemon::log::Event;
-use rustix::process::Uid;
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+use rustix::process::{Signal, Uid};
 
+use crate::api::pause;
 use crate::fixture::{Fixture, Service, output};
 use crate::namespace::{is_permitted, shell};
 
@@ -115,4 +123,41 @@ fn root_can_command_another_users_console_by_its_process_id() {
     console.wait_for(|event| matches!(event, Event::Controller { .. }));
     fixture.refuses("take crane-0001", &["--pid"]);
     fixture.run(&format!("take crane-0001 --pid {}", console.pid()));
+}
+
+/// Whether the kernel lets a socket refuse descriptors.
+fn has_linux_6_16() -> bool {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    release.split(['.', '-']).take(2).map(|it| it.parse::<u32>().unwrap()).ge([6, 16])
+}
+
+#[test]
+fn a_strangers_descriptor_that_is_slow_to_close_holds_up_neither_the_metrics_nor_a_release() {
+    let Some((fixture, [_relay, _crane, console])) = start() else { return };
+    drop(console);
+    let file = "out/centres/north/a.toml";
+    fixture.write(file, &format!("metrics = '127.0.0.1:9750'\n{}", fixture.read(file)));
+    let console = fixture.start(&format!("endpoint {file}"));
+    console.wait_for(|event| matches!(event, Event::Controller { console: Some(_) }));
+
+    let never_reads = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut slow = TcpStream::connect(never_reads.local_addr().unwrap()).unwrap();
+    slow.set_nonblocking(true).unwrap();
+    while slow.write(&[0; 1 << 16]).is_ok() {}
+    // It must not read before it has the last copy of the descriptor.
+    let name = pause(&console);
+    let socket = as_nobody(|| UnixStream::connect_addr(&address(&name)).unwrap());
+    let (attached, mut room) = ([slow.as_fd()], [MaybeUninit::uninit(); 64]);
+    let mut control = SendAncillaryBuffer::new(&mut room);
+    assert!(control.push(SendAncillaryMessage::ScmRights(&attached)));
+    let request = [IoSlice::new(b"GET /health HTTP/1.1\r\n\r\n")];
+    if sendmsg(&socket, &request, &mut control, SendFlags::empty()).is_ok() {
+        socket2::SockRef::from(&slow).set_linger(Some(Duration::from_secs(600))).unwrap();
+    }
+    drop(slow);
+    console.signal(Signal::CONT);
+
+    let release = fixture.command("release crane-0001").output().unwrap();
+    assert!(release.status.success() || !has_linux_6_16(), "{release:?}");
+    "127.0.0.1:9750".parse::<hawser_daemon::monitor::Target>().unwrap().get("/metrics").unwrap();
 }

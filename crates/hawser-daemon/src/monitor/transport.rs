@@ -82,6 +82,7 @@ impl Location {
 /// Connects with a time limit. Any user can listen under such a name, and then never accept.
 pub fn connect_local(name: &str) -> io::Result<UnixStream> {
     let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    hawser_io::refuse_descriptors(&socket);
     set_socket_timeout(&socket, Timeout::Send, Some(ANSWER_TIMEOUT))?;
     rustix::net::connect(&socket, &SocketAddrUnix::new_abstract_name(name.as_bytes())?)?;
     Ok(socket.into())

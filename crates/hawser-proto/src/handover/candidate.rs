@@ -15,6 +15,9 @@ pub struct Candidate {
     usual: Request,
     /// The controller that the crane last named, once it has answered.
     known: Option<Option<Console>>,
+    /// The crane has not named another controller, or none, since this began or last accepted an offer. So it may be
+    /// this console's, also by an answer that was lost or went to an earlier process.
+    may_control: bool,
     /// The name of the state that the crane was last in, or 0. A take holds only in that state.
     challenge: SessionId,
     is_challenged: bool,
@@ -38,11 +41,9 @@ enum Command {
     /// `from` is the controller that it knew of first. After it has stopped asking, it only waits to hear
     /// whether its last offer was confirmed.
     Take { from: Option<Option<Console>>, is_asking: bool },
-    /// A take has had its effect. A crane with no list confirms it once its disk has dropped the release.
-    AwaitDisk,
     /// Only the crane knows whether this console has control: an answer may have been lost, or have gone to an
     /// earlier process. So it is always asked.
-    Release { had_control: bool },
+    Release,
 }
 
 /// How a command has ended.
@@ -55,6 +56,7 @@ impl Candidate {
             own,
             usual: Request { intent, term: Term::default() },
             known: None,
+            may_control: true,
             challenge: SessionId(0),
             is_challenged: false,
             bound_to: None,
@@ -99,7 +101,7 @@ impl Candidate {
             None if self.usual.intent == Intent::StandBy => {
                 Request { intent: self.stands_by_as, ..self.usual }
             }
-            None | Some(Command::AwaitDisk) => self.usual,
+            None => self.usual,
             Some(_) => Request { intent: Intent::Watch, ..self.usual },
         }
     }
@@ -145,8 +147,8 @@ impl Candidate {
         matches!(self.command, Some(Command::Take { .. }))
     }
 
-    pub fn awaits_disk(&self) -> bool {
-        self.command == Some(Command::AwaitDisk)
+    pub fn may_control(&self) -> bool {
+        self.may_control
     }
 
     /// Whether the crane has said that it is not this console's, and this console does not ask for it.
@@ -175,9 +177,12 @@ impl Candidate {
     }
 
     pub fn release(&mut self) -> Outcome {
-        self.start(Command::Release { had_control: self.usual.intent == Intent::Resume })?;
+        self.start(Command::Release).inspect(|()| self.repeat_release())
+    }
+
+    /// It tells the crane of a release until that has arrived, or a take has succeeded.
+    pub fn repeat_release(&mut self) {
         self.usual.intent = Intent::Watch;
-        Ok(())
     }
 
     fn start(&mut self, command: Command) -> Outcome {
@@ -201,7 +206,7 @@ impl Candidate {
 
     /// Takes in a Response, whose session it is about to confirm.
     pub fn handle_offer(&mut self) {
-        self.is_challenged = false;
+        (self.is_challenged, self.may_control) = (false, true);
         if self.is_taking() {
             self.bound_to = Some(self.challenge);
         }
@@ -219,10 +224,9 @@ impl Candidate {
         self.needs_session = controller == Some(self.own) && self.has_released();
         if self.needs_session {
             self.usual.term = term;
-            if let Some(Command::Release { had_control }) = &mut self.command {
-                *had_control = true;
-            }
         }
+        let may_have_controlled =
+            std::mem::replace(&mut self.may_control, controller == Some(self.own));
         if controller == Some(self.own) {
             // In this state a take displaces nobody.
             self.bound_to = self.bound_to.and(Some(challenge));
@@ -233,9 +237,8 @@ impl Candidate {
         let (has_moved_on, is_new_term) = (self.has_moved_on(), term != self.usual.term);
         self.usual = Request { intent, term };
         let outcome = match self.command.as_mut()? {
-            Command::AwaitDisk => Err(HandoverError::NoAnswer),
-            Command::Release { had_control: true } if controller.is_none() => Ok(()),
-            Command::Release { .. } => Err(HandoverError::NotInControl),
+            Command::Release if may_have_controlled && controller.is_none() => Ok(()),
+            Command::Release => Err(HandoverError::NotInControl),
             Command::Take { .. } if has_moved_on && is_new_term => Err(HandoverError::Overtaken),
             Command::Take { .. } if has_moved_on => Err(HandoverError::NoAnswer),
             Command::Take { from, .. } => {
@@ -267,19 +270,14 @@ impl Candidate {
         self.command.take_if(|_| is_over).map(|_| Err(HandoverError::NoAnswer))
     }
 
-    /// Takes in the crane's first control packet of a session. A Response alone is only an offer.
-    pub fn handle_confirmation(&mut self, term: Term) {
+    /// Takes in the crane's first control packet of a session that has no Unsaved frame. A Response alone is only an offer.
+    pub fn handle_confirmation(&mut self, term: Term) -> Option<Outcome> {
         (self.known, self.crane_waits) = (Some(Some(self.own)), false);
         if self.has_released() {
-            return;
+            return None;
         }
         (self.usual, self.needs_session) = (Request { intent: Intent::Resume, term }, false);
-        self.command = self.command.map(|_| Command::AwaitDisk);
-    }
-
-    /// Takes in a control packet that has no Unsaved frame.
-    pub fn handle_saved(&mut self) -> Option<Outcome> {
-        self.command.take_if(|it| *it == Command::AwaitDisk)?;
+        self.command.take()?;
         self.bound_to = None;
         Some(Ok(()))
     }

@@ -73,8 +73,7 @@ pub enum HandoverError {
         "another console has just taken control; give the command again to take it from that one"
     )]
     Overtaken,
-    /// The crane's answer has not come. It may have been lost after the command had its effect, or the disk of
-    /// a crane with no list may have failed just then.
+    /// The crane's answer has not come. It may have been lost after the command had its effect.
     #[error("the peer has not confirmed it in time; its status will show who is in control")]
     NoAnswer,
     /// The disk of a crane with no list of consoles has failed or is too slow. A take has had no effect. After a

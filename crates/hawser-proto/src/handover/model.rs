@@ -470,11 +470,9 @@ impl Handover {
                 let is_first = !std::mem::replace(&mut process.is_confirmed, true);
                 process.knew = Some(console);
                 state.update(console, |it| {
-                    if is_first {
-                        it.handle_confirmation(term);
-                    }
+                    let outcome = is_first.then(|| it.handle_confirmation(term));
                     it.handle_term(term);
-                    it.handle_saved()
+                    outcome.flatten()
                 });
             }
         }
@@ -607,7 +605,7 @@ impl Model for Handover {
             // It waits for longer than the crane keeps its offers and their seed.
             Action::GiveUp(console) => {
                 let candidate = state.console(console).candidate;
-                (candidate.is_taking() || candidate.awaits_disk()).then_some(())?;
+                candidate.is_taking().then_some(())?;
                 state.update(console, |it| it.give_up(HandoverError::NoAnswer));
                 state.crane.offers.clear();
                 if !self.has(Bug::SeedOutlivesOffer) {

@@ -1,4 +1,4 @@
-//! The disk of a crane that lists its consoles. It may be slow or fail, and a test may replace what is on it.
+//! The disk of a crane. It may be slow or fail, and a test may replace what is on it.
 
 use hawser_proto::{Connection, ControlRecord, Time};
 
@@ -13,6 +13,8 @@ pub struct Disk {
     pub delay: Nanos,
     /// Every write fails, and is repeated.
     pub fails: bool,
+    /// Its crane uses it even if it lists no consoles.
+    pub needs_no_list: bool,
     /// The copy in memory, from this boot.
     copy: Option<ControlRecord>,
     /// The write that is under way, and when it began. It is there until it has succeeded.
@@ -31,14 +33,16 @@ impl Disk {
     pub(super) fn restore(&mut self, connection: &mut Connection) {
         let written = self.writing.take().filter(|_| !self.fails);
         (self.synced, self.next) = (written.map(|(record, _)| record).or(self.synced), None);
-        if connection.config().handover.is_some() {
-            connection.restore_control_record(ControlRecord::recover(true, self.synced, self.copy));
+        let is_listed = connection.config().handover.is_some();
+        if is_listed || self.needs_no_list {
+            let copy = self.copy.filter(|_| is_listed);
+            connection.restore_control_record(ControlRecord::recover(is_listed, self.synced, copy));
         }
     }
 
     /// Saves each change, and tells the connection when that is done.
     pub(super) fn poll(&mut self, (true_time, now): (Nanos, Time), connection: &mut Connection) {
-        while connection.config().handover.is_some() {
+        while connection.config().handover.is_some() || self.needs_no_list {
             let is_done =
                 |(_, began): &mut (_, Nanos)| !self.fails && true_time >= *began + self.delay;
             if let Some((record, _)) = self.writing.take_if(is_done) {

@@ -18,6 +18,8 @@ const SHORTEST_TAKEOVER: TimeDelta = TimeDelta::from_millis(500);
 pub struct ConsoleNames(
     pub(crate) Vec<(Console, String)>,
     pub(crate) Arc<Mutex<Vec<(Console, String)>>>,
+    /// Those whose number is only their place in the list.
+    pub(crate) Vec<Console>,
 );
 
 impl ConsoleNames {
@@ -149,6 +151,7 @@ fn check_list(
         };
         keys.push(PeerKey { console, key: *public_key });
         names.0.push((console, name.clone()));
+        names.2.extend(number.is_none().then_some(console));
     }
     check_keys(table, &keys)?;
     Ok((keys, names))
@@ -168,6 +171,37 @@ impl PeerSettings {
     /// Every key by which it knows the other end.
     pub fn peer_keys(&self) -> impl Iterator<Item = PeerKey> + Clone {
         self.config.peers.iter().chain(&self.second_keys.peers).copied()
+    }
+
+    /// Checks the number of each console that has kept a key from the `running` list.
+    pub(crate) fn check_numbers_after(&self, running: &Self) -> Result<(), ConfigError> {
+        let is_same_list = running.config.id == self.config.id && running.config.handover.is_some();
+        running.peer_keys().filter(|_| is_same_list).try_for_each(|it| match self.config.role {
+            // With another key it is another console.
+            Role::Initiator if running.config.key != self.config.key => Ok(()),
+            _ => self.check_number(it),
+        })
+    }
+
+    /// Refuses a new number for this key, unless the file asks for it and no standby can take over. The handshake has
+    /// the number, so a console is cut off while its file and the crane's differ in that.
+    pub(crate) fn check_number(&self, old: PeerKey) -> Result<(), ConfigError> {
+        let moved = self.peer_keys().find(|it| it.key == old.key && it.console != old.console);
+        let Some((PeerKey { console, .. }, handover)) = moved.zip(self.config.handover) else {
+            return Ok(());
+        };
+        let (from, to) = (old.console.number(), console.number());
+        let other_remedy = match (handover.takeover_after, self.consoles.2.contains(&console)) {
+            (Some(_), _) => "remove `takeover_after` until all files have the new one".to_owned(),
+            (None, true) => format!("`number = {to}` if you mean it"),
+            (None, false) => return Ok(()),
+        };
+        Err(ConfigError::new(
+            format!("peer[{}].consoles[{}].number", self.name, self.consoles.of(console)),
+            format!(
+                "it would change from {from} to {to}, which cuts this console off; write `number = {from}`, or {other_remedy}"
+            ),
+        ))
     }
 
     pub(super) fn check_consoles(&self, table: &Table) -> Result<(), ConfigError> {

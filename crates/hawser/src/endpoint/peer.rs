@@ -167,7 +167,7 @@ impl Peer {
         let named = consoles
             .iter()
             .filter_map(|(number, name)| Some((Console::new(*number)?, name.clone())));
-        let listed = |it| ConsoleNames(named.collect(), Default::default()).of(it);
+        let listed = |it| ConsoleNames(named.collect(), Default::default(), Vec::new()).of(it);
         Event::Controller {
             console: name.or_else(|| controller.map(listed)),
             is_this_end: own.is_some() && controller.map(Console::number) == *own,

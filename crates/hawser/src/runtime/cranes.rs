@@ -20,6 +20,8 @@ pub struct Crane {
     pub lists_consoles: bool,
     /// What this console knows.
     pub state: CraneControl,
+    /// False only if the crane's last word was that it is not this console's.
+    pub may_be_own: bool,
     /// The name of the console that has it, if it lists them and that is known.
     pub controller: Option<String>,
 }
@@ -40,24 +42,29 @@ impl EndpointControl {
             Vec::from_iter(ids.iter().map(|&id| worker.crane_control((id, Role::Initiator))))
         })?;
         let crane = |(index, (name, Listed { id, consoles })): (usize, _)| {
-            let state = states.iter().find_map(|it| it[index]).unwrap_or(CraneControl::Unknown);
+            let known = states.iter().find_map(|it| it[index]);
+            let (state, may_be_own) = known.unwrap_or((CraneControl::Unknown, true));
             let controller = match (state, &consoles) {
                 (CraneControl::Own(it) | CraneControl::Taken(it), Some(names)) => {
                     Some(names.of(it))
                 }
                 _ => None,
             };
-            Crane { name, id, lists_consoles: consoles.is_some(), state, controller }
+            Crane { name, id, lists_consoles: consoles.is_some(), state, may_be_own, controller }
         };
         Ok(all.into_iter().enumerate().map(crane).collect())
     }
 }
 
+/// A host is the initiator for its desks too, but no console of theirs.
+pub(super) fn is_desk(peer: &PeerSettings) -> bool {
+    peer.switched().is_some_and(|it| it != Switched::Crane)
+}
+
 pub(super) fn cranes_of<'a>(
     peers: impl Iterator<Item = &'a PeerSettings>,
 ) -> impl Iterator<Item = (String, Listed)> {
-    let peers = peers.filter(|it| it.switched().is_none_or(|it| it == Switched::Crane));
-    peers.filter(|it| it.config.role == Role::Initiator).map(|it| {
+    peers.filter(|it| it.config.role == Role::Initiator && !is_desk(it)).map(|it| {
         let consoles = it.config.handover.map(|_| it.consoles.clone());
         (it.name.clone(), Listed { id: it.config.id, consoles })
     })

@@ -24,6 +24,7 @@ mod outputs;
 mod peer;
 mod placement;
 mod poll_key;
+mod releases;
 mod relist;
 mod removal;
 mod reroute;

@@ -186,6 +186,21 @@ fn no_command_of_the_old_desk_waits_in_a_cranes_ring_after_an_assignment() {
 }
 
 #[test]
+fn the_commands_for_cranes_do_not_reach_a_desk() {
+    let Some(terminal) = Terminal::start() else { return };
+    let host = "fleet/centres/north/north-1.toml";
+    terminal.port.0.edit(host, "may = ['watch']", "may = ['take', 'release'], desks = []");
+    terminal.host.reload().unwrap();
+    for (desk, mode) in [(1, "control"), (3, "watch")] {
+        for verb in ["take", "release"] {
+            let request = format!("POST /v1/cranes/desk-000{desk}/{verb}");
+            assert_eq!(terminal.port.outcome("stranger", HOST, &request, ""), "not_found");
+        }
+        terminal.assign(desk, mode);
+    }
+}
+
+#[test]
 fn the_command_changes_desks_and_a_cranes_restart_ends_control_but_not_watching() {
     let Some(mut terminal) = Terminal::start() else { return };
     let fixture = &terminal.port.0;

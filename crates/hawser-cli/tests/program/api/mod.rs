@@ -127,7 +127,7 @@ fn as_client(client: &str, port: u16) -> String {
 }
 
 /// Returns the name of its Unix socket, once all its threads have stopped.
-fn pause(service: &Service) -> String {
+pub fn pause(service: &Service) -> String {
     let sockets = std::fs::read_to_string("/proc/thread-self/net/unix").unwrap();
     let prefix = format!("hawser/{}-", service.pid());
     let name = sockets.split(['@', '\n']).find(|name| name.starts_with(&prefix)).unwrap();

@@ -10,16 +10,19 @@ use anyhow::{Context, bail};
 
 use super::remote::Remote;
 use super::{ask, local};
-use crate::monitor::{RelayStatus, Service, Status, Target};
-use crate::outln;
+use crate::monitor::{Cranes, RelayStatus, Service, Status, Target};
+use crate::{errln, outln};
 
 /// A process may serve the same status for a quarter of a second.
 const ASK_EVERY: Duration = Duration::from_millis(300);
+/// The exit code if only cranes that are not heard are left. Some may be switched off, so a script may accept it.
+const SOME_UNHEARD: u8 = 3;
 
 /// Move a relay's connections to the rest of its pool, or a console's cranes to their standbys, so that it can be stopped
 ///
 /// Run it on that machine, as root or as the service's user, or give --host. The service goes on working until
-/// all have moved, and takes no new ones until --undo or a restart.
+/// all have moved, and takes no new ones until --undo or a restart. The exit code is 3 if a console is left only with
+/// cranes that it does not hear, and that may be its own.
 #[derive(clap::Args)]
 pub struct Args {
     /// Where the relay listens; needed only if this machine runs several
@@ -63,26 +66,27 @@ fn drain_console(target: &Target, undo: bool, wait: Duration) -> anyhow::Result<
         return Ok(ExitCode::SUCCESS);
     }
     let started = Instant::now();
-    let unheard = loop {
-        let cranes = target.cranes()?;
-        let [first, rest @ ..] = &cranes.controlled[..] else { break cranes.unheard };
-        if started.elapsed() >= wait {
-            bail!(
+    loop {
+        let Cranes { controlled, unheard, .. } = target.cranes()?;
+        match &controlled[..] {
+            [] if unheard.is_empty() => break,
+            _ if started.elapsed() < wait => thread::sleep(ASK_EVERY),
+            [] => {
+                errln!(
+                    "{target} is draining, but does not hear these cranes, which may still be its own; run this \
+                     again when they are in reach, or stop it and take them at a standby: {}",
+                    unheard.join(", ")
+                );
+                return Ok(ExitCode::from(SOME_UNHEARD));
+            }
+            [first, ..] => bail!(
                 "it is draining, but still controls {} of its cranes, such as `{first}`; see that each has a \
                  standby that is up and has room, or run this again with --undo",
-                rest.len() + 1
-            );
+                controlled.len()
+            ),
         }
-        thread::sleep(ASK_EVERY);
-    };
-    match unheard.is_empty() {
-        true => outln!("{target} controls no crane, and can be stopped")?,
-        false => outln!(
-            "{target} controls no crane that it hears, and can be stopped. Any of these that was its own \
-             stays so until a take or a takeover: {}",
-            unheard.join(", ")
-        )?,
     }
+    outln!("{target} controls no crane, and can be stopped")?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -38,6 +38,8 @@ pub struct Crane {
     pub id: u32,
     pub lists_consoles: bool,
     pub state: String,
+    /// A process that is drained for an upgrade may not say.
+    pub may_be_own: Option<bool>,
     pub controller: Option<String>,
     /// The desk that controls it.
     pub desk: Option<String>,
@@ -255,7 +257,9 @@ impl List {
         desks: HashMap<String, DeskState>,
     ) -> Result<Self, Error> {
         let listed_at = listed_at.as_nanos();
-        let crane = |hawser::runtime::Crane { name, id, lists_consoles, state, controller }| {
+        let crane = |crane| {
+            let hawser::runtime::Crane { name, id, lists_consoles, state, may_be_own, controller } =
+                crane;
             let state = match state {
                 CraneControl::Own(_) => "own",
                 CraneControl::Taken(_) => "taken",
@@ -264,7 +268,8 @@ impl List {
                 CraneControl::Unknown => "unknown",
             };
             let desk = desks.get(&name).map(|it| it.name.clone());
-            Crane { name, id: id.0, lists_consoles, state: state.into(), controller, desk }
+            let (state, may_be_own) = (state.into(), Some(may_be_own));
+            Crane { name, id: id.0, lists_consoles, state, may_be_own, controller, desk }
         };
         Ok(Self { listed_at, cranes: control.cranes()?.into_iter().map(crane).collect() })
     }

@@ -17,7 +17,7 @@ use super::{is_quiet, next};
 /// An idle listener is looked at this often, so a connection is taken to be at most so much older than it is.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// Linux's own default. The queue holds one more.
-const LENGTH: usize = 4_096;
+pub const LENGTH: usize = 4_096;
 
 pub struct Backlog<'a> {
     listener: BorrowedFd<'a>,

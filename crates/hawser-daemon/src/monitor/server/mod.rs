@@ -1,7 +1,8 @@
-//! The thread that serves HTTP: it accepts connections, and finds out who is calling.
+//! The threads that serve HTTP: they accept connections, and find out who is calling.
 //!
 //! Each class of client has its own table of connections, so that neither the network nor another user can keep
-//! the operator out.
+//! the operator out. The Unix socket has its own thread, since another user can make that wait unless the kernel
+//! [refuses descriptors](hawser_io::refuse_descriptors).
 
 mod backlog;
 mod connections;
@@ -10,8 +11,7 @@ mod exchange;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::AsFd;
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{self, UnixListener};
+use std::os::unix::net::UnixListener;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -20,6 +20,7 @@ use axum::Router;
 use hawser::runtime::clock::{entropy, now};
 use hawser_proto::Time;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use socket2::{Domain, SockAddr, Socket, Type};
 use tokio::net::TcpStream;
 use tokio::sync::{oneshot, watch};
 use tokio_rustls::TlsAcceptor;
@@ -50,6 +51,11 @@ pub(super) struct TlsPort {
 pub(super) type TlsPorts = watch::Receiver<Option<Arc<TlsPort>>>;
 
 pub(super) struct Server {
+    _threads: [ServerThread; 2],
+}
+
+/// It ends when it is dropped.
+struct ServerThread {
     running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
 
@@ -61,24 +67,43 @@ struct Service {
 
 impl Server {
     pub fn start(plain: TcpListener, tls: TlsPorts, api: Api) -> io::Result<Self> {
-        // The id alone would not do: containers that share a network may each have a process 1.
-        let [a, b, c, d, ..] = entropy()?;
-        let (id, random) = (std::process::id(), u32::from_be_bytes([a, b, c, d]));
-        let name = net::SocketAddr::from_abstract_name(format!("{SOCKET_PREFIX}{id}-{random:08x}"));
-        let local = UnixListener::bind_addr(&name?)?;
+        let api = Arc::new(api);
+        let service = Service { router: api::router(api.clone()), api };
+        let local = ServerThread::start("monitor-local", || {
+            tokio::spawn(service.clone().serve_local(listen_locally()?.try_into()?));
+            Ok(())
+        })?;
+        let network = ServerThread::start("monitor", || {
+            tokio::spawn(service.clone().serve_plain(register(&plain)?));
+            tokio::spawn(service.serve_tls(tls));
+            Ok(())
+        })?;
+        Ok(Self { _threads: [network, local] })
+    }
+}
+
+fn listen_locally() -> io::Result<UnixListener> {
+    // The id alone would not do: containers that share a network may each have a process 1.
+    let [a, b, c, d, ..] = entropy()?;
+    let (id, random) = (std::process::id(), u32::from_be_bytes([a, b, c, d]));
+    let socket = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)?;
+    hawser_io::refuse_descriptors(&socket);
+    socket.bind(&SockAddr::unix(format!("\0{SOCKET_PREFIX}{id}-{random:08x}"))?)?;
+    socket.listen(backlog::LENGTH as i32)?;
+    Ok(socket.into())
+}
+
+impl ServerThread {
+    fn start(name: &str, spawn_tasks: impl FnOnce() -> io::Result<()>) -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .thread_name("request")
             .build()?;
-        let (api, entered) = (Arc::new(api), runtime.enter());
-        let service = Service { router: api::router(api.clone()), api };
-        local.set_nonblocking(true)?;
-        runtime.spawn(service.clone().serve_local(local.try_into()?));
-        runtime.spawn(service.clone().serve_plain(register(&plain)?));
-        runtime.spawn(service.serve_tls(tls));
+        let entered = runtime.enter();
+        spawn_tasks()?;
         drop(entered);
         let (stop, stopped) = oneshot::channel();
-        let thread = thread::Builder::new().name("monitor".into()).spawn(move || {
+        let thread = thread::Builder::new().name(name.into()).spawn(move || {
             runtime.block_on(stopped).ok();
             // A request may be waiting for a worker that is stuck.
             runtime.shutdown_background();
@@ -87,7 +112,7 @@ impl Server {
     }
 }
 
-impl Drop for Server {
+impl Drop for ServerThread {
     fn drop(&mut self) {
         if let Some((stop, thread)) = self.running.take() {
             drop(stop);

@@ -1,6 +1,6 @@
 //! A crane that boots, and whose disk is slow, fails, or is old or empty.
 
-use hawser_proto::{Alarm, HandoverError, Obstacle};
+use hawser_proto::{Alarm, Desk, HandoverError, Obstacle};
 
 use super::port::Port;
 use super::{A, B, C, CUT, VIAS, WHOLE, lossless, with_a_stale_console};
@@ -151,6 +151,18 @@ fn with_take_waiting_the_first_console_has_a_crane_within_500_ms_of_its_boot() {
         port.run(3 * SECOND);
         assert_eq!(port.controller_at(CRANE), None);
     }
+}
+
+#[test]
+fn a_console_that_drains_takes_no_waiting_crane_by_itself() {
+    let mut port = taking_waiting(Port::open(lossless(5), 2, None));
+    let desk = Desk::default();
+    port.connection(A).set_desk(desk.clone());
+    port.boot();
+    desk.set_draining(true);
+    port.expect_controller(None);
+    desk.set_draining(false);
+    port.expect_controller(Some(A));
 }
 
 #[test]

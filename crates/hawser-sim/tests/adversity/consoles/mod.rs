@@ -7,6 +7,7 @@ mod share_of_the_hop;
 mod spares;
 mod swarm;
 mod takeovers;
+mod unlisted;
 
 use hawser_proto::testing::{HopPayload, TestHops};
 use hawser_proto::{ConnectionEvent, HandoverError, Outbox, TimeDelta};
@@ -217,6 +218,42 @@ fn a_release_that_is_cut_off_stops_the_commands_and_arrives_later() {
     port.partition(A, CUT);
     assert_eq!(port.release(A), Err(HandoverError::NoAnswer));
     port.partition(A, WHOLE);
+    port.expect_controller(None);
+}
+
+#[test]
+fn a_release_fails_if_a_standby_has_taken_over_before_it_arrives() {
+    let mut port = Port::open(lossless(5), 2, Some(500 * MS));
+    port.partition(A, CUT);
+    port.start_release(A).unwrap();
+    port.run(1_600 * MS);
+    port.partition(A, WHOLE);
+    assert_eq!(port.await_outcome(A), Err(HandoverError::NotInControl));
+    port.expect_controller(Some(B));
+}
+
+#[test]
+fn a_release_that_stops_the_crane_succeeds_at_any_moment_of_a_standbys_restart() {
+    for after in 0..40 {
+        let mut port = Port::open(Setup::one_clean_path(after).all_via(VIAS[2]), 2, None);
+        assert_eq!(port.take(B), Ok(()));
+        port.change_end(B, Change::Kill);
+        port.run(SECOND);
+        port.start(B);
+        port.run(after * 3 * MS);
+        assert_eq!(port.release(B), Ok(()), "after {} ms", after * 3);
+        assert_eq!(port.controller_at(CRANE), None);
+    }
+}
+
+#[test]
+fn a_release_that_is_given_again_succeeds_when_it_arrives() {
+    let mut port = Port::open(lossless(5), 2, None);
+    port.partition(A, CUT);
+    assert_eq!(port.release(A), Err(HandoverError::NoAnswer));
+    port.start_release(A).unwrap();
+    port.partition(A, WHOLE);
+    assert_eq!(port.await_outcome(A), Ok(()));
     port.expect_controller(None);
 }
 

@@ -1,5 +1,6 @@
-//! A takeover that races the controller's restart, or the end of an outage.
+//! A takeover that races the controller's restart, the end of an outage, or a queue.
 
+use hawser_sim::scenario::Hop;
 use hawser_testkit::seeds::on_seeds;
 
 use super::*;
@@ -96,4 +97,33 @@ fn relays_that_return_one_by_one_are_no_reason_for_a_takeover() {
             assert_eq!(port.controllers(CRANE), [Some(A)]);
         }
     });
+}
+
+#[test]
+fn a_queue_that_delays_all_consoles_alike_is_no_reason_for_a_takeover() {
+    for (limit, queue) in [(500, 900), (500, 1_900), (1_000, 1_500), (1_000, 4_000)] {
+        for via in [VIAS[0], VIAS[2]] {
+            // It grows by 20 ms in every 40, and then stands.
+            let setup = (1..=queue / 20).fold(Setup::one_clean_path(1).all_via(via), |it, step| {
+                it.slowing(Hop::Far, 4 * SECOND + step * 40 * MS, step as f64 * 20.0)
+            });
+            let mut port = Port::open(setup, 2, Some(limit * MS));
+            port.run(15 * SECOND);
+            assert_eq!(port.controllers(CRANE), [Some(A)], "{via:?}, {queue} ms");
+        }
+    }
+}
+
+#[test]
+fn a_queue_that_delays_only_the_controller_is_a_reason_for_a_takeover() {
+    let mut port = Port::open(Setup::one_clean_path(1).all_via(VIAS[2]), 2, Some(SECOND));
+    let (from, mut queue) = (port.address(A, FIBRE), std::collections::VecDeque::new());
+    port.partition(A, [true, false]);
+    // It passes 10 ms of datagrams in every 20.
+    for step in 0..350 {
+        queue.push_back(port.overhear(10 * MS));
+        let passed = queue.drain(..step % 2).flatten();
+        passed.filter(|it| it.from == from).for_each(|it| _ = port.inject(&it));
+    }
+    assert_eq!(port.controllers(CRANE), [Some(A), Some(B)]);
 }

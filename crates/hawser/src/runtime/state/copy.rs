@@ -1,11 +1,11 @@
 //! A listed crane's record in a file in memory, which outlasts its process but not a boot.
 //!
 //! ```text
-//! BOOT  FILE  NAME
+//! BOOT  FILE  NAME  NUMBER
 //! a line
 //! ```
 //!
-//! The first row has the id of the boot, and hashes of the endpoint's file and of the peer's name. A process locks the
+//! The first row has the id of the boot, hashes of the endpoint's file and of the peer's name, and the controller's number. A process locks the
 //! copies of the cranes that it runs. A copy that is left behind under another key or id misses later commands, so
 //! it is [swept](sweep) away.
 
@@ -16,7 +16,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::{Arc, Weak};
 
 use hawser_io::{boot_files, boot_id, open_boot_file, remove_boot_file};
-use hawser_proto::Role;
+use hawser_proto::{Console, Role};
 use parking_lot::Mutex;
 
 use super::file::lock_soon;
@@ -75,9 +75,16 @@ impl BootCopy {
         line_in(&self.file, self.boot)
     }
 
-    pub fn write(&self, line: &Line) {
+    /// The number by which the controller in its line was known.
+    pub fn controller(&self) -> Option<Console> {
+        controller_in(&self.file)
+    }
+
+    pub fn write(&self, line: &Line, controller: Option<Console>) {
         let [file, name] = [self.owner.file, self.owner.name].map(Option::unwrap_or_default);
-        let text = format!("{:032x} {file:016x} {name:016x}\n{}", self.boot, line.text());
+        let number = controller.map_or(u8::MAX, Console::number);
+        let text =
+            format!("{:032x} {file:016x} {name:016x} {number:03}\n{}", self.boot, line.text());
         if self.file.write_all_at(text.as_bytes(), 0).is_err() {
             self.file.set_len(0).ok();
         }
@@ -101,7 +108,7 @@ pub fn follow_new_keys(peers: &[PeerSettings]) {
         if let Some(Ok(Some(new))) = follower(&old).map(|it| BootCopy::open(it))
             && let (None, Some(line)) = (new.read(), line_in(&file, new.boot))
         {
-            new.write(&line);
+            new.write(&line, controller_in(&file));
         }
     }
 }
@@ -145,6 +152,10 @@ fn text_of(file: &File) -> String {
     let mut bytes = [0; 2 * LINE_LEN];
     let len = file.read_at(&mut bytes, 0).unwrap_or(0);
     String::from_utf8_lossy(&bytes[..len]).into()
+}
+
+fn controller_in(file: &File) -> Option<Console> {
+    Console::new(text_of(file).lines().next()?.split(' ').nth(3)?.parse().ok()?)
 }
 
 fn line_in(file: &File, boot: u128) -> Option<Line> {

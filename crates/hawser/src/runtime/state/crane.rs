@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use hawser_proto::{Connection, ControlRecord, Standing, Term};
+use hawser_proto::{Connection, ControlRecord, PeerKey, Standing, Term};
 
 use super::claim::{Claim, Taken};
 use super::copy::{BootCopy, InUse};
@@ -44,6 +44,8 @@ impl Store {
         let copy = BootCopy::open(peer).map_err(|InUse| {
             error(peer, "id", "another process on this host runs this crane, with the same key and id; stop that one")
         })?;
+        let controller = copy.as_ref().and_then(|it| it.controller().zip(it.read()?.controller()));
+        controller.map_or(Ok(()), |(console, key)| peer.check_number(PeerKey { console, key }))?;
         Ok(Self { copy, files, _claim: claim.flatten() })
     }
 }
@@ -153,7 +155,9 @@ impl CraneState {
                 connection.note_control_record_saved();
             }
             let Some(record) = connection.poll_control_record(now()) else { return };
-            self.store.copy.iter().for_each(|copy| copy.write(&self.list.line(record)));
+            if let Some(copy) = &self.store.copy {
+                copy.write(&self.list.line(record), record.standing.controller());
+            }
             // The files are made only when a restart would otherwise lose something.
             let has_term = connection.config().handover.is_some() && record.term != Term::default();
             let record = record.for_disk();

@@ -152,6 +152,10 @@ impl Line {
         self.standing.forbids()
     }
 
+    pub fn controller(&self) -> Option<hawser_proto::PublicKey> {
+        self.standing.clone().controller()?.parse().ok()
+    }
+
     fn is_listed(&self) -> bool {
         self.consoles.iter().any(|it| it.name != UNLISTED)
     }
