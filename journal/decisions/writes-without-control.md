@@ -42,6 +42,6 @@ every connection that starts signs the marks of its key and its file, and only t
 | a gateway's socket, or the device's queue, while the process stands still during a take | what came before the change of control is refused |
 | TCP, after a release that never reached the crane | the take that follows tells the console's streams of a time with no controller |
 | a `connect` that is still trying | it is refused at once, and a SYN that is repeated after the change is reset |
-| the kernel's queue for ARP or neighbour discovery, on an Ethernet tunnel | if the question was first asked before the change, the packets of the 50 ms after its answer are dropped |
+| the kernel's queue for ARP or neighbour discovery, on an Ethernet tunnel | for 5 s after the change, [what follows each answer](../bugs/fixed/G17-second-hosts-old-datagrams.md) is dropped |
 | the library | nothing new: a send with no epoch fails, and each message is bound to the epoch of its send |
 | QUIC, SCTP, a VPN, or an application's own retries | nothing. Only TCP is looked into, and an encrypted repeat looks like a new write |

@@ -123,11 +123,6 @@ impl TunnelPeer {
     pub fn of(config: &ConnectionConfig) -> Self {
         Self { id: config.id, role: config.role, key: config.peers[0].key }
     }
-
-    /// The same by each key of the other end.
-    pub fn by_each_key(peer: &PeerSettings) -> impl Iterator<Item = Self> + Clone {
-        peer.peer_keys().map(|it| Self { key: it.key, ..Self::of(&peer.config) })
-    }
 }
 
 impl TunnelEntry {

@@ -34,6 +34,12 @@ impl EndpointControl {
 }
 
 impl PeerSettings {
+    /// Whether a reload from these settings to `new` keeps the connection.
+    #[doc(hidden)]
+    pub fn goes_on_as(&self, new: &Self) -> bool {
+        self.name == new.name && (self.can_become(new) || self.relisted_like(new).is_some())
+    }
+
     /// These settings with the consoles and keys of `new`, if those differ, and each end that stays keeps its number
     /// and its name, and at most [rotates](is_rotation) its keys.
     fn relisted_like(&self, new: &Self) -> Option<Self> {

@@ -138,6 +138,12 @@ impl<'a> Dispatcher<'a> {
             self.voiding.follow((scope, change), connection, self.streams, |stream| {
                 self.adapters.all[stream.adapter].void_unread(stream.key);
             });
+            if let (Scope::Stream(id), ConnectionEvent::NewEpoch(_)) = (scope, change)
+                && let Some((_, stream)) = self.streams.iter().find(|(_, it)| it.id == id)
+            {
+                let adapter = &mut self.adapters.all[stream.adapter];
+                adapter.note_generation(stream.key.peer(), connection.controllers_generation());
+            }
             self.dispatch(scope, Event::Connection(change));
         }
     }

@@ -2,6 +2,7 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -93,6 +94,15 @@ impl Port {
         self.crane = None;
         self.crane = Some(start(&self.fixture, "crane"));
         self.north = start(&self.fixture, "north");
+    }
+
+    /// It shares no file in memory with the other services.
+    fn start_on_another_machine(&self, host: &str) -> Service {
+        let script = format!("mount -t tmpfs none /dev/shm && exec \"$0\" endpoint {host}.toml");
+        let mut command = Command::new("unshare");
+        command.args(["--mount", "sh", "-c", &script, env!("CARGO_BIN_EXE_hawser")]);
+        command.current_dir(self.fixture.path(""));
+        within(host, || Service::start(&mut command))
     }
 
     fn command(&self, command: &str, console: &str) {
@@ -208,6 +218,49 @@ fn restarts_of_both_ends_let_no_write_through_to_a_crane_with_no_list() {
     reaches("north", "10.88.0.2");
     run("ip -n north route delete blackhole 10.50.0.1");
     [served, client].into_iter().for_each(expect_reset);
+}
+
+/// The other host has the same key, so the crane's controller has the same number throughout.
+#[test]
+fn a_write_does_not_follow_a_hand_over_by_generation_and_back() {
+    let Some(()) = may_make_devices() else { return };
+    let mut port = Port::with_no_list();
+    let north = port.fixture.read("north.toml");
+    let at = |generation| north.replace("id = 7", &format!("id = 7\ngeneration = {generation}"));
+    // With `keep_tcp` at the console, the crane must stop the write by itself.
+    for (generation, table) in [(1, "[tunnel]"), (3, "[tunnel]\nkeep_tcp = true")] {
+        let [mut client, served] = connect(["desk", "plc"], PLC);
+        run("ip -n north route add blackhole 10.50.0.1");
+        port.fixture.write("south.toml", &at(generation).replace("10.1.0.2", "10.2.0.2"));
+        port._south.stop(Signal::TERM);
+        port._south = port.start_on_another_machine("south");
+        reaches("south", "10.88.0.2");
+        client.write_all(b"stale").unwrap();
+        port.fixture.write("north.toml", &at(generation + 1).replace("[tunnel]", table));
+        port.north.reload().unwrap();
+        reaches("north", "10.88.0.2");
+        run("ip -n north route delete blackhole 10.50.0.1");
+        [served, client].into_iter().for_each(expect_reset);
+    }
+}
+
+#[test]
+fn a_console_reaches_a_crane_whose_whole_list_one_reload_has_replaced() {
+    let Some(()) = may_make_devices() else { return };
+    let mut port = Port::start("");
+    let text = port.fixture.read("crane.toml");
+    let [north, south] = [("north", 0), ("south", 1)].map(|(name, number)| {
+        let key = port.fixture.run(&format!("keygen --public {name}.key"));
+        let entry = format!("name = '{name}', number = {number}, public_key = '{}'", key.trim());
+        text.replace("consoles", &format!("consoles = [{{ {entry} }}] #"))
+    });
+    port.fixture.write("crane.toml", &south);
+    port.restart();
+    port.command("take", "south");
+    port.fixture.write("crane.toml", &north);
+    port.crane.as_ref().unwrap().reload().unwrap();
+    port.command("take", "north");
+    reaches("north", "10.88.0.2");
 }
 
 /// The crane never hears of the release, and the console's next process resumes with no take.
@@ -370,5 +423,38 @@ fn a_datagram_that_has_waited_for_a_mac_address_without_control_is_dropped() {
             plc.recv(&mut first).is_ok()
         });
         assert_eq!(&first, b"fresh");
+    }
+}
+
+#[test]
+fn the_datagrams_that_several_hosts_have_kept_for_one_mac_address_are_dropped() {
+    let Some(()) = may_make_devices() else { return };
+    let port = Port::start("ethernet = true");
+    run("ip -n north link add lan up type bridge
+         ip -n north address flush dev hawser0
+         for port in hawser0 office; do ip -n north link set $port master lan; done
+         ip -n north address add 10.88.0.1/24 dev lan
+         ip -n desk address add 10.88.0.3/24 dev office
+         ip -n north ntable change name arp_cache dev lan retrans 100 mcast_probes 1000
+         ip -n desk ntable change name arp_cache dev office retrans 100 mcast_probes 1000");
+    let plc = within("crane", || UdpSocket::bind("0.0.0.0:502").unwrap());
+    plc.set_read_timeout(Some(Duration::from_millis(50))).unwrap();
+    port.lose_control("release", "north");
+    let panels = ["north", "desk"].map(|it| within(it, || UdpSocket::bind("0.0.0.0:0").unwrap()));
+    panels.iter().for_each(|it| _ = it.send_to(b"stale", "10.88.0.2:502").unwrap());
+    sleep(Duration::from_millis(50));
+    // The second host is heard again only when the first has its answer.
+    run("ip -n north link set office nomaster");
+    port.command("take", "north");
+    for (panel, fresh) in panels.iter().zip([b"north", b"other"]) {
+        eventually("a datagram arrives", || {
+            let mut next = [0; 5];
+            while plc.recv(&mut next).is_ok() {
+                assert_ne!(&next, b"stale");
+            }
+            panel.send_to(fresh, "10.88.0.2:502").unwrap();
+            next == *fresh
+        });
+        run("ip -n north link set office master lan");
     }
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use hawser_daemon::log::Event;
 use hawser_testkit::eventually;
 
-use super::{Tunnel, may_make_devices, on, pings};
-use crate::namespace::within;
+use super::{Tunnel, may_make_devices, on, pings, reaches};
+use crate::namespace::{run, within};
 
 #[test]
 fn a_packet_for_a_group_reaches_every_peer_and_one_for_nobody_has_a_line() {
@@ -47,4 +47,32 @@ fn a_packet_for_a_group_reaches_every_peer_and_one_for_nobody_has_a_line() {
     }
     assert!(!pings("centre", "10.88.0.9"));
     centre.wait_for(|it| matches!(it, Event::Refused { reason, .. } if reason.contains("no peer")));
+}
+
+#[test]
+fn a_burst_for_a_group_is_not_kept_once_for_each_peer() {
+    let Some(()) = may_make_devices() else { return };
+    let tunnel = Tunnel::new();
+    let table = tunnel.second_crane("'10.88.0.3'");
+    tunnel.fixture.edit("centre.toml", "threads = 4", "threads = 1");
+    let numbered = |number| {
+        let table = table.replace("id = 34", &format!("id = {number}"));
+        let table = table.replace("10.88.0.3", &format!("10.88.0.{number}"));
+        table.replace("\"second\"", &format!("'crane-{number}'"))
+    };
+    tunnel.append("centre.toml", &String::from_iter((3..250).map(numbered)));
+    let centre = within("centre", || tunnel.fixture.start_logging("endpoint centre.toml", "log"));
+    let _crane = tunnel.start_end("crane");
+    reaches("centre", "10.88.0.2");
+    let peak = format!("awk '/^VmHWM/ {{ print $2 }}' /proc/{}/status", centre.pid());
+    let peak_megabytes = || run(&peak).trim().parse::<u64>().unwrap() >> 10;
+    let before = peak_megabytes();
+
+    let source = within("centre", || UdpSocket::bind("0.0.0.0:0").unwrap());
+    source.set_broadcast(true).unwrap();
+    (0..4_000).for_each(|_| _ = source.send_to(&[0; 1_000], "10.88.0.255:7400").unwrap());
+    // The device has one queue, so this follows the burst.
+    reaches("centre", "10.88.0.2");
+    let grown = peak_megabytes() - before;
+    assert!(grown < 100, "{grown} MB");
 }

@@ -9,21 +9,19 @@
 //! is cut off. The console can tell the application at once. See `journal/decisions/writes-without-control.md`.
 
 use std::collections::HashMap;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
-use etherparse::{IpNumber, LaxNetSlice, icmpv6};
 use hawser_io::Layer;
 use hawser_proto::{Console, Time, TimeDelta};
 
-use super::memory::Memory;
+use super::memory::{Generations, Memory};
+use super::neighbours::Neighbours;
 use super::segment::{Segment, slice};
 
 /// The most connections and neighbours that are remembered for one peer. A connection that is forgotten is reset.
 const MOST: usize = 16_384;
 /// A connection may repeat its SYN, or after its FIN its last data, for this long.
 const LINGER: TimeDelta = TimeDelta::from_secs(120);
-/// A host that learns a neighbour's MAC address has sent all that waited for it within this time.
-const FLUSHED_WITHIN: TimeDelta = TimeDelta::from_millis(50);
 
 /// So that the memory of a few connections is not written anew for each.
 const SPARE_LINES: usize = 64;
@@ -39,16 +37,25 @@ pub(super) struct Guard {
     period: u64,
     /// This console has given the command to release in this period. The crane may never hear of it.
     has_released: bool,
-    changed_at: Time,
+    contact: Contact,
     /// Packets that the host has sent before this time may have been written without control.
-    stale_until: Time,
+    changed_at: Time,
     connections: HashMap<[SocketAddr; 2], Connection>,
     /// Those of them that may carry data.
     memory: Memory,
     /// The table is thinned out when it has so many.
     thin_at: usize,
-    /// The addresses that ARP or neighbour discovery asks for, each with the period in which that began.
-    unresolved: HashMap<IpAddr, u64>,
+    /// Only a console on an Ethernet tunnel has them.
+    neighbours: Option<Neighbours>,
+}
+
+/// Whether this process has reached the other end.
+#[derive(PartialEq)]
+enum Contact {
+    NotYet,
+    Made,
+    /// Since its last epoch, another process has been in its place.
+    Displaced,
 }
 
 struct Connection {
@@ -74,24 +81,27 @@ pub(super) enum Verdict<'a> {
 }
 
 impl Guard {
-    /// `own` is this end's console, unless it is the crane.
-    pub fn new(layer: Layer, own: Option<Console>, mut memory: Memory) -> Self {
+    /// `own` is this end's console, unless it is the crane, and `generation` is this end's.
+    pub fn new(layer: Layer, own: Option<Console>, generation: u32, mut memory: Memory) -> Self {
         let now = hawser::now();
         let connections =
             memory.read().lines().filter_map(|it| Connection::parse(it, now)).collect();
-        Self {
+        let controllers = if own.is_some() { generation } else { memory.generations.controllers };
+        let mut guard = Self {
             layer,
             own,
             controller: None,
             period: 0,
             has_released: false,
+            contact: Contact::NotYet,
             changed_at: Time::default(),
-            stale_until: Time::default(),
             connections,
             memory,
             thin_at: 0,
-            unresolved: HashMap::new(),
-        }
+            neighbours: (own.is_some() && layer == Layer::Ethernet).then(Neighbours::default),
+        };
+        guard.set_generations(now, Generations { own: generation, controllers });
+        guard
     }
 
     pub fn is_at_crane(&self) -> bool {
@@ -99,17 +109,55 @@ impl Guard {
     }
 
     pub fn has_control(&self) -> bool {
-        self.is_at_crane() || self.controller.is_none_or(|it| it == self.own)
+        let is_named = self.controller.is_none_or(|it| it == self.own);
+        self.is_at_crane() || (is_named && self.contact != Contact::Displaced)
     }
 
     /// Each stream passes the same change on.
     pub fn set_controller(&mut self, now: Time, controller: Option<Console>) {
         let before = self.controller.replace(controller).or(self.own.map(Some));
         if before != Some(controller) {
-            self.period += 1;
-            (self.changed_at, self.stale_until, self.has_released) = (now, now, false);
-            self.memory.clear();
+            self.begin_period(now);
         }
+    }
+
+    /// Takes note of a new epoch. A crane also gives the generation of its controller.
+    pub fn note_epoch(&mut self, now: Time, controllers: Option<u32>) {
+        if let Some(controllers) = controllers {
+            self.set_generations(now, Generations { controllers, ..self.memory.generations });
+        }
+        match std::mem::replace(&mut self.contact, Contact::Made) {
+            // The memory speaks only for TCP. Any other packet may be from before a hand-over to this host.
+            Contact::NotYet if self.memory.generations.own > 0 => self.distrust_before(now),
+            // A host's queue may be from before a change that only the last process has seen.
+            Contact::NotYet => self.neighbours.iter_mut().for_each(|it| it.note_change(now)),
+            Contact::Displaced => self.begin_period(now),
+            Contact::Made => {}
+        }
+    }
+
+    /// Another process with this console's key has the crane.
+    pub fn note_rival(&mut self, now: Time) {
+        self.contact = Contact::Displaced;
+        self.begin_period(now);
+    }
+
+    /// Another generation is another host under the same console's name, so no new controller is named for it.
+    fn set_generations(&mut self, now: Time, generations: Generations) {
+        if std::mem::replace(&mut self.memory.generations, generations) != generations {
+            self.begin_period(now);
+        }
+    }
+
+    fn begin_period(&mut self, now: Time) {
+        (self.period, self.has_released) = (self.period + 1, false);
+        self.memory.clear();
+        self.distrust_before(now);
+    }
+
+    fn distrust_before(&mut self, now: Time) {
+        self.changed_at = now;
+        self.neighbours.iter_mut().for_each(|it| it.note_change(now));
     }
 
     /// The change of control is told only with the crane's answer, and this process may end before that.
@@ -121,35 +169,20 @@ impl Guard {
     /// Judges a packet that goes towards the crane. The host has sent it after `sent_at`.
     pub fn judge<'a>(&mut self, sent_at: Time, packet: &'a [u8], keeps_tcp: bool) -> Verdict<'a> {
         let net = slice(self.layer, packet);
-        if let Some(segment) = net.as_ref().and_then(|net| Segment::parse(net, packet))
-            && !self.admits(sent_at, &segment)
-            && !keeps_tcp
-        {
-            return Verdict::Reset(segment);
-        }
-        if self.is_at_crane() {
-            return Verdict::Pass;
-        }
-        if let Some(wanted) =
-            net.as_ref().and_then(asks_for).filter(|_| self.unresolved.len() < MOST)
-        {
-            let period = self.period - u64::from(sent_at < self.changed_at);
-            self.unresolved.entry(wanted).or_insert(period);
-        }
-        if sent_at < self.stale_until { Verdict::Drop } else { Verdict::Pass }
+        let segment = net.as_ref().and_then(|net| Segment::parse(net, packet));
+        let has_waited = match segment {
+            Some(it) if !self.admits(sent_at, &it) && !keeps_tcp => return Verdict::Reset(it),
+            Some(_) => false,
+            None => (self.neighbours.as_mut().zip(net))
+                .is_some_and(|(it, net)| it.may_have_waited(sent_at, &net, packet)),
+        };
+        let is_stale = !self.is_at_crane() && (sent_at < self.changed_at || has_waited);
+        if is_stale { Verdict::Drop } else { Verdict::Pass }
     }
 
-    /// Takes note of a packet from the crane. A host also keeps datagrams while it asks for a MAC address, and sends
-    /// them when the answer comes.
+    /// Takes note of a packet from the crane.
     pub fn note_answer(&mut self, packet: &[u8]) {
-        if self.unresolved.is_empty() {
-            return;
-        }
-        for address in slice(self.layer, packet).iter().flat_map(announces).flatten() {
-            if self.unresolved.remove(&address).is_some_and(|period| period != self.period) {
-                self.stale_until = hawser::now() + FLUSHED_WITHIN;
-            }
-        }
+        self.neighbours.iter_mut().for_each(|it| it.note_answer(hawser::now(), packet));
     }
 
     fn admits(&mut self, sent_at: Time, Segment { ends, header, len, .. }: &Segment<'_>) -> bool {
@@ -224,39 +257,6 @@ impl Connection {
     }
 }
 
-/// The address that an ARP request or a neighbour solicitation is about.
-fn asks_for(net: &LaxNetSlice<'_>) -> Option<IpAddr> {
-    match net {
-        LaxNetSlice::Arp(arp) if arp.operation() == etherparse::ArpOperation::REQUEST => {
-            ipv4(arp.target_protocol_addr())
-        }
-        _ => discovery_target(net, icmpv6::TYPE_NEIGHBOR_SOLICITATION),
-    }
-}
-
-/// The addresses for which a host may learn a MAC address from this packet.
-fn announces(net: &LaxNetSlice<'_>) -> [Option<IpAddr>; 2] {
-    match net {
-        LaxNetSlice::Arp(arp) => [ipv4(arp.sender_protocol_addr()), None],
-        LaxNetSlice::Ipv6(ip) if ip.payload().ip_number == IpNumber::IPV6_ICMP => [
-            Some(ip.header().source().into()),
-            discovery_target(net, icmpv6::TYPE_NEIGHBOR_ADVERTISEMENT),
-        ],
-        _ => [None; 2],
-    }
-}
-
-fn ipv4(bytes: &[u8]) -> Option<IpAddr> {
-    <[u8; 4]>::try_from(bytes).ok().map(IpAddr::from)
-}
-
-/// See RFC 4861, sections 4.3 and 4.4.
-fn discovery_target(net: &LaxNetSlice<'_>, kind: u8) -> Option<IpAddr> {
-    let message = net.ip_payload_ref().filter(|it| it.ip_number == IpNumber::IPV6_ICMP)?.payload;
-    let target = *message.get(8..)?.first_chunk::<16>()?;
-    (message[0] == kind).then(|| target.into())
-}
-
 #[cfg(test)]
 mod tests {
     use etherparse::PacketBuilder;
@@ -280,7 +280,7 @@ mod tests {
     #[test]
     fn a_connection_carries_data_only_in_the_period_of_its_first_syn() {
         for own in [None, NORTH] {
-            let mut guard = Guard::new(Layer::Ip, own, Memory::default());
+            let mut guard = Guard::new(Layer::Ip, own, 0, Memory::default());
             assert!(!passes(&mut guard, 9, 1, Some(b"its SYN was not seen")));
             guard.set_controller(Time::default(), NORTH);
             assert!(passes(&mut guard, 1, 100, None));
@@ -299,8 +299,20 @@ mod tests {
     }
 
     #[test]
+    fn a_console_has_no_control_while_another_process_is_in_its_place() {
+        let mut guard = Guard::new(Layer::Ip, NORTH, 0, Memory::default());
+        guard.note_epoch(Time::default(), None);
+        assert!(passes(&mut guard, 1, 100, None));
+        guard.note_rival(Time::default());
+        assert!(!passes(&mut guard, 2, 100, None));
+        guard.note_epoch(Time::default(), None);
+        assert!(!passes(&mut guard, 1, 101, Some(b"hoist")) && !passes(&mut guard, 2, 100, None));
+        assert!(passes(&mut guard, 3, 100, None));
+    }
+
+    #[test]
     fn a_port_scan_does_not_push_out_a_connection_that_is_idle() {
-        let mut guard = Guard::new(Layer::Ip, None, Memory::default());
+        let mut guard = Guard::new(Layer::Ip, None, 0, Memory::default());
         guard.set_controller(Time::default(), NORTH);
         assert!(passes(&mut guard, 0, 0, None) && passes(&mut guard, 0, 1, Some(b"")));
         assert!((1..=u16::MAX).all(|port| passes(&mut guard, port, 0, None)));
@@ -309,7 +321,7 @@ mod tests {
 
     #[test]
     fn a_flood_of_connections_is_bounded_and_spares_one_that_is_in_use() {
-        let mut guard = Guard::new(Layer::Ip, None, Memory::default());
+        let mut guard = Guard::new(Layer::Ip, None, 0, Memory::default());
         guard.set_controller(Time::default(), NORTH);
         for port in 0..=u16::MAX {
             assert!(passes(&mut guard, port, 0, None) && passes(&mut guard, 0, 1, Some(b"hoist")));

@@ -29,6 +29,26 @@ pub(super) struct Memory {
     name: Option<String>,
     /// How many it holds.
     pub lines: usize,
+    /// Those under which its connections were opened. Clear it when they change.
+    pub generations: Generations,
+}
+
+/// The first line of a file has them. A file with no such line is of use only while no generation has been raised.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Generations {
+    pub own: u32,
+    pub controllers: u32,
+}
+
+impl Generations {
+    fn line(self) -> String {
+        format!("generations {} {}\n", self.own, self.controllers)
+    }
+
+    fn parse(line: &str) -> Option<Self> {
+        let (own, controllers) = line.strip_prefix("generations ")?.split_once(' ')?;
+        Some(Self { own: own.parse().ok()?, controllers: controllers.parse().ok()? })
+    }
 }
 
 impl Memories {
@@ -49,7 +69,8 @@ impl Memories {
     }
 
     pub fn of_peer(&self, ConnectionConfig { id, role, .. }: &ConnectionConfig) -> Memory {
-        Memory { name: self.prefix.as_ref().map(|it| format!("{it}{role:?}-{}", id.0)), lines: 0 }
+        let name = self.prefix.as_ref().map(|it| format!("{it}{role:?}-{}", id.0));
+        Memory { name, ..Memory::default() }
     }
 
     /// Removes the files of all other peers, which would miss the changes of control from now on.
@@ -79,12 +100,14 @@ impl Memory {
         let mut text = self.name.as_ref().and_then(read).unwrap_or_default();
         text.truncate(text.rfind('\n').map_or(0, |at| at + 1));
         self.lines = text.lines().count();
+        self.generations = text.lines().next().and_then(Generations::parse).unwrap_or_default();
         text
     }
 
     pub fn append(&mut self, lines: impl IntoIterator<Item = String>) {
         let Some(name) = &self.name else { return };
-        let text = String::from_iter(lines.into_iter().inspect(|_| self.lines += 1));
+        let head = (self.lines == 0).then(|| self.generations.line());
+        let text = String::from_iter(head.into_iter().chain(lines).inspect(|_| self.lines += 1));
         let append = |mut file: fs::File| {
             file.seek(SeekFrom::End(0))?;
             file.write_all(text.as_bytes())

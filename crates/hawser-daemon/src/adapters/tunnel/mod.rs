@@ -9,11 +9,12 @@
 mod adapter;
 mod guard;
 mod memory;
+mod neighbours;
 mod packet;
 mod refusals;
 mod segment;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
@@ -36,7 +37,7 @@ use crate::log::Logger;
 /// The packets that may wait in each of the device's queues: about what a gateway's socket holds. It adds no delay,
 /// since a worker reads them all at once. After a stall they are too old, and become numbered losses.
 const DEVICE_QUEUE: u32 = 4_096;
-/// The bytes that may wait for a worker. More are refused, as by a full device.
+/// The bytes that may wait for a worker, and as many again for its streams. More are refused, as by a full device.
 const QUEUE_BYTES: usize = 4 << 20;
 
 /// The device. It goes when this and all the adapters have been dropped.
@@ -61,7 +62,7 @@ struct Shared {
 
 /// Where packets go.
 struct Table {
-    /// What each peer goes by, for each of its keys. That stays the same for as long as it keeps one of them.
+    /// What each peer goes by, under its settings from before the last reload and from after it.
     identities: FxHashMap<TunnelPeer, TunnelPeer>,
     owners: PrefixMap<TunnelPeer>,
     peers: Vec<TunnelPeer>,
@@ -87,7 +88,8 @@ impl ClassId {
 
 #[derive(Clone, Copy)]
 struct Label {
-    peer: TunnelPeer,
+    /// With none, it is for all of the worker's peers.
+    peer: Option<TunnelPeer>,
     class: ClassId,
     is_of_transfer: bool,
     /// The host sent the packet after this time.
@@ -113,7 +115,7 @@ impl Tunnel {
             given.map_err(cannot(format!("give {device} its MAC address")))?;
         }
         let shared = Shared {
-            table: Arc::new(Table::new(settings, peers, None)).into(),
+            table: Arc::new(Table::new(settings, FxHashMap::default())).into(),
             passed: RwLock::default(),
             device_drops: DeviceDrops::new(device).into(),
             memories: Memories::of(device, peers),
@@ -125,7 +127,7 @@ impl Tunnel {
             first_queue: Some(queue),
             shared: shared.into(),
         };
-        tunnel.update(settings, peers)?;
+        tunnel.update(settings, &HashMap::new(), peers)?;
         Ok(tunnel)
     }
 
@@ -153,7 +155,12 @@ impl Tunnel {
 
     /// Changes the MTU, the routes, the classes and the peers' addresses. After an error, an update to
     /// the old settings undoes what was done.
-    pub fn update(&mut self, new: &TunnelSettings, peers: &[PeerSettings]) -> Result<(), Error> {
+    pub fn update(
+        &mut self,
+        new: &TunnelSettings,
+        running: &HashMap<String, PeerSettings>,
+        peers: &[PeerSettings],
+    ) -> Result<(), Error> {
         self.link.set_up(new.mtu).map_err(cannot(format!("set {} up", new.device)))?;
         let wanted = BTreeSet::from_iter(new.routes.iter().copied());
         // A device that was set down has lost its routes and its IPv6 addresses. Otherwise this changes nothing.
@@ -179,8 +186,8 @@ impl Tunnel {
                 address.ip().map_or(Ok(()), |ip| self.link.add_address(ip, address.prefix_len()));
             added.map_err(cannot(format!("give {} the address {address}", new.device)))?;
         }
-        let table = Table::new(new, peers, Some(&self.shared.table.read()));
-        *self.shared.table.write() = table.into();
+        let identities = self.shared.table.read().next_identities(running, peers);
+        *self.shared.table.write() = Table::new(new, identities).into();
         self.settings = new.clone();
         Ok(())
     }
@@ -201,15 +208,8 @@ impl Tunnel {
 impl Table {
     fn new(
         TunnelSettings { allowed, classes, mtu, keep_tcp, addresses, .. }: &TunnelSettings,
-        peers: &[PeerSettings],
-        last: Option<&Self>,
+        identities: FxHashMap<TunnelPeer, TunnelPeer>,
     ) -> Self {
-        let mut identities = FxHashMap::default();
-        for peer in peers {
-            let keys = TunnelPeer::by_each_key(peer);
-            let known = keys.clone().find_map(|it| last?.identities.get(&it).copied());
-            identities.extend(keys.map(|it| (it, known.unwrap_or(TunnelPeer::of(&peer.config)))));
-        }
         let identity = |peer| identities.get(&peer).copied().unwrap_or(peer);
         let allowed = Vec::from_iter(allowed.iter().map(|&(it, peer)| (it, identity(peer))));
         // A peer's addresses stand together.
@@ -231,6 +231,31 @@ impl Table {
             keep_tcp: *keep_tcp,
             broadcasts: broadcasts.chain([Ipv4Addr::BROADCAST]).collect(),
         }
+    }
+
+    fn identity(&self, peer: &PeerSettings) -> TunnelPeer {
+        let own = TunnelPeer::of(&peer.config);
+        self.identities.get(&own).copied().unwrap_or(own)
+    }
+
+    /// A peer keeps its identity while its connection goes on, since its streams do. A new connection with the same
+    /// other end inherits it, so that the old one's last packets are still allowed.
+    fn next_identities(
+        &self,
+        running: &HashMap<String, PeerSettings>,
+        wanted: &[PeerSettings],
+    ) -> FxHashMap<TunnelPeer, TunnelPeer> {
+        let end = |it: &PeerSettings| (it.config.id, it.config.role);
+        let by_end = FxHashMap::from_iter(running.values().map(|it| (end(it), it)));
+        let heirs = wanted.iter().filter_map(|new| {
+            let old = *by_end.get(&end(new))?;
+            let keeps_a_key =
+                old.peer_keys().any(|old| new.peer_keys().any(|it| it.key == old.key));
+            (keeps_a_key || old.goes_on_as(new)).then_some((new, old))
+        });
+        // The reload may fail, and the old settings then go on.
+        let all = running.values().map(|it| (it, it)).chain(heirs);
+        all.map(|(new, old)| (TunnelPeer::of(&new.config), self.identity(old))).collect()
     }
 
     /// Where a packet goes. One for a group goes to every peer, unless the group is among a peer's addresses. No peer

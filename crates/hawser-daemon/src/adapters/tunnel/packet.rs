@@ -185,7 +185,7 @@ mod tests {
             for layer in [Layer::Ip, Layer::Ethernet] {
                 let packet = &packet[..rng.usize(..70)];
                 Headers::parse(layer, packet);
-                let mut guard = Guard::new(layer, Some(Console::FIRST), Default::default());
+                let mut guard = Guard::new(layer, Some(Console::FIRST), 0, Default::default());
                 guard.set_controller(Time::default(), None);
                 if let Verdict::Reset(segment) = guard.judge(Time::default(), packet, false) {
                     assert_eq!(
