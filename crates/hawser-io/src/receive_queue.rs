@@ -1,14 +1,18 @@
 //! How full the socket of another process on this host is. See sock_diag(7).
 
 use std::cell::RefCell;
-use std::net::{IpAddr, SocketAddr};
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::sync::OnceLock;
 
-use crate::Socket;
 use crate::netlink::{Body, Netlink, SOCK_DIAG_BY_FAMILY, u32_at};
+use crate::{Outgoing, Socket};
 
 const INET_DIAG_SKMEMINFO: u16 = 7;
-/// The size of `inet_diag_msg`.
+/// The size of `inet_diag_msg`, and where its cookie is.
 const FIXED_PART: usize = 72;
+const COOKIE_AT: usize = 44;
+const LOOPBACK_INDEX: u32 = 1;
 
 thread_local! {
     /// To open and close one costs several times as much as a question. These questions wait for no driver's lock.
@@ -16,13 +20,28 @@ thread_local! {
 }
 
 /// A socket's receive buffer, in bytes as the kernel counts them.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct ReceiveQueue {
+    /// Tells the socket from the others that have had its address.
+    pub cookie: u32,
+    /// How many datagrams it has dropped.
+    pub drops: u32,
     used: usize,
     size: usize,
 }
 
 impl ReceiveQueue {
+    fn parse(socket: Body<&[u8]>) -> Option<Self> {
+        let memory = socket.attribute_after(FIXED_PART, INET_DIAG_SKMEMINFO)?;
+        let field = |index: libc::c_int| u32_at(memory, 4 * index as usize);
+        Some(Self {
+            cookie: u32_at(socket.0, COOKIE_AT)?,
+            drops: field(libc::SK_MEMINFO_DROPS)?,
+            used: field(libc::SK_MEMINFO_RMEM_ALLOC)? as usize,
+            size: field(libc::SK_MEMINFO_RCVBUF)? as usize,
+        })
+    }
+
     /// Counts a datagram of this length in, if it is sure to fit. Returns whether it is.
     pub fn admit(&mut self, len: usize) -> bool {
         // The kernel rounds a buffer of up to 16 KiB up to a power of two, with its headers and bookkeeping.
@@ -34,38 +53,66 @@ impl ReceiveQueue {
 }
 
 impl Socket {
-    /// The queue in which a datagram from this socket to `to` would end. It is known only if `to` is a loopback
-    /// address at which something listens, and the kernel has `CONFIG_INET_UDP_DIAG`. It needs no privilege.
-    pub fn receive_queue_at(&self, to: SocketAddr) -> Option<ReceiveQueue> {
-        if !to.ip().is_loopback() {
-            return None;
-        }
-        // `inet_diag_req_v2`: the family, the protocol, what to show, the states, and the socket's id.
-        let family = if to.is_ipv4() { libc::AF_INET } else { libc::AF_INET6 };
-        let show = 1 << (INET_DIAG_SKMEMINFO - 1);
-        let mut request = Body(vec![family as u8, libc::IPPROTO_UDP as u8, show, 0]);
-        request.0.extend(u32::MAX.to_ne_bytes());
-        let ends = [self.local_addr(), to];
-        request.0.extend(ends.map(|it| it.port().to_be_bytes()).concat());
-        for end in ends {
-            match end.ip() {
-                IpAddr::V4(ip) => request.0.extend(ip.octets().into_iter().chain([0; 12])),
-                IpAddr::V6(ip) => request.0.extend(ip.octets()),
-            }
-        }
-        // Any interface, and no cookie.
-        request.0.extend([0, u32::MAX, u32::MAX].map(u32::to_ne_bytes).concat());
-        let mut queue = None;
-        let read = |socket: Body<&[u8]>| {
-            let memory =
-                socket.attribute_after(FIXED_PART, INET_DIAG_SKMEMINFO).unwrap_or_default();
-            queue = u32_at(memory, 0).zip(u32_at(memory, 4));
+    /// The queue on this host in which a datagram from this socket would end, or none if nothing listens there.
+    /// It fails if the kernel lacks `CONFIG_INET_UDP_DIAG`. It needs no privilege.
+    pub fn receive_queue_for(&self, datagram: Outgoing<'_>) -> io::Result<Option<ReceiveQueue>> {
+        // The kernel finds an IPv4 socket only by its plain address.
+        let (own, mut to) = (self.local_addr(), datagram.to);
+        to.set_ip(to.ip().to_canonical());
+        let source = match datagram.from.unwrap_or(own.ip()).to_canonical() {
+            any if any.is_unspecified() || any.is_multicast() => to.ip(),
+            ip if ip.is_ipv4() == to.is_ipv4() => ip,
+            _ => return Err(io::ErrorKind::InvalidInput.into()),
         };
-        // After an error it is closed, since it may still hold an answer.
-        let kept = NETLINK.take();
-        let mut netlink = kept.or_else(|| Netlink::open_for(libc::NETLINK_SOCK_DIAG).ok())?;
-        netlink.ask(SOCK_DIAG_BY_FAMILY, 0, &request, read).ok()?;
-        NETLINK.set(Some(netlink));
-        queue.map(|(used, size)| ReceiveQueue { used: used as usize, size: size as usize })
+        match find((source, own.port()).into(), to) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound && finds_sockets() => Ok(None),
+            outcome => outcome.map(Some),
+        }
     }
+}
+
+/// A kernel that cannot look gives the same error as one that finds nothing. So this asks for a socket that is there.
+fn finds_sockets() -> bool {
+    static FINDS: OnceLock<bool> = OnceLock::new();
+    let try_it = || {
+        let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).ok()?;
+        let address = socket.local_addr().ok()?;
+        let error = find(address, address).err().map(|it| it.kind());
+        let is_answer = error.is_none_or(|it| it == io::ErrorKind::NotFound);
+        is_answer.then(|| FINDS.get_or_init(|| error.is_none()))
+    };
+    FINDS.get().or_else(try_it) == Some(&true)
+}
+
+fn find(from: SocketAddr, to: SocketAddr) -> io::Result<ReceiveQueue> {
+    // `inet_diag_req_v2`: the family, the protocol, what to show, the states, and the socket's id.
+    let family = if to.is_ipv4() { libc::AF_INET } else { libc::AF_INET6 };
+    let show = 1 << (INET_DIAG_SKMEMINFO - 1);
+    let mut request = Body(vec![family as u8, libc::IPPROTO_UDP as u8, show, 0]);
+    request.0.extend(u32::MAX.to_ne_bytes());
+    let ends = [from, to];
+    request.0.extend(ends.map(|it| it.port().to_be_bytes()).concat());
+    for end in ends {
+        match end.ip() {
+            IpAddr::V4(ip) => request.0.extend(ip.octets().into_iter().chain([0; 12])),
+            IpAddr::V6(ip) => request.0.extend(ip.octets()),
+        }
+    }
+    let interface = match to {
+        _ if to.ip().is_loopback() => LOOPBACK_INDEX,
+        SocketAddr::V6(to) => to.scope_id(),
+        SocketAddr::V4(_) => 0,
+    };
+    // No cookie.
+    request.0.extend([interface, u32::MAX, u32::MAX].map(u32::to_ne_bytes).concat());
+    let mut queue = None;
+    let kept = NETLINK.take();
+    let mut netlink = kept.map_or_else(|| Netlink::open_for(libc::NETLINK_SOCK_DIAG), Ok)?;
+    let outcome =
+        netlink.ask(SOCK_DIAG_BY_FAMILY, 0, &request, |it| queue = ReceiveQueue::parse(it));
+    // After any other error it is closed, since it may still hold an answer.
+    if outcome.as_ref().err().is_none_or(|it| it.kind() == io::ErrorKind::NotFound) {
+        NETLINK.set(Some(netlink));
+    }
+    outcome.and_then(|()| queue.ok_or(io::ErrorKind::InvalidData.into()))
 }

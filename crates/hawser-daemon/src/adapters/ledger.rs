@@ -40,6 +40,10 @@ pub(super) struct Ledger {
     pub framing: Option<(SocketAddr, u32)>,
     /// The events whose frames must be sent before the next message.
     frames: Backlog,
+    /// The last event that has named the controller.
+    controller: Option<ConnectionEvent>,
+    /// Its epochs may be of different consoles.
+    pub has_several_senders: bool,
     /// The latest run of losses, until it is in the log. A line for each would flood it.
     pub unlogged: Option<Range<Seq>>,
     /// When the first message was handed over since the last ICMP error.
@@ -60,6 +64,8 @@ impl Ledger {
             missed,
             framing,
             frames,
+            controller: None,
+            has_several_senders: false,
             unlogged,
             tried_at,
             announced,
@@ -84,6 +90,9 @@ impl Ledger {
         if let StreamEvent::Connection(ConnectionEvent::NewEpoch(_)) = event {
             (self.held, self.missed) = Default::default();
         }
+        if let StreamEvent::Connection(named @ ConnectionEvent::Controller(_)) = event {
+            self.controller = Some(named);
+        }
         let record = self.log.write(event);
         if self.framing.is_some() {
             self.frames.push(record);
@@ -93,6 +102,11 @@ impl Ledger {
     /// The message waits, here or in the kernel, until it is handed over, given up or lost.
     pub fn hold(&mut self, seq: Seq) {
         self.held.insert(seq);
+    }
+
+    /// No error has come for a message that was held after its hand-over.
+    pub fn confirm(&mut self, seq: Seq) {
+        self.held.remove(&seq);
     }
 
     /// The message has left for the application, at `by` or before.
@@ -181,6 +195,14 @@ impl Ledger {
         let mut bytes = Vec::new();
         Frame { id, epoch: record.epoch, body }.write(&mut bytes);
         Some((record, to, bytes))
+    }
+
+    /// Makes a frame due that names the controller again. Returns whether there is any to name.
+    pub fn repeat_controller(&mut self) -> bool {
+        let Some(named) = self.framing.and(self.controller) else { return false };
+        let event = StreamEvent::Connection(named);
+        self.frames.push(Record { at: now(), epoch: self.epoch(), event });
+        true
     }
 
     pub fn put_frame_first(&mut self, record: Record) {

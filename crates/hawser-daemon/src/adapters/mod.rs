@@ -6,6 +6,7 @@ mod intake;
 pub(crate) mod kept;
 mod ledger;
 mod outlet;
+mod reader;
 pub(crate) mod ring;
 pub(crate) mod tunnel;
 pub(crate) mod two_way;

@@ -6,6 +6,9 @@
 //!
 //! A message is called lost only if it cannot arrive. In doubt it is late. An ICMP error of another host only raises
 //! the alarm, since it may be about any earlier message. See `journal/decisions/gateway-receipts.md`.
+//!
+//! What the application cannot miss unnoticed goes to a socket of this host only if that has room: a bare message is
+//! otherwise lost, and a frame of an event waits. Framed messages and losses that overflow show as a gap in the numbers.
 
 use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
@@ -14,14 +17,15 @@ use std::{io, iter};
 
 use hawser::now;
 use hawser::runtime::backlog::{Record, StreamEvent};
-use hawser_io::{IcmpError, Notice, Outgoing, Socket};
-use hawser_proto::{DELIVERY_MARGIN, Seq, Time, TimeDelta};
+use hawser_io::{IcmpError, Notice, Outgoing, ReceiveQueue, Socket};
+use hawser_proto::{ConnectionEvent, DELIVERY_MARGIN, Seq, Time, TimeDelta};
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 
 use super::echoes::GroupPort;
 use super::fate::{Fate, Inquiry, Receipt};
 use super::ledger::{Ledger, Message};
+use super::reader::Reader;
 use super::source_for;
 
 /// The bytes that may wait for one host. Beyond them, the oldest messages are lost.
@@ -34,6 +38,8 @@ const NEVER_FRAGMENTED: usize = 1_232;
 /// thread wakes. So the next datagram waits at least this long.
 const MANY_FRAGMENTS: usize = 9_000;
 const FRAGMENTS_LEAVE_WITHIN: TimeDelta = TimeDelta::from_millis(2);
+/// This host has said by then that a port is closed, also if a busy core has had to do that.
+const OWN_ERROR_WITHIN: TimeDelta = TimeDelta::from_millis(500);
 
 /// Goes with one socket, which each call must be given.
 pub(super) struct Outlet {
@@ -45,11 +51,25 @@ pub(super) struct Outlet {
     fragments: Fragments,
     /// The hosts for which the kernel holds a datagram. Their ports are zero.
     lanes: FxHashMap<SocketAddr, Lane>,
+    /// What has gone to an [unseen](Reader::Unseen) socket and may yet draw its error: when, where, and its number if it
+    /// is a message.
+    unconfirmed: VecDeque<(Time, SocketAddr, Option<Seq>)>,
+    told: Told,
+}
+
+/// Who knows the controller.
+#[derive(Clone, Copy, PartialEq)]
+enum Told {
+    Nobody,
+    /// The socket with this cookie has taken the frame.
+    Socket(u32),
+    /// The frame has been sent since the last message. Nothing shows whether it has arrived.
+    JustNow,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Way {
-    /// A datagram has arrived, or has drawn its error, when the send returns.
+    /// A datagram waits for no neighbour, and a run of them shares one fate.
     Loopback,
     /// A multicast or a broadcast waits for no neighbour.
     Group,
@@ -122,6 +142,8 @@ impl Outlet {
             next_receipt: 0,
             fragments: Fragments::Unknown,
             lanes: FxHashMap::default(),
+            unconfirmed: VecDeque::new(),
+            told: Told::Nobody,
         })
     }
 
@@ -147,8 +169,8 @@ impl Outlet {
             let run = messages.clone().map(|(message, it)| (Cargo::Message(message), it));
             if let Some(lane) = self.lanes.get_mut(&host(datagram.to)) {
                 lane.push(message, datagram, ledger);
-            } else if is_caught_up && let Ok(count) = self.transmit(socket, run, ledger) {
-                messages.nth(count - 1);
+            } else if is_caught_up && let Some(count) = self.send_first(socket, run, ledger) {
+                messages.by_ref().take(count).for_each(drop);
                 continue;
             } else {
                 ledger.lose(message.seq);
@@ -157,12 +179,61 @@ impl Outlet {
         }
     }
 
+    /// Sends the first messages, and returns how many. That is zero if a frame must go before them. There is no
+    /// number if the first cannot be sent.
+    fn send_first<'a>(
+        &mut self,
+        socket: &Socket,
+        run: impl Iterator<Item = (Cargo, Outgoing<'a>)> + Clone,
+        ledger: &mut Ledger,
+    ) -> Option<usize> {
+        let reader = Reader::of(socket, run.clone().next()?.1);
+        let knows_controller = match reader {
+            Reader::Found(queue) => self.told == Told::Socket(queue.cookie),
+            Reader::Absent => true,
+            _ => self.told == Told::JustNow || !ledger.has_several_senders,
+        };
+        if !knows_controller && ledger.repeat_controller() {
+            return Some(0);
+        }
+        let lengths = run.clone().map(|(_, it)| it.bytes.len());
+        let room = if ledger.framing.is_some() { usize::MAX } else { reader.room_for(lengths) };
+        if self.told == Told::JustNow {
+            self.told = Told::Nobody;
+        }
+        (room > 0).then(|| self.transmit(socket, reader, run.take(room), ledger).ok())?
+    }
+
+    /// Returns false if the frame is to be sent again.
+    fn send_frame(
+        &mut self,
+        socket: &Socket,
+        record: &Record,
+        frame: Outgoing<'_>,
+        ledger: &mut Ledger,
+    ) -> bool {
+        let reader = Reader::of(socket, frame);
+        let must_arrive = !matches!(record.event, StreamEvent::Lost { .. });
+        let queue = reader.queue().filter(|_| must_arrive);
+        let run = iter::once((Cargo::Frame(record.clone()), frame));
+        // Another thread may have taken the room meanwhile.
+        let has_dropped = |before: ReceiveQueue| {
+            Reader::of(socket, frame).queue().is_some_and(|it| it.drops != before.drops)
+        };
+        let is_sent = queue.is_none_or(|mut it| it.admit(frame.bytes.len()))
+            && self.transmit(socket, reader, run, ledger).is_ok()
+            && !queue.is_some_and(has_dropped);
+        if is_sent && let StreamEvent::Connection(ConnectionEvent::Controller(_)) = record.event {
+            self.told = queue.map_or(Told::JustNow, |it| Told::Socket(it.cookie));
+        }
+        is_sent
+    }
+
     /// Sends the ledger's frames. Returns false if some may be left.
     pub fn send_frames(&mut self, socket: &Socket, ledger: &mut Ledger) -> bool {
         while self.lanes.is_empty() {
             let Some((record, to, bytes)) = ledger.take_frame() else { return true };
-            let frame = iter::once((Cargo::Frame(record.clone()), (to, &bytes[..]).into()));
-            if self.transmit(socket, frame, ledger).is_err() {
+            if !self.send_frame(socket, &record, (to, &bytes[..]).into(), ledger) {
                 ledger.put_frame_first(record);
                 return false;
             }
@@ -188,6 +259,7 @@ impl Outlet {
 
     /// Call it often.
     pub fn maintain(&mut self, socket: &Socket, ledger: &mut Ledger) {
+        self.confirm_after(OWN_ERROR_WITHIN, socket, ledger);
         if self.lanes.is_empty() {
             return;
         }
@@ -241,6 +313,7 @@ impl Outlet {
     /// Nothing can be named once its epoch has ended. So what the kernel holds is late, and what waits here is lost.
     pub fn end_epoch(&mut self, socket: &Socket, ledger: &mut Ledger) {
         self.maintain(socket, ledger);
+        self.confirm_after(TimeDelta::ZERO, socket, ledger);
         for lane in self.lanes.values_mut() {
             lane.name_late(ledger);
             if let Cargo::Late(seq) = lane.cargo {
@@ -252,13 +325,32 @@ impl Outlet {
         }
     }
 
+    /// Confirms the messages that have drawn no error for this long.
+    fn confirm_after(&mut self, wait: TimeDelta, socket: &Socket, ledger: &mut Ledger) {
+        if self.unconfirmed.is_empty() {
+            return;
+        }
+        let now = now();
+        self.take_notices(socket, ledger);
+        while let Some((_, _, seq)) = self.unconfirmed.pop_front_if(|it| now - it.0 >= wait) {
+            seq.into_iter().for_each(|seq| ledger.confirm(seq));
+        }
+    }
+
     /// Gives the kernel the first datagrams, as many as will share one fate. Returns how many that is.
     fn transmit<'a>(
         &mut self,
         socket: &Socket,
+        reader: Reader,
         run: impl Iterator<Item = (Cargo, Outgoing<'a>)> + Clone,
         ledger: &mut Ledger,
     ) -> io::Result<usize> {
+        // They are not sent, or an application that has just started could get what is called lost.
+        if let Reader::Absent = reader {
+            let numbers = run.map(|(cargo, _)| cargo.seq());
+            numbers.clone().flatten().for_each(|seq| ledger.lose_unheard(seq));
+            return Ok(numbers.count());
+        }
         let (cargo, first) = run.clone().next().expect("a run is not empty");
         if !self.lanes.is_empty() {
             // So that no earlier receipt is taken for this one's.
@@ -270,7 +362,9 @@ impl Outlet {
         {
             rustix::net::sockopt::set_ipv6_multicast_if(socket, group.scope_id())?;
         }
-        let most = if self.way == Way::Loopback { usize::MAX } else { 1 };
+        // An error that comes later must stand for one datagram.
+        let is_unseen = matches!(reader, Reader::Unseen);
+        let most = if self.way == Way::Loopback && !is_unseen { usize::MAX } else { 1 };
         let sent = socket.send_run(run.clone().take(most).map(|(_, datagram)| datagram));
         let count = sent.or_else(|error| self.send_again(socket, first, error, ledger))?;
         if self.is_to_group() && self.group_port.is_none() {
@@ -284,7 +378,9 @@ impl Outlet {
             match notice {
                 Notice::Receipt(it) if it == receipt && needs_receipt => needs_receipt = false,
                 Notice::Error(IcmpError::PortClosed, to)
-                    if to == first.to && (self.way == Way::Loopback || is_own(to)) =>
+                    if to == first.to
+                        && !matches!(reader, Reader::Elsewhere)
+                        && self.first_unconfirmed(to).is_none() =>
                 {
                     is_unheard = true
                 }
@@ -300,13 +396,22 @@ impl Outlet {
             self.fragments = Fragments::Receipted(host(first.to), first.bytes.len());
         }
         for (cargo, _) in run.take(count) {
+            let seq = cargo.seq();
             match cargo {
                 Cargo::Message(message) if is_unheard => ledger.lose_unheard(message.seq),
                 Cargo::Message(message) => ledger.hand_over(message, now),
                 _ => {}
             }
+            if is_unseen && !is_unheard {
+                seq.into_iter().for_each(|seq| ledger.hold(seq));
+                self.unconfirmed.push_back((now, first.to, seq));
+            }
         }
         Ok(count)
+    }
+
+    fn first_unconfirmed(&self, to: SocketAddr) -> Option<usize> {
+        self.unconfirmed.iter().position(|it| it.1 == to)
     }
 
     fn receipt_for(&self, Outgoing { to, bytes, .. }: Outgoing<'_>) -> Receipt {
@@ -405,9 +510,19 @@ impl Outlet {
                 {
                     lane.inquiry.tell(Fate::Dropped);
                 }
-                ledger.note_error(error);
+                let place = self.first_unconfirmed(to).filter(|_| error == IcmpError::PortClosed);
+                match place.and_then(|it| self.unconfirmed.remove(it)) {
+                    Some((_, _, seq)) => seq.into_iter().for_each(|seq| ledger.lose_unheard(seq)),
+                    None => ledger.note_error(error),
+                }
             }
         }
+    }
+}
+
+impl Cargo {
+    fn seq(&self) -> Option<Seq> {
+        if let Self::Message(message) = self { Some(message.seq) } else { None }
     }
 }
 

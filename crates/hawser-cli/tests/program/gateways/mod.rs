@@ -3,6 +3,7 @@
 mod control;
 mod errors;
 mod groups;
+mod late_errors;
 mod receipts;
 
 use std::collections::BTreeSet;

@@ -15,7 +15,7 @@ use std::io;
 use hawser::config::{PeerSettings, StreamSettings};
 use hawser::runtime::{Adapter, Luggage, PeerKey, SendStream, StreamKey, Watcher};
 use hawser::stats::Failures;
-use hawser::{Direction, Error};
+use hawser::{Direction, Error, Role};
 use hawser_io::Poller;
 use hawser_proto::{Event, Time, TimeDelta, Undelivered};
 use rustc_hash::FxHashMap;
@@ -139,6 +139,9 @@ impl Adapter for UdpAdapter {
                 self.last_token += 1;
                 let egress = Egress::open(stream, gateway, log, &self.notices, self.last_token);
                 let mut egress = egress.map_err(failed)?;
+                if peer.config.role == Role::Responder {
+                    egress.expect_hand_overs();
+                }
                 if let Some(saved) = stream.rtcp_address().and(self.sources.as_ref()) {
                     egress.splice(saved, &self.notices);
                 }

@@ -72,6 +72,11 @@ impl Translation {
         Self { from: to, to: from, numbers: numbers.wrapping_neg(), time: time.wrapping_neg() }
     }
 
+    pub fn apply(self, Position { number, time, .. }: Position) -> Position {
+        let (number, time) = (number.wrapping_add(self.numbers), time.wrapping_add(self.time));
+        Position { source: self.to, number, time }
+    }
+
     /// Returns its new position, if it is of this source.
     pub fn apply_to_rtp(self, packet: &mut [u8]) -> Option<Position> {
         let [first, time, source] = packet.as_chunks_mut().0.first_chunk_mut()?;

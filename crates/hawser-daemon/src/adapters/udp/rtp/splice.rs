@@ -18,6 +18,11 @@ const CLOCK_RATES: [u64; 5] = [90_000, 48_000, 44_100, 16_000, 8_000];
 const MEASURE_OVER: TimeDelta = TimeDelta::from_secs(2);
 /// A longer step could be taken for one backwards.
 const LONGEST_STEP: u64 = 1 << 30;
+/// A player takes a packet for one of the same run if its number is less than so far ahead or behind (RFC 3550, appendix A.1).
+const MAX_DROPOUT: i16 = 3_000;
+const MAX_MISORDER: i16 = 100;
+/// Timestamps may stray so far from the times of sending, as when pictures are coded out of order.
+const TIME_STRAYS: TimeDelta = TimeDelta::from_secs(1);
 /// The saved number is up to so far ahead, and is saved again when half of that is left. A player takes a step of
 /// under 3,000 for a loss (RFC 3550, appendix A.1).
 const LEAD: u16 = 2_900;
@@ -29,6 +34,8 @@ pub struct Splice {
     player: SocketAddr,
     /// The port that the player has had them from, or zero.
     pub from_port: u16,
+    /// A camera's numbers or timestamps have jumped within an epoch.
+    pub wants_keyframe: bool,
     saved: SavedSources,
     /// Its times are so far ahead of the protocol's, so that they can lie before the boot.
     ahead: TimeDelta,
@@ -56,7 +63,8 @@ impl Splice {
     pub fn new(player: SocketAddr, saved: SavedSources) -> Self {
         let Known { from_port, sources } = saved.of(player);
         let sources = sources.into_iter().map(Source::from).collect();
-        let mut own = Self { sources, player, from_port, saved, ahead: wall_ahead() };
+        let mut own =
+            Self { sources, player, from_port, wants_keyframe: false, saved, ahead: wall_ahead() };
         // The wall clock may have been set back.
         own.sources.iter_mut().for_each(|it| it.last.1 = it.last.1.min(hawser::now() + own.ahead));
         own
@@ -84,7 +92,9 @@ impl Splice {
         let source = &mut sources[index];
         let has_new_type = source.payload_types & 1 << kind == 0;
         source.payload_types |= 1 << kind;
+        let was_taken = source.is_taken;
         let is_new = source.pass(packet, own, sent_at);
+        self.wants_keyframe |= is_new && was_taken;
         let number = source.last.0.number;
         if has_new_type || !(LEAD / 2..=LEAD).contains(&source.saved_number.wrapping_sub(number)) {
             source.saved_number = number.wrapping_add(LEAD);
@@ -102,6 +112,10 @@ impl Splice {
         });
         self.saved.save(self.player, Known { from_port: self.from_port, sources: saved.collect() });
     }
+}
+
+fn ticks(time: TimeDelta, clock_rate: u64) -> u64 {
+    time.as_micros().saturating_mul(clock_rate) / 1_000_000
 }
 
 fn wall_ahead() -> TimeDelta {
@@ -133,10 +147,9 @@ impl Source {
 
     fn pass(&mut self, packet: &mut [u8], own: Position, sent_at: Time) -> bool {
         let (last, silence) = (self.last.0, sent_at - self.last.1);
-        let has_restarted = own.source != self.translation.from && silence >= RESTART_AFTER;
-        let is_new = !std::mem::replace(&mut self.is_taken, true) || has_restarted;
+        let is_new = !std::mem::replace(&mut self.is_taken, true) || self.is_break(own, sent_at);
         if is_new {
-            let step = silence.as_micros().saturating_mul(self.clock_rate) / 1_000_000;
+            let step = ticks(silence, self.clock_rate);
             let next = Position {
                 number: last.number.wrapping_add(1),
                 time: last.time.wrapping_add(step.clamp(1, LONGEST_STEP) as u32),
@@ -146,12 +159,32 @@ impl Source {
                 (Translation::between(own, next), (next.time, sent_at));
         }
         if let Some(out) = self.translation.apply_to_rtp(packet)
-            && (out.number.wrapping_sub(last.number).cast_signed() > 0 || silence >= RESTART_AFTER)
+            && (1..MAX_DROPOUT).contains(&out.number.wrapping_sub(last.number).cast_signed())
         {
             self.last = (out, sent_at);
             self.measure_clock(out.time, sent_at);
         }
         is_new
+    }
+
+    /// Whether the present translation would make the player's source jump at this packet.
+    fn is_break(&self, own: Position, sent_at: Time) -> bool {
+        let (last, silence) = (self.last.0, sent_at - self.last.1);
+        if own.source != self.translation.from {
+            return silence >= RESTART_AFTER;
+        }
+        let out = self.translation.apply(own);
+        let numbers = out.number.wrapping_sub(last.number).cast_signed();
+        // An unordered stream delivers a repaired packet after later ones.
+        if sent_at < self.last.1 && numbers < 0 {
+            return false;
+        }
+        let least = if silence >= RESTART_AFTER { 1 } else { 1 - MAX_MISORDER };
+        // The clock's rate may not have been measured yet, so this goes by the fastest.
+        let [back, ahead] =
+            [TIME_STRAYS, silence + TIME_STRAYS].map(|it| ticks(it, CLOCK_RATES[0]).cast_signed());
+        let time = i64::from(out.time.wrapping_sub(last.time).cast_signed());
+        !(least..MAX_DROPOUT).contains(&numbers) || !(-back..=ahead).contains(&time)
     }
 
     fn measure_clock(&mut self, time: u32, sent_at: Time) {
@@ -178,7 +211,14 @@ mod tests {
         };
         let (sources, (saved, ahead)) =
             ((96..).zip(sources).map(source).collect(), Default::default());
-        Splice { sources, player: ([127, 0, 0, 1], 1).into(), from_port: 0, saved, ahead }
+        Splice {
+            sources,
+            player: ([127, 0, 0, 1], 1).into(),
+            from_port: 0,
+            wants_keyframe: false,
+            saved,
+            ahead,
+        }
     }
 
     fn pass(
@@ -211,6 +251,36 @@ mod tests {
             "a loss still shows"
         );
         assert_eq!(pass(splice, b"CCCC", 9, 9, 3_030), (*b"AAAA", 4, 145_000));
+    }
+
+    #[test]
+    fn nothing_jumps_when_a_camera_restarts_with_the_same_source() {
+        const TIME: u32 = 9_000_000;
+        for (number, time, silence) in [
+            (0, TIME + 90_000, 1_000),
+            (0, TIME + 900, 10),
+            (19_990, TIME, 1_000),
+            (30_000, TIME + 900, 10),
+            (20_001, 0, 10),
+            (20_001, 2 * TIME, 1_000),
+        ] {
+            let splice = &mut after(&[b"AAAA"], 6);
+            assert_eq!(pass(splice, b"BBBB", 20_000, TIME, 0), (*b"AAAA", 7, 0));
+            let next = 90 * silence as u32;
+            assert_eq!(pass(splice, b"BBBB", number, time, silence), (*b"AAAA", 8, next));
+            splice.begin_epoch();
+            assert_eq!(pass(splice, b"CCCC", 5, 5, silence + 1), (*b"AAAA", 9, next + 90));
+        }
+    }
+
+    #[test]
+    fn packets_and_pictures_that_are_out_of_order_keep_their_places() {
+        let splice = &mut after(&[b"AAAA"], 0);
+        for (number, time, ms) in
+            [(1, 0, 0), (500, 9_000, 40), (499, 9_000, 41), (2, 0, 1), (501, 3_000, 80)]
+        {
+            assert_eq!(pass(splice, b"BBBB", number, time, ms), (*b"AAAA", number, time));
+        }
     }
 
     #[test]

@@ -1,0 +1,68 @@
+//! What the kernel shows of the socket that an outlet sends to.
+//!
+//! It is asked before each send, since an application may start, stall or restart at any time. The lack of an ICMP error
+//! shows nothing: a host that steers its packets to other cores makes that error only after the send has returned.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::net::{IpAddr, SocketAddr};
+
+use hawser_io::{Outgoing, ReceiveQueue, Socket};
+use hawser_proto::{Time, TimeDelta};
+
+use super::outlet::is_own;
+
+/// An address may come to this host, or leave it.
+const ADDRESSES_LAST: TimeDelta = TimeDelta::from_secs(1);
+
+thread_local! {
+    /// Whether each recent destination is this host, and until when that is believed.
+    static IS_OWN: RefCell<(HashMap<IpAddr, bool>, Time)> = RefCell::default();
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Reader {
+    /// A socket of this host.
+    Found(ReceiveQueue),
+    /// Nothing listens at this loopback address.
+    Absent,
+    /// The address is this host's, but no socket is seen. There may be one behind a NAT rule, or bound to an interface,
+    /// or the kernel may show none at all.
+    Unseen,
+    /// Another host, or a group.
+    Elsewhere,
+}
+
+impl Reader {
+    pub fn of(socket: &Socket, datagram: Outgoing<'_>) -> Self {
+        let ip = datagram.to.ip().to_canonical();
+        if !ip.is_loopback() && (ip.is_multicast() || !was_own(datagram.to)) {
+            return Self::Elsewhere;
+        }
+        match socket.receive_queue_for(datagram) {
+            Ok(Some(queue)) => Self::Found(queue),
+            Ok(None) if ip.is_loopback() => Self::Absent,
+            _ => Self::Unseen,
+        }
+    }
+
+    pub fn queue(self) -> Option<ReceiveQueue> {
+        if let Self::Found(queue) = self { Some(queue) } else { None }
+    }
+
+    /// How many of the datagrams with these lengths to send: those that are sure to fit, or all if that is not known.
+    pub fn room_for(self, lengths: impl Iterator<Item = usize>) -> usize {
+        self.queue().map_or(usize::MAX, |mut it| lengths.take_while(|&len| it.admit(len)).count())
+    }
+}
+
+fn was_own(address: SocketAddr) -> bool {
+    IS_OWN.with_borrow_mut(|(known, until)| {
+        let now = hawser::now();
+        if now >= *until {
+            known.clear();
+            *until = now + ADDRESSES_LAST;
+        }
+        *known.entry(address.ip()).or_insert_with(|| is_own(address))
+    })
+}
