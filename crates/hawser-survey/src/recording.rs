@@ -14,8 +14,10 @@ const FIGURES: &str = "survey.toml";
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Recording {
-    /// The length of the traces, in which the hosts were also watched for stalls.
+    /// The length of the traces.
     pub seconds: f64,
+    /// How long the hosts were watched for stalls, if the traces leave out the time of the bursts.
+    pub watched_seconds: Option<f64>,
     /// The probes contradicted the operator's claim about the wall clocks, so it was not used.
     pub is_clock_claim_false: bool,
     /// Each time of over 5 ms for which the crane's host did not run the probes.
@@ -118,6 +120,11 @@ impl Path {
 }
 
 impl Recording {
+    /// How long the hosts were watched for stalls.
+    pub(crate) fn watched_seconds(&self) -> f64 {
+        self.watched_seconds.unwrap_or(self.seconds)
+    }
+
     /// Makes `folder`, unless it has a recording already.
     pub(crate) fn prepare(folder: &std::path::Path) -> Result<()> {
         let (name, file) = (folder.display(), folder.join(FIGURES));
@@ -192,9 +199,14 @@ impl fmt::Display for Recording {
         for SharedFades { paths: [a, b], share } in &self.shared_fades {
             write!(f, "\n{a} and {b} fade together, for {:.2}% of the time.", share * 100.0)?;
         }
+        let watched = self.watched_seconds();
+        if watched > self.seconds {
+            let lacking = watched - self.seconds;
+            write!(f, "\nThis recording lacks the {lacking:.1} s of its bursts, and their fades.")?;
+        }
         for (host, stalls) in [("crane", &self.crane_stalls_ms), ("centre", &self.centre_stalls_ms)]
         {
-            write!(f, "\nStalls of the {host}'s host in {:.0} s: {}", self.seconds, stalls.len())?;
+            write!(f, "\nStalls of the {host}'s host in {watched:.0} s: {}", stalls.len())?;
             stalls.iter().max().iter().try_for_each(|it| write!(f, ", of up to {it} ms"))?;
         }
         for Path { name, .. } in

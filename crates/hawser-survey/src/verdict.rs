@@ -177,7 +177,7 @@ impl Site<'_> {
     fn missed_in_stalls(self, spare_ms: f64) -> f64 {
         let stalls = self.0.crane_stalls_ms.iter().chain(&self.0.centre_stalls_ms);
         let lost_ms = stalls.fold(0.0, |sum, &it| sum + (f64::from(it) - spare_ms).max(0.0));
-        (lost_ms / 1e3 / self.0.seconds).min(1.0)
+        (lost_ms / 1e3 / self.0.watched_seconds()).min(1.0)
     }
 
     /// Bisects, on the side of the user's own keyframe that `fits` names.

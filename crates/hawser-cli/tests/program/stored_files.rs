@@ -184,6 +184,15 @@ fn take_waiting_takes_the_crane_that_was_stored_as_held_and_leaves_the_released_
 }
 
 #[test]
+fn a_stored_survey_is_judged_with_its_stalls_over_the_time_that_they_were_watched() {
+    let printed =
+        stored("c538f867", "survey").run("survey judge . --video 1Mbit/s --deadline 200ms");
+    for wanted in ["crane's host in 7 s", "lacks the 1.5 s", "FITS"] {
+        assert!(printed.contains(wanted), "{printed}");
+    }
+}
+
+#[test]
 fn a_stored_release_holds_if_the_upgrade_comes_with_a_new_id() {
     let Some(()) = in_own_network() else { return };
     let (fixture, file) = (stored("0.2.0", "fleet"), "out/cranes/crane-0004.toml");
