@@ -84,6 +84,7 @@ impl Observations {
         Ok(Recording {
             seconds: traces[0][UP].len() as f64 / 1e3,
             watched_seconds: None,
+            failure: None,
             is_clock_claim_false: is_claim_false,
             crane_stalls_ms,
             centre_stalls_ms,

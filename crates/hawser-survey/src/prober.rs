@@ -54,6 +54,7 @@ pub struct Prober {
     /// This host's wall clock minus the survey's time, in microseconds.
     wall: i64,
     seen: Observations,
+    failure: Option<String>,
 }
 
 #[derive(Default)]
@@ -103,6 +104,7 @@ impl Prober {
             fetches: Fetches::default(),
             wall: 0,
             seen: Observations::new(plan.paths.len()),
+            failure: None,
             plan,
         }
     }
@@ -195,7 +197,8 @@ impl Prober {
     }
 
     /// After an error, ends the survey with what has been fetched. Returns false if that is too little to keep.
-    pub fn salvage(&mut self) -> bool {
+    pub fn salvage(&mut self, error: &anyhow::Error) -> bool {
+        self.failure = Some(error.to_string());
         self.until = self.until.min(self.fetches.whole_until.saturating_sub(LINGER));
         self.until >= STEADY_FROM + SECOND
     }
@@ -212,7 +215,7 @@ impl Prober {
 
     /// Works out the recording.
     pub fn finish(self) -> Result<Recording> {
-        self.seen.measure(&self.plan, self.until)
+        Ok(Recording { failure: self.failure, ..self.seen.measure(&self.plan, self.until)? })
     }
 
     fn check(&self, now: Micros) -> Result<()> {

@@ -18,6 +18,8 @@ pub struct Recording {
     pub seconds: f64,
     /// How long the hosts were watched for stalls, if the traces leave out the time of the bursts.
     pub watched_seconds: Option<f64>,
+    /// The error that ended the survey early. The traces end before it, so they may lack the links' worst time.
+    pub failure: Option<String>,
     /// The probes contradicted the operator's claim about the wall clocks, so it was not used.
     pub is_clock_claim_false: bool,
     /// Each time of over 5 ms for which the crane's host did not run the probes.

@@ -52,10 +52,12 @@ pub struct Traffic {
 /// Whether a site carries some traffic.
 #[derive(Serialize)]
 pub struct Verdict {
-    /// At most one message in a thousand misses its deadline, in each trial.
+    /// The survey did not fail, and at most one message in a thousand misses its deadline, in each trial.
     pub fits: bool,
     /// The same if the hosts did not stall.
     pub links_fit: bool,
+    /// The error that ended the survey early. The trials have only the time before it.
+    pub failure: Option<String>,
     /// The worst trial is so near the limit that another recording may give the other verdict.
     pub is_close: bool,
     /// With every path up, and then with each cut.
@@ -156,10 +158,13 @@ impl Site<'_> {
         runs.sort_by(|a, b| missed(&a.1).total_cmp(&missed(&b.1)));
         let video_fits = trials.iter().all(|it| it.video <= MOST_MISSED);
         let worst = trials.iter().map(|it| on_links(it) + it.stalls).fold(0.0, f64::max);
+        // A prober cannot tell a listener that has restarted from one that has given up in a blackout.
+        let is_whole = recording.failure.is_none();
         Ok(Verdict {
-            fits: worst <= MOST_MISSED,
+            fits: is_whole && worst <= MOST_MISSED,
             is_close: (MOST_MISSED / CLOSE..MOST_MISSED * CLOSE).contains(&worst),
-            links_fit,
+            links_fit: is_whole && links_fit,
+            failure: recording.failure.clone(),
             largest_keyframe_kb: self.largest_keyframe_kb(traffic, video_fits, &progress)?,
             trials,
             gb_a_month,
@@ -307,6 +312,12 @@ impl fmt::Display for Verdict {
         let costs =
             Vec::from_iter(self.gb_a_month.iter().map(|(name, gb)| format!("{name} {gb:.0} GB")));
         writeln!(f, "A month of this traffic, day and night: {}.\n", costs.join(", "))?;
+        if let Some(failure) = &self.failure {
+            return write!(
+                f,
+                "DOES NOT FIT: these figures end before the survey failed: {failure}."
+            );
+        }
         if self.is_close {
             writeln!(
                 f,

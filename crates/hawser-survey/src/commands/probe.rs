@@ -71,7 +71,7 @@ pub fn run(Args { folder, links, seconds, up_to, clock_error, secret }: Args) ->
 
     let failure = match outcome {
         Ok(false) => bail!("interrupted; nothing was recorded"),
-        Err(error) if !prober.salvage() => return Err(error),
+        Err(error) if !prober.salvage(&error) => return Err(error),
         outcome => outcome.err(),
     };
     let mut recording = prober.finish()?;

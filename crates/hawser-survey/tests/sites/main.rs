@@ -279,3 +279,15 @@ fn a_link_that_holds_everything_back_in_a_burst_is_recorded_as_late() {
     let recording = survey(&site, Hosts::default()).unwrap();
     assert!(recording.paths[0].directions().iter().all(|it| it.1.p99_ms > 60.0), "{recording}");
 }
+
+#[test]
+fn a_survey_that_a_blackout_has_ended_does_not_fit() {
+    let mut site = site(1, 100, &[FIBRE, FIBRE]);
+    for path in ["p0", "p1"] {
+        let fault = format!("do = 'cut'\npath = '{path}'\nat_s = 18\nfor_s = 65");
+        site.faults.push(toml::from_str(&fault).unwrap());
+    }
+    let verdict = judge(&survey(&site, Hosts::default()).unwrap(), TRAFFIC);
+    assert!(!verdict.fits && !verdict.links_fit, "{verdict}");
+    assert!(verdict.to_string().contains("silent for a minute"), "{verdict}");
+}

@@ -114,7 +114,7 @@ pub fn survey(site: &Scenario, hosts: Hosts) -> anyhow::Result<Recording> {
         }
         if !(15 * SECOND..15 * SECOND + hosts.stall_ms * MILLI).contains(&now) {
             let datagrams = prober.poll(now, now as i64);
-            if datagrams.is_err() && prober.salvage() {
+            if datagrams.as_ref().is_err_and(|it| prober.salvage(it)) {
                 break;
             }
             for (path, bytes) in datagrams? {
