@@ -1,6 +1,6 @@
 //! What a receiver makes of one path's probes.
 
-use crate::wire::{Arrival, BurstSeen, Probe};
+use crate::wire::{Arrival, BurstSeen, Probe, STAND_IN};
 use crate::{MILLI, Micros};
 
 /// A full link may drop every steady probe. After so long, one of the burst shows that it has not faded.
@@ -29,9 +29,9 @@ impl Arrivals {
     pub fn take(&mut self, path: u8, arrived: Micros, probe: Probe) -> Option<Arrival> {
         self.measure(arrived, probe);
         let (number, sent) = match probe {
-            Probe::Steady { number, sent } => (Some(number), sent),
+            Probe::Steady { number, sent } => (number, sent),
             Probe::Burst { sent, .. } if sent.saturating_sub(self.last_kept) >= STANDS_IN_AFTER => {
-                (None, sent)
+                (STAND_IN, sent)
             }
             Probe::Burst { .. } | Probe::Sized(_) => return None,
         };

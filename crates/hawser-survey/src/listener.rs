@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use crate::arrivals::Arrivals;
 use crate::probes::Probes;
-use crate::wire::{Arrival, Datagram, Key, Message, PAGE, Sender, Status, header_bytes};
+use crate::wire::{Arrival, Datagram, Key, Message, PAGE, Sender, Status, VERSION, header_bytes};
 use crate::{MILLI, MOST_PATHS, Micros, SECOND, SILENCE};
 
 const STATUS_EVERY: Micros = 50 * MILLI;
@@ -74,7 +74,8 @@ impl<Local: Copy + PartialEq> Listener<Local> {
         }
         let wanted = self.derive(&format!("{:?} {} {}", it.survey, it.path, route.1));
         if cookie != wanted {
-            return Some(Message::Challenge { cookie: wanted, instance: self.derive("") });
+            let instance = self.derive("");
+            return Some(Message::Challenge { cookie: wanted, instance, version: VERSION });
         }
         if is_over {
             self.forget();

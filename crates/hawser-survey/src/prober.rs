@@ -9,7 +9,7 @@ use crate::arrivals::Arrivals;
 use crate::measure::{DOWN, Observations, UP};
 use crate::probes::{PAIR_EVERY, Probes, STEADY_FROM, burst_start};
 use crate::recording::Recording;
-use crate::wire::{Burst, Datagram, Key, Message, Sender, header_bytes};
+use crate::wire::{Burst, Datagram, Key, Message, Sender, VERSION, header_bytes};
 use crate::{MILLI, Micros, SECOND, SILENCE};
 
 const ORDER_EVERY: Micros = 50 * MILLI;
@@ -73,6 +73,7 @@ struct Listener {
     instance: u64,
     is_busy: bool,
     has_forgotten: bool,
+    has_other_version: bool,
     pages: u32,
     /// The pages that it had when the survey was over.
     last_pages: Option<u32>,
@@ -118,12 +119,15 @@ impl Prober {
         let seen = &mut self.seen.paths[usize::from(index)];
         path.heard_at = now;
         match message {
+            Message::Challenge { version, .. } if version != VERSION => {
+                self.listener.has_other_version = true
+            }
             Message::Challenge { instance, .. }
                 if self.has_begun && instance != self.listener.instance =>
             {
                 self.listener.has_forgotten = true
             }
-            Message::Challenge { cookie, instance } => {
+            Message::Challenge { cookie, instance, .. } => {
                 if std::mem::replace(&mut self.listener.instance, instance) != instance {
                     self.paths.iter_mut().for_each(|it| it.cookie = None);
                 }
@@ -219,6 +223,10 @@ impl Prober {
     }
 
     fn check(&self, now: Micros) -> Result<()> {
+        ensure!(
+            !self.listener.has_other_version,
+            "the listener is of another version; install this one there, and start it again"
+        );
         ensure!(!self.listener.has_forgotten, "the listener has restarted or given up; try again");
         if now < CALL_FOR {
             return Ok(());

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use crate::probes::{BURST_DISTURBS, BURST_LASTS, PAIR_EVERY, STEADY_FROM, later_bursts};
 use crate::recording::Runs;
-use crate::wire::Arrival;
+use crate::wire::{Arrival, STAND_IN};
 use crate::{MILLI, Micros, quantile};
 
 /// A sender that is this much too late has stalled.
@@ -37,11 +37,12 @@ pub struct Trace(Vec<f32>);
 impl Samples {
     /// An arrival that cannot have been sent by `now` is ignored.
     pub fn note(&mut self, now: Micros, Arrival { number, sent, lag, .. }: Arrival) {
-        let place = number.unwrap_or(sent / MILLI) as usize;
+        let is_steady = number != STAND_IN;
+        let place = if is_steady { number } else { sent / MILLI } as usize;
         if place > (now / MILLI + 10_000) as usize {
             return;
         }
-        if number.is_some() {
+        if is_steady {
             self.steady.resize(self.steady.len().max(place + 1), MISSING);
             self.steady[place] = (sent, lag);
         } else {

@@ -8,6 +8,10 @@ use crate::Micros;
 const TAG_BYTES: usize = 16;
 /// So many arrivals make a page, which then fits the least MTU.
 pub const PAGE: usize = 24;
+/// Raise it whenever a prober needs something new of the listener. Version 0 keeps no arrival of a burst.
+pub const VERSION: u8 = 1;
+/// The number of an arrival that belongs to a burst, and stands for the steady probes that the burst has crowded out.
+pub const STAND_IN: u32 = u32::MAX;
 
 /// The secret that both ends have.
 #[derive(Clone)]
@@ -43,6 +47,8 @@ pub enum Message {
     Challenge {
         cookie: u64,
         instance: u64,
+        #[serde(deserialize_with = "zero_if_absent")]
+        version: u8,
     },
     Busy,
     Status(Status),
@@ -96,8 +102,8 @@ pub struct Status {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Arrival {
     pub path: u8,
-    /// A steady probe's. One of a burst has none, and stands for those that the burst has crowded out.
-    pub number: Option<u32>,
+    /// A steady probe's, or [`STAND_IN`].
+    pub number: u32,
     pub sent: Micros,
     /// The receiver's clock at the arrival, minus `sent`.
     pub lag: i32,
@@ -129,7 +135,41 @@ impl Key {
     }
 }
 
+fn zero_if_absent<'a, D: serde::Deserializer<'a>>(rest: D) -> Result<u8, D::Error> {
+    Ok(u8::deserialize(rest).unwrap_or(0))
+}
+
 /// The bytes of IP and UDP header on a datagram for `address`.
 pub fn header_bytes(address: std::net::SocketAddr) -> usize {
     if address.ip().to_canonical().is_ipv4() { 28 } else { 48 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Plan, Prober};
+
+    #[test]
+    fn a_listener_of_version_0_is_refused_at_its_first_answer() {
+        let paths = vec![("a".into(), ([192, 0, 2, 1], 7400).into())];
+        let plan = Plan { paths, seconds: 12, ceiling_mbit: 10.0, clock_error_ms: None };
+        let (key, challenge) = (Key::new(""), [1, 1, 1, 1, 0, 2, 7, 9]);
+        let mut prober = Prober::new(key.clone(), plan, [1; 4], 0);
+        let tag = key.tag(Sender::Listener, &challenge);
+        prober.handle(0, &[&tag.as_bytes()[..TAG_BYTES], &challenge].concat());
+        assert!(prober.poll(0, 0).is_err_and(|it| it.to_string().contains("version")));
+    }
+
+    /// It checks no version, and ignores a number that cannot have been sent yet.
+    #[test]
+    fn a_prober_of_version_0_can_read_the_arrivals() {
+        let read = |probe| {
+            let arrival = crate::arrivals::Arrivals::default().take(1, 9_000, probe).unwrap();
+            let bytes = postcard::to_extend(&arrival, Vec::new()).unwrap();
+            postcard::from_bytes::<(u8, u32, Micros, i32)>(&bytes).unwrap()
+        };
+        assert_eq!(read(Probe::Steady { number: 8, sent: 8_000 }), (1, 8, 8_000, 1_000));
+        let burst = Probe::Burst { id: 0, sent: 8_000, bytes: 600, bytes_before: 0 };
+        assert_eq!(read(burst), (1, u32::MAX, 8_000, 1_000));
+    }
 }
