@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 
 /// The file with the figures. The folder also has each path's `NAME.up` and `NAME.down`.
 const FIGURES: &str = "survey.toml";
+/// That file's first and last lines. Without them, it would still parse if it had lost its last tables.
+const FIRST_LINE: &str = "# This file is whole if it ends with `# End.`";
+const LAST_LINE: &str = "# End.";
 
 /// A site's links and hosts. The prober's host is called the crane, and the listener's the centre.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -148,10 +151,10 @@ impl Recording {
                 write(&format!("{}.{way}", path.name), &it.delays)?;
             }
         }
-        write(FIGURES, &toml::to_string(self)?)
+        write(FIGURES, &format!("{FIRST_LINE}\n{}{LAST_LINE}\n", toml::to_string(self)?))
     }
 
-    /// Reads the figures in `folder`.
+    /// Reads the figures in `folder`, and checks that none of its files is cut short.
     pub fn load(folder: &std::path::Path) -> Result<Self> {
         let file = folder.join(FIGURES);
         let text = hawser_input::read(&file).with_context(|| {
@@ -160,13 +163,27 @@ impl Recording {
                 file.display()
             )
         })?;
+        let is_whole = !text.starts_with(FIRST_LINE) || text.lines().any(|it| it == LAST_LINE);
+        check_whole(&file, is_whole)?;
         let read = hawser_input::Document::parse(&text).and_then(|it| it.read::<Self>());
         let recording = read.map_err(|mistake| anyhow!("{}: {mistake}", file.display()))?;
-        for Path { name, .. } in &recording.paths {
+        for path @ Path { name, .. } in &recording.paths {
             check_name(name)
                 .map_err(|remedy| anyhow!("{}: {name:?} is {remedy}", file.display()))?;
+            for (way, _) in path.directions() {
+                recording.check_trace(&folder.join(format!("{name}.{way}")))?;
+            }
         }
         Ok(recording)
+    }
+
+    /// A trace has a line for its last millisecond. The simulator would play a shorter one in a loop.
+    fn check_trace(&self, file: &std::path::Path) -> Result<()> {
+        let text =
+            hawser_input::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+        let last_ms = text.split_whitespace().nth_back(1).and_then(|it| it.parse::<f64>().ok());
+        let is_long_enough = last_ms.is_some_and(|it| it + 1.0 >= (self.seconds * 1e3).round());
+        check_whole(file, is_long_enough)
     }
 
     fn write_path_lines(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -187,6 +204,11 @@ impl Recording {
         }
         Ok(())
     }
+}
+
+fn check_whole(file: &std::path::Path, is_whole: bool) -> Result<()> {
+    ensure!(is_whole, "{} is cut short; copy the recording again", file.display());
+    Ok(())
 }
 
 impl fmt::Display for Recording {

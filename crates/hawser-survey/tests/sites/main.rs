@@ -291,3 +291,23 @@ fn a_survey_that_a_blackout_has_ended_does_not_fit() {
     assert!(!verdict.fits && !verdict.links_fit, "{verdict}");
     assert!(verdict.to_string().contains("silent for a minute"), "{verdict}");
 }
+
+#[test]
+fn a_recording_with_any_file_cut_short_is_refused() {
+    let lossy = "rate_mbit = 30, far.delay_ms = 9, far.loss = 0.05, far.burst_packets = 5";
+    let mut site = site(1, 13, &[FIBRE, lossy]);
+    site.faults.push(toml::from_str("do = 'cut'\npath = 'p0'\nat_s = 11\nfor_s = 1").unwrap());
+    let folder = tempfile::tempdir().unwrap();
+    survey(&site, Hosts::default()).unwrap().save(folder.path()).unwrap();
+    for name in ["p0.up", "p1.down", "survey.toml"] {
+        let file = folder.path().join(name);
+        let whole = std::fs::read(&file).unwrap();
+        for len in 0..whole.len() - 1 {
+            std::fs::write(&file, &whole[..len]).unwrap();
+            let loaded = Recording::load(folder.path());
+            assert!(loaded.is_err_and(|it| it.to_string().contains(name)), "{len} bytes of {name}");
+        }
+        std::fs::write(&file, whole).unwrap();
+        Recording::load(folder.path()).unwrap();
+    }
+}
