@@ -23,8 +23,7 @@ const VIDEO_SHARE: f64 = 0.9;
 const LARGEST_FRAME: f64 = 1.5;
 /// A cut begins after the ends have got to know the paths, and lasts to the end.
 const CUT_AT_S: f64 = 0.5;
-/// The search for the largest keyframe plays at most so much of the recording, and halves its range so often.
-const SEARCH_SECONDS: f64 = 60.0;
+/// The search for the largest keyframe halves its range so often.
 const SEARCH_STEPS: usize = 6;
 const SECONDS_IN_A_MONTH: f64 = 30.0 * 86_400.0;
 
@@ -195,8 +194,7 @@ impl Site<'_> {
         let fits_with = |kb| {
             let traffic = Traffic { keyframe_kb: Some(kb), ..traffic };
             let play = |&cut| {
-                let scenario =
-                    self.scenario(traffic, true, cut, self.0.seconds.min(SEARCH_SECONDS))?;
+                let scenario = self.scenario(traffic, true, cut, self.0.seconds)?;
                 progress();
                 anyhow::Ok(missed(&hawser_sim::run(&scenario).report) <= MOST_MISSED)
             };
@@ -209,7 +207,8 @@ impl Site<'_> {
             return Ok(None);
         }
         for _ in 0..SEARCH_STEPS {
-            let middle = (good * bad).sqrt();
+            // Whole kilobytes, so that the size which is named is one that was played.
+            let middle = (good * bad).sqrt().floor().max(good);
             *(if fits_with(middle)? { &mut good } else { &mut bad }) = middle;
         }
         Ok(Some(good.floor()))

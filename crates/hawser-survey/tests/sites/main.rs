@@ -311,3 +311,20 @@ fn a_recording_with_any_file_cut_short_is_refused() {
         Recording::load(folder.path()).unwrap();
     }
 }
+
+#[test]
+fn the_largest_keyframe_fits_a_link_that_slows_down_late_in_the_survey() {
+    let path = "rate_mbit = 20, queue_ms = 100, far.delay_ms = 10";
+    let recording = survey(&site(1, 90, &[path]), Hosts::default()).unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    recording.save(folder.path()).unwrap();
+    let judge = |extra_ms, keyframe_kb| {
+        let trace = format!("0 0\n65000 {extra_ms}\n79999 {extra_ms}\n");
+        std::fs::write(folder.path().join("p0.up"), trace).unwrap();
+        Site(&recording, folder.path()).judge(Traffic { keyframe_kb, ..TRAFFIC }, || {}).unwrap()
+    };
+    let largest = judge(20, None).largest_keyframe_kb.unwrap();
+    let verdict = judge(20, Some(largest));
+    assert!(verdict.fits, "{largest} kB\n{verdict}");
+    assert_eq!(judge(70, Some(largest)).largest_keyframe_kb, None);
+}
