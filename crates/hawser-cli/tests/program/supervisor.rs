@@ -31,6 +31,10 @@ const KINDS: [(&str, &str, &str); 2] =
 
 impl Supervisor {
     fn start(kind: &str, file: &str) -> (TestNetwork, Self) {
+        Self::start_with(kind, file, WATCHDOG)
+    }
+
+    fn start_with(kind: &str, file: &str, watchdog: Duration) -> (TestNetwork, Self) {
         let mut network = TestNetwork { preamble: "threads = 2".into(), ..TestNetwork::new() };
         network.pool.insert("a", "127.0.0.1:9".into());
         network.add_connection(1);
@@ -39,7 +43,7 @@ impl Supervisor {
         let socket = UnixDatagram::bind(network.fixture.path("notify")).unwrap();
         let mut command = network.fixture.command(&format!("{kind} {file}"));
         command.env("NOTIFY_SOCKET", network.fixture.path("notify"));
-        command.env("WATCHDOG_USEC", WATCHDOG.as_micros().to_string());
+        command.env("WATCHDOG_USEC", watchdog.as_micros().to_string());
         (network, Self { socket, service: Service::start(&mut command) })
     }
 
@@ -60,6 +64,15 @@ impl Supervisor {
         for _ in 0..3 {
             assert_eq!(self.next(TIMEOUT).unwrap(), "WATCHDOG=1\n");
         }
+    }
+
+    /// A debugger can stop one thread, where a signal would stop them all.
+    fn stop_thread(&self, name: &str) -> Pid {
+        let thread = self.thread(name);
+        ptrace::seize(thread, ptrace::Options::empty()).unwrap();
+        ptrace::interrupt(thread).unwrap();
+        waitpid(thread, Some(WaitPidFlag::__WALL)).unwrap();
+        thread
     }
 
     fn thread(&self, name: &str) -> Pid {
@@ -101,11 +114,7 @@ fn the_watchdog_goes_hungry_while_any_one_worker_is_stuck() {
         systemd.notification();
         systemd.is_fed();
 
-        // A debugger can stop one thread, where a signal would stop them all.
-        let worker = systemd.thread(worker);
-        ptrace::seize(worker, ptrace::Options::empty()).unwrap();
-        ptrace::interrupt(worker).unwrap();
-        waitpid(worker, Some(WaitPidFlag::__WALL)).unwrap();
+        let worker = systemd.stop_thread(worker);
         while systemd.next(Duration::from_micros(1)).is_some() {}
         // One may have been on its way.
         let fed = std::iter::from_fn(|| systemd.next(WATCHDOG * 10)).take(2).count();
@@ -113,6 +122,28 @@ fn the_watchdog_goes_hungry_while_any_one_worker_is_stuck() {
         assert!(fed < 2, "{kind}");
         systemd.is_fed();
     }
+}
+
+#[test]
+fn under_its_unit_a_service_outlasts_a_pause_but_not_a_stuck_worker() {
+    if !is_permitted(shell("strace -o /dev/null true")) {
+        return;
+    }
+    for (kind, file, worker) in KINDS {
+        let (_network, systemd) = Supervisor::start_with(kind, file, Duration::from_secs(3_600));
+        systemd.notification();
+        systemd.service.signal(Signal::STOP);
+        std::thread::sleep(Duration::from_secs(3));
+        systemd.service.signal(Signal::CONT);
+        systemd.is_fed();
+
+        let worker = systemd.stop_thread(worker);
+        let mut all = std::iter::from_fn(|| systemd.next(TIMEOUT));
+        let is_triggered = all.any(|text| text == "WATCHDOG=trigger\n");
+        ptrace::detach(worker, None).unwrap();
+        assert!(is_triggered, "{kind}");
+    }
+    assert!(UNIT.contains("\nWatchdogSec=1h\n"), "systemd's own timer counts a pause");
 }
 
 /// The system calls that a word of a `SystemCallFilter` stands for.

@@ -63,19 +63,9 @@ pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> anyhow::Result
     thread.map(drop).context("cannot start a thread")
 }
 
-/// Tells systemd that the service is up. If it keeps a watchdog, that is fed each time that `ping`
-/// returns, so the service is restarted if any one worker is stuck.
+/// Tells systemd that the service is up. If it keeps a watchdog, the service is restarted when `ping` does not return.
 pub fn ready(ping: impl Fn() -> Result<(), hawser::Error> + Send + 'static) -> anyhow::Result<()> {
-    /// So that one or two slow answers do not cause a restart.
-    const PINGS_IN_A_TIMEOUT: u32 = 4;
-    if let Some(timeout) = sd_notify::watchdog_enabled() {
-        spawn("watchdog", move || {
-            while ping().is_ok() {
-                notify(&[NotifyState::Watchdog]);
-                thread::sleep(timeout / PINGS_IN_A_TIMEOUT);
-            }
-        })?;
-    }
+    super::watchdog::start(ping)?;
     notify(&[NotifyState::Ready, NotifyState::Status("running")]);
     Ok(())
 }
@@ -140,6 +130,6 @@ pub fn warn_of_relays_host(file: &Path, settings: &RelaySettings) {
 }
 
 /// Does nothing unless systemd is listening. If it misses something, its own time-outs handle that.
-fn notify(states: &[NotifyState<'_>]) {
+pub(super) fn notify(states: &[NotifyState<'_>]) {
     sd_notify::notify(states).ok();
 }
