@@ -156,7 +156,10 @@ impl Board {
         let Some(Held { assignment, pending }) = desk.held.take() else { return false };
         desk.ends.unplug();
         if assignment.mode == Mode::Control {
-            self.crane(&assignment.crane).renew(NOBODY);
+            match cause {
+                Cause::DeskGone => self.crane(&assignment.crane).run_out(),
+                _ => self.crane(&assignment.crane).renew(NOBODY),
+            }
             self.history.end(hawser::now(), &assignment.crane);
         }
         pending.into_iter().for_each(|it| _ = it.reply.send(Err(Refusal::Ended(cause))));

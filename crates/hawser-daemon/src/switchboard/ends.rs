@@ -50,6 +50,12 @@ impl Ends {
         self.queues().filter(is_news).for_each(|it| it.renew(origin, false));
     }
 
+    /// Stops all that goes to it, and ends its epochs after what they have been given.
+    pub fn run_out(&mut self) {
+        self.unplug();
+        self.queues().for_each(|it| it.end(NOBODY, false));
+    }
+
     /// For a crane whose epochs are this desk's already: gives it those that the desk begins for it from now on.
     pub fn obey(&mut self, desk: &Self) {
         for (name, output) in &mut self.outputs {
@@ -63,8 +69,12 @@ impl Ends {
             let is_new =
                 |it: &&Arc<_>| output.from.as_ref().is_none_or(|old| !Arc::ptr_eq(old, it));
             if let Some(source) = crane.sources.get(name).filter(is_new) {
+                let is_reloaded = output.from.is_some();
                 output.unplug();
-                output.queue.renew(crane.number, true);
+                match is_reloaded {
+                    true => output.queue.end(crane.number, false),
+                    false => output.queue.renew(crane.number, true),
+                }
                 output.plug(source, None);
             }
         }

@@ -108,7 +108,7 @@ impl Adapter for HostAdapter {
             is_of_crane: settings.switched == Some(Switched::Crane),
             role: match (settings.direction, settings.carries_notes()) {
                 (Direction::Receive, false) => Role::Source(Arc::default(), None),
-                (Direction::Send, false) => Role::Output(Queue::new(settings.deadline).into()),
+                (Direction::Send, false) => Role::Output(Queue::for_messages().into()),
                 (Direction::Send, true) => Role::Offers(Queue::for_notes().into()),
                 (Direction::Receive, true) => Role::Answers(NoteReader::default()),
             },
@@ -198,6 +198,14 @@ impl Adapter for HostAdapter {
         {
             source.set_unchecked(since);
         }
+    }
+
+    fn note_session_end(&mut self, key: StreamKey) {
+        let Some(stream) = self.streams.get(&key) else { return };
+        let mut board = self.board.0.lock();
+        stream.queue().into_iter().for_each(|it| it.end_session());
+        // A desk's assignment ends with the epochs of its notes, which every session has.
+        stream.follow(&mut board, stream.is_of_crane);
     }
 
     fn maintain(&mut self, waiting: &mut Vec<StreamKey>) {

@@ -1,5 +1,6 @@
 //! What waits for one switched send stream. Any worker adds to it, and the stream's own takes it.
 
+use std::collections::VecDeque;
 use std::mem::{replace, swap, take};
 use std::sync::Arc;
 
@@ -14,6 +15,8 @@ use super::note::NOBODY;
 
 /// Beyond so many bytes, messages are numbered losses. So a slow desk holds up nobody.
 const MOST_WAITING: usize = 4 << 20;
+/// Beyond so many ended epochs that wait, the peer is not answering, and they end with no word on their messages.
+const MOST_ENDED: usize = 4;
 /// A correction by this much names every message, since no deadline is as long.
 const LONGEST_CORRECTION: TimeDelta = TimeDelta::from_secs(120);
 
@@ -24,7 +27,6 @@ pub(super) struct Bell {
 }
 
 pub(super) struct Queue {
-    deadline: TimeDelta,
     state: Mutex<State>,
 }
 
@@ -33,18 +35,29 @@ struct State {
     /// There is none while the stream moves to another worker.
     bell: Option<(Arc<Bell>, StreamKey)>,
     has_rung: bool,
-    origin: u16,
+    /// The epochs that have ended at their source, oldest first, and whether `clean`. They go before the newest.
+    ended: VecDeque<(Backlog, bool)>,
+    newest: Backlog,
+    /// That of the oldest epoch.
     phase: Phase,
     /// What comes before the epoch is open is no part of it.
     joins_late: bool,
-    items: Packed<Item>,
-    /// The losses that follow the items.
-    overflow: u64,
-    upstream: Upstream,
+    /// When the stream was last given an item.
+    fed_at: Time,
     /// The receiver needs news of the clock's check until that has come this far.
     check_until: Option<Time>,
     is_refused: bool,
     is_heard: bool,
+}
+
+/// What waits of one epoch.
+#[derive(Default)]
+struct Backlog {
+    origin: u16,
+    items: Packed<Item>,
+    /// The losses that follow the items.
+    overflow: u64,
+    upstream: Upstream,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -63,16 +76,13 @@ pub(super) enum Item {
 }
 
 impl Queue {
-    pub fn new(deadline: TimeDelta) -> Self {
-        Self { deadline, state: State { origin: NOBODY, ..State::default() }.into() }
+    pub fn for_messages() -> Self {
+        Self { state: State { newest: Backlog::new(NOBODY), ..State::default() }.into() }
     }
 
     /// For a stream whose epochs have no origin.
     pub fn for_notes() -> Self {
-        Self {
-            deadline: TimeDelta::ZERO,
-            state: State { phase: Phase::Opening, ..State::default() }.into(),
-        }
+        Self { state: State { phase: Phase::Opening, ..State::default() }.into() }
     }
 
     pub fn set_bell(&self, bell: Option<(Arc<Bell>, StreamKey)>) {
@@ -91,20 +101,35 @@ impl Queue {
     /// Drops what waits. All that is pushed from now on goes in a new epoch with this origin.
     pub fn renew(&self, origin: u16, joins_late: bool) {
         let mut state = self.state.lock();
-        (state.origin, state.phase, state.joins_late) = (origin, Phase::Due, joins_late);
-        (state.items, state.overflow, state.upstream) = Default::default();
+        (state.newest, state.joins_late) = (Backlog::new(origin), joins_late);
+        state.start_anew();
+    }
+
+    /// The same, but what waits or is on its way arrives first. A `clean` end then gives the last number.
+    pub fn end(&self, next_origin: u16, clean: bool) {
+        let mut state = self.state.lock();
+        let last = replace(&mut state.newest, Backlog::new(next_origin));
+        state.joins_late = false;
+        if state.is_open() || !last.items.is_empty() {
+            state.ended.push_back((last, clean));
+        } else if state.ended.is_empty() && last.origin != next_origin {
+            state.start_anew();
+        }
+        if state.is_refused || state.ended.len() > MOST_ENDED {
+            state.drop_ended();
+        }
         state.ring();
     }
 
     pub fn origin(&self) -> u16 {
-        self.state.lock().origin
+        self.state.lock().newest.origin
     }
 
     /// Whether the peer has accepted the newest epoch, and so delivers nothing of an earlier one.
     /// Or else it has no such stream.
     pub fn is_answered(&self) -> bool {
         let state = self.state.lock();
-        state.phase == Phase::Open || state.is_refused
+        state.is_open() || state.is_refused
     }
 
     pub fn is_heard(&self) -> bool {
@@ -116,12 +141,13 @@ impl Queue {
         if state.joins_late && state.phase != Phase::Open {
             return;
         }
+        let Backlog { items: waiting, overflow, .. } = &mut state.newest;
         for (item, bytes) in items {
-            if state.items.size() < MOST_WAITING {
-                state.items.push(item, |out| out.extend_from_slice(bytes));
+            if waiting.size() < MOST_WAITING {
+                waiting.push(item, |out| out.extend_from_slice(bytes));
             } else {
                 let count = if let Item::Lost(count) = item { count } else { 1 };
-                state.overflow = state.overflow.saturating_add(count);
+                *overflow = overflow.saturating_add(count);
             }
         }
         state.ring();
@@ -129,22 +155,30 @@ impl Queue {
 
     pub fn set_source(&self, is_down: bool, unchecked_since: Option<Time>) {
         let mut state = self.state.lock();
-        state.upstream.unchecked_since = unchecked_since;
-        if replace(&mut state.upstream.is_down, is_down) != is_down {
+        state.newest.upstream.unchecked_since = unchecked_since;
+        if replace(&mut state.newest.upstream.is_down, is_down) != is_down {
             state.ring();
         }
     }
 
     pub fn correct(&self, Correction { since, by, .. }: Correction) {
         let mut state = self.state.lock();
-        let Upstream { corrected_by, corrected_since, .. } = &mut state.upstream;
+        let Upstream { corrected_by, corrected_since, .. } = &mut state.newest.upstream;
         (*corrected_by, *corrected_since) = (*corrected_by + by.min(LONGEST_CORRECTION), since);
         state.ring();
     }
 
-    /// Whether to feed the stream although nothing waits, so that its last messages are not named as late.
+    /// Whether to feed the stream although nothing waits: to end its epoch, or so that its last messages are not named as late.
     pub fn has_news(&self) -> bool {
-        self.state.lock().check_until.is_some()
+        let state = self.state.lock();
+        state.check_until.is_some() || !state.ended.is_empty()
+    }
+
+    /// What the peer has said holds only in its session.
+    pub fn end_session(&self) {
+        let mut state = self.state.lock();
+        (state.is_refused, state.is_heard) = (false, false);
+        state.drop_ended();
     }
 
     /// Takes in an event of the stream. Returns whether that ended an epoch which nobody here had renewed.
@@ -160,10 +194,14 @@ impl Queue {
             }
             ConnectionEvent::EpochEnded { .. } if state.phase == Phase::Open => {
                 (state.phase, state.joins_late, state.is_heard) = (Phase::Opening, true, false);
-                (state.items, state.overflow) = Default::default();
+                (state.newest.items, state.newest.overflow) = Default::default();
+                state.drop_ended();
                 return true;
             }
-            ConnectionEvent::Refused => state.is_refused = true,
+            ConnectionEvent::Refused if state.phase != Phase::Due => {
+                state.is_refused = true;
+                state.drop_ended();
+            }
             ConnectionEvent::LinkDown => state.is_heard = false,
             ConnectionEvent::LinkUp => state.is_heard = true,
             _ => {}
@@ -175,22 +213,28 @@ impl Queue {
     pub fn feed(&self, sink: &mut Sink<'_>, batch: &mut Packed<Item>) {
         let (mut state, now) = (self.state.lock(), now());
         state.has_rung = false;
-        let upstream = state.upstream;
         if state.phase == Phase::Due {
-            state.phase = Phase::Opening;
-            sink.renew(now, state.origin);
-            // A correction must follow the messages that it is for.
-            sink.set_upstream(now, Upstream { corrected_by: TimeDelta::ZERO, ..upstream });
+            state.open(now, sink, false);
         }
-        if state.phase != Phase::Open {
+        let Some(deadline) = sink.deadline().filter(|_| state.phase == Phase::Open) else {
             state.check_until = None;
             return;
-        }
+        };
         batch.clear();
-        swap(&mut state.items, batch);
-        let overflow = take(&mut state.overflow);
-        let until =
-            if batch.is_empty() { state.check_until } else { Some(now + self.deadline * 2) };
+        let oldest = state.oldest();
+        swap(&mut oldest.items, batch);
+        let (overflow, upstream) = (take(&mut oldest.overflow), oldest.upstream);
+        if !batch.is_empty() {
+            state.fed_at = now;
+        } else if let Some(&(_, clean)) = state.ended.front() {
+            // With no last number to follow, the peer needs time to find its losses too.
+            let patience = if clean { deadline } else { deadline * 2 };
+            if !sink.has_unconfirmed() || now >= state.fed_at + patience {
+                state.ended.pop_front();
+                return state.open(now, sink, clean);
+            }
+        }
+        let until = if batch.is_empty() { state.check_until } else { Some(now + deadline * 2) };
         state.check_until =
             until.filter(|&it| upstream.unchecked_since.is_some_and(|since| since < it));
         drop(state);
@@ -201,7 +245,7 @@ impl Queue {
             match item {
                 Item::Message { sent_at, valid_until, queued_at } => {
                     // The first connection may have agreed on a shorter deadline than this one.
-                    let sent_at = sent_at.min(valid_until - self.deadline);
+                    let sent_at = sent_at.min(valid_until - deadline);
                     sink.send_queued(now, sent_at, queued_at, bytes).ok();
                 }
                 Item::Lost(count) => _ = sink.skip(now, count),
@@ -211,7 +255,47 @@ impl Queue {
     }
 }
 
+impl Backlog {
+    fn new(origin: u16) -> Self {
+        Self { origin, ..Self::default() }
+    }
+}
+
 impl State {
+    /// Whether the stream has the newest epoch.
+    fn is_open(&self) -> bool {
+        self.phase == Phase::Open && self.ended.is_empty()
+    }
+
+    fn oldest(&mut self) -> &mut Backlog {
+        self.ended.front_mut().map_or(&mut self.newest, |it| &mut it.0)
+    }
+
+    /// Ends the stream's epoch, and asks the peer for the oldest that waits.
+    fn open(&mut self, now: Time, sink: &mut Sink<'_>, ends_cleanly: bool) {
+        self.phase = Phase::Opening;
+        let &mut Backlog { origin, upstream, .. } = self.oldest();
+        match ends_cleanly {
+            true => sink.finish(now, origin),
+            false => sink.renew(now, origin),
+        }
+        // A correction must follow the messages that it is for.
+        sink.set_upstream(now, Upstream { corrected_by: TimeDelta::ZERO, ..upstream });
+    }
+
+    /// Goes straight to the newest epoch, which the peer must answer anew.
+    fn start_anew(&mut self) {
+        self.ended.clear();
+        (self.phase, self.is_refused) = (Phase::Due, false);
+        self.ring();
+    }
+
+    fn drop_ended(&mut self) {
+        if !self.ended.is_empty() {
+            self.start_anew();
+        }
+    }
+
     fn ring(&mut self) {
         let Some((bell, key)) = self.bell.as_ref().filter(|_| !self.has_rung) else { return };
         self.has_rung = true;

@@ -64,8 +64,9 @@ impl Source {
         let (mut state, mut has_ended) = (self.0.lock(), false);
         match event {
             ConnectionEvent::NewEpoch(_) | ConnectionEvent::EpochEnded { .. } => {
+                let clean = matches!(event, ConnectionEvent::EpochEnded { clean: true, .. });
                 for queue in state.live() {
-                    queue.renew(queue.origin(), false);
+                    queue.end(queue.origin(), clean);
                     has_ended = true;
                 }
                 state.is_live = matches!(event, ConnectionEvent::NewEpoch(epoch)

@@ -3,7 +3,7 @@
 //! A message keeps its deadline by its `sent_at`, and a loss its number by [`skip`](Connection::skip). These calls
 //! add the rest: whose messages an epoch has, and what the first connection finds out later.
 
-use hawser_wire::{StreamId, Time, Upstream};
+use hawser_wire::{StreamId, Time, TimeDelta, Upstream};
 
 use super::{BUSY_AFTER_CHANGE, Connection};
 
@@ -13,6 +13,28 @@ impl Connection {
     pub fn renew(&mut self, now: Time, stream: StreamId, origin: u16) {
         self.senders.renew(stream, origin, &mut self.events);
         self.tell_soon(now);
+    }
+
+    /// Does as [`renew`](Self::renew) does, but cleanly: the next epoch waits until the peer has the last number of this
+    /// one, or until a `renew`. Nothing more is sent or repaired, so first let the last messages arrive.
+    pub fn finish(&mut self, now: Time, stream: StreamId, origin: u16) {
+        self.senders.finish(now, stream, origin, &mut self.events);
+        self.tell_soon(now);
+    }
+
+    /// The deadline of a send stream's epoch, which is the shorter of the two ends'.
+    pub fn send_deadline(&self, stream: StreamId) -> Option<TimeDelta> {
+        self.senders.agreed_deadline(stream)
+    }
+
+    /// Whether the peer has yet to account for some message of a send stream's epoch.
+    pub fn has_unconfirmed(&self, stream: StreamId) -> bool {
+        self.senders.has_unconfirmed(stream)
+    }
+
+    /// Whether a session has ended or been released since the last call. A stream with no epoch has no event for that.
+    pub fn poll_session_end(&mut self) -> bool {
+        std::mem::take(&mut self.senders.has_session_ended)
     }
 
     /// Sets what the receiver of a [renewed](Self::renew) stream is told. It reports that as its own `LinkDown` and

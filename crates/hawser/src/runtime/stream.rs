@@ -130,6 +130,11 @@ impl<'a> Dispatcher<'a> {
         connection: &mut Connection,
         mut poll: impl FnMut(&mut Connection) -> Option<(Scope, Event<'_>)>,
     ) {
+        if connection.poll_session_end() {
+            for (_, stream) in self.streams.iter() {
+                self.adapters.all[stream.adapter].note_session_end(stream.key);
+            }
+        }
         while let Some((scope, event)) = poll(connection) {
             let Event::Connection(change) = event else {
                 self.dispatch(scope, event);

@@ -393,3 +393,54 @@ fn a_player_sees_one_source_that_goes_forwards_across_the_restarts_of_its_desk()
         last = next;
     }
 }
+
+#[test]
+fn a_restart_ends_control_although_the_crane_had_refused_the_commands() {
+    let Some(mut terminal) = Terminal::start() else { return };
+    terminal.port.0.edit("inventory.toml", "\"commands\"", "\"drive\"");
+    write_files(&terminal.port);
+    terminal.host.reload().unwrap();
+    terminal.desks[0].reload().unwrap();
+    eventually("it has control", || {
+        let outcome = terminal.put("tos", 1, "control", false);
+        // The old stream may still be closing.
+        thread::sleep(Duration::from_millis(500));
+        outcome == "ok" && terminal.modes() == "control - -"
+    });
+    terminal.crane.stop(Signal::TERM);
+    terminal.crane = terminal.port.0.start("endpoint fleet/cranes/crane-0007.toml");
+    Applications::new(7300, 7410).assert_messages_come_through();
+    assert_eq!(terminal.modes(), "watch - -");
+}
+
+#[test]
+fn messages_pass_a_host_whose_deadline_is_longer_than_its_cranes_and_its_desks() {
+    let Some(terminal) = Terminal::start_with("deadline = '1s'") else { return };
+    terminal.port.0.edit("inventory.toml", "'1s'", "'3s'");
+    write_files(&terminal.port);
+    terminal.host.reload().unwrap();
+    terminal.assign(1, "watch");
+    Applications::new(7300, 7410).assert_messages_come_through();
+}
+
+/// The desk stands still, so that the last messages are still on their way when the crane's epoch ends.
+#[test]
+fn a_desk_gets_the_last_messages_and_the_last_number_of_a_crane_that_stops() {
+    let Some(mut terminal) = Terminal::start_with("deadline = '5s'") else { return };
+    terminal.assign(1, "control");
+    let mut video = Applications::new(7300, 7410);
+    video.assert_messages_come_through();
+    terminal.desks[0].signal(Signal::STOP);
+    (0..30).for_each(|_| _ = video.input.send(&[0; 1_200]).unwrap());
+    terminal.crane.stop(Signal::TERM);
+    terminal.desks[0].signal(Signal::CONT);
+    // A host that has stalled may have missed the end, and then learns of it from the next session.
+    terminal.crane = terminal.port.0.start("endpoint fleet/cranes/crane-0007.toml");
+    let [at_host, at_desk] = [&terminal.host, &terminal.desks[0]].map(|service| {
+        match service.wait_for(|it| matches!(it, Event::EpochEnded { next: 100.., .. })) {
+            Event::EpochEnded { next, clean, .. } => (next, clean),
+            _ => unreachable!(),
+        }
+    });
+    assert_eq!(at_desk, at_host);
+}

@@ -51,6 +51,8 @@ pub struct Senders {
     is_paused_by_peer: bool,
     /// The thread has no time for the messages that this stream is being given.
     pub shedding: Option<StreamId>,
+    /// See [`Connection::poll_session_end`](crate::Connection::poll_session_end).
+    pub has_session_ended: bool,
 }
 
 struct Sender {
@@ -355,15 +357,7 @@ impl Senders {
         let has_lingered = |sender: &Sender| sender.closing_until.is_some_and(|until| until <= now);
         while let Some(index) = self.awake.iter().find(|&it| has_lingered(&self.senders[it])) {
             let mut sender = self.remove(index);
-            if let Some(stream) = sender.stream() {
-                let (number, mark) = (stream.parameters.number, stream.mark(now));
-                self.remember(Closed {
-                    number,
-                    name: sender.name,
-                    mark,
-                    open: sender.open_frame(),
-                });
-            }
+            sender.closed(now).into_iter().for_each(|it| self.remember(it));
             sender.end_epoch(true, events);
         }
         if has_session {
@@ -418,7 +412,7 @@ impl Senders {
         self.senders.retain(|sender| sender.closing_until.is_none());
         self.visit_all();
         self.closed.clear();
-        self.next_number = 0;
+        (self.next_number, self.has_session_ended) = (0, true);
     }
 
     /// `is_down` says whether the link is down for a stream with this deadline.
@@ -548,6 +542,12 @@ impl Sender {
             State::Opening(number) => Some(*number),
             State::Open(stream) => Some(stream.parameters.number),
         }
+    }
+
+    /// What is left of its epoch, if that ends now.
+    fn closed(&self, now: Time) -> Option<Closed> {
+        let (number, mark) = self.stream().map(|it| (it.parameters.number, it.mark(now)))?;
+        Some(Closed { number, name: self.name, mark, open: self.open_frame() })
     }
 
     /// The Open that it repeats until the peer has accepted it.

@@ -1,7 +1,8 @@
 //! The send streams whose messages come from elsewhere.
 
 use hawser_wire::format::control::StreamFrame;
-use hawser_wire::{StreamId, Upstream};
+use hawser_wire::format::packet::StreamNumber;
+use hawser_wire::{StreamId, Time, TimeDelta, Upstream};
 
 use super::{Sender, Senders};
 use crate::event_queue::EventQueue;
@@ -9,6 +10,8 @@ use crate::event_queue::EventQueue;
 pub(super) struct Origin {
     number: u16,
     upstream: Upstream,
+    /// The epoch before, if it has ended cleanly. The peer may not have its last number yet.
+    finished: Option<StreamNumber>,
 }
 
 impl Senders {
@@ -20,9 +23,32 @@ impl Senders {
             let unconfirmed = sender.stats.unconfirmed;
             sender.end_epoch(false, events);
             sender.stats.abandoned += sender.stats.unconfirmed - unconfirmed;
-            sender.origin = Some(Box::new(Origin { number, upstream: Upstream::default() }));
+            let finished = sender.set_origin(number, None).and_then(|old| old.finished);
+            self.closed.retain(|it| Some(it.number) != finished);
             self.awake.insert(index);
         }
+    }
+
+    /// See [`Connection::finish`](crate::Connection::finish).
+    pub fn finish(&mut self, now: Time, stream: StreamId, number: u16, events: &mut EventQueue) {
+        let Some(index) = self.position(stream) else { return };
+        let sender = &mut self.senders[index];
+        let Ok((open, _)) = sender.accepting() else { return self.renew(stream, number, events) };
+        open.prepare(now);
+        let closed = sender.closed(now);
+        sender.set_origin(number, sender.number());
+        sender.end_epoch(true, events);
+        closed.into_iter().for_each(|it| self.remember(it));
+        self.awake.insert(index);
+    }
+
+    pub fn agreed_deadline(&self, stream: StreamId) -> Option<TimeDelta> {
+        Some(self.senders[self.position(stream)?].stream()?.parameters.deadline)
+    }
+
+    pub fn has_unconfirmed(&self, stream: StreamId) -> bool {
+        let open = self.position(stream).and_then(|it| self.senders[it].stream());
+        open.is_some_and(|it| it.tally().confirmed() < it.next_seq())
     }
 
     pub fn is_upstream_down(&self) -> bool {
@@ -38,6 +64,11 @@ impl Senders {
 }
 
 impl Sender {
+    /// Returns the one before.
+    fn set_origin(&mut self, number: u16, finished: Option<StreamNumber>) -> Option<Box<Origin>> {
+        self.origin.replace(Box::new(Origin { number, upstream: Upstream::default(), finished }))
+    }
+
     pub(super) fn origin(&self) -> Option<u16> {
         self.origin.as_ref().map(|it| it.number)
     }
