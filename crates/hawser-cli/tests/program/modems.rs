@@ -316,6 +316,42 @@ fn a_path_works_if_any_address_of_its_name_does() {
     assert_eq!(check(&fixture, ""), "");
 }
 
+/// A port whose only path calls a name with these addresses.
+fn calling_a_name(addresses: [&str; 2], listen: &str) -> (Fixture, Port) {
+    let fixture =
+        network(&[PLUG_IN_MODEM, MODEM_ROUTE, NAT, "ip -n centre address add 10.9.0.2 dev lo"]);
+    fixture.write("hosts", &addresses.map(|it| format!("{it} centre.test\n")).concat());
+    run(&format!("mount --bind {} /etc/hosts", fixture.path("hosts").display()));
+    let keys = ["connect = 'centre.test:7002'\ninterface = 'wwan0'", listen];
+    let port = Port::start(&fixture, "look_up_every = '100ms'", &[&[("5g", keys)]]);
+    wait_for_modem(true);
+    (fixture, port)
+}
+
+#[test]
+fn a_path_returns_after_each_blackout_although_its_name_has_a_dead_address() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let _port = calling_a_name(["10.9.0.1", "10.9.0.2"], "listen = '10.9.0.1:7002'");
+    for millis in [1_800, 2_500] {
+        firewall("drop");
+        std::thread::sleep(Duration::from_millis(millis));
+        wait_for_modem(false);
+        run("ip netns exec router nft flush chain ip t firewall");
+        wait_for_modem(true);
+    }
+}
+
+#[test]
+fn an_address_that_has_left_its_name_is_no_longer_called() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let (fixture, _port) = calling_a_name(["10.9.0.1", "10.9.0.2"], "listen = '10.9.0.2:7002'");
+    let successor = within("centre", || UdpSocket::bind("10.9.0.1:7002").unwrap());
+    successor.set_read_timeout(Some(hawser_testkit::TIMEOUT)).unwrap();
+    fixture.write("hosts", "10.9.0.1 centre.test\n");
+    wait_for_modem(false);
+    successor.recv(&mut [0; 2_000]).unwrap();
+}
+
 #[test]
 fn routing_rules_by_port_and_by_dscp_count() {
     let Some(()) = rerun_in_namespaces() else { return };

@@ -76,7 +76,7 @@ impl<H: Host> Resolver<'_, H> {
             // The other family comes second, since a link often lacks a whole family (RFC 8305).
             all.sort_by_key(|&it| (it != first, it.is_ipv4() == first.is_ipv4(), it));
             all.dedup();
-            (all.len() > 1).then_some(all)
+            Some(all)
         };
         let is_name = |(text, _): &(&String, _)| text.parse::<SocketAddr>().is_err();
         chosen.into_iter().filter(is_name).filter_map(all).collect()

@@ -234,7 +234,7 @@ pub struct PathSocket {
     /// The local address, of the same family as every address on the route. Its port is zero unless
     /// the path listens.
     pub bind: SocketAddr,
-    /// The addresses of each name on the route that has several. The route has the first, and the others are
+    /// The addresses of each name on the route. The route has the first, and the others are
     /// tried while that does not answer.
     pub names: Vec<Vec<SocketAddr>>,
     /// The network interface to send through.
