@@ -65,7 +65,7 @@ fn a_standby_takes_over_although_its_answers_have_another_scope() {
 }
 
 /// From its next start, what this end sends to these relays is lost.
-fn lose_routes(rig: &mut Rig, end: usize, is_lost: impl Fn(usize) -> bool) {
+pub fn lose_routes(rig: &mut Rig, end: usize, is_lost: impl Fn(usize) -> bool) {
     edit_list(rig, end, |pool| {
         for (_, relay) in pool.iter_mut().enumerate().filter(|it| is_lost(it.0)) {
             relay.address.set_ip([203, 0, 113, 1].into());

@@ -300,7 +300,8 @@ impl Pool {
             if self.context.role == Role::Initiator {
                 self.choose(now, report.hears_peer);
             }
-            self.update_wanted(now, trunks);
+            let knows_peer = self.context.role == Role::Initiator || report.controller.is_some();
+            self.update_wanted(now, knows_peer, trunks);
             self.idle_ticks = if report.tick > TICK { self.idle_ticks.wrapping_add(1) } else { 0 };
             let skips_silent = !self.idle_ticks.is_multiple_of(IDLE_RETRY_TICKS);
             for (index, member) in self.members.iter_mut().enumerate() {
@@ -348,7 +349,9 @@ impl Pool {
 
     /// Connects to relays in order of preference until enough of them are usable. The client keeps
     /// trying the unusable ones before those, so that the connection returns to them when they recover.
-    fn update_wanted(&mut self, now: Time, trunks: &mut Trunks) {
+    ///
+    /// Unless it `knows_peer`, the console that is present may not be the one that will take it, so it goes on looking.
+    fn update_wanted(&mut self, now: Time, knows_peer: bool, trunks: &mut Trunks) {
         let (mut good, mut live, mut searched, least) = (0, 0, 0, self.least_called(now));
         // The responder knows nothing of back-offs. It attaches to another standby only once this end has gone.
         let may_shun = self.members.len() > WANTED_RELAYS
@@ -364,10 +367,10 @@ impl Pool {
             }
             member.want(now, &self.context, trunks);
             live += usize::from(member.is_new(now) || member.is_open(now));
-            let usable = member.is_new(now) || member.has_peer(now);
+            let usable = member.is_new(now) || (knows_peer && member.has_peer(now));
             good += usize::from(usable && member.back_off_until <= now);
         }
-        let visited = self.visit(now, searched);
+        let visited = self.visit(now, searched, knows_peer);
         for (index, member) in self.members.iter_mut().enumerate() {
             if index < searched && !is_shunned(member) {
                 continue;
@@ -393,10 +396,10 @@ impl Pool {
     }
 
     /// The relay to visit, if neither the active one nor any of the first `searched` leads to the peer.
-    fn visit(&mut self, now: Time, searched: usize) -> Option<usize> {
+    fn visit(&mut self, now: Time, searched: usize, knows_peer: bool) -> Option<usize> {
         let mut held = self.members[..searched].iter().chain(self.members.get(self.active));
         let listed = self.members.iter().filter(|member| member.listed).count();
-        if listed <= MAX_SEARCHED_RELAYS || held.any(|it| it.is_trusted(now)) {
+        if listed <= MAX_SEARCHED_RELAYS || (knows_peer && held.any(|it| it.is_trusted(now))) {
             self.scout = None;
             return None;
         }

@@ -414,6 +414,7 @@ impl HopReport {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RelayStatus {
     /// The other end is also attached to this relay.
+    /// For a responder that names a controller, only that console counts.
     pub peer_present: bool,
     /// The relay is full or draining, and asks this connection to use another relay.
     pub refusing: bool,

@@ -39,6 +39,32 @@ fn a_first_spare_that_cannot_hear_the_crane_only_delays_the_second() {
 }
 
 #[test]
+fn a_crane_finds_its_controller_at_any_relay_although_a_spare_is_at_the_first() {
+    for (relays, within) in [(4, SECOND), (6, 6 * SECOND)] {
+        for left in 0..relays {
+            let setup = Setup::one_clean_path(4).via(FIBRE, Via::Relays(relays));
+            let mut port = Port::open(setup, 2, None);
+            crate::meeting::lose_routes(&mut port, A, |relay| relay != left);
+            port.start(A);
+            port.run(within);
+            port.expect_controller(Some(A));
+        }
+    }
+}
+
+#[test]
+fn a_released_crane_can_be_taken_at_any_relay_of_four_although_a_spare_is_at_the_first() {
+    for left in 0..4 {
+        let mut port = Port::open(Setup::one_clean_path(4).via(FIBRE, Via::Relays(4)), 2, None);
+        port.release(A).unwrap();
+        crate::meeting::lose_routes(&mut port, A, |relay| relay != left);
+        port.start(A);
+        port.run(3 * SECOND);
+        port.take(A).unwrap();
+    }
+}
+
+#[test]
 fn a_drain_costs_each_stream_under_50_ms() {
     for seed in 0..4 {
         let (mut port, [first, _]) = with_spares(seed, None);

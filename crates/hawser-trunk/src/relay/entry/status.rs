@@ -65,10 +65,13 @@ impl ForwardingEntry {
         let may_take = admission.overload.service(self.rank) == Service::Urgent
             && self.may_end_bar(now, (role, Some(end)), Kind::Control);
         let only_urgent = (service == Service::Urgent && self.reservation.is_some()) || may_take;
-        let hears_peer =
-            self.ends[end.0].attachment.as_ref().is_some_and(|it| it.report.hears_peer);
+        let report = self.ends[end.0].attachment.as_ref().map(|it| &it.report);
+        let hears_peer = report.is_some_and(|it| it.hears_peer);
+        // A standby must not keep a responder from looking for its controller at other relays.
+        let controller = report.and_then(|it| it.controller).filter(|_| role == Role::Responder);
         let is_present = |peer: &Attachment| {
             peer.claims.role != role
+                && controller.is_none_or(|it| it == peer.claims.console)
                 && now - peer.heard <= IDLE_AFTER + peer.idle_allowance()
                 && (hears_peer || !peer.has_ignored_wakes(now))
         };
