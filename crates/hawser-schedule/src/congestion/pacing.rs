@@ -111,6 +111,11 @@ impl Pacing {
         self.burst() > SHORT_BURST && self.restraints.iter().all(Option::is_none)
     }
 
+    /// Whether its bursts are cut short, for a queue or a policer that may not hold the usual ones.
+    pub fn has_reduced_burst(&self) -> bool {
+        self.burst() < SHORT_BURST
+    }
+
     fn drained_to(&self, backlog: TimeDelta, restraint: Restraint) -> Time {
         let drained = self.controlled.drained_to(backlog);
         if restraint.is_lower_effort {

@@ -99,7 +99,7 @@ pub struct Endpoint {
     /// When each connection stops waiting for a missing symbol, and its [slack](Connection::slack) as a time from zero.
     holes: Timers,
     slacks: Timers,
-    /// The timers of those that [fill a path](Connection::fills_a_path).
+    /// The timers of those that [fill a path](Connection::fills_a_path) or [outrun a burst](Connection::outruns_a_burst).
     pacers: Timers,
     meter: Meter,
     line: Line,

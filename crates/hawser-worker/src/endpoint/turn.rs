@@ -176,7 +176,8 @@ impl Endpoint {
     pub(super) fn set_timer(&mut self, handle: ConnectionHandle, due: Time) {
         let Slot { connection, fills_a_path, .. } = &self.slots[handle.0];
         let has_peer = connection.has_peer(self.turn_began);
-        self.pacers.set(handle.0, fills_a_path.then_some(due));
+        let is_paced = *fills_a_path || connection.outruns_a_burst(self.clock);
+        self.pacers.set(handle.0, is_paced.then_some(due));
         self.timers.set(handle.0, has_peer.then_some(due));
         self.searches.set(handle.0, (!has_peer).then_some(due));
     }
