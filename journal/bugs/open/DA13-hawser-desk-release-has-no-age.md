@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** Not confirmed yet.
 
-**Fix.** [An attempt](../../unmerged/README.md) is not merged.
+**Fix.** An attempt was not finished.
 
 **Test.** [Its script](../../../tests/open-bugs/desks/da13-hawser-desk-release-has-no-age.py) is expected to fail. [The README](../../../README.md#known-issues) lists it.

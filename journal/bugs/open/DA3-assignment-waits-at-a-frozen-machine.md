@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** Not confirmed yet.
 
-**Fix.** [An attempt](../../unmerged/README.md) is not merged.
+**Fix.** An attempt was not finished.
 
 **Test.** [Its script](../../../tests/open-bugs/desks/da3-assignment-waits-at-a-frozen-machine.py) is expected to fail. [The README](../../../README.md#known-issues) lists it.

@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** Not confirmed yet.
 
-**Fix.** [An attempt](../../unmerged/README.md) is not merged.
+**Fix.** An attempt was not finished.
 
 **Test.** [Its script](../../../tests/open-bugs/field/da9-moved-crane-gets-no-route.py) is expected to fail. [The README](../../../README.md#known-issues) lists it.

@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** Not confirmed yet.
 
-**Fix.** [An attempt](../../unmerged/README.md) is not merged.
+**Fix.** Letting the paths send their bursts in turn took false fades from 181 ms to 1 ms in virtual time. Shares were still up to 1.8 times the fair one, so that attempt was dropped.
 
 **Test.** [Its script](../../../tests/open-bugs/operations/oa3-surveys-own-bursts-become-fades.py) is expected to fail. [The README](../../../README.md#known-issues) lists it.
