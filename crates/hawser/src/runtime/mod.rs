@@ -29,11 +29,11 @@ mod relist;
 mod removal;
 mod reroute;
 mod sockets;
+mod spell;
 mod state;
 mod stream;
 mod uplinks;
 mod uptime;
-mod voiding;
 mod worker;
 
 pub use adapter::{Adapter, Luggage, PeerKey, PeerNames, SendStream, Sink, StreamKey, Watcher};
@@ -42,4 +42,5 @@ pub use cranes::Crane;
 pub use engine::{Changes, Engine};
 pub use handover::{RUSH_FROM, TakeIf};
 pub use sockets::try_socket;
+pub use spell::{Holder, Spell, SpellCause};
 pub use uplinks::uplinks;

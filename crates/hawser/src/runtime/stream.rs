@@ -4,15 +4,15 @@ use std::cell::Cell;
 
 use hawser_io::{Inbox, Poller};
 use hawser_proto::{
-    Connection, ConnectionEvent, ConnectionStats, Event, Priority, Scope, StreamId, Time,
+    Connection, ConnectionEvent, ConnectionStats, Event, Priority, Role, Scope, StreamId, Time,
 };
 use slab::Slab;
 
-use super::adapter::{Adapter, SendStream, Sink, StreamKey, Watcher};
+use super::adapter::{Adapter, PeerKey, SendStream, Sink, StreamKey, Watcher};
 use super::clock::now;
 use super::removal::CloseGuard;
+use super::spell::{Spell, SpellCause, Spells};
 use super::uptime::UptimeMeter;
-use super::voiding::Voiding;
 use crate::config::{ConsoleNames, Direction};
 use crate::stats::{ClockSettings, ProtocolStats, StreamSnapshot};
 
@@ -106,8 +106,9 @@ impl Stream {
 /// Gives one run of a connection's events to the adapters that they are for. An adapter is flushed
 /// before another gets an event, and the last one when this is dropped.
 pub(super) struct Dispatcher<'a> {
+    peer: PeerKey,
     streams: &'a Slab<Stream>,
-    voiding: &'a Voiding,
+    spells: &'a Spells,
     consoles: Option<&'a ConsoleNames>,
     adapters: &'a mut Adapters,
     /// The adapter that has had events since its last flush.
@@ -116,12 +117,13 @@ pub(super) struct Dispatcher<'a> {
 
 impl<'a> Dispatcher<'a> {
     pub fn new(
+        peer: PeerKey,
         streams: &'a Slab<Stream>,
-        voiding: &'a Voiding,
+        spells: &'a Spells,
         consoles: Option<&'a ConsoleNames>,
         adapters: &'a mut Adapters,
     ) -> Self {
-        Self { streams, voiding, consoles, adapters, unflushed: None }
+        Self { peer, streams, spells, consoles, adapters, unflushed: None }
     }
 
     /// Dispatches each event that `poll` gives.
@@ -131,6 +133,7 @@ impl<'a> Dispatcher<'a> {
         mut poll: impl FnMut(&mut Connection) -> Option<(Scope, Event<'_>)>,
     ) {
         if connection.poll_session_end() {
+            self.begin_spell(self.spells.follow_generation(connection));
             for (_, stream) in self.streams.iter() {
                 self.adapters.all[stream.adapter].note_session_end(stream.key);
             }
@@ -140,9 +143,7 @@ impl<'a> Dispatcher<'a> {
                 self.dispatch(scope, event);
                 continue;
             };
-            self.voiding.follow((scope, change), connection, self.streams, |stream| {
-                self.adapters.all[stream.adapter].void_unread(stream.key);
-            });
+            self.follow_spell(scope, change, connection);
             if let (Scope::Stream(id), ConnectionEvent::NewEpoch(_)) = (scope, change)
                 && let Some((_, stream)) = self.streams.iter().find(|(_, it)| it.id == id)
             {
@@ -150,6 +151,32 @@ impl<'a> Dispatcher<'a> {
                 adapter.note_generation(stream.key.peer(), connection.controllers_generation());
             }
             self.dispatch(scope, Event::Connection(change));
+        }
+    }
+
+    pub fn begin_spell(&mut self, spell: Option<Spell>) {
+        let Some(spell) = spell else { return };
+        self.adapters.all.iter_mut().for_each(|it| it.begin_spell(self.peer, spell));
+        for (_, stream) in self.streams.iter().filter(|it| it.1.direction == Direction::Receive) {
+            let is_ended = match spell.cause {
+                SpellCause::Desk => stream.origin.get().is_some(),
+                _ => spell.role == Role::Responder,
+            };
+            if is_ended {
+                self.adapters.all[stream.adapter].void_unread(stream.key);
+            }
+        }
+    }
+
+    fn follow_spell(&mut self, scope: Scope, change: ConnectionEvent, connection: &Connection) {
+        self.begin_spell(self.spells.follow_holder(change, connection));
+        if let (Scope::Stream(id), ConnectionEvent::NewEpoch(epoch)) = (scope, change) {
+            self.begin_spell(self.spells.follow_generation(connection));
+            let origin = connection.has_origin(id).then(|| epoch.origin());
+            self.begin_spell(origin.and_then(|it| self.spells.follow_desk(it)));
+            if let Some((_, stream)) = self.streams.iter().find(|(_, it)| it.id == id) {
+                stream.origin.set(origin);
+            }
         }
     }
 
@@ -168,6 +195,9 @@ impl<'a> Dispatcher<'a> {
     fn put(&mut self, stream: &Stream, event: Event<'_>) {
         if self.unflushed != Some(stream.adapter) {
             self.flush();
+        }
+        if let (Event::Delivered { .. }, Some(origin)) = (&event, stream.origin.get()) {
+            self.spells.note_message(origin);
         }
         if let Event::Connection(event) = event {
             stream.uptime.update(|meter| meter.after(now(), event));
