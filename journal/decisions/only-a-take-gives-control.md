@@ -36,7 +36,7 @@ another console has taken and released the crane. The key is off by default: it 
 
 **The formats** are in `runtime/state/line.rs`. Version 2 adds a third row, so that 0.2.0 can still read a release after a downgrade.
 It was a wrong guess that a file with no controller is enough there: 0.2.0 took the crane for a new one, and gave it to the first console. So the file also has a *reserved* term, in the words of that version.
-If a crane with no list is released, downgraded, taken and upgraded again, it is released once more, since 0.2.0 does not write the second file.
+[One rule](both-ends-keep-a-release.md) now merges all these records.
 
 ## A take holds in one state
 

@@ -233,6 +233,20 @@ while getattr(next_event(receiver), "data", None) != b"stop":
     def test_a_child_exits_and_leaves_its_parents_connection_alone(self):
         subprocess.run([sys.executable, "-c", self.PROGRAM], cwd=pathlib.Path(__file__).parent, check=True)
 
+    def test_a_child_keeps_no_lock_of_its_parents_crane(self):
+        consoles = [hawser.Console("north", hawser.public_key(CONSOLE_KEY))]
+        settings = dict(role="responder", id=7, key=hawser.generate_key(), consoles=consoles)
+        settings |= dict(paths=[Path("direct", listen=ADDRESS)], streams=[Receive("commands")])
+        settings["state_directory"] = self.enterContext(tempfile.TemporaryDirectory())
+        with hawser.Endpoint() as crane:
+            crane.add_peer("centre", **settings)
+            if (child := os.fork()) == 0:
+                time.sleep(TIMEOUT)
+                os._exit(0)
+            self.addCleanup(os.kill, child, signal.SIGKILL)
+        with hawser.Endpoint() as crane:
+            crane.add_peer("centre", **settings)
+
 
 class Examples(unittest.TestCase):
     def test_echo_answers_from_its_own_process(self):

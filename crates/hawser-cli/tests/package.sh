@@ -78,8 +78,11 @@ done
 kill $!
 wait $!
 
-# A purge takes all but the operator's own files.
+# A purge takes all but the operator's own files, releases and generations.
+mkdir -p "$ROOT/var/lib/hawser/incidents"
+(cd "$ROOT/var/lib/hawser" && touch controller-1 controller-1.lock console-2-a generation-2 name-b incidents/1)
 dpkg --purge hawser
+test "$(cd "$ROOT/var/lib/hawser" && echo *)" = "console-2-a controller-1 generation-2 name-b"
 test ! -e "$hawser"
 test ! -e "$ROOT/lib/systemd/system/hawser-relay@.service"
 test -e "$ROOT/etc/hawser/pool.secret"

@@ -3,14 +3,19 @@
 use std::fs::{self, File};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::{env, io};
 
 const SHARED: &str = "/dev/shm";
 
 /// The kernel's random name for this boot. `None` if `/proc` does not show it.
 pub fn boot_id() -> Option<u128> {
-    let text = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-    u128::from_str_radix(&text.trim().replace('-', ""), 16).ok()
+    static KNOWN: OnceLock<u128> = OnceLock::new();
+    KNOWN.get().copied().or_else(|| {
+        let text = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+        let id = u128::from_str_radix(&text.trim().replace('-', ""), 16).ok()?;
+        Some(*KNOWN.get_or_init(|| id))
+    })
 }
 
 /// Opens this user's file of this name, in systemd's `RuntimeDirectory` or else in `/dev/shm`.

@@ -1,13 +1,13 @@
-//! Shared locks on single bytes of a file, so that one descriptor can hold thousands of them.
+//! Locks on bytes of a file, so that one descriptor can hold thousands of them.
 //!
-//! They belong to the open file, and go when its process ends. The file may be empty.
+//! Those on single bytes are shared, and belong to the open file. All go when their process ends. The file may be empty.
 
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 
-use libc::c_int;
+use libc::{c_int, c_short};
 
 use crate::sys::check;
 
@@ -25,11 +25,30 @@ pub fn unlock_byte(file: &File, offset: i64) -> io::Result<()> {
 pub fn is_locked_by_another(file: &File, bytes: Range<i64>) -> io::Result<bool> {
     // To the kernel, a length of zero means all the rest.
     Ok(!bytes.is_empty()
-        && control(file, libc::F_OFD_GETLK, libc::F_WRLCK, bytes)? != libc::F_UNLCK)
+        && control(file, libc::F_OFD_GETLK, libc::F_WRLCK, bytes)?.l_type
+            != libc::F_UNLCK as c_short)
 }
 
-/// Returns the kind of lock that the kernel answers with.
-fn control(file: &File, command: c_int, kind: c_int, bytes: Range<i64>) -> io::Result<c_int> {
+/// Locks these bytes for this process alone. No child inherits that, and it ends when the process closes any descriptor
+/// of the file. The file must be open for writing.
+pub fn lock_for_process(file: &File, bytes: Range<i64>) -> io::Result<()> {
+    control(file, libc::F_SETLK, libc::F_WRLCK, bytes).map(drop)
+}
+
+/// Undoes [`lock_for_process`].
+pub fn unlock_for_process(file: &File, bytes: Range<i64>) -> io::Result<()> {
+    control(file, libc::F_SETLK, libc::F_UNLCK, bytes).map(drop)
+}
+
+/// The id of another process that has locked some of these bytes, and all the bytes of that lock.
+pub fn holder_of(file: &File, bytes: Range<i64>) -> io::Result<Option<(u32, Range<i64>)>> {
+    let lock = control(file, libc::F_GETLK, libc::F_WRLCK, bytes)?;
+    let held = lock.l_start..lock.l_start.saturating_add(lock.l_len);
+    Ok((lock.l_type != libc::F_UNLCK as c_short).then_some((lock.l_pid.cast_unsigned(), held)))
+}
+
+/// Returns the lock that the kernel answers with.
+fn control(file: &File, command: c_int, kind: c_int, bytes: Range<i64>) -> io::Result<libc::flock> {
     let mut lock = libc::flock {
         l_type: kind as _,
         l_whence: libc::SEEK_SET as _,
@@ -39,5 +58,5 @@ fn control(file: &File, command: c_int, kind: c_int, bytes: Range<i64>) -> io::R
     };
     // SAFETY: these commands take a `flock`, and this one outlives the call.
     check(unsafe { libc::fcntl(file.as_raw_fd(), command, &raw mut lock) })?;
-    Ok(lock.l_type.into())
+    Ok(lock)
 }

@@ -1,6 +1,6 @@
-//! Sockets that the child of a `fork` does not keep.
+//! Sockets and locked files that the child of a `fork` does not keep.
 //!
-//! A child that does no `exec` has a copy of every descriptor. It would keep a port bound for as long as it lives,
+//! A child that does no `exec` has a copy of every descriptor. It would keep a port bound or a file locked for as long as it lives,
 //! although it cannot use the endpoint. Linux has no flag against that, so a handler in the child lets go of them.
 
 use std::ops::Deref;
@@ -12,21 +12,27 @@ use std::sync::atomic::Ordering::SeqCst;
 /// One bit for each descriptor, up to the kernel's default limit (`fs.nr_open`). The child may take no lock.
 static MARKED: [AtomicU64; (1 << 20) / 64] = [const { AtomicU64::new(0) }; _];
 
-/// In the child of a `fork`, its descriptor stays open but is no longer the socket.
+/// In the child of a `fork`, its descriptor stays open but is no longer the socket or the file.
 #[derive(Debug)]
-pub struct Uninherited(socket2::Socket);
+pub struct Uninherited<T: AsRawFd = socket2::Socket>(T);
 
 impl Uninherited {
     /// Marks `socket`, until it is dropped.
     pub fn new(socket: impl Into<socket2::Socket>) -> Self {
-        let socket = socket.into();
+        Self::of(socket.into())
+    }
+}
+
+impl<T: AsRawFd> Uninherited<T> {
+    /// Marks any owner of a descriptor, until it is dropped.
+    pub fn of(owner: T) -> Self {
         static HANDLER: Once = Once::new();
         // SAFETY: the handler makes only system calls. If this fails, a child keeps the sockets.
         HANDLER.call_once(|| _ = unsafe { libc::pthread_atfork(None, None, Some(let_go)) });
-        if let Some((word, bit)) = mark_of(socket.as_raw_fd()) {
+        if let Some((word, bit)) = mark_of(owner.as_raw_fd()) {
             word.fetch_or(bit, SeqCst);
         }
-        Self(socket)
+        Self(owner)
     }
 }
 
@@ -55,7 +61,7 @@ extern "C" fn let_go() {
     unsafe { libc::close(dummy) };
 }
 
-impl Drop for Uninherited {
+impl<T: AsRawFd> Drop for Uninherited<T> {
     /// This runs before the socket is closed, so a mark is never on somebody else's descriptor.
     fn drop(&mut self) {
         if let Some((word, bit)) = mark_of(self.0.as_raw_fd()) {
@@ -64,10 +70,10 @@ impl Drop for Uninherited {
     }
 }
 
-impl Deref for Uninherited {
-    type Target = socket2::Socket;
+impl<T: AsRawFd> Deref for Uninherited<T> {
+    type Target = T;
 
-    fn deref(&self) -> &socket2::Socket {
+    fn deref(&self) -> &T {
         &self.0
     }
 }

@@ -2,19 +2,18 @@
 
 use std::fs;
 
-use hawser::PrivateKey;
 use hawser_daemon::log::Event;
 use hawser_testkit::eventually;
 use rustix::process::Signal;
 
 use crate::fixture::{Fixture, Program};
 use crate::handover::{expect_named, expect_waiting, guides_files, next_named, start_guides};
-use crate::handover_state::{FILE, command, wait_until_saved, with_only_north};
+use crate::handover_state::{FILE, command, random_key, wait_until_saved, with_only_north};
 use crate::namespace::in_own_network;
 
-/// Gives `owner` the key with this byte, in every file that names it.
-fn replace_key(fixture: &Fixture, owner: &str, byte: u8) {
-    let (old, new) = (fixture.read(&format!("{owner}.public")), PrivateKey::from_bytes([byte; 32]));
+/// Gives `owner` a new key, in every file that names it.
+pub fn replace_key(fixture: &Fixture, owner: &str) {
+    let (old, new) = (fixture.read(&format!("{owner}.public")), random_key());
     let public = new.public().to_string();
     fixture.write(&format!("{owner}.key"), &new.reveal());
     fixture.write(&format!("{owner}.public"), &public);
@@ -24,7 +23,7 @@ fn replace_key(fixture: &Fixture, owner: &str, byte: u8) {
 }
 
 /// North is the only console, and neither end has a list.
-fn files_with_no_list() -> Fixture {
+pub fn files_with_no_list() -> Fixture {
     let fixture = guides_files();
     let crane =
         with_only_north(&fixture).replace("\nreceive", "\nstate_directory = 'state'\nreceive");
@@ -45,8 +44,8 @@ fn new_keys_undo_no_release_of_a_crane_with_no_list() {
     });
     wait_until_saved(&fixture, FILE, "released");
 
-    replace_key(&fixture, "north", 8);
-    replace_key(&fixture, "crane", 9);
+    replace_key(&fixture, "north");
+    replace_key(&fixture, "crane");
     crane.reload().unwrap();
     drop(north);
     let is_refused = || {
@@ -72,7 +71,7 @@ fn a_backup_from_before_a_change_of_keys_undoes_no_take() {
     let start =
         || ["crane", "north", "south"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
 
-    replace_key(&fixture, "crane", 9);
+    replace_key(&fixture, "crane");
     let services = start();
     expect_named(&services[0], Some("north"));
     fixture.run(&command("take", &services[2]));
@@ -225,7 +224,7 @@ fn a_new_id_undoes_no_release_of_a_crane_with_no_list() {
 }
 
 /// Starts a crane and north, and returns whether north gets it with no command.
-fn is_obeyed(fixture: &Fixture, crane: &str) -> bool {
+pub fn is_obeyed(fixture: &Fixture, crane: &str) -> bool {
     let [_crane, north] = [crane, "north"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
     let first =
         north.wait_for(|it| matches!(it, Event::Controller { .. } | Event::NewEpoch { .. }));

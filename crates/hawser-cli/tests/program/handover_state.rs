@@ -23,6 +23,11 @@ pub fn command(verb: &str, console: &Service) -> String {
     format!("{verb} crane-17 --pid {}", console.pid())
 }
 
+/// Tests that had the same key would find each other's traces.
+pub fn random_key() -> PrivateKey {
+    PrivateKey::from_bytes(std::array::from_fn(|_| fastrand::u8(..)))
+}
+
 pub fn wait_until_saved(fixture: &Fixture, file: &str, words: &str) {
     eventually("it is saved", || {
         fs::read_to_string(fixture.path(file)).is_ok_and(|it| it.contains(words.trim()))
@@ -67,7 +72,10 @@ fn a_crane_whose_file_is_a_pipe_or_a_descriptor_has_no_directory_beside_it() {
         let north = fixture.start("endpoint north.toml");
         expect_named(&north, None);
         ["take", "release"].into_iter().for_each(|verb| _ = fixture.run(&command(verb, &north)));
-        run(&format!("! ls /dev {} | grep state", fixture.path("").display()));
+        run(&format!(
+            "! ls /dev {} | grep -vx north.state | grep state",
+            fixture.path("").display()
+        ));
     }
 
     let file = fs::File::open(fixture.path("crane.toml")).unwrap();
@@ -419,9 +427,11 @@ fn a_crane_that_another_host_has_stood_in_for_does_not_obey_its_old_controller()
     fixture.write("twin.toml", &usual.replace("\"state\"", "'twin'"));
     fixture.edit("crane.toml", ":7320", ":7321");
     crane.reload().unwrap();
-    let twin = Service::start(
-        fixture.command("endpoint twin.toml").env("RUNTIME_DIRECTORY", fixture.path("")),
-    );
+    let script =
+        "mount --bind . /run; cd /run; mount -t tmpfs none /dev/shm; exec $0 endpoint twin.toml";
+    let mut twin = std::process::Command::new("unshare");
+    twin.args(["--mount", "sh", "-ec", script, env!("CARGO_BIN_EXE_hawser")]);
+    let twin = Service::start(twin.current_dir(fixture.path("")));
     expect_named(&south, None);
     fixture.run(&command("take", &south));
     expect_named(&north, Some("south"));
@@ -437,7 +447,7 @@ fn a_crane_that_restarts_with_a_new_key_keeps_its_controller_and_the_old_key_bri
     let Some(()) = in_own_network() else { return };
     let (fixture, mut services) = start_guides(&["takeover_after"]);
     let first = (fixture.read("crane.key"), fixture.read("crane.public"));
-    let second = PrivateKey::from_bytes([9; 32]);
+    let second = random_key();
     let second = (second.reveal().to_string(), second.public().to_string());
     for (old, new, taker, name) in [(&first, &second, 2, "south"), (&second, &first, 1, "north")] {
         fixture.run(&command("take", &services[taker]));

@@ -10,7 +10,7 @@ use hawser_testkit::eventually;
 
 use crate::fixture::{Fixture, Service, output};
 use crate::handover::next_named;
-use crate::namespace::in_own_network;
+use crate::namespace::on_own_host;
 
 /// The second was given out before 0.2.0, and has no number of its own.
 const RELEASES: [&str; 2] = ["0.2.0", "2b92335"];
@@ -63,7 +63,7 @@ fn expect_obeyed(fixture: &Fixture, wanted: &[u16]) {
 
 #[test]
 fn the_files_of_init_open_and_their_keys_and_tokens_carry_a_message() {
-    let Some(()) = in_own_network() else { return };
+    let Some(()) = on_own_host() else { return };
     for release in RELEASES {
         for (name, files) in [("two-way", ["sender", "receiver"]), ("tunnel", ["crane", "centre"])]
         {
@@ -123,7 +123,7 @@ fn stored_in_this_boot() -> Fixture {
 /// The spare controls crane 1. To a new crane, a console of the old protocol is as good as absent.
 #[test]
 fn an_upgraded_crane_allows_no_takeover_until_it_has_heard_its_controller() {
-    let Some(()) = in_own_network() else { return };
+    let Some(()) = on_own_host() else { return };
     let (fixture, file) = (stored_in_this_boot(), "out/cranes/crane-0001.toml");
     fixture.edit(file, "consoles =", "takeover_after = '500ms'\nconsoles =");
     let spare = fixture.read("out/centres/north/spare.toml");
@@ -144,7 +144,7 @@ fn an_upgraded_crane_allows_no_takeover_until_it_has_heard_its_controller() {
 
 #[test]
 fn running_cranes_keep_their_controllers_and_releases_when_all_hosts_are_upgraded_together() {
-    let Some(()) = in_own_network() else { return };
+    let Some(()) = on_own_host() else { return };
     let fixture = stored_in_this_boot();
     expect_obeyed(&fixture, &[21001, 20003]);
     // A downgrade must find no grant.
@@ -155,7 +155,7 @@ fn running_cranes_keep_their_controllers_and_releases_when_all_hosts_are_upgrade
 
 #[test]
 fn after_a_boot_the_stored_state_keeps_each_release_and_grants_nothing() {
-    let Some(()) = in_own_network() else { return };
+    let Some(()) = on_own_host() else { return };
     for has_one_row in [false, true] {
         let fixture = stored("0.2.0", "fleet");
         // That is the format of version 0.
@@ -171,7 +171,7 @@ fn after_a_boot_the_stored_state_keeps_each_release_and_grants_nothing() {
 /// A listed crane obeys nobody after a boot, whatever its disk has. `take_waiting` shows what it has read there.
 #[test]
 fn take_waiting_takes_the_crane_that_was_stored_as_held_and_leaves_the_released_one() {
-    let Some(()) = in_own_network() else { return };
+    let Some(()) = on_own_host() else { return };
     // 2b92335 stored nothing for a crane with no list.
     for (release, wanted) in RELEASES.iter().zip([&[20001, 20003][..], &[20001, 20003, 20004]]) {
         let (fixture, host) = (stored(release, "fleet"), "out/centres/north/host.toml");
@@ -194,7 +194,7 @@ fn a_stored_survey_is_judged_with_its_stalls_over_the_time_that_they_were_watche
 
 #[test]
 fn a_stored_release_holds_if_the_upgrade_comes_with_a_new_id() {
-    let Some(()) = in_own_network() else { return };
+    let Some(()) = on_own_host() else { return };
     let (fixture, file) = (stored("0.2.0", "fleet"), "out/cranes/crane-0004.toml");
     let text = fixture.read(file).replace("id = 4", "id = 5");
     let path = "[[peer.path]]\nname = 'direct'\nlisten = '127.0.0.1:7320'";

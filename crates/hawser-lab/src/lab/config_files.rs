@@ -1,6 +1,6 @@
 //! The configuration files that an operator would write for a scenario's endpoints and relays.
 //!
-//! Keys come from the scenario's seed, so that all hosts agree on them. They protect nothing.
+//! Keys come from the scenario's seed and the run, so that all hosts agree on them. They protect nothing.
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
@@ -49,6 +49,8 @@ pub struct Site<'a> {
     pub end: End,
     /// The address that it sends from.
     pub home: Ipv4Addr,
+    /// It goes into the keys, so that no end finds what another run has left on its host.
+    pub run: u64,
     /// Where it reaches the relays.
     pub way: Way<'a>,
     /// Its index among the processes behind that proxy.
@@ -117,7 +119,8 @@ impl ConfigWriter<'_> {
 
     /// One end of the connection of main stream `main`, with no streams yet.
     fn peer(&self, main: usize, site: Site<'_>) -> PeerEntry {
-        let key = |role| PrivateKey::from_bytes(self.random(&format!("{role:?} key"), main));
+        let key =
+            |role| PrivateKey::from_bytes(self.random(&format!("{role:?} key {}", site.run), main));
         let role = role(site.end);
         let paths = (0..self.0.scenario.paths.len()).map(|path| self.path(main, path, site));
         let mut peer = PeerEntry {
@@ -174,7 +177,7 @@ impl ConfigWriter<'_> {
     }
 
     fn path(&self, main: usize, path: usize, site: Site<'_>) -> PathEntry {
-        let Site { end, home, way, process, is_successor } = site;
+        let Site { end, home, way, process, is_successor, .. } = site;
         // The route is set below, in the file's own form.
         let told = transport::path_config(&self.0.scenario, main, path, end, Route::Listen);
         let (connection, rate) = (self.0.connection_id(main), told.rate);

@@ -130,6 +130,7 @@ fn prepare(
         let site = Site {
             end,
             home: layout.home,
+            run: layout.run,
             way: Way::Through(&proxy),
             process: 0,
             is_successor: false,

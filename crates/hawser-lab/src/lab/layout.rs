@@ -27,6 +27,8 @@ pub struct Layout {
     /// The address of the transport's processes. On loopback it is random, so that two labs never
     /// use the same address and port.
     pub home: Ipv4Addr,
+    /// It tells this run from all others, and is the same on each of its hosts.
+    pub run: u64,
     /// The proxies' namespaces, if they are not on loopback.
     pub namespaces: Option<Namespaces>,
     /// The processes' folder, if they play the links.
@@ -111,8 +113,10 @@ impl Layout {
         let far_threads = Settings::lab_threads(plan.work(&streams[1]), true);
         let counts = [near_threads, relays.len(), far_threads];
         let tunnels = placement.map(|it| own_tunnels(it, counts, settings)).transpose()?;
+        let run = placement.map_or_else(|| fastrand::u64(..), |it| it.cluster.start);
         Ok(Self {
             home,
+            run,
             namespaces,
             inside,
             streams,

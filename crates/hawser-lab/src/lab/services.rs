@@ -176,7 +176,8 @@ pub fn endpoints(
             Some(thread) => super::threads_for(streams.len() as f64 / thread.connections as f64),
             None => settings.threads(&plan.scenario, plan.work(&streams)),
         };
-        let site = Site { end, home: layout.home, way, process: index, is_successor };
+        let site =
+            Site { end, home: layout.home, run: layout.run, way, process: index, is_successor };
         let socket = settings.rings.then(SocketFile::new);
         let config = ConfigWriter(plan).endpoint(
             site,

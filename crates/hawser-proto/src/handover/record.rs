@@ -67,17 +67,4 @@ impl ControlRecord {
             None => disk,
         }
     }
-
-    /// A disk's record, with what another run of the same crane has saved elsewhere, unless that is older.
-    pub fn caught_up_with(self, other: Self) -> Self {
-        let higher = |it: usize| self.generations[it].max(other.generations[it]);
-        let joined = if self.term.is_after(other.term) { self } else { self.joined_with(other) };
-        Self { generations: std::array::from_fn(higher), ..joined }
-    }
-
-    /// A disk's record, with what the disk says of the same crane under another id.
-    pub fn joined_with(self, other: Self) -> Self {
-        let standing = if self.standing.forbids() { self } else { other.for_disk() }.standing;
-        Self { term: self.term.later(other.term), standing, ..self }
-    }
 }

@@ -52,7 +52,7 @@ impl Fixture {
     }
 
     /// Its cranes leave them in `/dev/shm`, whatever their `RuntimeDirectory`.
-    fn remove_traces(&self) {
+    pub fn remove_traces(&self) {
         let own = format!("{}/", self.files.path().display());
         for entry in fs::read_dir("/dev/shm").into_iter().flatten().flatten() {
             if entry.file_name().to_string_lossy().starts_with("hawser-trace-")

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::{io, thread};
 
-use hawser_io::{is_locked_by_another, lock_byte, unlock_byte};
+use hawser_io::{Uninherited, is_locked_by_another, lock_byte, unlock_byte};
 use hawser_proto::ConnectionConfig;
 use parking_lot::Mutex;
 
@@ -24,7 +24,7 @@ const KEYS: i64 = 1 << 30;
 static OPEN: Mutex<BTreeMap<PathBuf, Weak<Locks>>> = Mutex::new(BTreeMap::new());
 
 struct Locks {
-    file: File,
+    file: Uninherited<File>,
     /// How many claims there are to each byte.
     claims: Mutex<BTreeMap<i64, usize>>,
 }
@@ -48,7 +48,7 @@ impl Claim {
             return Err(Taken(refusal));
         }
         // `NAME.state` belongs to one file, and is made only when there is something to save.
-        if directory.extension().is_none_or(|it| it != "state") {
+        if directory.extension().is_none_or(|it| it != "state") && !directory.is_dir() {
             fs::create_dir_all(directory).ok();
         }
         for tried in 0..LOCK_TRIES as u32 {

@@ -1,59 +1,159 @@
-//! What an initiator remembers of its responder.
+//! What an initiator remembers of its responder: the highest generation, and a release.
 //!
-//! The responder's generation is saved if it is above 0, and nothing waits for that. The term outlasts only a reload.
+//! The crane keeps its release too, so no single disk undoes one. The line's standing says what the console has:
+//!
+//! | standing | the release | after a start, the console |
+//! | --- | --- | --- |
+//! | `Stopped` | is not confirmed | gives it again |
+//! | `Released` | is confirmed, in the line's term | gives it again, unless the crane knows of a later command |
+//! | `Untaken` | has ended, or there was none | does as its settings say |
 
-use std::fs;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use hawser_proto::{Connection, Console, ControlRecord};
+use hawser_proto::{Connection, ControlRecord, CraneControl, Standing, Term};
+use parking_lot::Mutex;
 
-use super::error;
 use super::file::StateFile;
-use super::line::{Line, List};
+use super::line::{Line, List, hash};
+use super::merge::{generations_of, merge};
+use super::trace::Trace;
+use super::{Retry, error, unit_of, writers};
 use crate::config::{ConfigError, PeerSettings};
+use crate::runtime::clock::now;
 
 pub struct ConsoleState {
     list: List,
-    file: Option<Arc<StateFile>>,
-    /// What the file has, or is about to.
-    generations: [u32; Console::COUNT as usize],
+    /// The file of its id, which other units may share, and its own.
+    files: Option<[Arc<StateFile>; 2]>,
+    traces: Vec<Trace>,
+    /// What they have, or are about to.
+    kept: ControlRecord,
+    retry: Retry,
 }
 
 impl ConsoleState {
     /// This waits for the disk, so a worker must not call it.
     pub fn open(peer: &PeerSettings) -> Result<Self, ConfigError> {
-        let (list, name) = (List::of(peer), format!("generation-{}", peer.config.id));
-        let file = peer.state_directory.as_ref().map(|it| StateFile::open(it.join(name)));
-        file.iter()
+        let (list, id, directory) = (List::of(peer), peer.config.id, peer.state_directory.as_ref());
+        let names =
+            [format!("generation-{id}"), format!("console-{id}-{:016x}", hash(unit_of(peer)))];
+        let files = directory.map(|it| names.map(|name| StateFile::open(it.join(name))));
+        (files.iter().flatten())
             .try_for_each(|it| it.check_version())
             .map_err(|it| error(peer, "state_directory", it))?;
-        let saved = file.as_ref().and_then(|it| Some(list.record(&it.line()?.ok()?)));
-        // After a downgrade, this file of version 1 would grant control that is out of date.
-        if let Some(directory) = peer.config.handover.and(peer.state_directory.as_ref()) {
-            fs::remove_file(directory.join("terms")).ok();
+        peer.config.handover.and(directory).into_iter().for_each(|it| remove_terms(it));
+
+        let traces =
+            Vec::from_iter([Trace::of_key(peer), Trace::of_file(peer)].into_iter().flatten());
+        let read = |line: Option<Line>| Some(list.record(&line.filter(|it| list.is_named_in(it))?));
+        let [of_id, own] = [0, 1].map(|it| read(files.as_ref()?[it].line()?.ok()));
+        let traced = traces.iter().map(|it| read(it.read()));
+        let kept = merge(traced.chain([own, of_id.map(generations_of)]).flatten());
+        let mut state = Self { list, files, traces, kept, retry: Retry::default() };
+        if kept != own.unwrap_or(generations_of(kept)) {
+            state.save();
         }
-        Ok(Self { list, file, generations: saved.unwrap_or_default().generations })
+        Ok(state)
     }
 
     /// Call it before the connection's first turn.
     pub fn restore(&self, connection: &mut Connection, remembered: Option<Line>) {
+        // Another crane may have had this id.
+        let remembered = remembered.filter(|it| self.list.is_named_in(it));
         let remembered = remembered.map(|it| self.list.record(&it));
-        let generations = remembered.map_or(self.generations, |it| it.generations);
-        // With no list there is no other console, and a new connection asks for control.
-        let record = connection.config().handover.and(remembered).unwrap_or_default();
+        let generations = merge(remembered.into_iter().chain([self.kept])).generations;
+        let is_confirmed = self.kept.standing == Standing::Released && self.kept.term != Term::NONE;
+        let record = match connection.config().handover {
+            // With a term and no control, it only stands by.
+            _ if is_confirmed => self.kept,
+            Some(_) => remembered.unwrap_or_default(),
+            // With no list there is no other console, and a new connection asks for control.
+            None => ControlRecord::default(),
+        };
         connection.restore_control_record(ControlRecord { generations, ..record });
+        if self.kept.standing.forbids() && !is_confirmed {
+            connection.repeat_release();
+        }
     }
 
     pub fn remember(&self, connection: &Connection) -> Option<Line> {
         Some(self.list.line(connection.console_record()?))
     }
 
-    /// Saves the generation when it has changed.
-    pub fn poll(&mut self, connection: &Connection) {
-        let generations = connection.console_record().unwrap_or_default().generations;
-        if let Some(file) = self.file.as_ref().filter(|_| generations != self.generations) {
-            self.generations = generations;
-            file.save(self.list.line(ControlRecord { generations, ..ControlRecord::default() }));
+    /// Saves each change. Call it before the connection next transmits.
+    pub fn poll(&mut self, connection: &mut Connection) {
+        let Some(heard) = connection.console_record() else { return };
+        let standing = self.follow(connection, heard);
+        let term = match (self.kept.standing.forbids(), standing.forbids()) {
+            (false, false) => self.kept.term,
+            (true, false) => self.kept.term.next().later(heard.term),
+            (_, true) => self.kept.term.later(heard.term),
+        };
+        let record = ControlRecord { term, standing, ..generations_of(heard) };
+        if std::mem::replace(&mut self.kept, record) != record {
+            self.save();
+        } else if self.retry.is_due() {
+            self.write_traces();
         }
+    }
+
+    /// Compares the kept release with the crane's last word. Returns what is to be kept from now on.
+    fn follow(&self, connection: &mut Connection, heard: ControlRecord) -> Standing {
+        let is_kept = self.kept.standing == Standing::Released;
+        if !connection.has_release() {
+            if heard.standing.controller().is_some() {
+                return Standing::Untaken;
+            }
+            let config = connection.config();
+            let takes_by_itself = config.handover.is_none_or(|it| it.take_waiting && !it.standby);
+            let is_outdated = config.handover.is_none() && heard.term.is_after(self.kept.term);
+            match connection.crane_control(now()) {
+                // It has accepted an offer since that word.
+                CraneControl::Released if connection.may_control() => return self.kept.standing,
+                // A crane with no list says so too if it only waits to be asked, as after a take that this console has missed.
+                CraneControl::Released if is_kept && is_outdated => {
+                    let standing = Standing::Held(config.peers[0].console);
+                    connection.restore_control_record(ControlRecord { standing, ..heard });
+                    return Standing::Untaken;
+                }
+                // Whoever has released it, this console would get it if it forgot that.
+                CraneControl::Released if takes_by_itself => connection.repeat_release(),
+                CraneControl::Released | CraneControl::Waiting if is_kept => {
+                    connection.repeat_release()
+                }
+                CraneControl::Unknown if is_kept => return Standing::Released,
+                _ => return Standing::Untaken,
+            }
+        }
+        if connection.may_control() { Standing::Stopped } else { Standing::Released }
+    }
+
+    fn save(&mut self) {
+        self.write_traces();
+        let Some([of_id, own]) = &self.files else { return };
+        own.save(self.list.line(self.kept));
+        let generations = self.list.line(generations_of(self.kept));
+        if self.kept.generations.iter().any(|&it| it > 0)
+            && of_id.line() != Some(Ok(generations.clone()))
+        {
+            of_id.save(generations);
+        }
+    }
+
+    fn write_traces(&mut self) {
+        let line = self.list.line(self.kept);
+        let failures = self.traces.iter().filter(|it| it.write(&line).is_err()).count();
+        self.retry = Retry::unless(failures == 0);
+    }
+}
+
+/// After a downgrade, this file of version 1 would grant control that is out of date.
+fn remove_terms(directory: &Path) {
+    static DONE: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+    let terms = directory.join("terms");
+    if terms.exists() && DONE.lock().insert(directory.into()) {
+        writers::remove(terms);
     }
 }

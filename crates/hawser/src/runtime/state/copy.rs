@@ -1,21 +1,24 @@
 //! A listed crane's record in a file in memory, which outlasts its process but not a boot.
 //!
 //! ```text
-//! BOOT  FILE  NAME  NUMBER
+//! BOOT  FILE  NAME  NUMBER  TRACED
 //! a line
 //! ```
 //!
-//! The first row has the id of the boot, hashes of the endpoint's file and of the peer's name, and the controller's number. A process locks the
+//! The first row has the id of the boot, hashes of the endpoint's file and of the peer's name, the controller's number, and whether
+//! the key's [trace](super::trace) has the same command. A process locks the
 //! copies of the cranes that it runs. A copy that is left behind under another key or id misses later commands, so
 //! it is [swept](sweep) away.
 
 use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::{Arc, Weak};
+use std::time::SystemTime;
 
-use hawser_io::{boot_files, boot_id, open_boot_file, remove_boot_file};
+use hawser_io::{Uninherited, boot_files, boot_id, open_boot_file, remove_boot_file};
 use hawser_proto::{Console, Role};
 use parking_lot::Mutex;
 
@@ -26,10 +29,11 @@ use crate::config::PeerSettings;
 const PREFIX: &str = "hawser-crane-";
 
 /// A connection that a reload starts shares the lock of the one before it.
-static OPEN: Mutex<BTreeMap<String, Weak<File>>> = Mutex::new(BTreeMap::new());
+static OPEN: Mutex<BTreeMap<String, Weak<Uninherited<File>>>> = Mutex::new(BTreeMap::new());
 
 pub struct BootCopy {
-    file: Arc<File>,
+    /// There is none while it cannot be made.
+    file: Option<Arc<Uninherited<File>>>,
     owner: Owner,
     boot: u128,
 }
@@ -55,39 +59,49 @@ pub enum Sweep {
 }
 
 impl BootCopy {
-    /// Locks a responder's copy, and makes it if the responder lists its consoles. With no copy, such a crane
-    /// needs a take after each start.
+    /// Locks a responder's copy, and makes it if the responder lists its consoles. There is none if the kernel does
+    /// not name its boot, and such a crane then needs a take after each start.
     pub fn open(peer: &PeerSettings) -> Result<Option<Self>, InUse> {
-        let (owner, create) = (Owner::of(peer), peer.config.handover.is_some());
-        let (name, mut open) = (owner.file_name(), OPEN.lock());
-        let mut file = open.get(&name).and_then(Weak::upgrade);
-        // Whoever had the lock may have removed the file.
-        while file.as_ref().is_none_or(|it| it.metadata().is_ok_and(|it| it.nlink() == 0)) {
-            let Ok(new) = open_boot_file(&name, create) else { return Ok(None) };
-            file = Some(lock_soon(&new).then(|| Arc::new(new)).ok_or(InUse)?);
-        }
-        open.extend(file.as_ref().map(|it| (name, Arc::downgrade(it))));
-        Ok(file.zip(boot_id()).map(|(file, boot)| Self { file, owner, boot }))
+        let owner = Owner::of(peer);
+        let file = owner.lock(peer.config.handover.is_some(), lock_soon)?;
+        Ok(boot_id().map(|boot| Self { file, owner, boot }))
     }
 
     /// There is none if it is damaged, or from another boot.
     pub fn read(&self) -> Option<Line> {
-        line_in(&self.file, self.boot)
+        line_in(self.file.as_ref()?, self.boot)
     }
 
     /// The number by which the controller in its line was known.
     pub fn controller(&self) -> Option<Console> {
-        controller_in(&self.file)
+        controller_in(self.file.as_ref()?)
     }
 
-    pub fn write(&self, line: &Line, controller: Option<Console>) {
-        let [file, name] = [self.owner.file, self.owner.name].map(Option::unwrap_or_default);
-        let number = controller.map_or(u8::MAX, Console::number);
-        let text =
-            format!("{:032x} {file:016x} {name:016x} {number:03}\n{}", self.boot, line.text());
-        if self.file.write_all_at(text.as_bytes(), 0).is_err() {
-            self.file.set_len(0).ok();
+    /// Whether its line went to the key's trace too.
+    pub fn was_traced(&self) -> bool {
+        self.file.as_ref().and_then(|it| number_in(it, 4)) == Some(1)
+    }
+
+    pub fn written_at(&self) -> Option<SystemTime> {
+        self.file.as_ref()?.metadata().ok()?.modified().ok()
+    }
+
+    /// After an error it grants nothing.
+    pub fn write(
+        &mut self,
+        line: &Line,
+        controller: Option<Console>,
+        is_traced: bool,
+    ) -> io::Result<()> {
+        if self.file.is_none() {
+            self.file = self.owner.lock(true, |it| it.try_lock().is_ok()).ok().flatten();
         }
+        let copy = self.file.as_ref().ok_or(io::ErrorKind::NotFound)?;
+        let [file, name] = [self.owner.file, self.owner.name].map(Option::unwrap_or_default);
+        let (number, traced) = (controller.map_or(u8::MAX, Console::number), u8::from(is_traced));
+        let row = format!("{:032x} {file:016x} {name:016x} {number:03} {traced}", self.boot);
+        let written = copy.write_all_at(format!("{row}\n{}", line.text()).as_bytes(), 0);
+        written.inspect_err(|_| _ = copy.set_len(0))
     }
 
     pub fn remove(&self) {
@@ -105,10 +119,10 @@ pub fn follow_new_keys(peers: &[PeerSettings]) {
         listed.get(&old.id).filter(|it| is_follower(Owner::of(it)))
     };
     for (old, file) in unlocked(!listed.is_empty(), |it| follower(it).is_some()) {
-        if let Some(Ok(Some(new))) = follower(&old).map(|it| BootCopy::open(it))
+        if let Some(Ok(Some(mut new))) = follower(&old).map(|it| BootCopy::open(it))
             && let (None, Some(line)) = (new.read(), line_in(&file, new.boot))
         {
-            new.write(&line, controller_in(&file));
+            new.write(&line, controller_in(&file), false).ok();
         }
     }
 }
@@ -155,7 +169,11 @@ fn text_of(file: &File) -> String {
 }
 
 fn controller_in(file: &File) -> Option<Console> {
-    Console::new(text_of(file).lines().next()?.split(' ').nth(3)?.parse().ok()?)
+    Console::new(number_in(file, 3)?)
+}
+
+fn number_in(file: &File, word: usize) -> Option<u8> {
+    text_of(file).lines().next()?.split(' ').nth(word)?.parse().ok()
 }
 
 fn line_in(file: &File, boot: u128) -> Option<Line> {
@@ -170,6 +188,25 @@ impl Owner {
             file: peer.file.as_ref().map(|it| hash(it.as_os_str().as_bytes())),
             name: Some(hash(&peer.name)),
         }
+    }
+
+    /// There is none if it cannot be opened.
+    fn lock(
+        &self,
+        create: bool,
+        lock: fn(&File) -> bool,
+    ) -> Result<Option<Arc<Uninherited<File>>>, InUse> {
+        let name = self.file_name();
+        let mut file = OPEN.lock().get(&name).and_then(Weak::upgrade);
+        // Whoever had the lock may have removed the file.
+        while file.as_ref().is_none_or(|it| it.metadata().is_ok_and(|it| it.nlink() == 0)) {
+            let Ok(new) = open_boot_file(&name, create).map(Uninherited::of) else {
+                return Ok(None);
+            };
+            file = Some(lock(&new).then(|| Arc::new(new)).ok_or(InUse)?);
+        }
+        OPEN.lock().extend(file.as_ref().map(|it| (name, Arc::downgrade(it))));
+        Ok(file)
     }
 
     fn file_name(&self) -> String {

@@ -1,4 +1,4 @@
-//! A [`Line`] in the state directory. A thread of its own writes it, so that no packet waits for the disk.
+//! A [`Line`] in the state directory. The [`writers`] write it.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
@@ -8,9 +8,11 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 use std::{io, thread};
 
+use hawser_io::Uninherited;
 use parking_lot::Mutex;
 
 use super::line::{Line, Unreadable};
+use super::writers;
 
 /// A write that has failed is repeated at this interval.
 pub const RETRY_EVERY: Duration = Duration::from_millis(100);
@@ -23,7 +25,7 @@ static OPEN: Mutex<BTreeMap<PathBuf, Weak<StateFile>>> = Mutex::new(BTreeMap::ne
 pub struct StateFile {
     path: PathBuf,
     state: Mutex<State>,
-    lock: OnceLock<File>,
+    lock: OnceLock<Uninherited<File>>,
 }
 
 #[derive(Default)]
@@ -32,6 +34,7 @@ struct State {
     line: Option<Result<Line, Unreadable>>,
     is_unsaved: bool,
     has_thread: bool,
+    is_guarded: bool,
 }
 
 impl StateFile {
@@ -79,6 +82,7 @@ impl StateFile {
     pub fn save(self: &Arc<Self>, line: Line) {
         let mut state = self.state.lock();
         (state.line, state.is_unsaved) = (Some(Ok(line)), true);
+        state.is_guarded = state.is_guarded || writers::guard(self);
         drop(state);
         self.is_saved();
     }
@@ -87,30 +91,40 @@ impl StateFile {
     pub fn is_saved(self: &Arc<Self>) -> bool {
         let mut state = self.state.lock();
         if state.is_unsaved && !state.has_thread {
-            let (file, thread) = (self.clone(), thread::Builder::new().name("state-file".into()));
-            state.has_thread = thread.spawn(move || file.write_until_saved()).is_ok();
+            state.has_thread = writers::start(self.clone());
         }
         !state.is_unsaved
     }
 
-    fn write_until_saved(self: Arc<Self>) {
-        let mut has_failed = false;
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// For its writer, which must call it again after an error.
+    pub fn write_latest(&self) -> io::Result<()> {
         while let Some(Ok(line)) = self.line() {
-            let outcome = write(&self.path, &line);
+            write(&self.path, &line)?;
             let mut state = self.state.lock();
-            state.is_unsaved = outcome.is_err() || state.line != Some(Ok(line));
-            // With no connection left, nobody waits for a disk that fails.
-            if !state.is_unsaved || (outcome.is_err() && Arc::strong_count(&self) == 1) {
-                state.has_thread = false;
-                return;
+            if state.line == Some(Ok(line)) {
+                (state.is_unsaved, state.has_thread) = (false, false);
+                break;
             }
-            drop(state);
-            if let Err(error) = outcome {
-                if !std::mem::replace(&mut has_failed, true) {
-                    tracing::warn!(%error, file = %self.path.display(), "cannot save the state");
-                }
-                thread::sleep(RETRY_EVERY);
-            }
+        }
+        Ok(())
+    }
+
+    /// Saves its line again if the disk has lost it, as when a backup is unpacked. A later one is from another process.
+    pub fn mend(self: &Arc<Self>) {
+        let Some(Ok(own)) = self.line().filter(|_| self.is_saved()) else { return };
+        let found = fs::read(&self.path).map(|it| Line::parse(&String::from_utf8_lossy(&it)));
+        let is_lost = match found {
+            Ok(Ok(found)) => own.follows(&found),
+            Ok(Err(why)) => why == Unreadable::Damaged,
+            Err(error) => error.kind() == io::ErrorKind::NotFound && own.forbids(),
+        };
+        if is_lost {
+            self.state.lock().is_unsaved = true;
+            self.is_saved();
         }
     }
 }
@@ -125,11 +139,13 @@ impl Drop for StateFile {
 }
 
 /// It is a file of its own that no other user can open, since any reader can hold a lock.
-pub fn open_lock(path: &Path) -> io::Result<File> {
-    path.parent().into_iter().try_for_each(fs::create_dir_all)?;
+pub fn open_lock(path: &Path) -> io::Result<Uninherited<File>> {
     let path = path.with_extension("lock");
-    File::open(&path)
-        .or_else(|_| File::options().read(true).append(true).create(true).mode(0o600).open(&path))
+    let make = |_| {
+        path.parent().into_iter().try_for_each(fs::create_dir_all)?;
+        File::options().read(true).append(true).create(true).mode(0o600).open(&path)
+    };
+    File::open(&path).or_else(make).map(Uninherited::of)
 }
 
 /// Waits for a process that is just ending. Returns false if another process keeps the lock.
@@ -159,7 +175,7 @@ pub fn read(path: &Path) -> Option<Result<Line, Unreadable>> {
 /// Writes and syncs a line. A loss of power leaves the old line or the new one, and never an empty file.
 ///
 /// It opens the file each time, since a write to one that has been removed or replaced would save nothing.
-pub fn write(path: &Path, line: &Line) -> io::Result<()> {
+fn write(path: &Path, line: &Line) -> io::Result<()> {
     let fill =
         |file: File| file.write_all_at(line.text().as_bytes(), 0).and_then(|()| file.sync_data());
     match File::options().write(true).open(path) {

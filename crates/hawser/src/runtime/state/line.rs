@@ -12,11 +12,12 @@
 //! it. Every later version must keep the first two words and the last of the third row.
 //!
 //! Version 0 has only the first row, and version 1 the first two. A program of version 1 reads those two, so a
-//! downgrade keeps a release. The second `TERM` is 0 unless the consoles are listed. It keeps that program from taking
+//! downgrade keeps a release. The second `TERM` is 0 only if the consoles are not listed. It keeps that program from taking
 //! the crane for a new one, which it would give to the first console.
 
 use hawser_proto::{Console, ControlRecord, PeerKey, Standing, Term};
 
+use super::merge::follows;
 use crate::config::PeerSettings;
 
 /// In bytes. It is one sector, and its length never changes, so that a full disk can still take it.
@@ -108,7 +109,9 @@ impl List {
             // A release has a term of its own.
             _ if is_removed => (line.term.next(), standing),
             // Any console of the list may have had it last.
-            Standing::Untaken if was_listed && !is_listed => (line.term, Standing::Stopped),
+            Standing::Untaken if was_listed && !is_listed && line.term != Term::NONE => {
+                (line.term, Standing::Stopped)
+            }
             _ => (line.term, standing),
         };
         let awaits_upgrade = line.awaits_upgrade && standing.controller().is_some();
@@ -120,6 +123,12 @@ impl List {
                 entry.map_or(0, |it| it.generation);
         }
         record
+    }
+
+    /// Whether the line was written for one of these keys.
+    pub fn is_named_in(&self, line: &Line) -> bool {
+        let mut keys = self.0.iter().flat_map(|it| it.second_key.iter().chain([&it.key]));
+        keys.any(|it| line.entry_of(it).is_some())
     }
 
     /// The console that has this key. Or else the one that has its name and a new key, which no other console had.
@@ -143,13 +152,18 @@ fn translate<A, B>(standing: Standing<A>, name: impl FnOnce(A) -> Option<B>) -> 
 }
 
 impl Line {
-    /// What stands in for a line that is damaged.
-    pub fn stopped() -> Self {
-        Self { standing: Standing::Stopped, ..Self::default() }
-    }
-
     pub fn forbids(&self) -> bool {
         self.standing.forbids()
+    }
+
+    /// Whether it is from a later command.
+    pub fn follows(&self, other: &Self) -> bool {
+        follows((self.term, self.forbids()), (other.term, other.forbids()))
+    }
+
+    /// Whether a program of version 0 or 1 has granted control in it.
+    pub fn is_early_grant(&self) -> bool {
+        self.awaits_upgrade
     }
 
     pub fn controller(&self) -> Option<hawser_proto::PublicKey> {
@@ -172,7 +186,8 @@ impl Line {
             Standing::Held(key) => key,
         };
         let term = self.term.0;
-        let mut text = format!("{term} {holder}\n{}", if self.is_listed() { term } else { 0 });
+        let mut text =
+            format!("{term} {holder}\n{}", if self.is_listed() { term.max(1) } else { 0 });
         for Entry { key_start, name, generation } in &self.consoles {
             text += &format!(" {key_start}:{name:x}:{generation}:0");
         }
@@ -294,6 +309,7 @@ mod tests {
             let record = ControlRecord { standing, ..longest };
             let text = all.line(record).text();
             assert_eq!((text.len(), all.record(&Line::parse(&text).unwrap())), (LINE_LEN, record));
+            assert_eq!(Line::parse(&text.replace('\n', "\r\n")), Line::parse(&text));
             for index in 0..text.trim_end().len() {
                 let mut bytes = text.clone().into_bytes();
                 bytes[index] ^= 1;

@@ -1,0 +1,367 @@
+//! A confirmed take or release holds, whatever happens to one disk or one process at either end.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::process::Command;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use hawser_daemon::diagnosis::Fault;
+use hawser_daemon::log::Event;
+use hawser_daemon::monitor::{Cranes, Target};
+use hawser_testkit::{TIMEOUT, eventually, skip};
+use nix::sched::{CloneFlags, unshare};
+
+use crate::fixture::{Fixture, Program, Service, output};
+use crate::handover::{
+    expect_named, expect_waiting, guides_files, next_alarm, next_named, start_guides,
+};
+use crate::handover_keys::{files_with_no_list, is_obeyed, replace_key};
+use crate::handover_state::{FILE, command, wait_until_saved};
+use crate::namespace::{
+    in_own_network, is_permitted, on_own_host, rerun_in_namespaces, run, shell,
+};
+
+fn start<const N: usize>(fixture: &Fixture, names: [&str; N]) -> [Service; N] {
+    names.map(|it| fixture.start(&format!("endpoint {it}.toml")))
+}
+
+fn sh(fixture: &Fixture, script: &str) -> String {
+    output(shell(script).current_dir(fixture.path("")))
+}
+
+/// Runs a file with another place in memory and on the disk than the usual ones.
+fn by_hand(fixture: &Fixture, file: &str) -> Command {
+    let mut command = fixture.command(&format!("endpoint {file}"));
+    command.envs(["RUNTIME_DIRECTORY", "STATE_DIRECTORY"].map(|it| (it, fixture.path(""))));
+    command
+}
+
+/// Starts the crane and north, gives these commands, and kills both.
+fn give(fixture: &Fixture, verbs: &[&str]) {
+    let [_crane, north] = start(fixture, ["crane", "north"]);
+    north.wait_for(|it| matches!(it, Event::Controller { .. } | Event::NewEpoch { .. }));
+    verbs.iter().for_each(|verb| _ = fixture.run(&command(verb, &north)));
+}
+
+fn fnv(text: &str) -> u64 {
+    text.bytes().fold(0xcbf2_9ce4_8422_2325, |hash, it| {
+        (hash ^ u64::from(it)).wrapping_mul(0x100_0000_01b3)
+    })
+}
+
+#[test]
+fn a_release_holds_although_the_crane_loses_its_disk_and_both_ends_boot() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = files_with_no_list();
+    give(&fixture, &["release"]);
+    for lost in ["state", "north.state", "state"] {
+        fs::remove_dir_all(fixture.path(lost)).unwrap();
+        fixture.boot();
+        let [crane, _north] = start(&fixture, ["crane", "north"]);
+        let first =
+            crane.wait_for(|it| matches!(it, Event::Controller { .. } | Event::NewEpoch { .. }));
+        assert_eq!(first, Event::Controller { console: None });
+        wait_until_saved(&fixture, FILE, "released");
+        eventually("north has it", || {
+            sh(&fixture, "cat north.state/console-* || :").contains("released")
+        });
+    }
+    give(&fixture, &["take"]);
+    fixture.boot();
+    assert!(is_obeyed(&fixture, "crane"));
+}
+
+#[test]
+fn take_waiting_undoes_no_release_of_another_console_that_the_crane_has_lost() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, [crane, north, south]) = start_guides(&["takeover_after"]);
+    fixture.edit("north.toml", "id = 17", "id = 17\ntake_waiting = true");
+    north.reload().unwrap();
+    ["take", "release"].into_iter().for_each(|verb| _ = fixture.run(&command(verb, &south)));
+    expect_named(&north, None);
+    drop((crane, south));
+    fs::remove_dir_all(fixture.path("state")).unwrap();
+    fixture.boot();
+    expect_waiting(&fixture.start("endpoint crane.toml"));
+}
+
+#[test]
+fn a_release_that_is_not_confirmed_is_repeated_by_the_consoles_next_process() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, [crane, north, _south]) = start_guides(&["takeover_after"]);
+    drop(crane);
+    fixture.refuses(&command("release", &north), &["not confirmed"]);
+    drop(north);
+    let [crane, _north] = start(&fixture, ["crane", "north"]);
+    crane.wait_for(|it| {
+        assert!(!matches!(it, Event::NewEpoch { .. }), "it obeys");
+        *it == Event::Controller { console: None }
+    });
+}
+
+#[test]
+fn a_backup_that_is_unpacked_under_a_released_crane_is_written_over() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = files_with_no_list();
+    give(&fixture, &["release", "take"]);
+    let (backup, [_crane, north]) = (fixture.read(FILE), start(&fixture, ["crane", "north"]));
+    fixture.run(&command("release", &north));
+    fixture.write(FILE, &backup);
+    wait_until_saved(&fixture, FILE, "released");
+}
+
+#[test]
+fn a_backup_from_before_a_take_does_not_release_the_crane() {
+    let Some(()) = in_own_network() else { return };
+    for (disk, boots) in [("state", false), ("north.state", false), ("north.state", true)] {
+        let fixture = files_with_no_list();
+        give(&fixture, &["release"]);
+        sh(&fixture, &format!("mkdir -p {disk}; tar cf backup {disk}"));
+        give(&fixture, &["take"]);
+        sh(&fixture, "tar xf backup");
+        if boots {
+            fixture.boot();
+        }
+        start(&fixture, ["crane", "north"])[0].wait_for(|it| {
+            assert_ne!(*it, Event::Controller { console: None }, "{disk}");
+            matches!(it, Event::NewEpoch { .. })
+        });
+    }
+}
+
+#[test]
+fn one_damaged_file_loses_no_generation() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = files_with_no_list();
+    fixture.write(
+        "new.toml",
+        &fixture.read("north.toml").replace("id = 17", "id = 17\ngeneration = 9"),
+    );
+    let ends = start(&fixture, ["crane", "new"]);
+    eventually("it is saved", || sh(&fixture, "cat state/name-*[!w] || :").contains(":9:"));
+    drop(ends);
+    fixture.write(FILE, "");
+    fixture.boot();
+    let [_crane, old] = start(&fixture, ["crane", "north"]);
+    fixture.refuses(&command("take", &old), &[]);
+}
+
+#[test]
+fn two_consoles_with_one_id_and_one_directory_each_keep_their_cranes_generation() {
+    let Some(()) = in_own_network() else { return };
+    let sites = [files_with_no_list(), files_with_no_list()];
+    let shared = sites[0].path("shared");
+    for (fixture, generation) in sites.iter().zip([8, 9]) {
+        fixture.edit("north.toml", "id = 17", &format!("id = 17\nstate_directory = {shared:?}"));
+        let new = format!("id = 17\ngeneration = {generation}");
+        fixture.write("new.toml", &fixture.read("crane.toml").replace("id = 17", &new));
+        let [_new, north] = start(fixture, ["new", "north"]);
+        wait_until_saved(&sites[0], "shared/generation-17", &format!(":{generation}:"));
+        fixture.run(&command("take", &north));
+    }
+    start(&sites[0], ["crane", "north"])[1].wait_for(|it| {
+        assert!(!matches!(it, Event::NewEpoch { .. }));
+        matches!(it, Event::Obstacle(it) if it.fault == Fault::OldGeneration)
+    });
+}
+
+#[test]
+fn a_service_undoes_no_release_by_a_trial_with_another_file_or_name_even_if_the_traces_are_spoilt()
+{
+    let Some(()) = in_own_network() else { return };
+    for (file, name, spoils) in [
+        ("trial.toml", "centre", false),
+        ("crane.toml", "other", false),
+        ("crane.toml", "centre", true),
+    ] {
+        let (fixture, [crane, north, south]) = start_guides(&["state_directory", "takeover_after"]);
+        drop((crane, north));
+        let usual = fixture.read("crane.toml");
+        fixture.write(file, &usual.replace("centre", name));
+        let trial = Service::start(&mut by_hand(&fixture, file));
+        expect_named(&south, None);
+        ["take", "release"].into_iter().for_each(|verb| _ = fixture.run(&command(verb, &south)));
+        drop((trial, south));
+        if spoils {
+            fixture.remove_traces();
+        }
+        fixture.write("crane.toml", &usual);
+        assert_eq!(next_named(&start(&fixture, ["crane", "north"])[0]), None, "{file}, {name}");
+    }
+}
+
+#[test]
+fn a_second_process_of_a_crane_does_not_start_with_other_directories() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, _services) = start_guides(&["state_directory", "takeover_after"]);
+    fixture.write("trial.toml", &fixture.read("crane.toml").replace(":7320", ":7321"));
+    let mut trial = Program(by_hand(&fixture, "trial.toml").spawn().unwrap());
+    eventually("it gives up", || trial.has_ended());
+}
+
+#[test]
+fn a_strangers_lock_keeps_no_crane_from_starting() {
+    let Some(()) = on_own_host() else { return };
+    let lock = hawser_io::open_host_file("hawser-cranes.lock", true).unwrap();
+    hawser_io::lock_for_process(&lock, 0..i64::MAX).unwrap();
+    guides_files().start("endpoint crane.toml");
+}
+
+#[test]
+fn a_take_that_a_full_memory_cannot_hold_raises_an_alarm_and_is_written_later() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    for limit in ["size=4k", "nr_inodes=2"] {
+        let fixture = guides_files();
+        let place = fixture.runtime_directory().display().to_string();
+        run(&format!("mount -t tmpfs -o {limit} none {place}; echo >{place}/filler"));
+        let [crane, south] = start(&fixture, ["crane", "south"]);
+        fixture.run(&command("take", &south));
+        next_alarm(&crane, Fault::StateNotSaved);
+        run(&format!("rm {place}/filler"));
+        let key = fixture.read("south.public");
+        eventually("it is written", || {
+            sh(&fixture, &format!("cat {place}/* || :")).contains(key.trim())
+        });
+        drop(crane);
+        assert_eq!(next_named(&fixture.start("endpoint crane.toml")).as_deref(), Some("south"));
+        run(&format!("umount {place}"));
+    }
+}
+
+#[test]
+fn a_console_that_is_pointed_at_another_crane_with_the_same_id_does_not_stop_that() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, [crane, _north, south]) = start_guides(&["state_directory", "takeover_after"]);
+    let usual = fixture.read("south.toml");
+    replace_key(&fixture, "crane");
+    fixture.write("other.toml", &fixture.read("crane.toml").replace(":7320", ":7321"));
+    fixture.edit("south.toml", ":7320", ":7321");
+    let _other = fixture.start("endpoint other.toml");
+    south.reload().unwrap();
+    expect_named(&south, None);
+    ["take", "release", "take"]
+        .into_iter()
+        .for_each(|verb| _ = fixture.run(&command(verb, &south)));
+    fixture.write("south.toml", &usual);
+    south.reload().unwrap();
+    eventually("it is heard", || cranes(&south).unheard.is_empty());
+    fixture.refuses(&command("take --if-free", &south), &["another console"]);
+    drop(crane);
+}
+
+/// Nothing but a write waits for a frozen file system.
+#[test]
+fn neither_end_waits_for_a_frozen_disk_at_its_start() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = guides_files();
+    fixture.edit("north.toml", "id = 17", "id = 17\nstate_directory = 'state'");
+    if unshare(CloneFlags::CLONE_NEWNS).is_err() {
+        return skip("it may not mount");
+    }
+    let script = "mount --make-rprivate / && mkfs.ext4 -q image 8M && mkdir state && mount -o loop image state";
+    if !is_permitted(shell(&format!("cd {}; ({script}) || exit 1", fixture.path("").display()))) {
+        return;
+    }
+    give(&fixture, &["take"]);
+    sh(&fixture, "fsfreeze -f state");
+    let has_started = thread::scope(|scope| {
+        let ends = scope.spawn(|| start(&fixture, ["crane", "north"]));
+        let began = Instant::now();
+        while !ends.is_finished() && began.elapsed() < TIMEOUT {
+            thread::sleep(Duration::from_millis(10));
+        }
+        (ends.is_finished(), sh(&fixture, "fsfreeze -u state; umount -l state")).0
+    });
+    assert!(has_started);
+}
+
+/// What version 0.2 does is done by hand here. It writes only the file of the id, and makes a link at each start.
+#[test]
+fn a_downgrade_and_a_second_upgrade_leave_each_crane_as_it_was() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = files_with_no_list();
+    give(&fixture, &["release"]);
+    let term = fixture.read(FILE).split(' ').next().unwrap().parse::<u32>().unwrap() + 1;
+    let row = format!("{term} {}", fixture.read("north.public").trim());
+    fixture.write(FILE, &format!("{:511}\n", format!("{row}\n0 {:x}", fnv(&format!("{row} 0")))));
+    start(&fixture, ["crane", "north"])[0].wait_for(|it| matches!(it, Event::NewEpoch { .. }));
+
+    // It gives a crane to the first console unless the second row begins with a term.
+    let fixture = guides_files();
+    let crane = fixture.start("endpoint crane.toml");
+    wait_until_saved(&fixture, FILE, "0 none\n1");
+    drop(crane);
+    give(&fixture, &["take"]);
+    sh(&fixture, &format!("touch -d '1 second ago' {}/*", fixture.runtime_directory().display()));
+    let name = fnv(&format!("{} centre", fixture.read("crane.public").trim()));
+    symlink("controller-17", fixture.path(&format!("state/peer-{name:016x}"))).unwrap();
+    expect_waiting(&start(&fixture, ["crane", "north"])[0]);
+}
+
+/// Each round gives a command, does one thing to one disk or one run, and sees whom the crane then obeys.
+#[test]
+fn in_random_histories_the_crane_obeys_only_its_last_taker() {
+    let Some(()) = in_own_network() else { return };
+    for seed in 0..4 {
+        let (mut random, is_listed) = (fastrand::Rng::with_seed(seed), seed % 2 == 1);
+        let fixture = if is_listed { guides_files() } else { files_with_no_list() };
+        let text = fixture
+            .read("crane.toml")
+            .replace("state_directory", "#")
+            .replace("takeover_after", "#");
+        fixture.write("crane.toml", &text);
+        fixture.write("trial.toml", &text.replace("centre", "trial"));
+        sh(&fixture, "for it in crane north; do mkdir $it.state $it.backup; done");
+        let mut history = Vec::new();
+        for _ in 0..12 {
+            let (releases, is_trial, boots) = (random.bool(), random.u8(..4) == 0, random.bool());
+            let end = ["crane", "north"][random.usize(..2)];
+            let faults = [
+                ":".into(),
+                format!("rm -r {end}.backup; cp -a {end}.state {end}.backup"),
+                format!("rm -r {end}.state; cp -a {end}.backup {end}.state"),
+                format!("rm -r {end}.state; mkdir {end}.state"),
+                format!("find {end}.state -name 'con*' -exec truncate -s 9 {{}} +"),
+            ];
+            // To the service's disk, a trial is a fault already.
+            let fault = random.usize(..if is_trial && boots { 2 } else { faults.len() });
+            history.push(format!(
+                "releases: {releases}, trial: {is_trial}, {}, boots: {boots}",
+                faults[fault]
+            ));
+
+            let mut run = if is_trial {
+                by_hand(&fixture, "trial.toml")
+            } else {
+                fixture.command("endpoint crane.toml")
+            };
+            let ends = [Service::start(&mut run), fixture.start("endpoint north.toml")];
+            eventually("it is heard", || cranes(&ends[1]).unheard.is_empty());
+            fixture.run(&command("take", &ends[1]));
+            if releases {
+                fixture.run(&command("release", &ends[1]));
+            }
+            drop(ends);
+            sh(&fixture, &faults[fault]);
+            if boots {
+                fixture.boot();
+            }
+            let ([_crane, north], history) =
+                (start(&fixture, ["crane", "north"]), format!("seed {seed}: {history:#?}"));
+            let disk_forbids = end == "crane" && !is_listed && (fault == 4 || boots && fault == 2);
+            if releases {
+                eventually("it is heard", || cranes(&north).unheard.is_empty());
+                thread::sleep(Duration::from_millis(300));
+                assert!(cranes(&north).controlled.is_empty(), "{history}");
+            } else if !(is_trial || disk_forbids || boots && is_listed) {
+                eventually(&history, || !cranes(&north).controlled.is_empty());
+            }
+        }
+    }
+}
+
+fn cranes(console: &Service) -> Cranes {
+    let mut all = Target::local().unwrap().into_iter();
+    all.find(|it| it.pid() == Some(console.pid())).unwrap().cranes().unwrap()
+}
