@@ -31,3 +31,7 @@ Not covered: `hawser check` does not compare two units' ids, and two endpoints o
 
 A third black-box test found that both of those faults are mended. **But the fix had come undone for a crane with no list whose directory did not exist yet,** when [T15](T15-new-id-moves-the-crane.md) stopped making it. The test had been given the directory, which hid that.
 The test is as it was again, and the directory is made, unless its name ends in `.state`: such a one belongs to one file. Two units that name the same missing `NAME.state` are not kept apart at their first start.
+
+## Two consoles
+
+Two initiators with one id and one directory wrote over each other's `generation-ID`. Each now has a file of its own too. Test: `two_consoles_with_one_id_and_one_directory_each_keep_their_cranes_generation`, which failed before.

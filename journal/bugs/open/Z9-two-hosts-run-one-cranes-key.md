@@ -4,7 +4,7 @@ Status: open
 
 **Found by** a review of the manual, the tests and the journal (a model).
 
-**Fix.** Not tried yet.
+**Fix.** In part: [the console keeps a release](../../decisions/both-ends-keep-a-release.md), and gives it to whichever host it reaches. Two hosts that each hear another console [cannot know of each other](../../decisions/only-a-take-gives-control.md#what-no-design-can-do). To bind a key to its machine has not been tried.
 
 **Test.** None yet.
 

@@ -1,11 +1,0 @@
-# Z3. A console that stops forgets an unconfirmed release
-
-Status: open
-
-**Found by** a review of the manual, the tests and the journal (a model).
-
-**Fix.** Not tried yet.
-
-**Test.** None yet.
-
-[The README](../../../README.md#known-issues) lists it.
