@@ -263,6 +263,12 @@ fn a_console_reaches_a_crane_whose_whole_list_one_reload_has_replaced() {
     reaches("north", "10.88.0.2");
 }
 
+/// Otherwise north's next process would give it again, and the crane would reset the connections by itself.
+fn lose_release(fixture: &Fixture) {
+    fixture.remove_traces();
+    run(&format!("rm -f {}/console-*", fixture.path("north.state").display()));
+}
+
 /// The crane never hears of the release, and the console's next process resumes with no take.
 #[test]
 fn a_crash_of_the_console_after_a_release_that_was_not_confirmed_lets_no_write_through() {
@@ -275,6 +281,7 @@ fn a_crash_of_the_console_after_a_release_that_was_not_confirmed_lets_no_write_t
     client.write_all(b"stale").unwrap();
     port.north.signal(Signal::KILL);
     eventually("the device goes", || !on("north", "ip link").contains("hawser0"));
+    lose_release(&port.fixture);
     run("ip -n north route delete blackhole 10.1.0.2");
     port.north = start(&port.fixture, "north");
     reaches("north", "10.88.0.2");
@@ -297,6 +304,7 @@ fn a_service_keeps_no_connection_from_before_a_trial_by_hand() {
     within("north", || port.fixture.refuses("release peer", &["has not confirmed"]));
     client.write_all(b"stale").unwrap();
     trial.stop(Signal::TERM);
+    lose_release(&port.fixture);
     run("ip -n north route delete blackhole 10.1.0.2");
     port.north = start(&port.fixture, "north");
     reaches("north", "10.88.0.2");

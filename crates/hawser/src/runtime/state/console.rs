@@ -37,8 +37,9 @@ impl ConsoleState {
     /// This waits for the disk, so a worker must not call it.
     pub fn open(peer: &PeerSettings) -> Result<Self, ConfigError> {
         let (list, id, directory) = (List::of(peer), peer.config.id, peer.state_directory.as_ref());
-        let names =
-            [format!("generation-{id}"), format!("console-{id}-{:016x}", hash(unit_of(peer)))];
+        // A higher generation stands for a new host. Others may have taken the crane since this one had it.
+        let unit = format!("{} {}", unit_of(peer), peer.config.generation);
+        let names = [format!("generation-{id}"), format!("console-{id}-{:016x}", hash(unit))];
         let files = directory.map(|it| names.map(|name| StateFile::open(it.join(name))));
         (files.iter().flatten())
             .try_for_each(|it| it.check_version())

@@ -34,7 +34,7 @@ impl Trace {
     pub fn of_key(peer: &PeerSettings) -> Option<Self> {
         let config = &peer.config;
         let other = match config.role {
-            Role::Initiator => config.peers[0].key.to_string(),
+            Role::Initiator => format!("{} {}", config.peers[0].key, config.generation),
             Role::Responder => String::new(),
         };
         let name = config.key.0.mac("trace name", &[&config.id.0.to_be_bytes(), other.as_bytes()]);
@@ -46,7 +46,10 @@ impl Trace {
     pub fn of_file(peer: &PeerSettings) -> Option<Self> {
         let name = format!("{} {}", peer.file.as_ref()?.display(), peer.name);
         match peer.config.role {
-            Role::Initiator => Self::named(peer, hash(format!("{name} {}", peer.config.id))),
+            Role::Initiator => Self::named(
+                peer,
+                hash(format!("{name} {} {}", peer.config.id, peer.config.generation)),
+            ),
             Role::Responder => Self::named(peer, hash(name)),
         }
     }
