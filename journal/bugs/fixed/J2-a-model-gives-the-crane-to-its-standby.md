@@ -11,8 +11,10 @@ Found by the outside test of operations (a model).
 **Fix.** With `takeover_after`, a run is refused if a path changes its place or none stays. One path that stays in place is not enough, since it may be cut.
 The check also read only the old file's `takeover_after`. So an edit could end `takeover = false` and change keys at once; that is refused too.
 
+That still passed an edit that dropped the middle pool and changed the next one's port. Now each console must be heard in every mix of files: by its keys, and on every path that both files have, with its pool's secrets and relays.
+
 **Not done.** Fixed numbers for paths would change the wire. Files that are written by hand get no check.
 
 **Cost.** Two more deployments for such an edit.
 
-**Test.** `paths_change_their_places_only_while_no_standby_may_take_over`.
+**Test.** `paths_change_their_places_only_while_no_standby_may_take_over`, and `no_path_or_pool_is_replaced_and_no_console_leaves_while_a_standby_may_take_over`.

@@ -6,7 +6,7 @@ use std::fs;
 use hawser::config::{self, EndpointFile, Secret};
 use hawser_proto::Priority;
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, output};
 use crate::namespace::{is_permitted, shell};
 
 const KESTREL: &str = include_str!("../../../../examples/kestrel.toml");
@@ -47,6 +47,11 @@ fn hosts(fixture: &Fixture) -> BTreeMap<String, String> {
         entries.map(move |entry| format!("{folder}/{}", entry.unwrap().file_name().display()))
     });
     names.map(|name| (name.clone(), fixture.read(&format!("out/{name}")))).collect()
+}
+
+/// A file without the comment that names its run.
+fn settings(text: &str) -> String {
+    text.split_inclusive('\n').filter(|it| !it.starts_with("# Run ")).collect()
 }
 
 #[test]
@@ -121,12 +126,12 @@ fn a_crane_with_six_streams_and_three_paths_takes_at_most_fifty_lines() {
 #[test]
 fn adding_a_crane_touches_no_relay_and_no_other_crane() {
     let fixture = small_fleet();
-    let before = fixture.read("out/centres/north/a.toml");
+    let before = settings(&fixture.read("out/centres/north/a.toml"));
     let changes = change(&fixture, "\"1, 3\"", "\"1-3\"");
     assert_eq!(changes, ["changed centres/north/a.toml", "added cranes/crane-0002.toml"]);
 
     // At the centre too, the others keep their keys, ids, tokens and ports.
-    let after = fixture.read("out/centres/north/a.toml");
+    let after = settings(&fixture.read("out/centres/north/a.toml"));
     let others = after.split("[[peer]]").filter(|peer| !peer.contains("crane-0002"));
     assert!(others.eq(before.split("[[peer]]")));
 
@@ -179,8 +184,10 @@ fn the_secrets_come_from_the_fleets_key_alone() {
 
     fs::rename(fixture.path("out/fleet.key"), other.path("moved.key")).unwrap();
     fixture.refuses(RUN, &["fleet.key is missing", "--key"]);
-    other.run(&format!("{RUN} --key moved.key"));
-    assert_eq!(hosts(&fixture), hosts(&other));
+    fs::remove_dir_all(other.path("out")).unwrap();
+    output(&mut other.command(&format!("{RUN} --key moved.key --adopt")));
+    let settings = |(name, text): (String, String)| (name, settings(&text));
+    assert!(hosts(&fixture).into_iter().map(settings).eq(hosts(&other).into_iter().map(settings)));
 }
 
 #[test]

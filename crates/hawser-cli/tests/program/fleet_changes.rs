@@ -11,7 +11,7 @@ use crate::background::Background;
 use crate::direct::{Reader, keep_sending};
 use crate::docs::blocks;
 use crate::fixture::{Fixture, Service, output};
-use crate::namespace::rerun_in_namespaces;
+use crate::namespace::{rerun_in_namespaces, shell};
 
 const PAGE: &str = include_str!("../../../../docs/fleet.md");
 const KESTREL: &str = include_str!("../../../../examples/kestrel.toml");
@@ -189,6 +189,30 @@ fn a_relay_drops_a_revoked_crane_and_the_status_names_who_lacks_its_file() {
     site.expect_status(&[]);
     site.services.remove(RELAY);
     site.expect_status(&[("unreachable", RELAY)]);
+}
+
+#[test]
+fn running_hosts_refuse_the_files_of_a_restored_output_until_it_is_adopted() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let site = Site::start(RELAYED, "");
+    let sh = |script| output(shell(script).current_dir(site.fixture.path("")));
+    sh("cp -a out backup");
+    site.make("revoked_cranes = ['17']");
+    _ = [RELAY, CENTRE].map(|it| site.deploy(it));
+    sh("rm -r out && mv backup out");
+    // The later runs have higher numbers than the one that was lost.
+    for more in ["", "revoked_cranes = ['1']\nkeep_alive = '1s'", "revoked_cranes = ['1', '2']"] {
+        site.make(more);
+        site.fixture.refuses("fleet status --out out", &["could undo a revocation"]);
+        for machine in [RELAY, CENTRE] {
+            site.copy(machine);
+            assert!(site.services[machine].reload().unwrap_err().contains("is older"));
+        }
+    }
+    site.fixture.edit("inventory.toml", "'2']", "'2', '17']");
+    site.fixture.run(&format!("{RUN} --adopt"));
+    _ = [RELAY, CENTRE, CRANE].map(|it| site.deploy(it));
+    site.expect_status(&[]);
 }
 
 /// Kestrel's inventory with fifty cranes and two hosts.

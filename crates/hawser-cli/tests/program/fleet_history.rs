@@ -8,8 +8,8 @@ use hawser_proto::{PrivateKey, PublicKey};
 
 use crate::fixture::{Fixture, output};
 
-const RUN: &str = "fleet inventory.toml --out out";
-const INVENTORY: &str = "tokens_expire = '2100-01-01'
+pub const RUN: &str = "fleet inventory.toml --out out";
+pub const INVENTORY: &str = "tokens_expire = '2100-01-01'
     clock_error = '1ms'
     centre.north.hosts.a = '1-2'
     pool = [
@@ -20,30 +20,30 @@ const INVENTORY: &str = "tokens_expire = '2100-01-01'
     desks = [{ numbers = '1', may = 'control', address = '10.4.0.{n}:7100' }]
     stream = [{ name = 'commands', from = 'centre', framed = true, \
         desk_gateway = '127.0.0.1:5000', crane_gateway = '127.0.0.1:6000' }]\n";
-const REVOKED: &str = "revoked_cranes = ['2']\n";
+pub const REVOKED: &str = "revoked_cranes = ['2']\n";
 
 /// A fleet after a run with each of these inventories.
-fn after(inventories: &[&str]) -> Fixture {
+pub fn after(inventories: &[&str]) -> Fixture {
     let fixture = Fixture::new();
     inventories.iter().for_each(|it| accepts(&fixture, it));
     fixture
 }
 
-fn accepts(fixture: &Fixture, inventory: &str) {
+pub fn accepts(fixture: &Fixture, inventory: &str) {
     fixture.write("inventory.toml", inventory);
     output(&mut fixture.command(RUN));
 }
 
-fn refuses(fixture: &Fixture, inventory: &str, words: &str) {
+pub fn refuses(fixture: &Fixture, inventory: &str, words: &str) {
     fixture.write("inventory.toml", inventory);
     fixture.refuses(RUN, &[words]);
 }
 
-fn with(more: &str) -> String {
+pub fn with(more: &str) -> String {
     [INVENTORY, more, "\n"].concat()
 }
 
-fn key(byte: u8) -> PublicKey {
+pub fn key(byte: u8) -> PublicKey {
     PrivateKey::from_bytes([byte; 32]).public()
 }
 
@@ -95,7 +95,8 @@ fn a_rotation_can_go_back_until_its_last_step_and_not_after_it() {
         let [one, two, three] =
             [format!("{second} = 1"), format!("{first} = 1, {second} = 0"), format!("{first} = 1")]
                 .map(|keys| crane.replace(table, &format!("{table}, {keys}")));
-        let fixture = after(&[&crane, &one, &two, &one, &crane, &one, &two, &three, &three]);
+        refuses(&after(&[&crane, &one, &two, &one, &crane]), &one, "has been replaced");
+        let fixture = after(&[&crane, &one, &two, &one, &two, &three, &three]);
         for earlier in [&two, &crane] {
             refuses(&fixture, earlier, "give at least 1");
         }
@@ -133,4 +134,42 @@ fn a_revocation_refuses_a_key_that_left_in_an_earlier_run() {
         accepts(&fixture, &with(REVOKED));
     }
     after(&[&stolen, &away, &stolen]);
+}
+
+#[test]
+fn no_path_or_pool_is_replaced_and_no_console_leaves_while_a_standby_may_take_over() {
+    let old = with("takeover_after = '1s'\ncentre.south.standby = { b = '2', c = '2' }");
+    let moved = old.replace("10.3.0.{n}:7100", "10.3.0.{n}:7200");
+    let fixture = after(&[&old]);
+    for new in [
+        moved.clone() + "model.yard = { cranes = '2', without = ['5g'] }",
+        moved,
+        old.replace("name = '5g'", "name = '5g', secret_version = 1"),
+        old.replace("10.2.0.1", "10.2.0.2"),
+        old.replace(", c = '2'", ""),
+    ] {
+        refuses(&fixture, &new, "could take cranes 2 over");
+    }
+}
+
+#[test]
+fn a_crane_that_would_not_know_its_controller_is_named_whoever_has_its_own_key() {
+    let standby = "centre.south.standby.b = '2'\n";
+    let fixture = after(&[&with(&format!("keys.a = '{}'", key(1)))]);
+    fixture.write("inventory.toml", &with(standby).replace("hosts.a", "hosts.c"));
+    let done = fixture.command(RUN).output().unwrap();
+    assert!(String::from_utf8_lossy(&done.stderr).contains("cranes 2 will count as released"));
+
+    let own = with(&format!("keys.crane-0002 = '{}'", key(1)));
+    let new = [&own, standby, "exception = [{ cranes = '2', key_version = 1 }]"].concat();
+    refuses(&after(&[&own]), &new, "one after the other");
+}
+
+#[test]
+fn two_files_for_one_name_need_two_targets() {
+    let fixture = after(&[INVENTORY]);
+    for name in ["a", "A", "crane-0001", "5g-1"] {
+        refuses(&fixture, &with(&format!("centre.south.standby.{name} = '2'")), "both be deployed");
+    }
+    accepts(&fixture, &with("centre.south.standby.a = '2'\ntargets.'south.a' = 'a.south'"));
 }

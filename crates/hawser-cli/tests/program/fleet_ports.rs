@@ -188,3 +188,14 @@ fn a_base_that_cannot_be_compared_with_the_last_run_says_so() {
     write_inventory(&fixture, &stream("video", "crane", (10_001, 7_300), "port_step = 1"));
     warns(&fixture, &["cannot be compared"]);
 }
+
+#[test]
+fn a_port_for_rtcp_goes_to_no_other_crane_in_silence() {
+    let rtcp = |base| video(&format!("rtp = true\ncentre_rtcp_gateway_base = '127.0.0.1:{base}'"));
+    let odd = stream("boom", "crane", (9_999, 7_300), "port_step = 2");
+    for (after, words) in [(rtcp(12_002), "from 12032 to 12034"), (odd, "10033 was crane 16's")] {
+        let fixture = fleet_with(&rtcp(12_000));
+        write_inventory(&fixture, &after);
+        warns(&fixture, &[words]);
+    }
+}

@@ -129,4 +129,13 @@ fn the_operations_guide_does_what_it_says() {
     operator.screen.read_line(&mut answer).unwrap();
     assert_eq!(answer, "not in force on: fibre-1 fibre-2 fibre-3\n");
     assert!(fixture.read("hosts/south-1/etc/hawser/main.toml").contains("dscp = 46"));
+    assert!(!fixture.read("hosts/fibre-1/etc/hawser/main.toml").contains("dscp = 46"));
+
+    // Only the unit for a tunnel may make its device. These hosts just note what they are told.
+    let edit = r#"printf '[tunnel]\ncentre_address = "172.20.255.254/16"' >>inventory.toml"#;
+    writeln!(operator.keyboard, "ssh() {{ echo \"$*\" >>told; }}; {edit}; {roll_out}").unwrap();
+    operator.screen.read_line(&mut answer).unwrap();
+    for words in ["disable --now hawser-endpoint@main", "reload-or-restart hawser-tunnel@main"] {
+        assert_eq!(fixture.read("told").matches(words).count(), 2);
+    }
 }

@@ -15,7 +15,7 @@ use crate::namespace::on_own_host;
 /// The second was given out before 0.2.0, and has no number of its own.
 const RELEASES: [&str; 2] = ["0.2.0", "2b92335"];
 
-fn stored(release: &str, name: &str) -> Fixture {
+pub fn stored(release: &str, name: &str) -> Fixture {
     let (fixture, script) = (Fixture::in_memory(), "cp -R \"$0\"/. . && chmod -R go= .");
     let from = format!("{}/tests/stored/{release}/{name}", env!("CARGO_MANIFEST_DIR"));
     output(Command::new("sh").args(["-c", script, &from]).current_dir(fixture.path("")));

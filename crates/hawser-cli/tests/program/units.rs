@@ -66,7 +66,12 @@ fn property(machine: &Machine, unit: &str, name: &str) -> String {
 }
 
 fn nothing_waits_for_a_dead_link(machine: &Machine) {
-    machine.run(&start(""));
+    // So ifupdown waits for DHCP on a link that is dead.
+    machine.run(
+        "systemd-run --no-block --unit dhcp -p Type=oneshot -p Before=network.target sleep infinity
+        systemctl stop network.target; systemd-run --no-block -p Wants=network.target true",
+    );
+    machine.run(&format!("timeout 60 sh -ec '{}'; systemctl stop dhcp", start("")));
     machine.wait_until(&carries("127.0.0.1", 7300));
 
     machine.run(&start("fibre-"));

@@ -8,7 +8,7 @@ use hawser::config::text::Text;
 
 use crate::commands::service::warn;
 use crate::errln;
-use crate::fleet::{self, FleetKey, Inventory, Lock, Numbers, Output};
+use crate::fleet::{self, FleetKey, Inventory, Ledger, Lock, Numbers, Output};
 
 /// Each thread holds a centre's whole file, and more would only wait for the disk.
 const MOST_THREADS: usize = 4;
@@ -58,6 +58,13 @@ struct Make {
     /// Make the files as if the centres did not list these cranes
     #[arg(long, value_name = "NUMBERS", value_parser = Numbers::parse)]
     except: Option<Numbers>,
+    /// The output is lost or old, and this inventory is what the hosts run, with every revocation
+    ///
+    /// Every host gets a new file, and takes it in place of its own.
+    // On, nothing is compared with the last run. It has no gain to measure. It is off by default, since an old
+    // inventory brings revoked keys back. Turn it on once, after a loss. See journal/decisions/fleet-ledger.md.
+    #[arg(long)]
+    adopt: bool,
 }
 
 pub fn run(Args { command, make }: Args) -> anyhow::Result<ExitCode> {
@@ -79,23 +86,19 @@ fn write_files(args: Make) -> anyhow::Result<ExitCode> {
     });
     let output = Output::survey(&args.out)?;
     let key_file = args.key.clone().unwrap_or_else(|| args.out.join("fleet.key"));
-    let key = FleetKey::open(&key_file, output.is_empty())?;
+    let key = FleetKey::open(&key_file, !Ledger::is_in(&output))?;
+    warn(&output.protect(&key_file));
+    let mut ledger = Ledger::open(&output, &inventory, &key, args.adopt)?;
 
-    let ports = inventory.compare_ports(output.ports(key.is_new())?).map_err(in_inventory)?;
-    let plan = fleet::plan(&inventory, &key, &output).map_err(in_inventory)?;
-    let (mut thefts, mut retired) = (output.thefts()?, output.retired_keys()?);
-    let of_thefts = thefts.update(&inventory, &output, &retired).map_err(in_inventory)?;
-    retired.update(&inventory, &plan.succession).map_err(in_inventory)?;
-    let warnings = plan.warnings.iter().cloned().chain(ports.warnings).chain(of_thefts);
+    let of_ports = ledger.compare_ports(&inventory, &output).map_err(in_inventory)?;
+    let plan = fleet::plan(&inventory, &key, &ledger).map_err(in_inventory)?;
+    let of_changes = ledger.enter(&inventory, &plan).map_err(in_inventory)?;
+    let warnings = plan.warnings.iter().cloned().chain(of_ports).chain(of_changes);
     warn(&Vec::from_iter(warnings.map(in_inventory)));
     if key.keep(&key_file)? {
         let advice = "Back it up, and copy it to no host.";
         errln!("Every secret of the fleet comes from {}. {advice}", key_file.display());
     }
-    output.retire(ports.retired)?;
-    output.keep_thefts(&thefts)?;
-    output.keep_retired_keys(&retired)?;
-    output.list_targets(&inventory)?;
-    output.update(&plan)?;
+    ledger.commit(&inventory, &output, plan)?;
     Ok(ExitCode::SUCCESS)
 }

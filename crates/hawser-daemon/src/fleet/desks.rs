@@ -14,6 +14,7 @@ use super::inventory::{CentreHost, Inventory, Pool, Side, Stream};
 use super::keys::FleetKey;
 use super::machines::Machine;
 use super::numbers::Numbers;
+use super::revoked::Owner;
 use crate::switchboard::Mode;
 
 /// A group of similar desks.
@@ -143,7 +144,7 @@ impl Inventory {
 
 impl<'a> Desk<'a> {
     pub fn name(self) -> String {
-        format!("desk-{:04}", self.number)
+        Owner::Desk(self.number).name()
     }
 
     /// Its hosts, each with the id of their connection. That ends in the desk's number, and begins with a hash of
@@ -173,7 +174,7 @@ impl<'a> Desk<'a> {
         KeyVersions {
             first: self.like.key_version,
             second: self.like.also_accept_key_version,
-            revocations: self.inventory.revoked_desks.count(self.number),
+            revocations: self.inventory.revocations(Owner::Desk(self.number)),
         }
     }
 

@@ -1,11 +1,11 @@
 //! What each machine's file says.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use hawser::config::{
     self, ConfigError, ConsoleEntry, EndpointFile, PathEntry, PeerEntry, PoolEntry, ReceiveEntry,
-    RelayFile, Secret, SendEntry, Switched, TwoWayEntry,
+    RelayFile, RevokedEntry, Secret, SendEntry, Switched, TwoWayEntry,
 };
 use hawser_proto::{ConnectionId, Console, Role, TokenClaims};
 
@@ -19,6 +19,7 @@ pub struct Fleet<'a> {
     key: &'a FleetKey,
     /// Each pool as the centres list it, and as the cranes do.
     pools: HashMap<(Side, String), PoolTable>,
+    revoked: Vec<RevokedEntry>,
 }
 
 /// The lists of relays are most of each file. So a file is made and checked with only the first relay of each, and
@@ -30,7 +31,12 @@ struct PoolTable {
 }
 
 impl<'a> Fleet<'a> {
-    pub fn new(inventory: &'a Inventory, key: &'a FleetKey) -> Result<Self, ConfigError> {
+    /// `earlier` has the id of every connection that the fleet has had.
+    pub fn new(
+        inventory: &'a Inventory,
+        key: &'a FleetKey,
+        earlier: BTreeSet<u32>,
+    ) -> Result<Self, ConfigError> {
         let mut pools = HashMap::new();
         for (pool, side) in relayed_pools(inventory) {
             let text = |entry| {
@@ -41,7 +47,7 @@ impl<'a> Fleet<'a> {
             let table = PoolTable { short_text: text(short.clone())?, short, text: text(whole)? };
             pools.insert((side, pool.name.clone()), table);
         }
-        Ok(Self { inventory, key, pools })
+        Ok(Self { inventory, key, pools, revoked: inventory.revoked(earlier) })
     }
 
     /// For each pool as each side lists it, a file that has all its relays and little else.
@@ -80,7 +86,7 @@ impl<'a> Fleet<'a> {
         Ok(RelayFile {
             threads: pool.threads,
             metrics: self.inventory.metrics_of(Machine::Relay(relay)),
-            revoked: self.inventory.revoked(),
+            revoked: self.revoked.clone(),
             api: self.inventory.api_of(Machine::Relay(relay)),
             max_connections: pool.max_connections,
             max_rate: pool.max_rate,
@@ -90,11 +96,24 @@ impl<'a> Fleet<'a> {
         })
     }
 
-    pub fn crane(&self, crane: u16) -> EndpointFile {
+    /// The file of any machine but a relay, and the side from which that reaches the pools.
+    pub fn endpoint_of(
+        &self,
+        machine: Machine<'a>,
+    ) -> Result<Option<(Side, EndpointFile)>, ConfigError> {
+        Ok(match machine {
+            Machine::Relay(_) => None,
+            Machine::Crane(crane) => Some((Side::Crane, self.crane(crane))),
+            Machine::Centre(host) => Some((Side::Centre, self.centre(host)?)),
+            Machine::Desk(desk) => Some((Side::Crane, self.desk(desk)?)),
+        })
+    }
+
+    fn crane(&self, crane: u16) -> EndpointFile {
         self.with_pools(Side::Crane, self.endpoint(None, [crane].into_iter()))
     }
 
-    pub fn centre(&self, host: CentreHost<'_>) -> Result<EndpointFile, ConfigError> {
+    fn centre(&self, host: CentreHost<'_>) -> Result<EndpointFile, ConfigError> {
         let centre = &self.inventory.centres[host.centre];
         let cranes =
             [&centre.hosts, &centre.standby].into_iter().filter_map(|it| it.get(host.host));
@@ -135,7 +154,7 @@ impl<'a> Fleet<'a> {
     }
 
     /// A desk reaches its pools as a crane would.
-    pub fn desk(&self, desk: Desk<'a>) -> Result<EndpointFile, ConfigError> {
+    fn desk(&self, desk: Desk<'a>) -> Result<EndpointFile, ConfigError> {
         let peer = |(index, host)| self.desk_peer(desk, End::Desk { has_ports: index == 0 }, host);
         let peers = desk.hosts().into_iter().enumerate().map(peer).collect::<Result<_, _>>()?;
         let metrics = self.inventory.metrics_of(Machine::Desk(desk));
@@ -150,7 +169,7 @@ impl<'a> Fleet<'a> {
     ) -> Result<PeerEntry, ConfigError> {
         let mut peer = desk.peer(end, host, self.key)?;
         let side = if end == End::Host { Side::Centre } else { Side::Crane };
-        let expires = self.inventory.expiry(self.inventory.revoked_desks.count(desk.number));
+        let expires = self.inventory.expiry(desk.key_versions().revocations);
         let claims = |rate| TokenClaims::new(ConnectionId(peer.id), peer.role, rate, expires);
         peer.paths.extend(desk.pools().map(|pool| self.path(pool, side, claims(pool.rate))));
         Ok(peer)

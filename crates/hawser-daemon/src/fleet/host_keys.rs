@@ -7,8 +7,9 @@ use hawser::config::{ConfigError, PeerEntry, Secret};
 use hawser_proto::{PrivateKey, PublicKey, Role};
 use serde::{Deserialize, Deserializer};
 
-use super::inventory::Inventory;
+use super::inventory::{Inventory, Pool};
 use super::machines::Machine;
+use super::revoked::Owner;
 use crate::secrets;
 
 /// One machine's entry in `[keys]`: the key that it uses, and another that it accepts while they are rotated.
@@ -42,11 +43,24 @@ impl<'de> Deserialize<'de> for ListedKeys {
 }
 
 /// What a connection's derived keys depend on.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct KeyVersions {
     pub first: u32,
     pub second: Option<u32>,
     pub revocations: u32,
+}
+
+impl KeyVersions {
+    /// The number from which such a key is derived.
+    pub fn label(revocations: u32, version: u32) -> u64 {
+        u64::from(revocations) << 32 | u64::from(version)
+    }
+}
+
+impl Pool {
+    pub(super) fn versions(&self) -> KeyVersions {
+        KeyVersions { first: self.secret_version, second: self.also_accept_version, revocations: 0 }
+    }
 }
 
 /// The keys of one end of a connection.
@@ -62,7 +76,7 @@ impl Inventory {
         KeyVersions {
             first: self.exception(crane, |it| it.key_version).unwrap_or_default(),
             second: self.exception(crane, |it| it.also_accept_key_version),
-            revocations: self.revoked_cranes.count(crane),
+            revocations: self.revocations(Owner::Crane(crane)),
         }
     }
 
@@ -72,8 +86,7 @@ impl Inventory {
         KeyVersions { first, second, revocations }: KeyVersions,
         derive: impl Fn(u64) -> PrivateKey,
     ) -> Keys {
-        let derived =
-            |version| Key::Derived(derive(u64::from(revocations) << 32 | u64::from(version)));
+        let derived = |version| Key::Derived(derive(KeyVersions::label(revocations, version)));
         let listed = |it: &Option<_>| it.map_or_else(|| derived(first), Key::Own);
         match machine.names().find_map(|it| self.keys.get(&it)) {
             Some(ListedKeys(keys)) if keys[..] != [None] => {
@@ -83,10 +96,9 @@ impl Inventory {
         }
     }
 
-    /// Those of a machine that do not follow from the fleet's key.
-    pub(super) fn own_keys(&self, machine: Machine<'_>) -> impl Iterator<Item = PublicKey> {
-        let listed = machine.names().find_map(|it| self.keys.get(&it));
-        listed.into_iter().flat_map(|it| it.0.iter().flatten().copied())
+    /// Whether a crane or a desk has a key that does not follow from the fleet's.
+    pub(super) fn has_own_key(&self, name: &str) -> bool {
+        self.keys.get(name).is_some_and(|it| it.0.iter().any(Option::is_some))
     }
 
     pub(super) fn check_keys(&self) -> Result<(), ConfigError> {

@@ -15,7 +15,7 @@ use super::desks::Desks;
 use super::host_keys::ListedKeys;
 use super::models::Model;
 use super::numbers::Numbers;
-use super::revoked::Revocations;
+use super::revoked::{HostTheft, Theft};
 use super::tunnel::Tunnel;
 
 /// The whole fleet.
@@ -67,9 +67,11 @@ pub struct Inventory {
     #[serde(default)]
     pub keys: BTreeMap<String, ListedKeys>,
     #[serde(default)]
-    pub revoked_cranes: Revocations,
+    pub revoked_cranes: Vec<Theft>,
     #[serde(default)]
-    pub revoked_desks: Revocations,
+    pub revoked_desks: Vec<Theft>,
+    #[serde(default)]
+    pub revoked_hosts: Vec<HostTheft>,
     /// Where the metrics of a machine, or of a kind of them, are reached.
     #[serde(default)]
     pub targets: BTreeMap<String, String>,

@@ -41,6 +41,11 @@ impl FleetKey {
         self.is_new
     }
 
+    /// Tells it from another key, and reveals no secret.
+    pub fn fingerprint(&self) -> String {
+        blake3::Hash::from(self.derive("fingerprint")).to_hex()[..32].to_owned()
+    }
+
     /// Writes the key if it is new, and says whether it was.
     pub fn keep(&self, file: &Path) -> anyhow::Result<bool> {
         if self.is_new {

@@ -8,6 +8,7 @@ use hawser::config::{self, RelayEntry};
 
 use super::desks::Desk;
 use super::inventory::{CentreHost, Inventory, Pool, Relays, Side};
+use super::revoked::Owner;
 
 #[derive(Clone, Copy)]
 pub enum Machine<'a> {
@@ -54,7 +55,7 @@ impl Machine<'_> {
     pub fn name(self) -> String {
         match self {
             Self::Relay(relay) => relay.name(),
-            Self::Crane(crane) => format!("crane-{crane:04}"),
+            Self::Crane(crane) => Owner::Crane(crane).name(),
             Self::Centre(it) => it.host.to_owned(),
             Self::Desk(desk) => desk.name(),
         }

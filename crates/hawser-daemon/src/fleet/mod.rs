@@ -1,16 +1,18 @@
 //! Every host's keys and configuration, from one inventory.
 //!
-//! The hosts' files are a pure function of the inventory and the fleet's one key, so a change to the
-//! inventory rewrites exactly the files that it concerns. What the output remembers of earlier runs
-//! only makes a run refuse, warn or list more.
+//! The hosts' secrets and settings follow from the inventory and the fleet's one key, so a change to the inventory
+//! rewrites exactly the files that it concerns. The [`Ledger`] has what must be known of the earlier runs.
 
+mod deployment;
 mod desks;
 mod files;
 mod host_keys;
 mod inventory;
 mod keys;
+mod ledger;
 mod lock;
 mod machines;
+mod migration;
 mod models;
 mod numbers;
 mod output;
@@ -26,6 +28,7 @@ mod wiring;
 
 pub use inventory::Inventory;
 pub use keys::FleetKey;
+pub use ledger::Ledger;
 pub use lock::Lock;
 pub use numbers::Numbers;
 pub use output::Output;

@@ -1,6 +1,7 @@
 //! Sets of numbers, written as ranges.
 
 use std::collections::BTreeSet;
+use std::fmt;
 use std::ops::RangeInclusive;
 
 use hawser::config::text::Text;
@@ -19,10 +20,34 @@ impl Numbers {
         self.0.contains(&number)
     }
 
+    /// The first number that this text has twice.
+    pub(super) fn first_repeated(text: &str) -> Option<u16> {
+        let mut seen = BTreeSet::new();
+        text.split(',').filter_map(range).flatten().find(|&it| !seen.insert(it))
+    }
+
     /// Returns whether any is left.
     pub(super) fn retain(&mut self, keeps: impl Fn(u16) -> bool) -> bool {
         self.0.retain(|&it| keeps(it));
         !self.0.is_empty()
+    }
+}
+
+impl FromIterator<u16> for Numbers {
+    fn from_iter<I: IntoIterator<Item = u16>>(numbers: I) -> Self {
+        Self(numbers.into_iter().collect())
+    }
+}
+
+/// With a range for each run of neighbours.
+impl fmt::Display for Numbers {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let all = Vec::from_iter(self.iter());
+        let ranges = all.chunk_by(|a, b| b - a == 1).map(|it| match it {
+            [first, .., last] => format!("{first}-{last}"),
+            _ => it[0].to_string(),
+        });
+        f.write_str(&Vec::from_iter(ranges).join(", "))
     }
 }
 
@@ -49,7 +74,7 @@ impl Text for Numbers {
     }
 
     fn to_text(&self) -> String {
-        self.iter().map(|number| number.to_string()).collect::<Vec<_>>().join(", ")
+        self.to_string()
     }
 }
 
@@ -84,7 +109,7 @@ mod tests {
 
     #[test]
     fn ranges_include_both_ends_and_nonsense_is_refused() {
-        assert_eq!(Numbers::from_text("7, 1-3,2").unwrap().to_text(), "1, 2, 3, 7");
+        assert_eq!(Numbers::from_text("7, 1-3,2").unwrap().to_text(), "1-3, 7");
         for text in ["", "3-1", "1-", "1..3", "1,,2", "65536", "1-2-3", "1.001", "1 001"] {
             assert_eq!(Numbers::from_text(text), None, "{text}");
         }

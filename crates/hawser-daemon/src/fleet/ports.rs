@@ -3,7 +3,7 @@
 //! An application knows a crane only by its port. So no two cranes may have one port, counting the next port that an
 //! RTP program takes for RTCP (RFC 3550, section 11), and no port may move unless the operator is told.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
 
@@ -23,6 +23,17 @@ pub struct CentrePorts<'a> {
     step: Option<NonZeroU16>,
     /// None for a two-way entry.
     stream: Option<&'a Stream>,
+    purpose: Purpose,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Purpose {
+    #[default]
+    Messages,
+    /// The port after that of RTP, for the camera's RTCP.
+    NextPort,
+    RtcpGateway,
 }
 
 impl Stream {
@@ -34,12 +45,22 @@ impl Stream {
             base: (*centre_gateway_base)?,
             step: port_step.or(NonZeroU16::new(2).filter(|_| self.rtp)),
             stream: Some(self),
+            purpose: Purpose::Messages,
         })
     }
 
     /// Those of its `rtcp_gateway` at the centres.
     pub fn centre_rtcp_ports(&self) -> Option<CentrePorts<'_>> {
-        Some(CentrePorts { base: self.centre_rtcp_gateway_base?, ..self.centre_ports()? })
+        Some(CentrePorts {
+            base: self.centre_rtcp_gateway_base?,
+            purpose: Purpose::RtcpGateway,
+            ..self.centre_ports()?
+        })
+    }
+
+    fn centre_next_ports(&self) -> Option<CentrePorts<'_>> {
+        let rtp = self.centre_ports().filter(|_| self.rtp)?;
+        Some(CentrePorts { base: next_port(rtp.base)?, purpose: Purpose::NextPort, ..rtp })
     }
 
     fn check_rtp_ports(&self, last_crane: u16) -> Result<(), ConfigError> {
@@ -60,7 +81,13 @@ impl TwoWay {
     /// None if the centre has the server, which has one port for all the cranes.
     pub fn centre_ports(&self) -> Option<CentrePorts<'_>> {
         let Self { name, centre_address, port_step, .. } = self;
-        let ports = CentrePorts { name, base: *centre_address, step: *port_step, stream: None };
+        let ports = CentrePorts {
+            name,
+            base: *centre_address,
+            step: *port_step,
+            stream: None,
+            purpose: Purpose::Messages,
+        };
         (self.clients == Side::Centre).then_some(ports)
     }
 }
@@ -111,8 +138,17 @@ impl CentrePorts<'_> {
     }
 
     fn base_error(&self, message: String) -> ConfigError {
-        self.error(self.stream.map_or("centre_address", |_| "centre_gateway_base"), message)
+        let key = match (self.stream, self.purpose) {
+            (None, _) => "centre_address",
+            (_, Purpose::RtcpGateway) => "centre_rtcp_gateway_base",
+            _ => "centre_gateway_base",
+        };
+        self.error(key, message)
     }
+}
+
+fn next_port(address: SocketAddr) -> Option<SocketAddr> {
+    Some(SocketAddr::new(address.ip(), address.port().checked_add(1)?))
 }
 
 /// One crane's port at a centre.
@@ -121,6 +157,8 @@ pub struct Port {
     /// That of its stream, or of its two-way entry.
     name: String,
     two_way: bool,
+    #[serde(default)]
+    purpose: Purpose,
     crane: u16,
     address: SocketAddr,
 }
@@ -128,33 +166,41 @@ pub struct Port {
 impl Port {
     /// Those in a centre's entry for one crane.
     pub fn all_of(peer: PeerEntry) -> impl Iterator<Item = Self> {
-        let sent = peer.send.into_iter().map(|it| (it.name, false, it.gateway));
-        let received = peer.receive.into_iter().map(|it| (it.name, false, it.gateway));
-        let two_way = peer.two_way.into_iter().map(|it| (it.name, true, it.listen));
-        sent.chain(received).chain(two_way).filter_map(move |(name, two_way, address)| {
-            Some(Self { name, two_way, crane: peer.id.try_into().ok()?, address: address? })
+        let sent = peer.send.into_iter().map(|it| (it.name, it.gateway, it.rtp, it.rtcp_gateway));
+        let received =
+            peer.receive.into_iter().map(|it| (it.name, it.gateway, it.rtp, it.rtcp_gateway));
+        let streams = sent.chain(received).flat_map(|(name, gateway, rtp, rtcp)| {
+            let next = gateway.filter(|_| rtp).and_then(next_port);
+            [(Purpose::Messages, gateway), (Purpose::NextPort, next), (Purpose::RtcpGateway, rtcp)]
+                .map(|(purpose, address)| (name.clone(), false, purpose, address))
+        });
+        let two_way =
+            peer.two_way.into_iter().map(|it| (it.name, true, Purpose::Messages, it.listen));
+        streams.chain(two_way).filter_map(move |(name, two_way, purpose, address)| {
+            Some(Self {
+                name,
+                two_way,
+                purpose,
+                crane: peer.id.try_into().ok()?,
+                address: address?,
+            })
         })
     }
 
     fn is_of(&self, ports: &CentrePorts<'_>) -> bool {
-        self.name == ports.name && self.two_way == ports.stream.is_none()
+        self.name == ports.name
+            && self.two_way == ports.stream.is_none()
+            && self.purpose == ports.purpose
     }
 }
 
-/// The ports that applications may still use.
-#[derive(Default)]
+/// What the ledger keeps of the ports.
+#[derive(Default, Serialize, Deserialize)]
 pub struct PortHistory {
-    /// As the last run wrote them. None if the centres' files were not kept.
-    pub deployed: Option<Vec<Port>>,
-    /// Those of earlier runs, which have had no use since.
+    /// Those of earlier runs, which have had no use since. An application may keep one long after its stream has gone.
     pub retired: Vec<Port>,
-}
-
-/// What a run finds when it compares its ports with those of the earlier ones.
-pub struct PortChanges {
-    pub warnings: Vec<ConfigError>,
-    /// The next run's [`PortHistory::retired`].
-    pub retired: Vec<Port>,
+    /// Of the ports that moved in a run that failed. The files that it wrote no longer show that.
+    pub unlisted_warnings: BTreeSet<String>,
 }
 
 impl Inventory {
@@ -210,9 +256,19 @@ impl Inventory {
 
     /// Refuses a new unframed stream that has no step. Warns of each older one, of all ports that move, and of
     /// those that pass to another crane. Without the centres' files, any stream may be an older one.
-    pub fn compare_ports(&self, history: PortHistory) -> Result<PortChanges, ConfigError> {
-        let PortHistory { deployed, mut retired } = history;
-        let (all, mut warnings) = (self.centre_ports(), Vec::new());
+    pub fn compare_ports(
+        &self,
+        deployed: Option<Vec<Port>>,
+        history: &mut PortHistory,
+    ) -> Result<Vec<ConfigError>, ConfigError> {
+        let PortHistory { retired, unlisted_warnings } = history;
+        let (mut all, mut warnings) = (self.centre_ports(), Vec::new());
+        all.extend(
+            self.streams
+                .iter()
+                .flat_map(|it| [it.centre_next_ports(), it.centre_rtcp_ports()])
+                .flatten(),
+        );
         let hosts = || self.centres.values().flat_map(|centre| centre.hosts.values());
         let owner = |ports: &CentrePorts<'_>, old: &Port| {
             ports.crane_at(old.address).filter(|&it| hosts().any(|cranes| cranes.contains(it)))
@@ -236,7 +292,10 @@ impl Inventory {
                     "the ports move, crane {crane}'s from {old} to {new}, and an old port may now be another crane's"
                 ))
             });
-            if ports.step.is_none() && ports.is_unframed_stream() {
+            if ports.step.is_none()
+                && ports.is_unframed_stream()
+                && ports.purpose == Purpose::Messages
+            {
                 if moved.is_some() || (deployed.is_some() && before().next().is_none()) {
                     return Err(ports.error("port_step", format!("missing; {STEPS}")));
                 }
@@ -252,15 +311,18 @@ impl Inventory {
                     "port {port} was crane {crane}'s for `{name}`, and is now crane {new}'s"
                 ))
             };
-            warnings.extend(moved.or_else(|| retired.iter().find_map(passed_on)).map(|change| {
+            unlisted_warnings.extend(moved.or_else(|| retired.iter().find_map(passed_on)).map(|change| {
                 ports.base_error(format!(
                     "{change}; stop the centres' applications before you deploy this, and start them with the new ports"
-                ))
+                )).to_string()
             }));
-            warnings.extend(self.rtcp_at_the_crane(ports));
+            warnings.extend(
+                self.rtcp_at_the_crane(ports).filter(|_| ports.purpose == Purpose::Messages),
+            );
         }
         retired.retain(|old| all.iter().all(|ports| owner(ports, old).is_none()));
-        Ok(PortChanges { warnings, retired })
+        warnings.extend(unlisted_warnings.iter().map(|it| ConfigError::new("", it)));
+        Ok(warnings)
     }
 
     /// Only a warning, since an older fleet must be able to space its centres' ports without a change on each crane.

@@ -1,306 +1,257 @@
 //! Changes that would move a crane, or cut off its controller, while they are rolled out.
 //!
-//! The hosts get their new files one at a time, and the inventory does not know who is in control. So each run is
-//! compared with the files of the last, and such a change is refused with the edit that makes it safe.
+//! The hosts get their new files one at a time, and the inventory does not know who is in control. So two questions are
+//! asked of each console. Whom would the crane obey with its new file, if that console had it? Does the crane hear that
+//! console in every mix of old and new files? An unsafe change is refused with the edit that makes it safe.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
-use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
 
-use hawser::config::{ConfigError, EndpointFile, Secret};
-use hawser_proto::{PrivateKey, PublicKey};
+use hawser::config::{ConfigError, ConsoleEntry, EndpointFile, Isolated, PathEntry, PeerEntry};
+use hawser::config::{PeerSettings, ReceiveEntry, Secret};
+use hawser_proto::{Console, PrivateKey, Rate, Role, Standing};
 
-use super::retired::KeyNames;
-use crate::secrets;
+use super::deployment::{Crane, Deployment, KeyName, Pool, Route, key_name};
+use super::machines::Machine;
+use super::numbers::Numbers;
+use super::revoked::{Owner, count};
 
-/// Of each file in which they have changed.
-type Peers = BTreeMap<PathBuf, Vec<End>>;
-/// A crane's consoles by their numbers. A number that none has is an empty name.
-type ConsoleNames = Vec<String>;
+/// The files that the hosts have, and those that they will get.
+pub struct Succession<'a> {
+    pub old: &'a Deployment,
+    pub new: &'a Deployment,
+}
 
-/// What matters here of one endpoint's file.
-#[derive(PartialEq)]
-pub struct Ends(Vec<End>);
-
-#[derive(PartialEq)]
-struct End {
+/// A crane that is in both.
+#[derive(Clone, Copy)]
+struct Lasting<'a> {
     id: u32,
-    /// Its own, each by the name that its file has or would have.
-    keys: Vec<PathBuf>,
-    /// Those of them that follow from the fleet's key.
-    derived: Vec<PathBuf>,
-    public_key: Option<PublicKey>,
-    consoles: Vec<Listed>,
-    may_be_taken_over: bool,
-    /// Each path's pool of relays, or where it listens.
-    paths: Vec<(Option<String>, Option<SocketAddr>)>,
+    old: &'a Crane,
+    new: &'a Crane,
 }
 
-#[derive(PartialEq)]
-struct Listed {
-    name: String,
-    number: Option<u8>,
-    keys: Vec<PublicKey>,
-}
-
-impl Ends {
-    pub fn of(file: &EndpointFile) -> Self {
-        let key = |key: &Secret<PrivateKey>| match key {
-            Secret::Inline(key) => Some(secrets::key_file(key.public())),
-            Secret::File(name) => Some(name.clone()),
-            _ => None,
-        };
-        let is_derived = |key: &&Secret<_>| matches!(key, Secret::Inline(_));
-        let ends = file.peers.iter().map(|peer| End {
-            id: peer.id,
-            keys: peer.key.iter().chain(&peer.second_key).filter_map(key).collect(),
-            derived: peer
-                .key
-                .iter()
-                .chain(&peer.second_key)
-                .filter(is_derived)
-                .filter_map(key)
-                .collect(),
-            public_key: peer.public_key,
-            consoles: Vec::from_iter(peer.consoles.iter().map(|it| Listed {
-                name: it.name.clone(),
-                number: it.number,
-                keys: [it.public_key].into_iter().chain(it.second_public_key).collect(),
-            })),
-            may_be_taken_over: peer.takeover_after.is_some(),
-            paths: peer.paths.iter().map(|it| (it.pool.clone(), it.listen)).collect(),
-        });
-        Self(ends.collect())
+impl<'a> Succession<'a> {
+    /// Returns the warnings.
+    pub fn check(&self) -> Result<Vec<ConfigError>, ConfigError> {
+        self.check_numbers()?;
+        let may_move = self.check_takeovers()?;
+        let needs_take = self.check_controllers()?;
+        self.check_rotations()?;
+        Ok(needs_take.into_iter().chain(may_move).collect())
     }
 
-    /// The machine's keys, each by the name that its file has or would have.
-    pub fn into_keys(self) -> impl Iterator<Item = PathBuf> {
-        self.0.into_iter().flat_map(|it| it.keys)
-    }
-}
-
-impl End {
-    /// A path's place is on the wire, so a path that moves is out until both ends have their files. Any of the
-    /// others may be cut just then.
-    fn keeps_its_paths_in(&self, new: &Self) -> bool {
-        let mut kept =
-            self.paths.iter().enumerate().filter(|it| new.paths.contains(it.1)).peekable();
-        kept.peek().is_some() && kept.all(|(place, path)| new.paths.get(place) == Some(path))
-    }
-}
-
-/// The ends that differ between the last run and this one.
-#[derive(Default)]
-pub struct Succession([Peers; 2]);
-
-impl Succession {
-    /// A file has none in a run that did not make it. Nor has one of an earlier version that cannot be read.
-    pub fn add(&mut self, name: &Path, old_and_new: [Option<Ends>; 2]) {
-        for (all, ends) in self.0.iter_mut().zip(old_and_new) {
-            all.extend(ends.map(|it| (name.to_owned(), it.0)));
-        }
+    fn cranes(&self) -> impl Iterator<Item = Lasting<'a>> {
+        let lasting = |(&id, old)| Some(Lasting { id, old, new: self.new.cranes.get(&id)? });
+        self.old.cranes.iter().filter_map(lasting)
     }
 
-    /// Whether this run makes that file with other ends than the last.
-    pub(super) fn makes(&self, file: &Path) -> bool {
-        self.0[1].contains_key(file)
+    /// A theft cannot wait for another deployment, so such a connection may break.
+    fn is_newly_revoked(&self, id: u32) -> bool {
+        let name = Owner::of(id).name();
+        count(&self.old.revocations, &name) < count(&self.new.revocations, &name)
     }
 
-    /// Every key of those files, after its file.
-    pub(super) fn new_keys(&self) -> impl Iterator<Item = (&PathBuf, &PathBuf)> {
-        let [_, new] = &self.0;
-        new.iter()
-            .flat_map(|(file, ends)| ends.iter().flat_map(|it| &it.keys).map(move |it| (file, it)))
-    }
-
-    /// For each file that is changed or removed, the keys that its machine had made itself.
-    pub(super) fn old_own_keys(&self) -> impl Iterator<Item = (PathBuf, KeyNames)> {
-        self.0[0].iter().map(|(file, ends)| {
-            let own =
-                ends.iter().flat_map(|end| end.keys.iter().filter(|it| !end.derived.contains(it)));
-            (file.clone(), own.cloned().collect())
-        })
-    }
-
-    /// The derived keys of each end that has only its machine's own now.
-    pub(super) fn derived_keys_given_up(&self) -> impl Iterator<Item = &PathBuf> {
-        let [old, new] = &self.0;
-        lasting(old, new)
-            .filter(|(.., new)| new.derived.is_empty())
-            .flat_map(|(_, old, _)| &old.derived)
-    }
-
-    /// Returns the warnings. A theft cannot wait for another deployment, so the `revoked` connections may break.
-    pub fn check(&self, revoked: &BTreeSet<u32>) -> Result<Vec<ConfigError>, ConfigError> {
-        let [old, new] = &self.0;
-        check_numbers(old, new)?;
-        check_first_key(old, new)?;
-        let warnings = check_cranes(old, new, revoked)?;
-        check_own_keys(old, new, revoked).map(|()| warnings)
-    }
-}
-
-/// Each end that stays in its file: that file, and the end as it was and as it will be.
-fn lasting<'a>(
-    old: &'a Peers,
-    new: &'a Peers,
-) -> impl Iterator<Item = (&'a PathBuf, &'a End, &'a End)> {
-    old.iter().flat_map(|(file, ends)| {
-        let later = BTreeMap::from_iter(new.get(file).into_iter().flatten().map(|it| (it.id, it)));
-        ends.iter().filter_map(move |it| Some((file, it, *later.get(&it.id)?)))
-    })
-}
-
-/// While a step of a rotation is deployed, each end must accept the key that the other uses, both before and after it.
-fn check_own_keys(old: &Peers, new: &Peers, revoked: &BTreeSet<u32>) -> Result<(), ConfigError> {
-    for (file, old, new) in lasting(old, new) {
-        let name = file.display();
-        if revoked.contains(&old.id) || !keeps_one(&old.keys, &new.keys) {
-            continue;
-        }
-        if !(old.keys.contains(&new.keys[0]) && new.keys.contains(&old.keys[0])) {
-            let message = format!(
-                "this skips a step in the rotation of the key of {name}, so its next handshake could fail; deploy \
-                     the old key with the new one second, then the two swapped, and then only the new one"
-            );
-            return Err(ConfigError::new("keys", message));
-        }
-    }
-    Ok(())
-}
-
-fn keeps_one<T: PartialEq>(old: &[T], new: &[T]) -> bool {
-    old.iter().any(|it| new.contains(it))
-}
-
-/// A console's tokens and handshakes have its number, and its key follows from whether that is 0.
-fn check_numbers(old: &Peers, new: &Peers) -> Result<(), ConfigError> {
-    let mut cranes = BTreeMap::<ConsoleNames, BTreeSet<u32>>::new();
-    for (file, peers) in old {
-        let (Some(own), Some(new_peers)) = (console_name(file), new.get(file)) else { continue };
-        let later = BTreeMap::from_iter(new_peers.iter().map(|it| (it.id, names(it, &own))));
-        let number = |names: &ConsoleNames| names.iter().position(|it| *it == own);
-        for peer in peers {
-            let before = names(peer, &own);
-            if later.get(&peer.id).is_some_and(|after| number(after) != number(&before)) {
-                cranes.entry(before).or_default().insert(peer.id);
+    /// A console's tokens and handshakes have its number, and its key follows from whether that is 0.
+    fn check_numbers(&self) -> Result<(), ConfigError> {
+        let mut cranes = BTreeMap::<Vec<&str>, Vec<u32>>::new();
+        for Lasting { id, old, new } in self.cranes() {
+            let moves =
+                |it: &ConsoleEntry| new.console(&it.name).is_some_and(|to| to.number != it.number);
+            if old.consoles.iter().any(moves) {
+                let mut names = Vec::new();
+                for console in &old.consoles {
+                    let number = usize::from(console.number.unwrap_or_default());
+                    names.resize(names.len().max(number + 1), "");
+                    names[number] = &console.name;
+                }
+                cranes.entry(names).or_default().push(id);
             }
         }
-    }
-    if cranes.is_empty() {
-        return Ok(());
-    }
-    let mut message =
-        "this change gives a console another number, which could cut it off or give its \
-        crane to another console; keep the numbers by adding this to the end of the inventory:"
-            .to_owned();
-    for (names, ids) in cranes {
-        let ids = Vec::from_iter(ids.iter().map(u32::to_string)).join(", ");
-        _ = write!(message, "\n\n[[exception]]\ncranes = \"{ids}\"\nconsoles = {names:?}");
-    }
-    Err(ConfigError::new("centre", message))
-}
-
-/// What `centres/CENTRE/HOST.toml` is called in a list of consoles.
-fn console_name(file: &Path) -> Option<String> {
-    let centre = file.strip_prefix("centres").ok()?.parent()?;
-    Some(format!("{}.{}", centre.display(), file.file_stem()?.display()))
-}
-
-/// The consoles that the peer of console `own` has. With no list, that is the only one.
-fn names(peer: &End, own: &str) -> ConsoleNames {
-    let mut names = vec![if peer.consoles.is_empty() { own.to_owned() } else { String::new() }];
-    for (place, console) in peer.consoles.iter().enumerate() {
-        let number = console.number.map_or(place, usize::from);
-        names.resize(names.len().max(number + 1), String::new());
-        names[number].clone_from(&console.name);
-    }
-    names
-}
-
-/// The key of number 0 may pass only to the crane's own host. An old exception could give it to a standby.
-fn check_first_key(old: &Peers, new: &Peers) -> Result<(), ConfigError> {
-    let known = BTreeSet::from_iter(old.values().flatten().map(|it| it.id));
-    for (file, peers) in new {
-        let Some(own) = console_name(file) else { continue };
-        let is_first = |peer: &&End| names(peer, &own)[0] == own;
-        let had = old.get(file).into_iter().flatten().filter(is_first).map(|it| it.id);
-        let had = BTreeSet::from_iter(had);
-        let is_standby = |peer: &End| peer.consoles.first().is_some_and(|it| it.name != own);
-        let is_new = |peer: &End| known.contains(&peer.id) && !had.contains(&peer.id);
-        if let Some(peer) = peers.iter().filter(is_first).find(|it| is_standby(it) && is_new(it)) {
-            let message = format!(
-                "the standby {own} would get the key of another console of crane {}; replace its name here by \"\"",
-                peer.id
-            );
-            return Err(ConfigError::new("exception.consoles", message));
+        if cranes.is_empty() {
+            return Ok(());
         }
+        let mut message =
+            "this change gives a console another number, which could cut it off or give its \
+            crane to another console; keep the numbers by adding this to the end of the inventory:"
+                .to_owned();
+        for (names, ids) in cranes {
+            let ids = listed(ids).unwrap_or_default();
+            _ = write!(message, "\n\n[[exception]]\ncranes = \"{ids}\"\nconsoles = {names:?}");
+        }
+        Err(ConfigError::new("centre", message))
     }
-    Ok(())
+
+    /// Between two reloads the controller may be unheard, while a standby is heard.
+    fn check_takeovers(&self) -> Result<Option<ConfigError>, ConfigError> {
+        let at_risk = self
+            .cranes()
+            .filter(|it| it.old.may_be_taken_over || it.new.may_be_taken_over)
+            .filter(|&it| self.is_newly_revoked(it.id) || !self.hears_every_console(it));
+        let (revoked, others) = at_risk.map(|it| it.id).partition(|&it| self.is_newly_revoked(it));
+        if let Some(ids) = listed(others) {
+            let message = format!(
+                "a standby could take cranes {ids} over while a new key or `key_version`, the removal of a console, or a \
+                 change of their paths or of all of a pool's relays or secrets is rolled out; undo this change, give \
+                 them `takeover = false` in an [[exception]] and deploy that, then make the change and deploy it, and \
+                 then remove `takeover = false`"
+            );
+            return Err(ConfigError::new("takeover_after", message));
+        }
+        Ok(listed(revoked).map(|ids| {
+            let message = format!(
+                "a standby could take cranes {ids} over while their revocation is rolled out; if they are still in use, \
+                 deploy to the host that controls them before you deploy to its standbys"
+            );
+            ConfigError::new("revoked_cranes", message)
+        }))
+    }
+
+    /// A path's place is on the wire, and any path may be cut just then. So paths may only come or go at the end.
+    fn hears_every_console(&self, Lasting { id, old, new }: Lasting<'_>) -> bool {
+        let file = Machine::Crane(id as u16).file();
+        let own = |of: &'a Deployment| of.keys.get(&file)?.ends.get(&id);
+        let keys = |it: &ConsoleEntry| {
+            Vec::from_iter([it.public_key].into_iter().chain(it.second_public_key).map(key_name))
+        };
+        let is_heard = |it: &ConsoleEntry| {
+            new.console(&it.name).is_some_and(|later| can_shake_hands(&keys(it), &keys(later)))
+        };
+        let carries = |route: &Route| match route {
+            Route::Direct(_) => true,
+            Route::Pool(name) => (self.old.pools.get(name).zip(self.new.pools.get(name)))
+                .is_some_and(|(old, new)| pool_carries(old, new)),
+        };
+        own(self.old).zip(own(self.new)).is_some_and(|(old, new)| can_shake_hands(old, new))
+            && old.consoles.iter().all(is_heard)
+            && old.paths.iter().zip(&new.paths).all(|(old, new)| old == new && carries(old))
+    }
+
+    /// Asks the crane's own rule who succeeds each console. Returns a warning for the cranes that may need a take.
+    fn check_controllers(&self) -> Result<Option<ConfigError>, ConfigError> {
+        let (mut forgotten, mut released) = (Vec::new(), Vec::new());
+        for Lasting { id, old, new } in self.cranes().filter(|it| it.old != it.new) {
+            let (before, after) = (settings(old)?, settings(new)?);
+            for (place, console) in old.consoles.iter().enumerate() {
+                let Some(number) = console.number.and_then(Console::new) else { continue };
+                let stays = new.console(&console.name).is_some();
+                match standing_after_edit(&before, &after, number) {
+                    Standing::Held(heir) => self.check_heir(id, new, console, heir)?,
+                    standing if !standing.forbids() => {}
+                    _ if stays && !self.is_newly_revoked(id) => forgotten.push(id),
+                    _ if stays || place == 0 => released.push(id),
+                    // To remove a standby is to take its cranes from it.
+                    _ => {}
+                }
+            }
+        }
+        if let Some(ids) = listed(forgotten) {
+            let message = format!(
+                "cranes {ids} would not know their controller again, since it gets a new key as their first standby \
+                 comes or their last goes; deploy these one after the other"
+            );
+            return Err(ConfigError::new("exception.key_version", message));
+        }
+        Ok(listed(released).map(|ids| {
+            let message = format!(
+                "cranes {ids} will count as released if their old host is in control; run `hawser take` at their host \
+                 when you have deployed this"
+            );
+            ConfigError::new("centre", message)
+        }))
+    }
+
+    /// A console that leaves may pass its cranes to their new host, or go on under another name with its own key.
+    fn check_heir(
+        &self,
+        id: u32,
+        new: &Crane,
+        console: &ConsoleEntry,
+        heir: Console,
+    ) -> Result<(), ConfigError> {
+        let Some(place) = new.consoles.iter().position(|it| it.number == Some(heir.number()))
+        else {
+            return Ok(());
+        };
+        let (name, key) = (&new.consoles[place].name, key_name(console.public_key));
+        let is_own_key = || self.new.keys.values().any(|it| it.own.contains(&key));
+        let has_left = new.console(&console.name).is_none();
+        if *name == console.name || (has_left && (place == 0 || is_own_key())) {
+            return Ok(());
+        }
+        let (key, remedy) = match is_own_key() {
+            true => ("keys", "make a new one for it"),
+            false => ("exception.consoles", "replace its name here by \"\""),
+        };
+        let message =
+            format!("{name} would get the key of another console of crane {id}; {remedy}");
+        Err(ConfigError::new(key, message))
+    }
+
+    fn check_rotations(&self) -> Result<(), ConfigError> {
+        for (file, held) in &self.old.keys {
+            for (id, old) in &held.ends {
+                let Some(new) = self.new.keys.get(file).and_then(|it| it.ends.get(id)) else {
+                    continue;
+                };
+                let is_rotation = old.iter().any(|it| new.contains(it));
+                if is_rotation && !can_shake_hands(old, new) && !self.is_newly_revoked(*id) {
+                    let message = format!(
+                        "this skips a step in the rotation of the key of {file}, so its next handshake could fail; \
+                         deploy the old key with the new one second, then the two swapped, and then only the new one"
+                    );
+                    return Err(ConfigError::new("keys", message));
+                }
+            }
+        }
+        Ok(())
+    }
 }
 
-/// Compares each crane's own file with its last.
-fn check_cranes(
-    old: &Peers,
-    new: &Peers,
-    revoked: &BTreeSet<u32>,
-) -> Result<Vec<ConfigError>, ConfigError> {
-    let files = old.iter().filter(|(file, _)| file.starts_with("cranes"));
-    let cranes = files.filter_map(|(file, peers)| peers.first().zip(new.get(file)?.first()));
-    let those = |is_so: &dyn Fn(&End, &End) -> bool| {
-        let ids = cranes.clone().filter(|(old, new)| is_so(old, new)).map(|it| it.0.id.to_string());
-        Some(Vec::from_iter(ids).join(", ")).filter(|it| !it.is_empty())
+/// A crane with these consoles, and stand-ins for all else.
+fn settings(crane: &Crane) -> Result<PeerSettings, ConfigError> {
+    let only = crane.consoles.first().filter(|_| !crane.has_list);
+    let listen = Some(([127, 0, 0, 1], 1).into());
+    let peer = PeerEntry {
+        key: Some(Secret::Inline(PrivateKey::from_bytes(blake3::hash(b"stand-in").into()))),
+        second_public_key: only.and_then(|it| it.second_public_key),
+        consoles: if crane.has_list { crane.consoles.clone() } else { Vec::new() },
+        receive: vec![ReceiveEntry { name: "commands".into(), ..ReceiveEntry::default() }],
+        paths: vec![PathEntry { listen, ..PathEntry::new("direct", Rate(10_000_000)) }],
+        ..PeerEntry::new("centre", Role::Responder, 1, only.map(|it| it.public_key))
     };
-    let has_left = |it: &Listed, new: &End| new.consoles.iter().all(|new| new.name != it.name);
+    let file = EndpointFile { peers: vec![peer], ..EndpointFile::default() };
+    Ok(file.resolve(&Isolated { unix_seconds: 0 })?.peers.remove(0))
+}
 
-    // Between two reloads the controller may be unheard, while a standby is heard.
-    if let Some(ids) = those(&|old, new| {
-        let has_new_key = |old: &Listed| {
-            new.consoles.iter().any(|it| it.name == old.name && !keeps_one(&old.keys, &it.keys))
-        };
-        let is_replaced = old.consoles.iter().any(has_new_key)
-            || old.consoles.first().is_some_and(|it| has_left(it, new))
-            || (old.consoles.iter().any(|it| has_left(it, new))
-                && new.consoles.iter().any(|it| has_left(it, old)));
-        (old.may_be_taken_over || new.may_be_taken_over)
-            && !revoked.contains(&old.id)
-            && (!keeps_one(&old.keys, &new.keys) || is_replaced || !old.keeps_its_paths_in(new))
-    }) {
-        let message = format!(
-            "a standby could take cranes {ids} over while a new key or `key_version`, the replacement of a console, or a \
-             change in the order of their paths is rolled out; undo this change, give them `takeover = false` \
-             in an [[exception]] and deploy that, then make the change and deploy it, and then remove `takeover = false`"
-        );
-        return Err(ConfigError::new("takeover_after", message));
-    }
-    // With no list a console has no name, so the crane would know its controller by nothing.
-    if let Some(ids) = those(&|old, new| {
-        !keeps_one(&old.keys, &new.keys) && old.consoles.is_empty() != new.consoles.is_empty()
-    }) {
-        let message = format!(
-            "cranes {ids} get new keys as their first standby comes or their last goes; deploy these one after the other"
-        );
-        return Err(ConfigError::new("exception.key_version", message));
-    }
-    let loses_its_host = those(&|old, new| {
-        let mut keys = new.consoles.iter().flat_map(|it| &it.keys).chain(&new.public_key);
-        old.consoles
-            .first()
-            .is_some_and(|host| has_left(host, new) && keys.all(|it| !host.keys.contains(it)))
+/// Whether the other end accepts the key that this one uses, whichever of them has its new file.
+fn can_shake_hands(old: &[KeyName], new: &[KeyName]) -> bool {
+    [(old, new), (new, old)].iter().all(|(a, b)| a.first().is_some_and(|it| b.contains(it)))
+}
+
+/// Whether old and new ends find a relay in common that takes the tokens of both.
+fn pool_carries(old: &Pool, new: &Pool) -> bool {
+    old.secrets.contains(&new.issuer)
+        && new.secrets.contains(&old.issuer)
+        && old.relays.iter().any(|(name, address)| new.relays.get(name) == Some(address))
+}
+
+/// As an inventory lists cranes, unless there is none.
+fn listed(ids: Vec<u32>) -> Option<String> {
+    let numbers = BTreeSet::from_iter(ids.into_iter().map(|it| it as u16));
+    (!numbers.is_empty()).then(|| Numbers::from_iter(numbers).to_string())
+}
+
+/// Who has the crane with its `new` settings, if console `c` had it with the `old`: the one with its key, or its name.
+fn standing_after_edit(old: &PeerSettings, new: &PeerSettings, c: Console) -> Standing {
+    let key = old.config.peers.iter().find(|it| it.console == c).unwrap().key;
+    let (a, b) = (old.config.handover.is_some(), new.config.handover.is_some());
+    let same = new.config.peers.iter().chain(&new.second_keys.peers).find(|it| it.key == key);
+    let named = new.config.peers.iter().find(|it| {
+        a && b
+            && new.consoles.of(it.console) == old.consoles.of(c)
+            && old.config.peers.iter().all(|o| o.key != it.key)
     });
-    let may_move = those(&|old, new| new.may_be_taken_over && revoked.contains(&old.id)).map(|ids| {
-        let message = format!(
-            "a standby could take cranes {ids} over while their revocation is rolled out; if they are still in use, \
-             deploy to the host that controls them before you deploy to its standbys"
-        );
-        ConfigError::new("revoked_cranes", message)
-    });
-    let needs_take = loses_its_host.map(|ids| {
-        let message = format!(
-            "cranes {ids} will count as released if their old host is in control; run `hawser take` at the new one"
-        );
-        ConfigError::new("centre", message)
-    });
-    Ok(needs_take.into_iter().chain(may_move).collect())
+    same.or(named).map_or(if a || b { Standing::Released } else { Standing::Untaken }, |it| {
+        Standing::Held(it.console)
+    })
 }

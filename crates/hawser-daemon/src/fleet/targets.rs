@@ -1,9 +1,8 @@
 //! Where each machine serves its metrics: for Prometheus, and for `hawser fleet status`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::net::SocketAddr;
-use std::path::PathBuf;
 
 use hawser::config::{self, ApiEntry, ConfigError};
 use serde::{Deserialize, Serialize};
@@ -32,7 +31,7 @@ pub struct Labels {
     model: Option<String>,
     /// Its name within the output. Prometheus keeps no label that begins so.
     #[serde(rename = "__meta_hawser_file")]
-    pub file: PathBuf,
+    pub file: String,
 }
 
 impl Inventory {
@@ -102,6 +101,31 @@ impl Inventory {
         Err(ConfigError::new(format!("targets.{name}"), message))
     }
 
+    /// Refuses two machines of one name that `[targets]` does not tell apart: they are probably one, which would get
+    /// both files. If both files are known from earlier runs, that is only a warning.
+    pub(super) fn check_namesakes(
+        &self,
+        is_known: impl Fn(&str) -> bool,
+    ) -> Result<Option<ConfigError>, ConfigError> {
+        let (mut seen, mut warning) = (BTreeMap::new(), None);
+        for machine in self.machines() {
+            let (name, file) = (machine.name(), machine.file());
+            let target = self.stated_target(machine).map(|it| it.to_lowercase());
+            let Some(other) = seen.insert((name.to_lowercase(), target), file.clone()) else {
+                continue;
+            };
+            let message = format!(
+                "{other} and {file} would both be deployed to `{name}`; list a host only in its own centre's tables. \
+                 If they are two machines, rename one, or give each its address in `[targets]`, as \"CENTRE.HOST\""
+            );
+            if !(is_known(&other) && is_known(&file)) {
+                return Err(ConfigError::new("centre", message));
+            }
+            warning = Some(ConfigError::new("centre", message));
+        }
+        Ok(warning)
+    }
+
     /// Writes the list, with one line for each machine.
     pub(super) fn write_targets(&self, out: &mut dyn Write) -> io::Result<()> {
         out.write_all(b"[")?;
@@ -111,8 +135,7 @@ impl Inventory {
                 Machine::Crane(it) => (None, self.model_of(it).name().map(str::to_owned)),
                 _ => (None, None),
             };
-            let (instance, group, file) =
-                (machine.name(), machine.kind().into(), machine.file().into());
+            let (instance, group, file) = (machine.name(), machine.kind().into(), machine.file());
             let labels = Labels { instance, group, centre, model, file };
             out.write_all(if index == 0 { b"\n" } else { b",\n" })?;
             serde_json::to_writer(

@@ -26,6 +26,9 @@ pub struct Status {
     /// The hash of the file that a service runs.
     #[serde(default)]
     pub file_hash: Option<String>,
+    /// The run of `hawser fleet` that wrote that file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file_lineage: Option<String>,
     /// The process's id.
     pub pid: u32,
     /// Where it serves its metrics.

@@ -4,9 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use hawser::config::{ApiClient, ApiEntry, ConfigError};
+use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
@@ -18,6 +19,7 @@ pub(super) struct Credentials {
     pub(super) config: Arc<ServerConfig>,
     verifier: Arc<dyn ClientCertVerifier>,
     clients: Vec<ApiClient>,
+    certificate: CertificateDer<'static>,
 }
 
 /// The certificate that a command shows to other hosts, and the authorities that it believes.
@@ -29,6 +31,7 @@ impl Credentials {
         let of = |key: &'static str| move |message: String| ConfigError::new(key, message);
         let chain = certificates(&api.certificate).map_err(of("api.certificate"))?;
         let own = with_key(chain, &api.key).map_err(of("api.key"))?;
+        let certificate = own.cert[0].clone();
         let roots = authorities(&api.client_ca).map_err(of("api.client_ca"))?;
         let provider = Arc::new(default_provider());
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
@@ -37,11 +40,16 @@ impl Credentials {
             .with_safe_default_protocol_versions()
             .expect("the provider has them")
             .with_client_cert_verifier(verifier.clone())
-            .with_cert_resolver(own);
+            .with_cert_resolver(Arc::new(SingleCertAndKey::from(own)));
         // A client proves its key at each request.
         (config.session_storage, config.send_tls13_tickets) =
             (Arc::new(NoServerSessionStorage {}), 0);
-        Ok(Self { config: config.into(), verifier, clients: api.clients.clone() })
+        Ok(Self { config: config.into(), verifier, clients: api.clients.clone(), certificate })
+    }
+
+    /// Why clients will refuse its certificate now.
+    pub(super) fn flaw(&self) -> Option<ConfigError> {
+        flaw(&self.certificate).map(|it| ConfigError::new("api.certificate", it))
     }
 
     /// The first client that is named in a chain from a handshake. That may have been under earlier credentials.
@@ -67,7 +75,7 @@ impl Identity {
             .with_safe_default_protocol_versions()
             .expect("the provider has them")
             .with_root_certificates(authorities(authorities_file)?)
-            .with_client_cert_resolver(own);
+            .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(own)));
         Ok(Self(config.into()))
     }
 }
@@ -113,11 +121,43 @@ pub(super) fn explain(error: &rustls::Error) -> String {
     .into()
 }
 
+/// What a client's own checks find in a host's certificate, whatever its authority and the host's name.
+fn flaw(certificate: &CertificateDer<'_>) -> Option<&'static str> {
+    use CertificateError::*;
+    use rustls::Error::InvalidCertificate;
+    let own = ParsedCertificate::try_from(certificate).ok()?;
+    let no_host = ServerName::try_from("invalid").expect("it is a name");
+    if let Err(InvalidCertificate(NotValidForNameContext { presented, .. })) =
+        verify_server_name(&own, &no_host)
+        && presented.is_empty()
+    {
+        return Some(
+            "it has no name, so clients will refuse it; give it `subjectAltName=DNS:NAME`, since its CN does not count",
+        );
+    }
+    let (nobody, now) = (RootCertStore::empty(), UnixTime::now());
+    match verify_server_cert_signed_by_trust_anchor(&own, &nobody, &[], now, &[]).err()? {
+        InvalidCertificate(
+            Expired | ExpiredContext { .. } | NotValidYet | NotValidYetContext { .. },
+        ) => Some(
+            "it has expired or is not valid yet, so clients will refuse it; renew it, or set this host's clock",
+        ),
+        InvalidCertificate(InvalidPurpose | InvalidPurposeContext { .. }) => Some(
+            "it is not for a server, so clients will refuse it; give it `extendedKeyUsage=serverAuth`",
+        ),
+        InvalidCertificate(Other(it))
+            if matches!(it.0.downcast_ref(), Some(webpki::Error::CaUsedAsEndEntity)) =>
+        {
+            Some(
+                "it is an authority's, so clients will refuse it; use one with `basicConstraints=CA:FALSE`",
+            )
+        }
+        _ => None,
+    }
+}
+
 /// Puts the key's own certificate first, wherever its file had it.
-fn with_key(
-    mut chain: Vec<CertificateDer<'static>>,
-    file: &Path,
-) -> Result<Arc<SingleCertAndKey>, String> {
+fn with_key(mut chain: Vec<CertificateDer<'static>>, file: &Path) -> Result<CertifiedKey, String> {
     let (text, name) = (read(file)?, file.display());
     if text.contains("BEGIN ENCRYPTED") || text.contains("Proc-Type: 4,ENCRYPTED") {
         return Err(format!("{name} has a passphrase; remove that with `openssl pkey`"));
@@ -135,7 +175,7 @@ fn with_key(
         return Err(unreadable.as_ref().map_or_else(other, explain));
     };
     chain[..=own].rotate_right(1);
-    Ok(Arc::new(CertifiedKey::new(chain, key).into()))
+    Ok(CertifiedKey::new(chain, key))
 }
 
 fn authorities(file: &Path) -> Result<Arc<RootCertStore>, String> {

@@ -52,6 +52,7 @@ pub fn start_relay_at(listen: SocketAddr, threads: usize) -> Relay {
     let (config, drain) = (relay_config(), hawser::config::DEFAULT_DRAIN);
     Relay::start(RelaySettings {
         file_hash: None,
+        lineage: None,
         listen,
         threads,
         metrics: None,

@@ -191,7 +191,7 @@ impl PeerEntry {
 }
 
 /// One of a peer's `consoles`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ConsoleEntry {
     /// What the events and the status call it.
@@ -200,7 +200,7 @@ pub struct ConsoleEntry {
     #[serde(with = "text")]
     pub public_key: PublicKey,
     /// Another key of its, while the two are rotated.
-    #[serde(default, with = "text::optional")]
+    #[serde(default, with = "text::optional", skip_serializing_if = "Option::is_none")]
     pub second_public_key: Option<PublicKey>,
     /// The number in its tokens, 0 to 7; by default its place in the list.
     pub number: Option<u8>,

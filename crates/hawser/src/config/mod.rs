@@ -17,6 +17,7 @@ mod error;
 mod file;
 mod file_hash;
 mod host;
+mod lineage;
 mod path;
 mod prefix;
 mod redact;
@@ -63,6 +64,7 @@ pub use hawser_proto::{
     Route, SecondKeys, Token, TokenClaims,
 };
 pub use host::{Host, Isolated, System};
+pub use lineage::Lineage;
 pub use prefix::{Prefix, PrefixMap};
 pub use rtp::Rtp;
 #[cfg(feature = "internals")]
@@ -103,13 +105,13 @@ impl Settings {
     /// Resolves text of either kind. With [`Isolated`] it touches neither disk nor network.
     pub fn parse(text: &str, host: &impl Host) -> Result<Self, ConfigError> {
         let document = parse_document(text)?;
-        let file_hash = Some(FileHash::of(text));
+        let (file_hash, lineage) = (Some(FileHash::of(text)), Lineage::of(text));
         if is_a_relays(&document) {
             let settings = deserialize::<RelayFile>(&document)?.resolve(host)?;
-            Ok(Self::Relay(RelaySettings { file_hash, ..settings }))
+            Ok(Self::Relay(RelaySettings { file_hash, lineage, ..settings }))
         } else {
             let settings = endpoint_file(&document)?.resolve(host)?;
-            Ok(Self::Endpoint(EndpointSettings { file_hash, ..settings }))
+            Ok(Self::Endpoint(EndpointSettings { file_hash, lineage, ..settings }))
         }
     }
 }

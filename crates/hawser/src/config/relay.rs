@@ -49,6 +49,7 @@ impl RelayFile {
             drain,
             config,
             file_hash: None,
+            lineage: None,
             warnings,
         };
         settings.validate()?;

@@ -14,6 +14,7 @@ use super::consoles::ConsoleNames;
 use super::error::ConfigError;
 use super::file::DEFAULT_DEADLINE;
 use super::file_hash::FileHash;
+use super::lineage::Lineage;
 use super::rtp::Rtp;
 use super::switched::Switched;
 use super::tunnel::TunnelSettings;
@@ -38,6 +39,8 @@ pub struct EndpointSettings {
     pub peers: Vec<PeerSettings>,
     /// That of the text that they were read from, if there was one.
     pub file_hash: Option<FileHash>,
+    /// The run of `hawser fleet` that wrote that text, if one did.
+    pub lineage: Option<Lineage>,
     /// What will work, but probably not as meant, or not for long; and the
     /// [outages](ConfigError::is_outage).
     pub warnings: Vec<ConfigError>,
@@ -270,6 +273,8 @@ pub struct RelaySettings {
     pub config: RelayConfig,
     /// That of the text that they were read from, if there was one.
     pub file_hash: Option<FileHash>,
+    /// The run of `hawser fleet` that wrote that text, if one did.
+    pub lineage: Option<Lineage>,
     /// What will work, but probably not as meant.
     pub warnings: Vec<ConfigError>,
 }

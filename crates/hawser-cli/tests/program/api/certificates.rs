@@ -113,3 +113,22 @@ fn a_client_that_is_not_let_in_is_logged_with_the_cause() {
         &["not valid for name"],
     );
 }
+
+#[test]
+fn a_certificate_that_clients_would_refuse_replaces_no_good_one() {
+    let Some(port) = start() else { return };
+    with_own(&port, "make own ca $leaf $ec");
+    let relay = port.0.start("relay relay.toml");
+    for (script, cause) in [
+        ("make own ca basicConstraints=CA:FALSE $ec", "its CN does not count"),
+        ("days=-1; make own ca $leaf $ec", "has expired"),
+        ("make own ca \"$leaf\nextendedKeyUsage=clientAuth\" $ec", "not for a server"),
+        ("make own ca \"$leaf\nbasicConstraints=CA:TRUE\" $ec", "CA:FALSE"),
+    ] {
+        with_own(&port, script);
+        let checked = port.0.command("check relay.toml").output().unwrap();
+        assert!(String::from_utf8_lossy(&checked.stderr).contains(cause), "{script}");
+        assert!(relay.reload().unwrap_err().contains(cause));
+        port.0.run(&format!("status {}", as_client("tos", RELAY)));
+    }
+}

@@ -13,7 +13,7 @@ use super::diagnose;
 use super::process::{self, Signals, Stop, warn, warn_of_relays_host};
 use crate::log::Changes;
 use crate::log::{Event, Log, Logger, Output, trace};
-use crate::monitor::{Hooks, Monitor, check_api, set_file_in_force};
+use crate::monitor::{Hooks, Monitor, check_api, check_follows_file_in_force, set_file_in_force};
 use crate::relay::Relay;
 
 /// How often a draining relay counts its connections.
@@ -37,7 +37,7 @@ pub fn run(Args { config }: Args) -> anyhow::Result<ExitCode> {
     check_api(&config, settings.api.as_ref())?;
     warn(&settings.warnings);
     warn_of_relays_host(&config, &settings);
-    set_file_in_force(settings.file_hash);
+    set_file_in_force(settings.file_hash, settings.lineage.clone());
     let relay = Relay::start(settings).with_context(|| config.display().to_string())?;
     let (log, writer) = Log::new();
     let hooks =
@@ -66,13 +66,14 @@ pub fn run(Args { config }: Args) -> anyhow::Result<ExitCode> {
 
 fn reload(relay: &Mutex<Relay>, monitor: &Monitor, config: &Path) -> anyhow::Result<Changes> {
     let settings = RelaySettings::load(config)?;
+    check_follows_file_in_force(settings.lineage.as_ref()).map_err(|it| it.in_file(config))?;
     warn(&settings.warnings);
     let about = || config.display().to_string();
     let change_api = monitor.prepare(settings.api.as_ref()).with_context(about)?;
-    let file_hash = settings.file_hash;
+    let (file_hash, lineage) = (settings.file_hash, settings.lineage.clone());
     relay.lock().reload(settings).with_context(about)?;
     change_api();
-    set_file_in_force(file_hash);
+    set_file_in_force(file_hash, lineage);
     Ok(Changes::default())
 }
 

@@ -1,0 +1,200 @@
+//! `fleet`: no secret returns through a failed run, a restore, an absence or an upgrade.
+
+use std::fs::{self, File};
+
+use crate::fixture::{Fixture, output};
+use crate::fleet_history::{INVENTORY, REVOKED, RUN, accepts, after, key, refuses, with};
+use crate::namespace::shell;
+use crate::stored_files::stored;
+
+const TAKEOVER: &str = "takeover_after = '1s'\ncentre.south.standby.b = '2'\n";
+
+fn sh(fixture: &Fixture, script: &str) {
+    output(shell(script).current_dir(fixture.path("")));
+}
+
+/// It must succeed. Returns its list, and what it says.
+fn run(fixture: &Fixture, inventory: &str, flags: &str) -> [String; 2] {
+    fixture.write("inventory.toml", inventory);
+    let done = fixture.command(&format!("{RUN} {flags}")).output().unwrap();
+    assert!(done.status.success(), "{}", String::from_utf8_lossy(&done.stderr));
+    [done.stdout, done.stderr].map(|it| String::from_utf8(it).unwrap())
+}
+
+/// It writes all its files, but cannot print its list.
+fn fails_at_its_end(fixture: &Fixture, inventory: &str) {
+    fixture.write("inventory.toml", inventory);
+    let done = fixture.command(RUN).stdout(File::create("/dev/full").unwrap()).output().unwrap();
+    assert!(
+        !done.status.success() && String::from_utf8_lossy(&done.stderr).contains("as they were")
+    );
+}
+
+#[test]
+fn a_run_is_judged_against_the_last_that_printed_its_list() {
+    let fixture = after(&[&with(TAKEOVER)]);
+    let revoked = with(TAKEOVER) + REVOKED;
+    let crane = fixture.read("out/cranes/crane-0002.toml");
+    fails_at_its_end(&fixture, &revoked);
+    fixture.write("out/cranes/crane-0002.toml", &crane);
+    let [list, said] = run(&fixture, &revoked, "");
+    assert!(list.contains("relays/5g-1") && said.contains("could take cranes 2 over"), "{said}");
+
+    let held = revoked + "exception = [{ cranes = '2', takeover = false }]";
+    fails_at_its_end(&fixture, &held);
+    fixture.refuses("fleet status --out out", &["one whole run"]);
+    refuses(&fixture, &held.replace("false", "false, key_version = 1"), "could take cranes 2 over");
+}
+
+#[test]
+fn another_key_is_refused() {
+    let (fixture, other) = (after(&[INVENTORY]), after(&[INVENTORY]));
+    fixture.write("out/fleet.key", &other.read("out/fleet.key"));
+    fixture.refuses(RUN, &["not the key"]);
+    fixture.refuses(&format!("{RUN} --adopt"), &["not the key"]);
+    for release in ["2b92335", "0.2.0", "c538f867"] {
+        let fixture = stored(release, "fleet");
+        fixture.write("out/fleet.key", &other.read("out/fleet.key"));
+        fixture.refuses(RUN, &["does not follow from this key"]);
+    }
+}
+
+#[test]
+fn an_output_that_has_forgotten_a_run_is_refused_until_its_inventory_is_adopted() {
+    let own = with(&format!("keys.crane-0002 = '{}'", key(1)));
+    for loss in [
+        "mv out/fleet.key . && rm -r out && mkdir out && mv fleet.key out",
+        "rm out/ledger.json",
+        "cp old/ledger.json out",
+    ] {
+        let fixture = after(&[INVENTORY]);
+        sh(&fixture, "cp -a out old");
+        accepts(&fixture, &own);
+        sh(&fixture, loss);
+        refuses(&fixture, &(own.clone() + REVOKED), "--adopt");
+        assert_eq!(run(&fixture, &own, "--adopt")[0].lines().count(), 5);
+        refuses(&fixture, &(own.clone() + REVOKED), "has been revoked");
+        refuses(&fixture, INVENTORY, "has been replaced");
+    }
+}
+
+#[test]
+fn a_stray_file_of_a_live_host_is_not_listed_as_removed() {
+    let (fixture, renamed) = (after(&[INVENTORY]), INVENTORY.replace("north", "quay"));
+    sh(&fixture, "cp -a out old");
+    accepts(&fixture, &renamed);
+    sh(&fixture, "cp -a old/centres out");
+    assert_eq!(fixture.run(RUN), "");
+    assert!(!fixture.path("out/centres/north/a.toml").exists());
+    sh(&fixture, "cp -a old/. out");
+    fixture.refuses(RUN, &["older than centres/quay/a.toml"]);
+}
+
+#[test]
+fn a_run_mends_the_modes_of_secrets_and_a_file_that_was_left_empty() {
+    let fixture = after(&[INVENTORY]);
+    sh(&fixture, "chmod -R go+rX out && : >out/cranes/crane-0001.toml");
+    let [list, said] = run(&fixture, INVENTORY, "");
+    assert!(list == "changed cranes/crane-0001.toml\n" && said.contains("could read"), "{said}");
+    for name in ["fleet.key", "cranes/crane-0002.toml", "relays/5g-1.toml"] {
+        assert_eq!(fixture.mode(&format!("out/{name}")), 0o600);
+    }
+    fixture.run(RUN);
+}
+
+#[test]
+fn a_crane_that_is_revoked_while_it_is_left_out_cannot_return_with_its_key() {
+    let own = with(&format!("keys.crane-0002 = '{}'", key(1)));
+    let fixture = after(&[&own]);
+    run(&fixture, &own, "--only 1");
+    run(&fixture, &(own.clone() + REVOKED), "--only 1");
+    fixture.refuses(RUN, &["keys.crane-0002", "has been revoked"]);
+}
+
+#[test]
+fn a_number_that_is_twice_in_one_theft_is_refused() {
+    for entry in
+        ["revoked_cranes = ['1, 2, 1']", "revoked_cranes = ['1-2, 1']", "revoked_desks = ['1, 1']"]
+    {
+        refuses(&Fixture::new(), &with(entry), "1 is twice in one entry");
+    }
+}
+
+#[test]
+fn a_stolen_host_loses_every_secret_that_it_ever_had_and_its_cranes_keep_their_own_keys() {
+    let keys =
+        |host: u8| format!("keys = {{ a = '{}', crane-0001 = '{}' }}\n", key(10 + host), key(9));
+    let moved = INVENTORY.replace("a = '1-2'", "a = '1'\ncentre.north.hosts.b = '2'");
+    let fixture = after(&[&with(&keys(1)), &(moved.clone() + &keys(1))]);
+    let theft = |host, entry| format!("{moved}{}revoked_hosts = [{{ {entry} }}]", keys(host));
+    let whole = "host = 'a', cranes = '1-2', desks = '1'";
+    refuses(&fixture, &theft(2, "host = 'z'"), "check its name");
+    refuses(
+        &fixture,
+        &theft(2, "host = 'a', cranes = '1'"),
+        "`cranes = \"2\"` and `desks = \"1\"`",
+    );
+    refuses(&fixture, &theft(1, whole), "keys.a: this key has been revoked");
+    assert_eq!(run(&fixture, &theft(2, whole), "")[0].lines().count(), 6);
+    refuses(&fixture, &(moved.clone() + &keys(2)), "remove no entry");
+
+    // The relays go on refusing its desks' tokens when it has gone.
+    let relay = fixture.read("out/relays/5g-1.toml");
+    assert_eq!(relay.matches("below_version = 1").count(), 4);
+    let gone = theft(2, whole).replace("hosts.a", "hosts.c").replace("{ a =", "{ c =");
+    accepts(&fixture, &gone);
+    let later = fixture.read("out/relays/5g-1.toml");
+    assert!(relay.lines().filter(|it| it.starts_with("id")).all(|it| later.contains(it)));
+}
+
+#[test]
+fn a_stolen_only_standby_leaves_in_one_edit() {
+    for entry in [REVOKED, "revoked_hosts = [{ host = 'south.b', cranes = '2', desks = '1' }]"] {
+        let [_, said] = run(&after(&[&with(TAKEOVER)]), &with(entry), "");
+        assert!(said.contains("cranes 2 will count as released"), "{said}");
+    }
+}
+
+#[test]
+fn a_derived_key_that_gave_way_while_its_crane_was_away_does_not_return() {
+    let own = with(&format!("keys.crane-0002 = '{}'", key(1)));
+    let fixture = after(&[INVENTORY, &INVENTORY.replace("'1-2'", "'1'"), &own]);
+    refuses(&fixture, INVENTORY, "has been replaced");
+}
+
+#[test]
+fn a_key_that_went_with_its_host_to_a_new_name_outlasts_a_new_host_of_the_old_name() {
+    let own = with(&format!("keys.a = '{}'", key(1)));
+    let renamed = own.replace(".a =", ".b =");
+    let reused = renamed.clone() + "centre.north.hosts.a = '3'\n";
+    after(&[&own, &renamed, &reused, &reused.replace("'1-2'", "'1-2, 4'")]);
+}
+
+#[test]
+fn what_c538f867_had_left_behind_returns_neither_in_the_first_run_nor_later() {
+    for has_ledger in [false, true] {
+        let fixture = stored("c538f867", "fleet");
+        let good = fixture.read("inventory.toml");
+        if has_ledger {
+            assert_eq!(fixture.run(RUN), "");
+            assert!(!fixture.path("out/revoked-keys").exists());
+        }
+        let line = |start| good.lines().find(|it| it.starts_with(start)).unwrap();
+        for (from, to, words) in [
+            ("key_version = 3", "key_version = 2", "crane-0001 would use or accept 2"),
+            ("key_version = 4", "key_version = 0", "desk-0001 would use or accept 0"),
+            ("secret_version = 2", "secret_version = 1", "pool 5g would use or accept 1"),
+            ("generation = 5", "generation = 4", "give at least 5"),
+            ("revoked_cranes = ['2']", "", "remove no entry"),
+            (line("keys.crane-0002"), &line("# keys.crane-0002")[2..], "has been revoked"),
+            (line("keys.crane-0003"), "", "has been replaced"),
+        ] {
+            refuses(&fixture, &good.replace(from, to), words);
+        }
+        let [_, said] = run(&fixture, &good.replace(":21000", ":20001"), "");
+        assert!(said.contains("the ports move"), "{said}");
+    }
+    let fixture = stored("c538f867", "fleet");
+    fs::remove_file(fixture.path("out/cranes/crane-0003.toml")).unwrap();
+    fixture.refuses(RUN, &["crane-0003", "--adopt"]);
+}

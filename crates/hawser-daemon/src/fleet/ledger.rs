@@ -1,0 +1,258 @@
+//! All that a fleet's output remembers of its runs, in one file that has no secret.
+//!
+//! A run saves it twice. Before any host's file changes, it gets what the run retires and what the run must list. When
+//! that list has been printed, it gets what the hosts will run. So a run is judged against the last one that could be
+//! deployed, however many have failed since. `journal/decisions/fleet-ledger.md` has the reasons.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::time::SystemTime;
+
+use anyhow::{Context, bail};
+use hawser::config::{self, ConfigError, FileHash, Lineage};
+use serde::{Deserialize, Serialize};
+
+use super::deployment::{Deployment, HeldKeys};
+use super::inventory::Inventory;
+use super::keys::FleetKey;
+use super::migration;
+use super::output::{Change, Output};
+use super::plan::Plan;
+use super::ports::PortHistory;
+use super::retired::Retired;
+use super::revoked::count;
+use super::succession::Succession;
+use crate::secrets::{self, Durability};
+
+/// Its name in the output.
+const LEDGER: &str = "ledger.json";
+const VERSION: u32 = 1;
+/// What to do about an output that has forgotten some of its runs.
+pub const REMEDY: &str = "restore the newest copy of the whole output into an empty directory. If there is none, make \
+    the inventory say what the hosts run, with every revocation and version, and run once with --adopt";
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Ledger {
+    version: u32,
+    /// The fingerprint of the fleet's key.
+    key: String,
+    /// With the hash of each run that has changed a file, these give each file's [`Lineage`].
+    series: u64,
+    runs: Vec<u32>,
+    /// Also those of the cranes and desks that have left.
+    pub(super) files: BTreeMap<String, Written>,
+    /// The changes that no run has printed yet. A later run finds those files as they should be.
+    pub(super) unlisted: BTreeMap<String, Change>,
+    pub(super) ports: PortHistory,
+    pub(super) retired: Retired,
+    /// That of the last run that printed its list.
+    pub(super) deployed: Deployment,
+    #[serde(skip)]
+    origin: Origin,
+}
+
+/// What a file said when it last changed.
+#[derive(Serialize, Deserialize)]
+pub struct Written {
+    /// Of the text after its header.
+    pub hash: String,
+    pub run: usize,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Origin {
+    #[default]
+    Kept,
+    NewFleet,
+    /// From the files of a version that kept none.
+    Migrated,
+    /// The operator says that the hosts run this inventory.
+    Adopted,
+}
+
+impl Ledger {
+    /// The output's ledger, if it has one.
+    pub(super) fn read(output: &Output) -> anyhow::Result<Option<Self>> {
+        #[derive(Deserialize)]
+        struct AnyVersion {
+            version: u32,
+        }
+        let file = output.path(LEDGER);
+        if !file.exists() {
+            return Ok(None);
+        }
+        let (text, name) = (config::read(&file)?, file.display());
+        let damaged = || format!("{name} is damaged; remove it, and {REMEDY}");
+        let AnyVersion { version } = serde_json::from_str(&text).with_context(damaged)?;
+        if version != VERSION {
+            bail!("{name} is from a later version of Hawser; use that");
+        }
+        serde_json::from_str(&text).map(Some).with_context(damaged)
+    }
+
+    /// Reads or makes the ledger for a run. Unless that is to `adopt` its inventory, it must know every earlier run.
+    pub fn open(
+        output: &Output,
+        inventory: &Inventory,
+        key: &FleetKey,
+        adopt: bool,
+    ) -> anyhow::Result<Self> {
+        let file = output.path(LEDGER);
+        let fresh =
+            |origin| Self { version: VERSION, key: key.fingerprint(), origin, ..Self::default() };
+        let mut ledger = match Self::read(output)? {
+            Some(kept) if kept.key != key.fingerprint() => bail!(
+                "this is not the key that {} was made with, and another would change every host's secrets; restore \
+                 the right one or name it with --key, or start afresh with an empty --out",
+                file.display()
+            ),
+            Some(kept) => kept,
+            None if key.is_new() => fresh(Origin::NewFleet),
+            None if output.is_empty() && !adopt => bail!(
+                "{} is missing, so this run could bring back keys that are revoked, or move a crane; {REMEDY}",
+                file.display()
+            ),
+            None => fresh(Origin::Migrated),
+        };
+        let is_later = |it: &&String| output.lineage(it).is_some_and(|it| !ledger.knows(it));
+        if let Some(name) = output.names().find(is_later).filter(|_| !adopt) {
+            bail!("{} is missing, or older than {name}; {REMEDY}", file.display());
+        }
+        migration::read_small_files(output, &mut ledger)?;
+        if ledger.origin == Origin::Migrated {
+            migration::read_hosts_files(output, inventory, key, adopt, &mut ledger)?;
+        }
+        if adopt || ledger.origin == Origin::NewFleet {
+            ledger.begin_series();
+        }
+        if adopt {
+            ledger.origin = Origin::Adopted;
+        }
+        Ok(ledger)
+    }
+
+    /// Whether a fleet has had a run here.
+    pub fn is_in(output: &Output) -> bool {
+        !output.is_empty() || output.path(LEDGER).exists()
+    }
+
+    /// Every host takes the files of a new series, so each gets one.
+    fn begin_series(&mut self) {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        self.series = now.max(self.series + 1);
+        self.runs.clear();
+        self.files.values_mut().for_each(|it| *it = Written { hash: String::new(), run: 0 });
+    }
+
+    /// Whether a file of this lineage is from one of its runs, or from before them.
+    pub(super) fn knows(&self, lineage: &Lineage) -> bool {
+        let runs = &self.runs[..self.runs.len().min(lineage.run())];
+        Lineage::new(self.series, runs).follows(lineage)
+    }
+
+    /// That of one of the files that it has [entered](Self::enter).
+    pub(super) fn lineage(&self, name: &str) -> Lineage {
+        Lineage::new(self.series, self.runs.get(..self.files[name].run).unwrap_or(&self.runs))
+    }
+
+    /// Notes the ports that this run gives up. Returns the warnings, with those of the runs that failed before it.
+    pub fn compare_ports(
+        &mut self,
+        inventory: &Inventory,
+        output: &Output,
+    ) -> Result<Vec<ConfigError>, ConfigError> {
+        inventory.compare_ports(output.ports(self.origin == Origin::NewFleet), &mut self.ports)
+    }
+
+    /// Judges a run, and enters it unless that brings a secret back or could move a crane. Returns the warnings.
+    pub fn enter(
+        &mut self,
+        inventory: &Inventory,
+        plan: &Plan<'_>,
+    ) -> Result<Vec<ConfigError>, ConfigError> {
+        let (old, new) = (&self.deployed, &plan.deployment);
+        let mut warnings = self.retired.update(inventory, new).map_err(|error| match self.origin {
+            Origin::Migrated => {
+                let advice = "This output has no ledger yet, so run first with the inventory that made it";
+                ConfigError::new("", format!("{error}. {advice}"))
+            }
+            _ => error,
+        })?;
+        if matches!(self.origin, Origin::Kept | Origin::Migrated) {
+            if let Some(unknown) = warnings.pop() {
+                let message = format!("{unknown}. If all is right, run once with --adopt");
+                return Err(ConfigError::new("", message));
+            }
+            warnings = Succession { old, new }.check()?;
+            warnings.extend(may_mean_a_host(inventory, old, new));
+        }
+        let is_known = |it: &str| self.origin == Origin::Adopted || self.files.contains_key(it);
+        warnings.extend(inventory.check_namesakes(is_known)?);
+        self.enter_files(plan.hashes());
+        Ok(warnings)
+    }
+
+    /// A run's hash follows from what it changes, so an edit that is made again after a restore gives the same files.
+    fn enter_files<'a>(&mut self, hashes: impl Iterator<Item = (&'a String, FileHash)>) {
+        let (mut hasher, run) = (blake3::Hasher::new(), self.runs.len() + 1);
+        for (name, hash) in hashes.map(|(name, hash)| (name, hash.to_string())) {
+            if self.files.get(name).is_none_or(|it| it.hash != hash) {
+                hasher.update(name.as_bytes()).update(hash.as_bytes());
+                self.files.insert(name.clone(), Written { hash, run });
+            }
+        }
+        if hasher.count() > 0 {
+            hasher.update(&self.runs.last().unwrap_or(&0).to_be_bytes());
+            let [a, b, c, d, ..] = *hasher.finalize().as_bytes();
+            self.runs.push(u32::from_be_bytes([a, b, c, d]));
+        }
+    }
+
+    /// Writes the files of the run that it has entered, and prints the list of hosts to deploy to.
+    pub fn commit(
+        mut self,
+        inventory: &Inventory,
+        output: &Output,
+        plan: Plan<'_>,
+    ) -> anyhow::Result<()> {
+        let changes = output.changes(&plan, &self)?;
+        self.unlisted = changes.iter().cloned().collect();
+        self.save(output)?;
+        migration::remove_small_files(output)?;
+        output.list_targets(inventory)?;
+        output
+            .update(&plan, &self)
+            .context("run this again, and it will also list the files that have changed so far")?;
+        Output::list(&plan, &changes)?;
+        self.unlisted.clear();
+        self.ports.unlisted_warnings.clear();
+        // A host may run under another centre meanwhile, and must not return to an older file.
+        self.files.retain(|name, _| plan.has(name) || !name.starts_with("centres/"));
+        self.deployed = plan.deployment;
+        self.save(output).context("run this again before you deploy")
+    }
+
+    fn save(&self, output: &Output) -> anyhow::Result<()> {
+        secrets::replace(&output.path(LEDGER), Durability::Synced, |file| {
+            let mut out = io::BufWriter::new(file);
+            serde_json::to_writer_pretty(&mut out, self)?;
+            out.write_all(b"\n").and_then(|()| out.flush())
+        })
+    }
+}
+
+/// A warning for an operator who revokes a stolen host's cranes, which leaves that host its own key.
+fn may_mean_a_host(
+    inventory: &Inventory,
+    old: &Deployment,
+    new: &Deployment,
+) -> Option<ConfigError> {
+    let is_new = |name: String| count(&old.revocations, &name) < count(&new.revocations, &name);
+    let kept = |(file, held): (&String, &HeldKeys)| {
+        file.starts_with("centres/")
+            && old.keys.get(file).is_some_and(|it| !it.own.is_disjoint(&held.own))
+    };
+    let message = "this does not replace a centre's own keys; if one of its hosts was stolen, list it in `revoked_hosts`";
+    (inventory.stolen().any(|it| is_new(it.name())) && new.keys.iter().any(kept))
+        .then(|| ConfigError::new("revoked_cranes", message))
+}
