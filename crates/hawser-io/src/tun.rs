@@ -120,10 +120,21 @@ impl Link {
         self.change(libc::RTM_NEWADDR, libc::NLM_F_CREATE | libc::NLM_F_REPLACE, &request)
     }
 
-    /// Routes a network through it. It fails if the host has a route for just that network.
-    pub fn add_route(&mut self, network: IpAddr, prefix_len: u8) -> io::Result<()> {
-        let request = self.route(network, prefix_len);
-        self.change(libc::RTM_NEWROUTE, libc::NLM_F_CREATE | libc::NLM_F_EXCL, &request)
+    /// Routes a network through it, for packets from `source` unless their program chooses another address.
+    ///
+    /// It fails if it has that route already. If another interface has a route for just that network, it fails too,
+    /// unless it `may_share`. Then its own route takes effect when the other goes.
+    pub fn add_route(
+        &mut self,
+        network: IpAddr,
+        prefix_len: u8,
+        source: Option<IpAddr>,
+        may_share: bool,
+    ) -> io::Result<()> {
+        let mut request = self.route(network, prefix_len);
+        source.into_iter().for_each(|it| request.push_address(libc::RTA_PREFSRC, it));
+        let place = if may_share { libc::NLM_F_APPEND } else { libc::NLM_F_EXCL };
+        self.change(libc::RTM_NEWROUTE, libc::NLM_F_CREATE | place, &request)
     }
 
     /// Undoes [`add_route`](Self::add_route).

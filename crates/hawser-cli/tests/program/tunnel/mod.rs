@@ -134,6 +134,39 @@ fn a_crane_is_reached_although_an_earlier_device_has_the_same_network() {
     assert!(run("ip -n centre route get 10.88.0.3").contains("earlier"));
 }
 
+/// The crane takes packets only from the centre's address in its own network.
+#[test]
+fn a_crane_in_the_second_of_two_networks_is_reached_and_so_is_its_plc() {
+    let Some(()) = may_make_devices() else { return };
+    let tunnel = Tunnel::new();
+    tunnel.fixture.edit("centre.toml", "addresses = [", "addresses = ['10.88.7.1/16', ");
+    tunnel.fixture.edit("centre.toml", "allowed = [", "allowed = ['10.50.0.0/24', ");
+    let _ends = ["centre", "crane"].map(|host| tunnel.start_end(host));
+    for address in ["10.88.0.2", "10.50.0.1"] {
+        let route = on("centre", &format!("ip route get {address}"));
+        assert!(route.contains("src 10.88.0.1 "), "{route}");
+        reaches("centre", address);
+    }
+}
+
+#[test]
+fn a_crane_that_comes_from_another_device_has_its_route_once_that_gives_it_up() {
+    let Some(()) = may_make_devices() else { return };
+    let tunnel = Tunnel::new();
+    tunnel.fixture.edit("centre.toml", "addresses = [", "addresses = ['fd77::1/64', ");
+    tunnel.fixture.edit("centre.toml", "allowed = [", "allowed = ['fd77::2', ");
+    run("ip -n centre link add earlier up type veth peer name its-peer; ip -n centre link set its-peer up
+        for own in 10.88.0.1/24 fd77::1/64; do ip -n centre address add $own dev earlier; done
+        for crane in 10.88.0.2 fd77::2; do ip -n centre route add $crane dev earlier; done");
+    let _centre = tunnel.start_end("centre");
+    for address in ["10.88.0.2", "fd77::2"] {
+        let route = || on("centre", &format!("ip route get {address}"));
+        assert!(route().contains("earlier"), "{}", route());
+        on("centre", &format!("ip route delete {address} dev earlier"));
+        assert!(route().contains("hawser0"), "{}", route());
+    }
+}
+
 /// The tunnel's route to the crane's own network is more specific than the fibre's.
 #[test]
 fn a_listener_does_not_answer_into_its_own_tunnel() {

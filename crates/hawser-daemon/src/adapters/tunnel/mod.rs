@@ -12,6 +12,7 @@ mod memory;
 mod neighbours;
 mod packet;
 mod refusals;
+mod routes;
 mod segment;
 
 use std::collections::{BTreeSet, HashMap};
@@ -20,7 +21,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 
 use hawser::Error;
-use hawser::config::{ClassEntry, PeerSettings, Prefix, PrefixMap, TunnelPeer, TunnelSettings};
+use hawser::config::{ClassEntry, PeerSettings, PrefixMap, TunnelPeer, TunnelSettings};
 use hawser::runtime::last_run;
 use hawser::runtime::packed::BatchQueue;
 use hawser_io::{Layer, Link, TunQueue};
@@ -32,6 +33,7 @@ pub(crate) use self::adapter::TunnelAdapter;
 use self::memory::Memories;
 use self::packet::Headers;
 use self::refusals::DeviceDrops;
+use self::routes::Routes;
 use crate::log::Logger;
 
 /// The packets that may wait in each of the device's queues: about what a gateway's socket holds. It adds no delay,
@@ -44,8 +46,7 @@ const QUEUE_BYTES: usize = 4 << 20;
 pub(crate) struct Tunnel {
     settings: TunnelSettings,
     link: Link,
-    /// The routes that the host has from us.
-    routes: BTreeSet<Prefix>,
+    routes: Routes,
     /// It holds the device until the first adapter takes it.
     first_queue: Option<TunQueue>,
     shared: Arc<Shared>,
@@ -123,7 +124,7 @@ impl Tunnel {
         let mut tunnel = Self {
             settings: settings.clone(),
             link,
-            routes: BTreeSet::new(),
+            routes: Routes::default(),
             first_queue: Some(queue),
             shared: shared.into(),
         };
@@ -162,30 +163,13 @@ impl Tunnel {
         peers: &[PeerSettings],
     ) -> Result<(), Error> {
         self.link.set_up(new.mtu).map_err(cannot(format!("set {} up", new.device)))?;
-        let wanted = BTreeSet::from_iter(new.routes.iter().copied());
-        // A device that was set down has lost its routes and its IPv6 addresses. Otherwise this changes nothing.
-        for route in &wanted & &self.routes {
-            route.ip().map(|ip| self.link.add_route(ip, route.prefix_len()));
-        }
-        for route in &wanted - &self.routes {
-            // A device that was made to persist still has the routes of the last run.
-            route.ip().map(|ip| self.link.delete_route(ip, route.prefix_len()));
-            let added = route.ip().map_or(Ok(()), |ip| self.link.add_route(ip, route.prefix_len()));
-            // Within its own network, a route only decides between this device and another in that network.
-            if !new.addresses.iter().any(|own| own.contains(route)) {
-                added.map_err(cannot(format!("route {route} through {}", new.device)))?;
-            }
-            self.routes.insert(route);
-        }
-        for route in self.routes.extract_if(.., |route| !wanted.contains(route)) {
-            // The operator may have deleted it.
-            route.ip().map(|ip| self.link.delete_route(ip, route.prefix_len()));
-        }
+        // A device that was set down has lost its routes and its IPv6 addresses. A route needs its source first.
         for address in &new.addresses {
             let added =
                 address.ip().map_or(Ok(()), |ip| self.link.add_address(ip, address.prefix_len()));
             added.map_err(cannot(format!("give {} the address {address}", new.device)))?;
         }
+        self.routes.update(&mut self.link, new)?;
         let identities = self.shared.table.read().next_identities(running, peers);
         *self.shared.table.write() = Table::new(new, identities).into();
         self.settings = new.clone();
