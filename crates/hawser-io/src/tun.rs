@@ -9,7 +9,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::OpenOptionsExt;
 use std::sync::{Mutex, OnceLock};
 
-use crate::netlink::{Body, FIXED_PART, Netlink};
+use crate::netlink::{Body, FIXED_PART, Netlink, u32_at};
 use crate::socket::lock;
 use crate::sys;
 
@@ -45,6 +45,23 @@ pub struct Link {
 }
 
 impl TunQueue {
+    /// Like [`open`](Self::open), but it fails if the device has a queue already. The kernel would share out that
+    /// program's packets.
+    pub fn open_first(name: &str, layer: Layer) -> io::Result<(Self, Link)> {
+        let allow = |link: &mut Link, most| match link.queue_count()? {
+            count if count <= most => Ok(()),
+            _ => {
+                let cause =
+                    "another program has this device open; give each tunnel its own `device`";
+                Err(io::Error::new(ErrorKind::ResourceBusy, cause))
+            }
+        };
+        Link::named(name).map_or(Ok(()), |mut link| allow(&mut link, 0))?;
+        let (queue, mut link) = (Self::open(name, layer)?, Link::named(name)?);
+        // Two may start at once.
+        allow(&mut link, 1).map(|()| (queue, link))
+    }
+
     /// Adds a queue to the device of this name. A device that does not exist is made, and goes with its
     /// last queue.
     pub fn open(name: &str, layer: Layer) -> io::Result<Self> {
@@ -141,6 +158,18 @@ impl Link {
     pub fn delete_route(&mut self, network: IpAddr, prefix_len: u8) -> io::Result<()> {
         let request = self.route(network, prefix_len);
         self.change(libc::RTM_DELROUTE, 0, &request)
+    }
+
+    fn queue_count(&mut self) -> io::Result<u32> {
+        const IFLA_TUN_NUM_QUEUES: u16 = 8;
+        let (request, mut count) = (Body([0, self.index, 0, 0].map(u32::to_ne_bytes).concat()), 0);
+        let read = |link: Body<&[u8]>| {
+            let info = Body(link.attribute_after(request.0.len(), libc::IFLA_LINKINFO)?);
+            let data = Body(info.attribute_after(0, libc::IFLA_INFO_DATA)?);
+            u32_at(data.attribute_after(0, IFLA_TUN_NUM_QUEUES)?, 0)
+        };
+        self.netlink.ask(libc::RTM_GETLINK, 0, &request, |it| count = read(it).unwrap_or(0))?;
+        Ok(count)
     }
 
     fn set(&mut self, attribute: u16, value: &[u8]) -> io::Result<()> {

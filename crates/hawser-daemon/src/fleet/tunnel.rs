@@ -24,6 +24,8 @@ pub struct Tunnel {
     // Off by default: `TunnelEntry::keep_tcp` says why, and when to turn it on.
     #[serde(default)]
     keep_tcp: bool,
+    #[serde(default)]
+    keep_udp: Vec<u16>,
     #[serde(default, rename = "class")]
     classes: Vec<ClassEntry>,
 }
@@ -65,6 +67,7 @@ impl Tunnel {
             device: self.device.clone(),
             mtu: self.mtu,
             keep_tcp: self.keep_tcp,
+            keep_udp: self.keep_udp.clone(),
             classes: self.classes.clone(),
             ..TunnelEntry::default()
         }

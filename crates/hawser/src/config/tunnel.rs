@@ -43,13 +43,16 @@ pub struct TunnelEntry {
     pub mtu: Option<u16>,
     /// Whether the peers' `allowed` networks are routed through the device; by default they are.
     pub routes: Option<bool>,
-    /// A TCP connection may carry data to the crane across a change of control.
+    /// A TCP connection, or any other flow, may carry data to the crane across a change of control.
     // On, an ssh session or an upload outlives a hand-over, and a restart of a crane that lists its
     // consoles. It is off by default, because TCP then also delivers what was written without control,
     // however old. Turn it on at both ends, and only if nothing that moves the crane uses TCP. See
     // journal/decisions/writes-without-control.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub keep_tcp: bool,
+    /// The same for the UDP flows from or to these ports. It is for protocols that never send an old command again.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub keep_udp: Vec<u16>,
     /// A packet is in the first class that matches it. By default they go by DSCP.
     #[serde(default, rename = "class", skip_serializing_if = "Vec::is_empty")]
     pub classes: Vec<ClassEntry>,
@@ -97,8 +100,10 @@ pub struct TunnelSettings {
     pub mtu: u16,
     /// The networks to route through the device, beside those of its addresses.
     pub routes: Vec<Prefix>,
-    /// Whether a TCP connection may carry data to the crane across a change of control.
+    /// Whether every flow may carry data to the crane across a change of control.
     pub keep_tcp: bool,
+    /// The ports whose UDP flows may.
+    pub keep_udp: Vec<u16>,
     /// The last matches every packet.
     pub classes: Vec<ClassEntry>,
     /// Which connection each range of addresses belongs to. An address belongs to the longest prefix.
@@ -164,6 +169,7 @@ impl TunnelEntry {
             mtu: self.mtu(&members)?,
             routes,
             keep_tcp: self.keep_tcp,
+            keep_udp: self.keep_udp.clone(),
             classes: self.classes(),
             allowed,
         };

@@ -4,7 +4,7 @@
 //! control. The other may have another file, user or directory, or be a program that links the library. So whoever cares
 //! [makes](claim) a *mark* for its keys and its file where all users find it, and every connection that starts signs the marks that exist.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::os::unix::fs::FileExt;
 use std::sync::LazyLock;
 
@@ -23,11 +23,14 @@ pub fn own() -> Option<Run> {
     *OWN
 }
 
-/// Makes and signs these peers' marks. Returns the run that had signed them all, if one had.
-pub fn claim(peers: &[PeerSettings]) -> Option<Run> {
-    let names = BTreeSet::from_iter(peers.iter().flat_map(marks));
-    let mut last = BTreeSet::from_iter(names.iter().map(|name| sign(name)));
-    last.pop_first().filter(|_| last.is_empty())?
+/// Makes and signs these peers' marks. Returns for each peer the run that had signed all of its, if one had.
+pub fn claim(peers: &[PeerSettings]) -> Vec<Option<Run>> {
+    let mut signers = BTreeMap::new();
+    let last_run = |peer| {
+        let runs = marks(peer).map(|it| *signers.entry(it).or_insert_with_key(|it| sign(it)));
+        runs.reduce(|one, other| one.filter(|_| one == other))?
+    };
+    peers.iter().map(last_run).collect()
 }
 
 /// Call it before the peer's connection starts.

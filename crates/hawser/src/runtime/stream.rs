@@ -144,12 +144,6 @@ impl<'a> Dispatcher<'a> {
                 continue;
             };
             self.follow_spell(scope, change, connection);
-            if let (Scope::Stream(id), ConnectionEvent::NewEpoch(_)) = (scope, change)
-                && let Some((_, stream)) = self.streams.iter().find(|(_, it)| it.id == id)
-            {
-                let adapter = &mut self.adapters.all[stream.adapter];
-                adapter.note_generation(stream.key.peer(), connection.controllers_generation());
-            }
             self.dispatch(scope, Event::Connection(change));
         }
     }

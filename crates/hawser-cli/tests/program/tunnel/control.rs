@@ -466,3 +466,63 @@ fn the_datagrams_that_several_hosts_have_kept_for_one_mac_address_are_dropped() 
         run("ip -n north link set office master lan");
     }
 }
+
+#[test]
+fn a_restart_with_one_more_crane_and_key_keeps_the_connections_of_the_first() {
+    let Some(()) = may_make_devices() else { return };
+    let mut port = Port::with_no_list();
+    let [mut client, mut served] = connect(["desk", "plc"], PLC);
+    let [_, key] = ["own", "second"].map(|it| port.fixture.run(&format!("keygen {it}.key")));
+    let second = format!(
+        "\n[[peer]]\nname = 'second'\nid = 8\nrole = 'initiator'\nkey = {{ file = 'own.key' }}\npublic_key = '{}'
+         allowed = ['10.88.0.3']\npath = [{{ name = 'fibre', connect = '10.1.0.2:7311' }}]",
+        key.trim()
+    );
+    port.fixture.write("north.toml", &(port.fixture.read("north.toml") + &second));
+    port.restart();
+    reaches("desk", "10.50.0.1");
+    client.write_all(b"kept").unwrap();
+    served.read_exact(&mut [0; 4]).unwrap();
+}
+
+/// A UDP flow that has had two requests answered: its client's socket, and its server's.
+fn converse([from, to]: [&str; 2], address: &str) -> [UdpSocket; 2] {
+    let server = within(to, || UdpSocket::bind(address).unwrap());
+    let client = within(from, || UdpSocket::bind("[::]:0").unwrap());
+    client.connect(address).unwrap();
+    [&client, &server].iter().for_each(|it| it.set_read_timeout(Some(TIMEOUT)).unwrap());
+    for _ in 0..2 {
+        client.send(b"fresh").unwrap();
+        server.send_to(b"done", server.recv_from(&mut []).unwrap().1).unwrap();
+        client.recv(&mut []).unwrap();
+    }
+    [client, server]
+}
+
+/// The client repeats its write as QUIC does, when its console has control again.
+#[test]
+fn a_udp_flow_that_has_had_answers_ends_with_its_control_unless_its_port_is_listed() {
+    let Some(()) = may_make_devices() else { return };
+    let mut port = Port::start("keep_udp = [503]");
+    for (hosts, host, restarts) in
+        [(["north", "crane"], "[fd88::2]", false), (["desk", "plc"], "10.50.0.1", true)]
+    {
+        reaches("desk", "10.50.0.1");
+        let [[client, server], [poller, polled]] =
+            [502, 503].map(|it| converse(hosts, &format!("{host}:{it}")));
+        port.command("release", "north");
+        if restarts {
+            port.restart();
+        }
+        port.command("take", "north");
+        reaches("desk", "10.50.0.1");
+        client.send(b"stale").unwrap();
+        poller.send(b"read").unwrap();
+        polled.recv(&mut []).unwrap();
+        server.set_nonblocking(true).unwrap();
+        assert!(server.recv(&mut []).is_err(), "the old write has arrived");
+        assert_eq!(client.recv(&mut []).unwrap_err().kind(), ErrorKind::ConnectionRefused);
+        drop(server);
+        converse(hosts, &format!("{host}:502"));
+    }
+}

@@ -529,3 +529,19 @@ fn a_mistake_in_a_tunnels_file_is_named_with_its_remedy() {
     }
     Fixture::new().refuses("init --tunnel --centre 10.1.0.2:7300", &["--centre", "no port"]);
 }
+
+#[test]
+fn a_second_endpoint_does_not_join_the_device_of_the_first() {
+    let Some(()) = may_make_devices() else { return };
+    let tunnel = Tunnel::new();
+    let _ends = tunnel.start();
+    let other = tunnel.fixture.read("crane.toml").replace("metrics", "# metrics");
+    tunnel
+        .fixture
+        .write("other.toml", &other.replace("id = 1", "id = 2").replace("10.88.", "10.99."));
+    within("centre", || {
+        tunnel.fixture.refuses("endpoint other.toml", &["hawser0", "its own `device`"])
+    });
+    assert!(!on("centre", "ip address").contains("10.99."));
+    reaches("centre", "10.88.0.2");
+}

@@ -1,77 +1,43 @@
 //! Keeps from a crane what was written while its console had no control.
 //!
-//! The tunnel drops such packets. But a host's kernel keeps what TCP has not had acknowledged, and sends it again after
-//! the next take. No segment shows when its bytes were written. So a TCP connection may carry data to the crane only in
-//! the *period* of control in which it was opened, and is reset at its first try after that. One that is not known is
-//! reset too, so the known ones are kept in a [`Memory`] for the next process.
+//! The tunnel drops such packets. But TCP, QUIC and their like keep what has not been acknowledged, and send it again
+//! after the next take. No packet shows when its bytes were written. So a change of control ends all [`Flows`], and
+//! each is reset at its next write.
 //!
 //! Both ends apply this to the packets that go towards the crane. The crane knows of every change, also while a console
 //! is cut off. The console can tell the application at once. See `journal/decisions/writes-without-control.md`.
 
-use std::collections::HashMap;
-use std::net::SocketAddr;
-
+use etherparse::IpNumber;
+use hawser::runtime::{Holder, Spell, SpellCause};
 use hawser_io::Layer;
-use hawser_proto::{Console, Time, TimeDelta};
+use hawser_proto::{Console, Time};
 
-use super::memory::{Generations, Memory};
+use super::flows::{FlowKey, Flows};
+use super::memory::Memory;
 use super::neighbours::Neighbours;
 use super::segment::{Segment, slice};
-
-/// The most connections and neighbours that are remembered for one peer. A connection that is forgotten is reset.
-const MOST: usize = 16_384;
-/// A connection may repeat its SYN, or after its FIN its last data, for this long.
-const LINGER: TimeDelta = TimeDelta::from_secs(120);
-
-/// So that the memory of a few connections is not written anew for each.
-const SPARE_LINES: usize = 64;
 
 /// Guards one peer.
 pub(super) struct Guard {
     layer: Layer,
     /// Which console this end is. There is none at the crane.
     own: Option<Console>,
-    /// What this end was last told.
-    controller: Option<Option<Console>>,
-    /// Counts the changes of control.
-    period: u64,
-    /// This console has given the command to release in this period. The crane may never hear of it.
-    has_released: bool,
-    contact: Contact,
+    holder: Holder,
+    /// The crane has said that this console has no control. Until then, a reset might not reach the crane's side.
+    is_dismissed: bool,
+    has_had_epoch: bool,
     /// Packets that the host has sent before this time may have been written without control.
     changed_at: Time,
-    connections: HashMap<[SocketAddr; 2], Connection>,
-    /// Those of them that may carry data.
-    memory: Memory,
-    /// The table is thinned out when it has so many.
-    thin_at: usize,
+    flows: Flows,
     /// Only a console on an Ethernet tunnel has them.
     neighbours: Option<Neighbours>,
 }
 
-/// Whether this process has reached the other end.
-#[derive(PartialEq)]
-enum Contact {
-    NotYet,
-    Made,
-    /// Since its last epoch, another process has been in its place.
-    Displaced,
-}
-
-struct Connection {
-    /// Its first sequence number, by which a repeated SYN is known.
-    first: u32,
-    period: u64,
-    used_at: Time,
-    stage: Stage,
-}
-
-/// By what has gone towards the crane. A connection that the crane's side has refused stays at the first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Stage {
-    Opening,
-    Open,
-    Closing,
+/// The flows that the file lets write across a change of control.
+#[derive(Default)]
+pub(super) struct Spared {
+    pub all: bool,
+    pub udp_ports: Vec<u16>,
 }
 
 pub(super) enum Verdict<'a> {
@@ -82,25 +48,22 @@ pub(super) enum Verdict<'a> {
 
 impl Guard {
     /// `own` is this end's console, unless it is the crane, and `generation` is this end's.
-    pub fn new(layer: Layer, own: Option<Console>, generation: u32, mut memory: Memory) -> Self {
+    pub fn new(layer: Layer, own: Option<Console>, generation: u32, memory: Memory) -> Self {
         let now = hawser::now();
-        let connections =
-            memory.read().lines().filter_map(|it| Connection::parse(it, now)).collect();
-        let controllers = if own.is_some() { generation } else { memory.generations.controllers };
+        let flows = Flows::new(now, memory);
         let mut guard = Self {
             layer,
             own,
-            controller: None,
-            period: 0,
-            has_released: false,
-            contact: Contact::NotYet,
+            holder: Holder::Unnamed,
+            is_dismissed: false,
+            has_had_epoch: false,
             changed_at: Time::default(),
-            connections,
-            memory,
-            thin_at: 0,
+            flows,
             neighbours: (own.is_some() && layer == Layer::Ethernet).then(Neighbours::default),
         };
-        guard.set_generations(now, Generations { own: generation, controllers });
+        if std::mem::replace(&mut guard.flows.memory.generations.own, generation) != generation {
+            guard.end_flows(now);
+        }
         guard
     }
 
@@ -108,50 +71,43 @@ impl Guard {
         self.own.is_none()
     }
 
-    pub fn has_control(&self) -> bool {
-        let is_named = self.controller.is_none_or(|it| it == self.own);
-        self.is_at_crane() || (is_named && self.contact != Contact::Displaced)
+    /// Whether it is known to have no control, so that a write fails at once.
+    pub fn is_shut_out(&self) -> bool {
+        self.is_dismissed || (self.holder == Holder::Rival && !self.is_at_crane())
     }
 
-    /// Each stream passes the same change on.
-    pub fn set_controller(&mut self, now: Time, controller: Option<Console>) {
-        let before = self.controller.replace(controller).or(self.own.map(Some));
-        if before != Some(controller) {
-            self.begin_period(now);
+    /// Takes note of whom the crane has named.
+    pub fn note_named(&mut self, controller: Option<Console>) {
+        self.is_dismissed = !self.is_at_crane() && controller != self.own;
+    }
+
+    /// Ends all flows, unless the spell only confirms what the last process knew.
+    pub fn begin_spell(&mut self, now: Time, spell: Spell) {
+        let known = &mut self.flows.memory.generations.controllers;
+        let is_as_before = match spell.cause {
+            SpellCause::Holder => Some(spell.holder) == self.own.map(Holder::Console),
+            SpellCause::Generation => spell.generation == Some(*known),
+            SpellCause::Desk => false,
+        };
+        (self.holder, *known) = (spell.holder, spell.generation.unwrap_or(*known));
+        if !(spell.is_first_word && is_as_before) {
+            self.end_flows(now);
         }
     }
 
-    /// Takes note of a new epoch. A crane also gives the generation of its controller.
-    pub fn note_epoch(&mut self, now: Time, controllers: Option<u32>) {
-        if let Some(controllers) = controllers {
-            self.set_generations(now, Generations { controllers, ..self.memory.generations });
-        }
-        match std::mem::replace(&mut self.contact, Contact::Made) {
-            // The memory speaks only for TCP. Any other packet may be from before a hand-over to this host.
-            Contact::NotYet if self.memory.generations.own > 0 => self.distrust_before(now),
+    pub fn note_epoch(&mut self, now: Time) {
+        match std::mem::replace(&mut self.has_had_epoch, true) {
+            // A packet of no known flow may be from before a hand-over to this host.
+            false if self.flows.memory.generations.own > 0 => self.distrust_before(now),
             // A host's queue may be from before a change that only the last process has seen.
-            Contact::NotYet => self.neighbours.iter_mut().for_each(|it| it.note_change(now)),
-            Contact::Displaced => self.begin_period(now),
-            Contact::Made => {}
+            false => self.neighbours.iter_mut().for_each(|it| it.note_change(now)),
+            true => {}
         }
     }
 
-    /// Another process with this console's key has the crane.
-    pub fn note_rival(&mut self, now: Time) {
-        self.contact = Contact::Displaced;
-        self.begin_period(now);
-    }
-
-    /// Another generation is another host under the same console's name, so no new controller is named for it.
-    fn set_generations(&mut self, now: Time, generations: Generations) {
-        if std::mem::replace(&mut self.memory.generations, generations) != generations {
-            self.begin_period(now);
-        }
-    }
-
-    fn begin_period(&mut self, now: Time) {
-        (self.period, self.has_released) = (self.period + 1, false);
-        self.memory.clear();
+    fn end_flows(&mut self, now: Time) {
+        let has_control = |own| [Holder::Unnamed, Holder::Console(own)].contains(&self.holder);
+        self.flows.end_all(now, self.own.is_none_or(has_control));
         self.distrust_before(now);
     }
 
@@ -160,100 +116,69 @@ impl Guard {
         self.neighbours.iter_mut().for_each(|it| it.note_change(now));
     }
 
-    /// The change of control is told only with the crane's answer, and this process may end before that.
-    pub fn note_release(&mut self) {
-        self.has_released = true;
-        self.memory.clear();
-    }
-
     /// Judges a packet that goes towards the crane. The host has sent it after `sent_at`.
-    pub fn judge<'a>(&mut self, sent_at: Time, packet: &'a [u8], keeps_tcp: bool) -> Verdict<'a> {
+    pub fn judge<'a>(&mut self, sent_at: Time, packet: &'a [u8], spared: &Spared) -> Verdict<'a> {
         let net = slice(self.layer, packet);
-        let segment = net.as_ref().and_then(|net| Segment::parse(net, packet));
-        let has_waited = match segment {
-            Some(it) if !self.admits(sent_at, &it) && !keeps_tcp => return Verdict::Reset(it),
-            Some(_) => false,
-            None => (self.neighbours.as_mut().zip(net))
+        let has_waited = match net.as_ref().and_then(|net| Segment::parse(net, packet)) {
+            Some(it) if !self.admits(sent_at, &it) && !spared.has(&it) => {
+                return Verdict::Reset(it);
+            }
+            Some(Segment { tcp: Some(_), .. }) => false,
+            _ => (self.neighbours.as_mut().zip(net))
                 .is_some_and(|(it, net)| it.may_have_waited(sent_at, &net, packet)),
         };
         let is_stale = !self.is_at_crane() && (sent_at < self.changed_at || has_waited);
         if is_stale { Verdict::Drop } else { Verdict::Pass }
     }
 
-    /// Takes note of a packet from the crane.
-    pub fn note_answer(&mut self, packet: &[u8]) {
-        self.neighbours.iter_mut().for_each(|it| it.note_answer(hawser::now(), packet));
+    /// Takes note of a packet from the crane's side.
+    pub fn note_answer(&mut self, now: Time, packet: &[u8]) {
+        self.neighbours.iter_mut().for_each(|it| it.note_answer(now, packet));
+        if let Some(it) = slice(self.layer, packet).and_then(|net| Segment::parse(&net, packet)) {
+            let key = FlowKey { ends: [it.ends[1], it.ends[0]], ..self.key(&it) };
+            self.flows.follow_answer(now, key, it.tcp.as_ref().map(|(header, _)| header));
+        }
     }
 
-    fn admits(&mut self, sent_at: Time, Segment { ends, header, len, .. }: &Segment<'_>) -> bool {
-        if header.rst() {
-            self.connections.remove(ends);
-            return true;
-        }
-        let first = header.sequence_number();
-        let stage = match (header.syn(), header.fin()) {
-            (true, _) => Stage::Opening,
-            (_, false) => Stage::Open,
-            (_, true) => Stage::Closing,
+    fn admits(&mut self, sent_at: Time, segment: &Segment<'_>) -> bool {
+        let key = self.key(segment);
+        let Some((header, len)) = &segment.tcp else {
+            return self.flows.follow_datagram(sent_at, key);
         };
-        let is_new = header.syn() && self.connections.get(ends).is_none_or(|it| it.first != first);
-        if is_new {
-            self.thin_out(sent_at);
-            let connection = Connection { first, period: self.period, used_at: sent_at, stage };
-            self.connections.insert(*ends, connection);
-        }
-        let (has_control, has_no_data) = (self.has_control(), *len == 0 && !header.syn());
-        let Some(connection) = self.connections.get_mut(ends) else { return has_no_data };
-        let has_changed = is_new || stage > connection.stage;
-        (connection.used_at, connection.stage) = (sent_at, connection.stage.max(stage));
-        let may_write = has_control && connection.period == self.period;
-        if may_write && has_changed && !self.has_released {
-            self.remember(ends);
-        }
-        may_write || has_no_data
+        let may_write = self.flows.follow_segment(sent_at, key, header) && !self.is_shut_out();
+        may_write || header.rst() || (*len == 0 && !header.syn())
     }
 
-    /// A later line replaces an earlier one. The file is written anew when most of its lines are of no use.
-    fn remember(&mut self, ends: &[SocketAddr; 2]) {
-        if self.memory.lines < SPARE_LINES + 4 * self.connections.len() {
-            return self.memory.append([self.connections[ends].line(ends)]);
-        }
-        let present = self.connections.iter().filter(|(_, it)| it.period == self.period);
-        self.memory.clear();
-        self.memory.append(present.map(|(ends, it)| it.line(ends)));
-    }
-
-    fn thin_out(&mut self, now: Time) {
-        if self.connections.len() < self.thin_at {
-            return;
-        }
-        let is_over = |it: &Connection| it.stage != Stage::Open || it.period != self.period;
-        self.connections.retain(|_, it| !is_over(it) || now - it.used_at < LINGER);
-        if self.connections.len() > MOST / 2 {
-            let worth = |it: &Connection| (!is_over(it), it.used_at);
-            let mut all = Vec::from_iter(self.connections.values().map(worth));
-            let surplus = all.len() - MOST / 2;
-            let least = *all.select_nth_unstable(surplus - 1).1;
-            self.connections.retain(|_, it| worth(it) > least);
-        }
-        self.thin_at = 2 * self.connections.len();
+    fn key(&self, Segment { protocol, ends, tcp, .. }: &Segment<'_>) -> FlowKey {
+        let holder = if let Holder::Console(it) = self.holder { Some(it) } else { None };
+        let console = self.own.or(holder).filter(|_| tcp.is_none());
+        FlowKey { protocol: *protocol, ends: *ends, console: console.map_or(0, Console::number) }
     }
 }
 
-impl Connection {
-    fn line(&self, [source, destination]: &[SocketAddr; 2]) -> String {
-        format!("{source} {destination} {} {}\n", self.first, self.stage as u8)
+impl Spared {
+    fn has(&self, Segment { protocol, ends, .. }: &Segment<'_>) -> bool {
+        let is_listed = || ends.iter().any(|it| self.udp_ports.contains(&it.port()));
+        self.all || (*protocol == IpNumber::UDP && is_listed())
+    }
+}
+
+#[cfg(test)]
+impl Guard {
+    pub fn set_controller(&mut self, now: Time, controller: Option<Console>) {
+        self.set_holder(now, controller.map_or(Holder::Nobody, Holder::Console));
+        self.note_named(controller);
     }
 
-    /// It is of a new guard's first period.
-    fn parse(line: &str, now: Time) -> Option<([SocketAddr; 2], Self)> {
-        let [source, destination, first, stage] = Vec::from_iter(line.split(' '))[..] else {
-            return None;
-        };
-        let stage =
-            *[Stage::Opening, Stage::Open, Stage::Closing].get(stage.parse::<usize>().ok()?)?;
-        let connection = Self { first: first.parse().ok()?, period: 0, used_at: now, stage };
-        Some(([source.parse().ok()?, destination.parse().ok()?], connection))
+    fn set_holder(&mut self, now: Time, holder: Holder) {
+        let (cause, is_first_word) = (SpellCause::Holder, self.holder == Holder::Unnamed);
+        let ((number, generation, desk), role) = (Default::default(), hawser::Role::Responder);
+        if holder != self.holder {
+            self.begin_spell(
+                now,
+                Spell { number, cause, is_first_word, role, holder, generation, desk },
+            );
+        }
     }
 }
 
@@ -261,6 +186,7 @@ impl Connection {
 mod tests {
     use etherparse::PacketBuilder;
 
+    use super::super::flows::{LINGER, MOST};
     use super::*;
 
     const NORTH: Option<Console> = Console::new(0);
@@ -274,7 +200,76 @@ mod tests {
         tcp.write(&mut packet, data.unwrap_or_default()).unwrap();
         // A link may add padding, which is no data.
         packet.extend([0; 6]);
-        matches!(guard.judge(hawser::now(), &packet, false), Verdict::Pass)
+        matches!(guard.judge(hawser::now(), &packet, &Spared::default()), Verdict::Pass)
+    }
+
+    /// A segment from the crane's side.
+    fn answer(guard: &mut Guard, port: u16, is_reset: bool) {
+        let (mut packet, ip) = (Vec::new(), PacketBuilder::ipv6([2; 16], [1; 16], 64));
+        let tcp = ip.tcp(502, port, 0, 1_000).ack(1);
+        if is_reset { tcp.rst() } else { tcp }.write(&mut packet, &[]).unwrap();
+        guard.note_answer(hawser::now(), &packet);
+    }
+
+    /// A packet of this protocol towards the crane, and its answer.
+    fn exchange(protocol: IpNumber, port: u8) -> [Vec<u8>; 2] {
+        [([1, 2], [0, port, 0, 9]), ([2, 1], [0, 9, 0, port])].map(|([from, to], ports)| {
+            let (mut packet, ip) = (Vec::new(), PacketBuilder::ipv4([from; 4], [to; 4], 64));
+            ip.write(&mut packet, protocol, &[ports, [0, 8, 0, 0]].concat()).unwrap();
+            packet
+        })
+    }
+
+    fn lets_by(guard: &mut Guard, now: Time, packet: &[u8]) -> bool {
+        matches!(guard.judge(now, packet, &Spared::default()), Verdict::Pass)
+    }
+
+    fn crane() -> Guard {
+        let mut guard = Guard::new(Layer::Ip, None, 0, Memory::default());
+        guard.set_controller(Time::default(), NORTH);
+        guard
+    }
+
+    #[test]
+    fn a_flow_of_any_protocol_stays_ended_while_it_repeats_and_only_for_its_console() {
+        for protocol in [IpNumber::UDP, IpNumber::SCTP, IpNumber::GRE, IpNumber(50)] {
+            let (mut guard, now) = (crane(), hawser::now());
+            let [write, answer] = exchange(protocol, 1);
+            for console in [NORTH, SOUTH] {
+                guard.set_controller(now, console);
+                for _ in 0..2 {
+                    assert!(lets_by(&mut guard, now, &write));
+                    guard.note_answer(now, &answer);
+                }
+            }
+            guard.set_controller(now + LINGER * 9, NORTH);
+            let passed =
+                [19, 20, 21, 23].map(|it| lets_by(&mut guard, now + LINGER * it / 2, &write));
+            assert_eq!(passed, [false, false, false, true], "{protocol:?}");
+        }
+    }
+
+    #[test]
+    fn a_connection_that_only_the_cranes_side_has_shown_to_be_open_may_wait() {
+        let mut guard = crane();
+        assert!(passes(&mut guard, 1, 0, None));
+        answer(&mut guard, 1, false);
+        for port in 0..9 {
+            lets_by(&mut guard, hawser::now() + LINGER, &exchange(IpNumber::UDP, port)[0]);
+        }
+        assert!(passes(&mut guard, 1, 1, Some(b"hoist")));
+    }
+
+    #[test]
+    fn connections_that_the_cranes_side_has_reset_push_out_none_that_is_idle() {
+        let mut guard = crane();
+        for port in 0..20_000 {
+            assert!(
+                passes(&mut guard, port, 0, None) && passes(&mut guard, port, 1, Some(b"read"))
+            );
+            answer(&mut guard, port, port > 0);
+        }
+        assert!(passes(&mut guard, 0, 5, Some(b"hoist")));
     }
 
     #[test]
@@ -301,11 +296,10 @@ mod tests {
     #[test]
     fn a_console_has_no_control_while_another_process_is_in_its_place() {
         let mut guard = Guard::new(Layer::Ip, NORTH, 0, Memory::default());
-        guard.note_epoch(Time::default(), None);
         assert!(passes(&mut guard, 1, 100, None));
-        guard.note_rival(Time::default());
+        guard.set_holder(Time::default(), Holder::Rival);
         assert!(!passes(&mut guard, 2, 100, None));
-        guard.note_epoch(Time::default(), None);
+        guard.set_holder(Time::default(), Holder::Unnamed);
         assert!(!passes(&mut guard, 1, 101, Some(b"hoist")) && !passes(&mut guard, 2, 100, None));
         assert!(passes(&mut guard, 3, 100, None));
     }
@@ -325,7 +319,7 @@ mod tests {
         guard.set_controller(Time::default(), NORTH);
         for port in 0..=u16::MAX {
             assert!(passes(&mut guard, port, 0, None) && passes(&mut guard, 0, 1, Some(b"hoist")));
-            assert!(guard.connections.len() <= MOST);
+            assert!(guard.flows.count() <= MOST);
         }
     }
 }

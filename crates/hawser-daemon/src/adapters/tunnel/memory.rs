@@ -1,7 +1,7 @@
-//! The TCP connections that may carry data to a crane, in a file in memory, for the next process.
+//! The [flows](super::flows) of a tunnel, in a file in memory, for the next process.
 //!
-//! Only what is in the file is allowed, so a file that is lost or cut short costs connections and nothing else. It is
-//! removed at a change of control, and no boot leaves one. Only the run that [directly follows](last_run) its writer uses it.
+//! Only the TCP connections in the file are allowed, so a file that is lost or cut short costs connections. No boot leaves
+//! one. Only the run that [directly follows](last_run) its writer for that peer uses it.
 
 use std::collections::HashSet;
 use std::fs;
@@ -58,11 +58,9 @@ impl Memories {
         let hash = |boot| blake3::hash(format!("{boot} {network} {device}").as_bytes()).to_hex();
         let prefix = boot_id().map(|boot| format!("hawser-tcp-{}-", &hash(boot)[..16]));
         let memories = Self { prefix };
-        let last_run = last_run::claim(peers);
-        if last_run.is_none() || last_run != memories.writer() {
-            memories.keep_only(&[]);
-        }
-        memories.keep_only(peers);
+        let (last_runs, writer) = (last_run::claim(peers), memories.writer());
+        let heirs = peers.iter().zip(last_runs).filter(|(_, run)| run.is_some() && *run == writer);
+        memories.keep_only(heirs.map(|(peer, _)| peer));
         let (file, own) = (memories.file_of_writer(), last_run::own());
         file.zip(own).map(|(file, own)| file.write_all_at(&own, 0));
         memories
@@ -74,9 +72,9 @@ impl Memories {
     }
 
     /// Removes the files of all other peers, which would miss the changes of control from now on.
-    pub fn keep_only(&self, peers: &[PeerSettings]) {
+    pub fn keep_only<'a>(&self, peers: impl IntoIterator<Item = &'a PeerSettings>) {
         let Some(prefix) = &self.prefix else { return };
-        let kept = peers.iter().flat_map(|it| self.of_peer(&it.config).name);
+        let kept = peers.into_iter().flat_map(|it| self.of_peer(&it.config).name);
         let kept: HashSet<_> = kept.chain([format!("{prefix}{WRITER}")]).collect();
         let others = boot_files().filter(|it| it.starts_with(prefix) && !kept.contains(it));
         others.for_each(|name| remove_boot_file(&name));
@@ -105,7 +103,8 @@ impl Memory {
     }
 
     pub fn append(&mut self, lines: impl IntoIterator<Item = String>) {
-        let Some(name) = &self.name else { return };
+        let mut lines = lines.into_iter().peekable();
+        let (Some(name), Some(_)) = (&self.name, lines.peek()) else { return };
         let head = (self.lines == 0).then(|| self.generations.line());
         let text = String::from_iter(head.into_iter().chain(lines).inspect(|_| self.lines += 1));
         let append = |mut file: fs::File| {

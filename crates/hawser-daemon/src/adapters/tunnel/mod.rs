@@ -7,6 +7,7 @@
 //! This file has the device and what all workers share. [`adapter`] is one worker's part.
 
 mod adapter;
+mod flows;
 mod guard;
 mod memory;
 mod neighbours;
@@ -30,6 +31,7 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::adapter::TunnelAdapter;
+use self::guard::Spared;
 use self::memory::Memories;
 use self::packet::Headers;
 use self::refusals::DeviceDrops;
@@ -71,7 +73,7 @@ struct Table {
     /// One for each of `classes`.
     class_ids: Vec<ClassId>,
     mtu: u16,
-    keep_tcp: bool,
+    spared: Spared,
     /// The broadcast addresses of the device's networks.
     broadcasts: Vec<Ipv4Addr>,
 }
@@ -105,8 +107,7 @@ impl Tunnel {
     pub fn open(settings: &TunnelSettings, peers: &[PeerSettings]) -> Result<Self, Error> {
         let device = &settings.device;
         let persists = Link::named(device).is_ok();
-        let opened =
-            TunQueue::open(device, layer(settings)).and_then(|it| Ok((it, Link::named(device)?)));
+        let opened = TunQueue::open_first(device, layer(settings));
         let (queue, mut link) = opened.map_err(cannot(format!("make {device}")))?;
         link.set_queue_len(DEVICE_QUEUE).map_err(cannot(format!("set {device} up")))?;
         if let Some(address) =
@@ -176,7 +177,7 @@ impl Tunnel {
         Ok(())
     }
 
-    /// Forgets the TCP connections of the peers that have gone. Call it once they have.
+    /// Forgets the flows of the peers that have gone. Call it once they have.
     pub fn forget_all_but(&self, peers: &[PeerSettings]) {
         self.shared.memories.keep_only(peers);
         // A reload may have brought a new key.
@@ -191,7 +192,7 @@ impl Tunnel {
 
 impl Table {
     fn new(
-        TunnelSettings { allowed, classes, mtu, keep_tcp, addresses, .. }: &TunnelSettings,
+        TunnelSettings { allowed, classes, mtu, keep_tcp, keep_udp, addresses, .. }: &TunnelSettings,
         identities: FxHashMap<TunnelPeer, TunnelPeer>,
     ) -> Self {
         let identity = |peer| identities.get(&peer).copied().unwrap_or(peer);
@@ -212,7 +213,7 @@ impl Table {
             classes: classes.clone(),
             class_ids: classes.iter().map(|class| ClassId::of(&class.name)).collect(),
             mtu: *mtu,
-            keep_tcp: *keep_tcp,
+            spared: Spared { all: *keep_tcp, udp_ports: keep_udp.clone() },
             broadcasts: broadcasts.chain([Ipv4Addr::BROADCAST]).collect(),
         }
     }

@@ -187,11 +187,12 @@ mod tests {
                 Headers::parse(layer, packet);
                 let mut guard = Guard::new(layer, Some(Console::FIRST), 0, Default::default());
                 guard.set_controller(Time::default(), None);
-                if let Verdict::Reset(segment) = guard.judge(Time::default(), packet, false) {
-                    assert_eq!(
-                        segment.reset_for_source().len(),
-                        segment.reset_for_destination().len()
-                    );
+                if let Verdict::Reset(segment) =
+                    guard.judge(Time::default(), packet, &Default::default())
+                {
+                    let len = segment.reset_for_source().len();
+                    let other = segment.reset_for_destination().map(|it| it.len());
+                    assert_eq!(other, segment.tcp.map(|_| len));
                 }
             }
         }

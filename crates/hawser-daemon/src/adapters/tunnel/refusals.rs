@@ -30,7 +30,7 @@ const WORDS: [&str; 6] = [
     "the tunnel's stream for them was not open",
     "no peer of the tunnel has their destination among its `allowed` addresses",
     "they may have been written while this console had no control",
-    "their TCP connections were reset, since they were not opened under the present control",
+    "their connections were reset, since they were not opened under the present control; UDP needs a new socket, or its port in `keep_udp`",
 ];
 
 /// The device's own counter of drops, which all workers share.

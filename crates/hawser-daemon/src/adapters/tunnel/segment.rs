@@ -1,22 +1,27 @@
-//! Reads a TCP segment from a packet, and writes the resets that end its connection.
+//! Reads from a packet which flow it belongs to, and writes the packets that end that flow.
 
 use std::net::{IpAddr, SocketAddr};
 
 use etherparse::{
-    IpNumber, Ipv6ExtensionSlice, LaxNetSlice, LaxSlicedPacket, PacketBuilder, TcpHeaderSlice,
+    IpHeaders, IpNumber, Ipv6ExtensionSlice, LaxNetSlice, LaxSlicedPacket, PacketBuilder,
+    PacketBuilderStep, TcpHeaderSlice,
 };
 use hawser_io::Layer;
 
 const HOP_LIMIT: u8 = 64;
+/// The bytes of a packet that an ICMP error quotes. See RFC 1812, section 4.3.2.3.
+const QUOTED: usize = 548;
 
+/// A TCP segment, or a packet of another protocol that can have sessions.
 pub(super) struct Segment<'a> {
-    /// Its source and its destination.
+    pub protocol: IpNumber,
+    /// Its source and its destination. A protocol with no ports has zero for them.
     pub ends: [SocketAddr; 2],
-    pub header: TcpHeaderSlice<'a>,
-    /// The bytes of data.
-    pub len: usize,
+    /// TCP's header, and how many bytes of data follow it.
+    pub tcp: Option<(TcpHeaderSlice<'a>, usize)>,
     /// What comes before the IP header.
     link_header: &'a [u8],
+    ip_packet: &'a [u8],
 }
 
 pub(super) fn slice(layer: Layer, packet: &[u8]) -> Option<LaxNetSlice<'_>> {
@@ -43,37 +48,66 @@ impl<'a> Segment<'a> {
             }
             LaxNetSlice::Arp(_) => return None,
         };
-        let bytes =
-            net.ip_payload_ref().filter(|it| is_first && it.ip_number == IpNumber::TCP)?.payload;
-        let header = TcpHeaderSlice::from_slice(bytes).ok()?;
+        let payload = net.ip_payload_ref().filter(|_| is_first)?;
+        let (protocol, bytes) = (payload.ip_number, payload.payload);
+        let [a, b, c, d] = match protocol {
+            IpNumber::ICMP | IpNumber::IPV6_ICMP | IpNumber::IGMP => return None,
+            IpNumber::TCP
+            | IpNumber::UDP
+            | IpNumber::UDP_LITE
+            | IpNumber::SCTP
+            | IpNumber::DCCP => *bytes.first_chunk()?,
+            _ => [0; 4],
+        };
+        let tcp = (protocol == IpNumber::TCP).then(|| TcpHeaderSlice::from_slice(bytes));
+        let (link_header, ip_packet) =
+            packet.split_at(ip_header.as_ptr().addr() - packet.as_ptr().addr());
         Some(Self {
-            ends: [(addresses[0], header.source_port()), (addresses[1], header.destination_port())]
-                .map(SocketAddr::from),
-            len: bytes.len() - header.slice().len(),
-            header,
-            link_header: &packet[..ip_header.as_ptr().addr() - packet.as_ptr().addr()],
+            protocol,
+            ends: [(addresses[0], [a, b]), (addresses[1], [c, d])]
+                .map(|(ip, port)| SocketAddr::new(ip, u16::from_be_bytes(port))),
+            tcp: tcp.transpose().ok()?.map(|it| (it.clone(), bytes.len() - it.slice().len())),
+            link_header,
+            ip_packet,
         })
     }
 
-    /// A packet that ends the connection at this segment's source. See RFC 9293, section 3.10.7.1.
+    /// A packet that ends the flow at this segment's source: a reset as in RFC 9293, section 3.10.7.1, or else
+    /// the ICMP error of a host that has no such socket.
     pub fn reset_for_source(&self) -> Vec<u8> {
-        let Self { ends: [source, destination], header, len, link_header } = self;
-        let mut packet = link_header.to_vec();
+        let (mut packet, [source, destination]) = (self.link_header.to_vec(), self.ends);
         packet.get_mut(..12).into_iter().for_each(|mac_addresses| mac_addresses.rotate_left(6));
-        let len = *len as u32 + u32::from(header.syn()) + u32::from(header.fin());
-        let numbers = [header.acknowledgment_number(), header.sequence_number().wrapping_add(len)];
-        append_reset(packet, [*destination, *source], numbers)
+        if let Some((header, len)) = &self.tcp {
+            let len = *len as u32 + u32::from(header.syn()) + u32::from(header.fin());
+            let numbers =
+                [header.acknowledgment_number(), header.sequence_number().wrapping_add(len)];
+            return append_reset(packet, [destination, source], numbers);
+        }
+        let ip = ip_header([destination, source]);
+        // "Port unreachable", but "protocol unreachable" where that is what IPv4 heeds.
+        let error = match (source, self.protocol) {
+            (SocketAddr::V6(_), _) => ip.icmpv6_raw(1, 4, [0; 4]).write(&mut packet, self.quote()),
+            (_, IpNumber::SCTP) => ip.icmpv4_raw(3, 2, [0; 4]).write(&mut packet, self.quote()),
+            _ => ip.icmpv4_raw(3, 3, [0; 4]).write(&mut packet, self.quote()),
+        };
+        error.expect("a vector takes any bytes");
+        packet
     }
 
-    /// The same for its destination. It goes in the segment's place.
-    pub fn reset_for_destination(&self) -> Vec<u8> {
-        let numbers = [self.header.sequence_number(), self.header.acknowledgment_number()];
-        append_reset(self.link_header.to_vec(), self.ends, numbers)
+    /// The same for its destination, if it is TCP. It goes in the segment's place.
+    pub fn reset_for_destination(&self) -> Option<Vec<u8>> {
+        let (header, _) = self.tcp.as_ref()?;
+        let numbers = [header.sequence_number(), header.acknowledgment_number()];
+        Some(append_reset(self.link_header.to_vec(), self.ends, numbers))
+    }
+
+    fn quote(&self) -> &[u8] {
+        &self.ip_packet[..self.ip_packet.len().min(QUOTED)]
     }
 }
 
-fn append_reset(mut packet: Vec<u8>, [from, to]: [SocketAddr; 2], [seq, ack]: [u32; 2]) -> Vec<u8> {
-    let ip = match (from.ip(), to.ip()) {
+fn ip_header([from, to]: [SocketAddr; 2]) -> PacketBuilderStep<IpHeaders> {
+    match (from.ip(), to.ip()) {
         (IpAddr::V4(from), IpAddr::V4(to)) => {
             PacketBuilder::ipv4(from.octets(), to.octets(), HOP_LIMIT)
         }
@@ -81,8 +115,11 @@ fn append_reset(mut packet: Vec<u8>, [from, to]: [SocketAddr; 2], [seq, ack]: [u
             PacketBuilder::ipv6(from.octets(), to.octets(), HOP_LIMIT)
         }
         _ => unreachable!("both are from one header"),
-    };
-    let reset = ip.tcp(from.port(), to.port(), seq, 0).rst().ack(ack);
+    }
+}
+
+fn append_reset(mut packet: Vec<u8>, ends: [SocketAddr; 2], [seq, ack]: [u32; 2]) -> Vec<u8> {
+    let reset = ip_header(ends).tcp(ends[0].port(), ends[1].port(), seq, 0).rst().ack(ack);
     reset.write(&mut packet, &[]).expect("a vector takes any bytes");
     packet
 }
