@@ -44,4 +44,18 @@ every connection that starts signs the marks of its key and its file, and only t
 | a `connect` that is still trying | it is refused at once, and a SYN that is repeated after the change is reset |
 | the kernel's queue for ARP or neighbour discovery, on an Ethernet tunnel | for 5 s after the change, [what follows each answer](../bugs/fixed/G17-second-hosts-old-datagrams.md) is dropped |
 | the library | nothing new: a send with no epoch fails, and each message is bound to the epoch of its send |
-| QUIC, SCTP, a VPN, or an application's own retries | nothing. Only TCP is looked into, and an encrypted repeat looks like a new write |
+| QUIC, SCTP, a VPN, or an application's own retries | the end of their flow: see below |
+
+## Flows of every protocol
+
+An encrypted repeat looks like a new write, so only the end of its flow stops it. The guard reads each change from the runtime's spell of control, so a new desk ends flows too.
+
+| option | outcome, by reasoning |
+| --- | --- |
+| end every flow that was seen before the change | a panel that sends from one socket and reads nothing would never reach the crane again, and has no way to learn that. A standby's panel would be shut out by its own take |
+| drop datagrams whose bytes were seen before | misses encrypted repeats, and drops a joystick's second "stop" |
+| **end each flow that has had an answer** | a protocol can repeat what is unacknowledged only in a session. Datagrams that go one way each stand alone, and go on |
+
+The sender gets "port unreachable". The flow stays ended until it has been silent for 150 s, which outlasts the repeats of TCP inside a VPN. The crane keeps each console's flows apart, since all hosts of a fleet have one address.
+
+**It costs** a poller that keeps one UDP socket: it must open another after a change, or have its port in `keep_udp`. A VPN with fixed ports must pause for 150 s.

@@ -35,6 +35,8 @@ pub enum IcmpError {
     TooBig,
     /// It has passed too many routers.
     TimeExceeded,
+    /// This host has found by itself that its interface has no [carrier](crate::Carrier).
+    NoCarrier,
     /// Any other type or code.
     Other,
 }

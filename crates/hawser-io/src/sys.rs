@@ -146,3 +146,14 @@ pub fn peer_has_unread(socket: std::os::fd::BorrowedFd<'_>) -> io::Result<bool> 
     check(unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &mut bytes) })?;
     Ok(bytes > 0)
 }
+
+/// The argument of an `ioctl` about the interface of this name. See netdevice(7).
+pub(crate) fn interface_request(name: &str) -> io::Result<libc::ifreq> {
+    // SAFETY: it is all integers and raw pointers.
+    let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
+    if name.len() >= request.ifr_name.len() {
+        return Err(io::ErrorKind::InvalidInput.into());
+    }
+    request.ifr_name.iter_mut().zip(name.bytes()).for_each(|(to, byte)| *to = byte as _);
+    Ok(request)
+}

@@ -68,12 +68,7 @@ impl TunQueue {
         let mut options = File::options();
         let file =
             options.read(true).write(true).custom_flags(libc::O_NONBLOCK).open("/dev/net/tun")?;
-        // SAFETY: it is all integers and raw pointers.
-        let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
-        if name.len() >= request.ifr_name.len() {
-            return Err(ErrorKind::InvalidInput.into());
-        }
-        request.ifr_name.iter_mut().zip(name.bytes()).for_each(|(to, byte)| *to = byte as _);
+        let mut request = sys::interface_request(name)?;
         let layer = if layer == Layer::Ip { libc::IFF_TUN } else { libc::IFF_TAP };
         request.ifr_ifru.ifru_flags = (layer | libc::IFF_NO_PI | libc::IFF_MULTI_QUEUE) as _;
         // SAFETY: this request reads and writes one `ifreq`.

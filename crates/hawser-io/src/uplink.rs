@@ -151,7 +151,11 @@ impl HostNetwork {
         &(_, bind, dscp, remote): &Flow,
     ) -> Result<(), HostFault> {
         let Self { interfaces, netlink, .. } = self;
-        let named = |name: &String| interfaces.iter().find(|it| it.name == *name);
+        let named = |name: &String| {
+            // It may be an alternative name.
+            let index = nix::net::if_::if_nametoindex(name.as_str()).ok()?;
+            interfaces.iter().find(|it| it.index == index)
+        };
         let bound = uplink.interface.as_ref().map(|it| named(it).ok_or(HostFault::NoInterface));
         let bound = bound.transpose()?;
         bound.map_or(Ok(()), Interface::require_up)?;

@@ -633,3 +633,18 @@ fn peers_on_different_threads_share_a_port_and_come_and_go_without_disturbing_ea
     port.centre.reload().unwrap();
     within("centre", || UdpSocket::bind("10.9.0.1:7002").expect("the port has been given up"));
 }
+
+#[test]
+fn a_path_may_name_its_interface_by_an_alternative_name() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let fixture = network(&["ip -n crane link property add dev fib0 altname enp0s31f6"]);
+    let keys = FIBRE.1[0].replace("fib0", "enp0s31f6");
+    let port = Port::start(&fixture, "", &[&[("fibre", [&keys, FIBRE.1[1]])]]);
+    port.assert_undisturbed();
+    let sockets = || run("ip netns exec crane ss -Huan | grep -o 'fib0:[0-9]*' | sort");
+    let before = sockets();
+    std::thread::sleep(Duration::from_millis(500));
+    let after = sockets();
+    assert!(before.lines().any(|it| after.contains(it)), "its socket is opened again and again");
+    assert!(status("crane").diagnoses.iter().all(|it| it.fault != Fault::NoInterface));
+}

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 pub(crate) struct Kept {
     pub one_way: KeptSockets,
     pub two_way: KeptSockets,
+    pub parting: super::udp::Parting,
 }
 
 #[derive(Clone, Default)]

@@ -7,8 +7,7 @@
 //! A message is called lost only if it cannot arrive. In doubt it is late. An ICMP error of another host only raises
 //! the alarm, since it may be about any earlier message. See `journal/decisions/gateway-receipts.md`.
 //!
-//! What the application cannot miss unnoticed goes to a socket of this host only if that has room: a bare message is
-//! otherwise lost, and a frame of an event waits. Framed messages and losses that overflow show as a gap in the numbers.
+//! A datagram goes to a socket of this host only if that has room. Otherwise a message is lost, and a frame of an event waits.
 
 use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
@@ -25,7 +24,7 @@ use rustix::io::Errno;
 use super::echoes::GroupPort;
 use super::fate::{Fate, Inquiry, Receipt};
 use super::ledger::{Ledger, Message};
-use super::reader::Reader;
+use super::reader::{Reader, is_cut_off};
 use super::source_for;
 
 /// The bytes that may wait for one host. Beyond them, the oldest messages are lost.
@@ -131,11 +130,18 @@ impl Outlet {
             Way::Loopback
         } else if address.ip().is_multicast() && address.ip() != socket.local_addr().ip() {
             Way::Group
+        } else if socket.local_addr().port() != address.port() && is_broadcast(address) {
+            socket.allow_broadcasts()?;
+            Way::Group
         } else {
             socket.let_routers_fragment()?;
             socket.restart_receipts()?;
             Way::Hosts
         };
+        if way == Way::Group {
+            // So that the answer is there for the first message.
+            is_cut_off(socket, address);
+        }
         Ok(Self {
             way,
             group_port: None,
@@ -155,6 +161,13 @@ impl Outlet {
     /// Whether messages wait although the kernel has let go of the one before them.
     pub fn has_cleared(&self) -> bool {
         self.lanes.values().any(|lane| lane.inquiry.has_left())
+    }
+
+    /// Whether a datagram of another socket is not known to find a full socket, or a host that does not answer ARP.
+    pub fn is_clear_for(&self, socket: &Socket, datagram: Outgoing<'_>) -> bool {
+        let is_stuck = |lane: &Lane| matches!(lane.cargo, Cargo::Late(_));
+        !self.lanes.get(&host(datagram.to)).is_some_and(is_stuck)
+            && Reader::of(socket, datagram).room_for(iter::once(datagram.bytes.len())) > 0
     }
 
     /// Sends messages that are all for one address, or keeps them until the way there is clear.
@@ -197,7 +210,7 @@ impl Outlet {
             return Some(0);
         }
         let lengths = run.clone().map(|(_, it)| it.bytes.len());
-        let room = if ledger.framing.is_some() { usize::MAX } else { reader.room_for(lengths) };
+        let room = reader.room_for(lengths);
         if self.told == Told::JustNow {
             self.told = Told::Nobody;
         }
@@ -213,8 +226,7 @@ impl Outlet {
         ledger: &mut Ledger,
     ) -> bool {
         let reader = Reader::of(socket, frame);
-        let must_arrive = !matches!(record.event, StreamEvent::Lost { .. });
-        let queue = reader.queue().filter(|_| must_arrive);
+        let queue = reader.queue();
         let run = iter::once((Cargo::Frame(record.clone()), frame));
         // Another thread may have taken the room meanwhile.
         let has_dropped = |before: ReceiveQueue| {
@@ -239,6 +251,14 @@ impl Outlet {
             }
         }
         ledger.framing.is_none()
+    }
+
+    /// Gives the kernel the frames that are left, before the socket closes. They wait behind what it still holds.
+    pub fn close(&mut self, socket: &Socket, ledger: &mut Ledger) {
+        self.end_epoch(socket, ledger);
+        while let Some((_, to, bytes)) = ledger.take_frame() {
+            socket.send([(to, &bytes[..])]);
+        }
     }
 
     /// Reports the stream's own losses, after the messages before them. It is for a socket with one destination.
@@ -395,10 +415,16 @@ impl Outlet {
         {
             self.fragments = Fragments::Receipted(host(first.to), first.bytes.len());
         }
+        let is_cut_off = self.is_to_group() && is_cut_off(socket, first.to);
         for (cargo, _) in run.take(count) {
             let seq = cargo.seq();
             match cargo {
                 Cargo::Message(message) if is_unheard => ledger.lose_unheard(message.seq),
+                // Only a listener on this host can have it.
+                Cargo::Message(message) if is_cut_off => {
+                    ledger.note_error(IcmpError::NoCarrier);
+                    ledger.give_up(message.seq);
+                }
                 Cargo::Message(message) => ledger.hand_over(message, now),
                 _ => {}
             }

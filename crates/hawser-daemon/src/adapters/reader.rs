@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 
-use hawser_io::{Outgoing, ReceiveQueue, Socket};
+use hawser_io::{Carrier, Outgoing, ReceiveQueue, Socket};
 use hawser_proto::{Time, TimeDelta};
 
 use super::outlet::is_own;
@@ -18,6 +18,8 @@ const ADDRESSES_LAST: TimeDelta = TimeDelta::from_secs(1);
 thread_local! {
     /// Whether each recent destination is this host, and until when that is believed.
     static IS_OWN: RefCell<(HashMap<IpAddr, bool>, Time)> = RefCell::default();
+    /// One for each group that a file has named.
+    static CARRIERS: RefCell<HashMap<SocketAddr, Carrier>> = RefCell::default();
 }
 
 #[derive(Clone, Copy)]
@@ -54,6 +56,12 @@ impl Reader {
     pub fn room_for(self, lengths: impl Iterator<Item = usize>) -> usize {
         self.queue().map_or(usize::MAX, |mut it| lengths.take_while(|&len| it.admit(len)).count())
     }
+}
+
+/// Whether what is sent to this group is known not to leave the host.
+pub(super) fn is_cut_off(socket: &Socket, mut group: SocketAddr) -> bool {
+    group.set_port(0);
+    CARRIERS.with_borrow_mut(|all| all.entry(group).or_default().is_missing(socket, group))
 }
 
 fn was_own(address: SocketAddr) -> bool {

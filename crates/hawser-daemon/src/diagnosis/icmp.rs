@@ -32,6 +32,10 @@ pub(crate) fn icmp_cause(error: IcmpError) -> Cause {
             "its messages go round in a loop on the way to the application (ICMP: time exceeded). \
              Check the routes"
         }
+        IcmpError::NoCarrier => {
+            "the interface to its group has no carrier, so no other host gets its messages. Check the cable \
+             and the switch"
+        }
         IcmpError::Other => {
             "the application's host or a router cannot use its messages (ICMP: a protocol, header or \
              fragment error). `tcpdump icmp or icmp6` shows which"

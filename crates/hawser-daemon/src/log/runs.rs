@@ -41,6 +41,10 @@ impl Runs {
         }
     }
 
+    pub fn fill_a_line(&self) -> bool {
+        self.lost.len() + self.late.len() >= RUNS_IN_A_LINE
+    }
+
     /// Takes the runs of the next record, and gives what is to be written for it: records that each stand for at most
     /// [`RUNS_IN_A_LINE`], with those runs as their first number and their count. Runs with no gap between them are not listed.
     pub fn lines_of(&mut self, record: Record) -> Vec<(Record, Vec<[u64; 2]>)> {

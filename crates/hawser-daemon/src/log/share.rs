@@ -51,8 +51,12 @@ impl Share {
         if self.full_at.is_none() {
             self.budget.users.fetch_add(1, Relaxed);
         }
-        let cost = LINE * self.budget.users.load(Relaxed).min(MOST_SHARES);
-        self.full_at = Some(self.full_at.unwrap_or(now).max(now) + cost);
+        self.full_at = Some(self.full_at.unwrap_or(now).max(now) + self.interval());
+    }
+
+    /// The time in which it earns one line.
+    pub fn interval(&self) -> TimeDelta {
+        LINE * self.budget.users.load(Relaxed).min(MOST_SHARES)
     }
 }
 

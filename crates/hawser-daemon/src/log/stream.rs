@@ -5,7 +5,7 @@
 //! `refused`) are merged, so the totals stay exact. Of the others, the latest of each kind is kept,
 //! and the rest are counted. A stream has limits of its own, and a [`Share`] of those of the process.
 //!
-//! Where the log is an application's only report of its losses, they never wait: see [`Losses::Exact`].
+//! Where the log is an application's only report of its losses, it keeps every number: see [`Losses::Exact`].
 
 use std::sync::Arc;
 
@@ -23,13 +23,12 @@ use crate::diagnosis::Fault;
 /// Lines about messages: how many at once, and the interval once those are used up. An ordinary
 /// failover takes a few dozen.
 const MESSAGES: (u64, TimeDelta) = (200, TimeDelta::from_secs(1));
-/// The same if the log is the only report of the numbers. It is enough for a stream of 2,000 messages
-/// a second that loses every second one.
-const EXACT_LOSSES: (u64, TimeDelta) = (10_000, TimeDelta::from_millis(1));
 /// The same for epochs, link changes and alarms.
 const CHANGES: (u64, TimeDelta) = (50, TimeDelta::from_secs(1));
 /// Lines about epochs and controllers have at least these, however the link flaps.
 const EPOCHS: (u64, TimeDelta) = (20, TimeDelta::from_millis(500));
+/// The least and the most time for which a stream that is over its share gathers [exact](Losses::Exact) reports.
+const GATHER_FOR: (TimeDelta, TimeDelta) = (TimeDelta::from_millis(20), TimeDelta::from_secs(1));
 /// A target rate gets a line when it has changed by this factor, or its missed share has crossed
 /// this many millionths. The application hears of much smaller changes.
 const TARGET_CHANGE: f64 = 1.25;
@@ -47,8 +46,8 @@ pub(crate) struct StreamLog {
     messages: RateLimit,
     changes: RateLimit,
     epochs: RateLimit,
-    /// A stream with [`Losses::Exact`] needs none.
-    share: Option<Share>,
+    losses: Losses,
+    share: Share,
     /// The events that wait for a limit. Any line that is allowed takes them along, to keep the order.
     held: Backlog,
     /// Whether one of those is about messages.
@@ -59,7 +58,7 @@ pub(crate) struct StreamLog {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Losses {
     /// The application learns their numbers only from the log, so each goes to the writer at once. Over the stream's
-    /// limit, those that the writer finds together share a line, which lists them all.
+    /// share, they are gathered there for a moment into one line, which lists them all.
     Exact,
     /// The application has them from elsewhere, so a flood of them may be merged.
     Summarised,
@@ -79,12 +78,13 @@ impl StreamLog {
             queue: queue.into(),
             epoch: Epoch(0),
             target: None,
-            messages: limit(if losses == Losses::Exact { EXACT_LOSSES } else { MESSAGES }),
+            messages: limit(MESSAGES),
             changes: limit(CHANGES),
             epochs: limit(EPOCHS),
             held: Backlog::summary(),
             holds_messages: false,
-            share: (losses == Losses::Summarised).then(|| logger.new_share()),
+            losses,
+            share: logger.new_share(losses),
         }
     }
 
@@ -101,6 +101,20 @@ impl StreamLog {
             (paths, peer.consoles.clone()),
             losses,
         )
+    }
+
+    /// Another log of the same stream, for what happens after its end.
+    pub fn sequel(&self) -> Self {
+        Self::new(&self.logger, self.queue.name.clone(), Default::default(), Losses::Summarised)
+    }
+
+    pub fn has_name_of(&self, other: &Self) -> bool {
+        self.queue.name == other.queue.name
+    }
+
+    /// Writes the held events, whatever the limits say.
+    pub fn flush(&mut self) {
+        self.release(now());
     }
 
     pub fn peer(&self) -> &str {
@@ -125,7 +139,7 @@ impl StreamLog {
             self.target = Some(target);
         }
         let is_change = matches!(record.event, StreamEvent::Connection(_));
-        if !is_change && self.share.is_none() {
+        if !is_change && self.losses == Losses::Exact {
             self.report(&record);
             return record;
         }
@@ -144,8 +158,12 @@ impl StreamLog {
 
     /// Writes a record of a stream with [`Losses::Exact`], behind the changes that wait.
     fn report(&mut self, record: &Record) {
-        let is_over_limit = !self.messages.allows(record.at);
-        self.logger.write_records(&self.queue, |backlog, runs| {
+        let is_over_limit = !self.share.has_room(record.at);
+        if !is_over_limit {
+            self.share.spend(record.at);
+        }
+        let wait = is_over_limit.then(|| self.share.interval().clamp(GATHER_FOR.0, GATHER_FOR.1));
+        self.logger.write_records(&self.queue, wait, |backlog, runs| {
             if is_over_limit {
                 backlog.summarise_the_rest();
             }
@@ -163,7 +181,7 @@ impl StreamLog {
 
     /// Writes the held events if the limit now allows that. Call this periodically.
     pub fn poll(&mut self) {
-        if self.held.front().is_none() && !self.share.as_ref().is_some_and(Share::is_in_use) {
+        if self.held.front().is_none() && !self.share.is_in_use() {
             return;
         }
         let now = now();
@@ -176,14 +194,15 @@ impl StreamLog {
 
     /// Whether the other streams leave it a line.
     fn has_turn(&mut self, now: Time) -> bool {
-        self.share.as_mut().is_none_or(|share| share.has_room(now))
+        self.share.has_room(now) || self.losses == Losses::Exact
     }
 
     fn release(&mut self, now: Time) {
         self.holds_messages = false;
         // What cannot wait for room is free, or its debt could silence the stream for hours.
-        let mut payer = self.share.as_mut().and_then(|it| it.has_room(now).then_some(it));
-        self.logger.write_records(&self.queue, |backlog, _| {
+        let mut payer = (self.losses == Losses::Summarised && self.share.has_room(now))
+            .then_some(&mut self.share);
+        self.logger.write_records(&self.queue, None, |backlog, _| {
             while let Some(record) = self.held.pop() {
                 payer.iter_mut().for_each(|share| share.spend(now));
                 backlog.push(record);
@@ -207,7 +226,7 @@ fn is_much_the_same(one: TargetRate, other: TargetRate) -> bool {
 
 impl Drop for StreamLog {
     fn drop(&mut self) {
-        self.release(now());
+        self.flush();
     }
 }
 
@@ -417,11 +436,29 @@ mod tests {
         let (lines, out) = io::pipe().unwrap();
         let (log, writer) = Log::new();
         let mut stream = many_streams(&log, 1, Losses::Exact).remove(0);
-        stream.messages = RateLimit::new(10, TimeDelta::from_secs(3_600));
-        (0..1_000).for_each(|it| _ = stream.write(StreamEvent::lost(only(Seq(2 * it)))));
+        (0..10).for_each(|it| _ = stream.write(StreamEvent::lost(only(Seq(2 * it)))));
+        (0..360_000).for_each(|_| stream.share.spend(now()));
+        (10..1_000).for_each(|it| _ = stream.write(StreamEvent::lost(only(Seq(2 * it)))));
         writer.start(out.into()).unwrap();
         let last = BufReader::new(lines).lines().nth(10).unwrap().unwrap().parse::<Line>().unwrap();
         assert_eq!(last.runs, Vec::from_iter((10..1_000).map(|it| [2 * it, 1])));
+    }
+
+    /// The writer has time for each loss, as on a lossy path with no overload.
+    #[test]
+    fn steady_losses_of_unframed_receivers_take_few_lines() {
+        let (lines, out) = io::pipe().unwrap();
+        let (log, writer) = Log::new();
+        writer.start(out.into()).unwrap();
+        let reader = std::thread::spawn(move || BufReader::new(lines).lines().count());
+        let (mut streams, start) = (many_streams(&log, 32, Losses::Exact), Instant::now());
+        for round in 0..500 {
+            streams.iter_mut().for_each(|it| _ = it.write(StreamEvent::lost(only(Seq(2 * round)))));
+            std::thread::sleep(Duration::from_millis(2));
+        }
+        drop((streams, log));
+        let count = reader.join().unwrap() as u64;
+        assert!(count <= 3_500 + 300 * start.elapsed().as_secs(), "{count} lines");
     }
 
     #[test]

@@ -191,3 +191,38 @@ fn a_gateway_that_names_its_interface_hears_no_other_that_the_host_has_joined() 
     assert!(send(78, b"stranger", 7300) && send(far, b"end", 7300));
     expect_no_stray_before_the_end(&application);
 }
+
+#[test]
+fn rtcp_goes_to_a_group_from_the_socket_of_its_rtp_so_that_its_echo_is_known() {
+    let Some(()) = network() else { return };
+    switch_plc_on();
+    run("ip route add default dev near");
+    eventually("the link is ready", || {
+        run("ip -6 route show table local dev near").contains("ff00::/8")
+    });
+    let kind = ["[[peer.send]]\nrtp = true\ngateway", "[[peer.receive]]\nrtp = true\ngateway"];
+    for group in GROUPS {
+        let ends = Ends::start(kind, "127.0.0.1:7200", &format!("{group}:7300"), "5s");
+        let [rtp, rtcp] = [(7300, 96), (7301, 200)].map(|(port, kind)| {
+            let player = member(format!("{group}:{port}").parse().unwrap());
+            ends.client.send_to(&[&[0x80, kind, 0, 6][..], &[0; 24]].concat(), ends.front).unwrap();
+            player.recv_from(&mut []).expect(group).1
+        });
+        assert_eq!(rtp.port(), rtcp.port());
+    }
+}
+
+#[test]
+fn what_goes_to_a_group_on_a_link_with_no_carrier_is_named() {
+    let Some(()) = network() else { return };
+    run("ip route add default dev near && ip -n plc link set far down");
+    eventually("the kernel knows", || run("ip link show near").contains("NO-CARRIER"));
+    for group in ["239.1.1.1:7300", "10.9.0.255:7300"] {
+        let ends = Ends::towards(ONE_WAY, group, "5s");
+        eventually("a message is named", || {
+            ends.send(0, 8);
+            ends.late_and_lost().iter().any(|it| !it.is_empty())
+        });
+        assert!(ends.fixture.read("log").contains("no carrier"));
+    }
+}

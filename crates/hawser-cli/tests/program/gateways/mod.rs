@@ -5,6 +5,7 @@ mod errors;
 mod groups;
 mod late_errors;
 mod receipts;
+mod replies;
 
 use std::collections::BTreeSet;
 use std::net::{SocketAddr, UdpSocket};

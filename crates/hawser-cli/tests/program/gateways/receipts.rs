@@ -298,3 +298,28 @@ fn a_two_way_client_that_is_away_holds_up_no_other() {
     server.send_to(&[3], flow).unwrap();
     assert_eq!(next_reply(&leaves), 3);
 }
+
+#[test]
+fn the_frames_that_wait_for_a_host_outlast_a_reload_and_a_stop() {
+    let Some(()) = network() else { return };
+    run(PATIENT);
+    for stops in [false, true] {
+        run("ip -n plc address flush dev far scope global && ip neighbour flush dev near");
+        let (plc, mut ends) = (Plc::new(), Ends::towards(FRAMED, "10.9.0.2:7301", "300ms"));
+        (0..20).for_each(|number| ends.send(number, 8));
+        eventually("each has its line", || ends.late_and_lost()[1].len() == 20);
+        if stops {
+            ends.crane.stop(Signal::TERM);
+        } else {
+            ends.fixture.edit("crane.toml", "framed", "silent_after = '99s'\nframed");
+            ends.fixture.run(&format!("reload {}", ends.crane.pid()));
+            // The kernel gives up what it holds.
+            run("ip neighbour flush dev near");
+        }
+        switch_plc_on();
+        let is_end =
+            |it: &Vec<u8>| matches!(Frame::parse(it).unwrap().body, Body::EpochEnded { .. });
+        eventually("the end is told", || plc.datagrams.lock().iter().any(is_end));
+        assert_eq!(plc.framed(), Vec::from_iter(0..20));
+    }
+}

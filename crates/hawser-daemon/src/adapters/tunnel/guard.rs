@@ -121,7 +121,9 @@ impl Guard {
         let net = slice(self.layer, packet);
         let has_waited = match net.as_ref().and_then(|net| Segment::parse(net, packet)) {
             Some(it) if !self.admits(sent_at, &it) && !spared.has(&it) => {
-                return Verdict::Reset(it);
+                let is_releasing =
+                    !self.is_at_crane() && self.holder == Holder::Nobody && !self.is_dismissed;
+                return if is_releasing { Verdict::Drop } else { Verdict::Reset(it) };
             }
             Some(Segment { tcp: Some(_), .. }) => false,
             _ => (self.neighbours.as_mut().zip(net))

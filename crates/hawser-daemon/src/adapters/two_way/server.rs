@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::{io, iter};
 
 use hawser::now;
-use hawser_io::{Options, Poller};
+use hawser_io::{Inbox, Options, Poller};
 use hawser_proto::Time;
 use rustc_hash::FxHashMap;
 
@@ -100,6 +100,20 @@ impl Forwarder {
         self.flows.values_mut().for_each(|flow| flow.id = None);
     }
 
+    /// Discards the replies that wait for an entry that has gone, and returns how many.
+    pub fn refuse_replies(&mut self, poller: &mut Poller, inbox: &mut Inbox) -> u64 {
+        let mut count = 0;
+        for key in poller.wait(Some(0)).unwrap_or_default() {
+            let Some(Flow { port, outlet, .. }) = self.flows.get_mut(key) else { continue };
+            port.socket.notices().for_each(drop);
+            port.socket.audit_drops().ok();
+            port.socket.recv(inbox).ok();
+            let replies = inbox.iter().filter(|it| is_reply(it.from, self.server, outlet));
+            count += replies.count() as u64 + inbox.dropped();
+        }
+        count
+    }
+
     /// Call it often. It closes at most `most` sockets, and returns how many.
     pub fn forget_idle(&mut self, now: Time, most: usize) -> usize {
         self.flows.values_mut().for_each(|flow| flow.port.renew(now));
@@ -115,6 +129,11 @@ impl Forwarder {
         self.share.set_open(self.flows.len());
         before - self.flows.len()
     }
+}
+
+/// The members of a group answer from their own addresses.
+pub(super) fn is_reply(from: SocketAddr, server: SocketAddr, outlet: &Outlet) -> bool {
+    outlet.is_to_group() || (from.ip(), from.port()) == (server.ip(), server.port())
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@ mod egress;
 mod feedback;
 pub mod frame;
 mod ingress;
+mod parting;
 mod rtp;
 mod silence;
 
@@ -22,9 +23,10 @@ use rustc_hash::FxHashMap;
 
 use self::egress::{Deliveries, Egress};
 use self::ingress::Ingress;
+pub(crate) use self::parting::Parting;
 use self::rtp::Application;
 pub(crate) use self::rtp::SavedSources;
-use super::kept::KeptSockets;
+use super::kept::{Kept, KeptSockets};
 use super::ledger::Message;
 use super::{cannot_open, gateway_of, log_ready};
 use crate::log::{Logger, Losses, StreamLog};
@@ -36,6 +38,7 @@ const COUNT_DISCARDED_EVERY: TimeDelta = TimeDelta::from_millis(15);
 pub(crate) struct UdpAdapter {
     logger: Logger,
     kept: KeptSockets,
+    parting: Parting,
     /// Only a desk has them.
     sources: Option<SavedSources>,
     senders: FxHashMap<StreamKey, Ingress>,
@@ -59,13 +62,14 @@ pub(crate) struct UdpAdapter {
 type Packing = (Vec<(StreamKey, Ingress)>, Vec<(StreamKey, Egress)>, Vec<(String, StreamKey)>);
 
 impl UdpAdapter {
-    pub fn new(logger: Logger, kept: KeptSockets) -> io::Result<Self> {
+    pub fn new(logger: Logger, kept: &Kept) -> io::Result<Self> {
         let (senders, due, sessions, receivers, tokens, last_token, batch, unflushed) =
             Default::default();
         let notices = Poller::new()?;
         Ok(Self {
             logger,
-            kept,
+            kept: kept.one_way.clone(),
+            parting: kept.parting.clone(),
             sources: None,
             senders,
             due,
@@ -145,6 +149,9 @@ impl Adapter for UdpAdapter {
                 if let Some(saved) = stream.rtcp_address().and(self.sources.as_ref()) {
                     egress.splice(saved, &self.notices);
                 }
+                if let Some(old) = self.parting.take_predecessor(&egress) {
+                    egress.succeed(old, &self.notices);
+                }
                 self.receivers.insert(key, egress);
                 self.tokens.insert(self.last_token, key);
                 gateway.address
@@ -196,7 +203,10 @@ impl Adapter for UdpAdapter {
 
     fn remove_stream(&mut self, key: StreamKey, watcher: Watcher<'_>) {
         self.senders.remove(&key).iter_mut().for_each(|ingress| ingress.release(watcher));
-        self.receivers.remove(&key);
+        if let Some(egress) = self.receivers.remove(&key) {
+            egress.unwatch(&self.notices);
+            self.parting.add(egress);
+        }
         self.tokens.retain(|_, other| *other != key);
         self.sessions.retain(|_, other| *other != key);
         self.due.retain(|&(_, other)| other != key);
@@ -279,6 +289,7 @@ impl Adapter for UdpAdapter {
         let senders = self.senders.iter_mut();
         waiting.extend(senders.filter_map(|(&key, ingress)| ingress.maintain().then_some(key)));
         self.receivers.values_mut().for_each(|egress| egress.maintain(&self.notices));
+        self.parting.maintain();
     }
 
     fn failures(&self, key: StreamKey) -> Failures {

@@ -99,7 +99,9 @@ impl Keeper {
         // Those that have rested longest go first, which also covers most replies that outlast the quarantine.
         // Among ports that were never used, those of the record save a restart its wait for the disk.
         let mut chosen = shuffled(self.candidates.iter().copied().filter(is_usable))?;
-        chosen.sort_by_cached_key(|port| (free_at(port), !is_saved(port)));
+        let host = self.shared.host_table.as_ref().and_then(|it| it.free_times().ok());
+        let rests_until = |port: &u16| host.as_ref().map(|it| it[usize::from(*port)].max(now));
+        chosen.sort_by_cached_key(|port| (rests_until(port), free_at(port), !is_saved(port)));
         let chosen = shuffled(chosen.into_iter().take(wanted))?;
         needed.extend(&chosen);
         let (recorded, fresh): (Vec<_>, Vec<_>) = chosen.into_iter().partition(is_saved);

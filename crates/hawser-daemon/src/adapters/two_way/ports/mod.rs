@@ -12,6 +12,9 @@
 //!
 //! A process that does not find the table of a record puts all that record's ports into quarantine. One that can neither
 //! read nor write a record does so with every port, and so does one that finds none soon after a boot.
+//!
+//! Endpoints of other users or directories have other tables and records. So each also notes its ports in one table of the
+//! whole host, and takes those that rest there only if it finds no others.
 
 mod keeper;
 mod record;
@@ -62,6 +65,7 @@ pub(crate) struct Ports {
 
 struct Shared {
     table: PortTable,
+    host_table: Option<PortTable>,
     ready: Mutex<VecDeque<u16>>,
 }
 
@@ -76,7 +80,8 @@ impl Ports {
     /// It may wait for the disk, so a worker must not call it.
     pub fn open(state_directory: Option<&Path>, logger: Logger) -> io::Result<Self> {
         let memory = env::var_os("RUNTIME_DIRECTORY").map_or("/dev/shm".into(), PathBuf::from);
-        let (ports, mut keeper, wakes) = Self::with_keeper(&memory, state_directory, now())?;
+        let (ports, mut keeper, wakes) =
+            Self::with_keeper(&memory, PortTable::of_host(), state_directory, now())?;
         thread::Builder::new().name("ports".into()).spawn(move || {
             while wakes.recv_timeout(LOOK_EVERY) != Err(RecvTimeoutError::Disconnected) {
                 // After an error no port is made ready, and it is tried again.
@@ -94,11 +99,15 @@ impl Ports {
 
     fn with_keeper(
         memory: &Path,
+        host_table: Option<PortTable>,
         state_directory: Option<&Path>,
         now: Time,
     ) -> io::Result<(Self, Keeper, mpsc::Receiver<()>)> {
-        let shared =
-            Arc::new(Shared { table: PortTable::open(memory, now)?, ready: Mutex::default() });
+        let shared = Arc::new(Shared {
+            table: PortTable::open(memory, now)?,
+            host_table,
+            ready: Mutex::default(),
+        });
         let keeper = Keeper::start(shared.clone(), state_directory, now)?;
         let mut inherited = shared.table.free_times()?;
         inherited.retain(|&end| end > now);
@@ -138,6 +147,11 @@ impl Ports {
     /// The port enters the table before the lock is given up, so the keeper always finds it in one of the two.
     fn take(&self, now: Time) -> Option<u16> {
         let (table, mut ready) = (&self.shared.table, self.shared.ready.lock());
+        if let Some(host) = &self.shared.host_table {
+            let rests = |port: &&u16| !host.is_free(now, **port).unwrap_or(true);
+            let resting = ready.iter().take(ATTEMPTS).take_while(rests).count();
+            ready.rotate_left(resting);
+        }
         // Another process may have taken it meanwhile.
         let port = std::iter::from_fn(|| ready.pop_front())
             .find(|&port| table.is_free(now, port).unwrap_or(false));
@@ -145,7 +159,14 @@ impl Ports {
             // It may have been woken already.
             self.wake_keeper.try_send(()).ok();
         }
-        port.filter(|&port| table.set_open_until(port, now + RENEW_EVERY).is_ok())
+        port.filter(|&port| self.shared.set_open_until(port, now + RENEW_EVERY).is_ok())
+    }
+}
+
+impl Shared {
+    fn set_open_until(&self, port: u16, until: Time) -> io::Result<()> {
+        self.host_table.iter().for_each(|it| _ = it.set_open_until(port, until));
+        self.table.set_open_until(port, until)
     }
 }
 
@@ -160,7 +181,7 @@ impl FlowSocket {
 
     /// It cannot fail, since the entry has been written before.
     fn set_open_until(&self, until: Time) {
-        self.shared.table.set_open_until(self.socket.local_addr().port(), until).ok();
+        self.shared.set_open_until(self.socket.local_addr().port(), until).ok();
     }
 }
 

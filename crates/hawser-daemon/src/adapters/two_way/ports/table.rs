@@ -42,6 +42,12 @@ impl PortTable {
         Ok(table)
     }
 
+    /// The table that all users of the host share. Anybody can write in it, so it may only put ports last.
+    pub fn of_host() -> Option<Self> {
+        let file = hawser_io::open_host_file("hawser-ports", true).ok()?;
+        Some(Self { file, id: 0, made_at: Time::default() })
+    }
+
     pub fn is_free(&self, now: Time, port: u16) -> io::Result<bool> {
         Ok(free_at(self.read(port)?) <= now)
     }
@@ -80,7 +86,11 @@ impl PortTable {
 
 /// Zero stands for a port that was never used.
 fn free_at(open_until: u64) -> Time {
-    if open_until == 0 { Time::default() } else { Time::from_nanos(open_until) + QUARANTINE }
+    if open_until == 0 {
+        Time::default()
+    } else {
+        Time::from_nanos(open_until.saturating_add(QUARANTINE.as_nanos()))
+    }
 }
 
 /// Any user can make files in the directory, take a lease on them, and fill it.

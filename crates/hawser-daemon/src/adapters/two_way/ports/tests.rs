@@ -38,7 +38,7 @@ impl Host {
 
     fn start_with(&self, state_directory: Option<&Path>, now: Time) -> Life {
         let (ports, keeper, _) =
-            Ports::with_keeper(self.memory.path(), state_directory, now).unwrap();
+            Ports::with_keeper(self.memory.path(), None, state_directory, now).unwrap();
         Life { ports, keeper }
     }
 
