@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** The last few kilobytes of a framed application's socket are not used.
 
-**Test.** `the_replies_that_a_busy_client_has_no_room_for_are_numbered_losses`, and `a_full_socket_gets_the_new_controller_and_epoch_before_their_first_message` for frames.
+**Test.** `the_replies_that_a_busy_client_has_no_room_for_are_numbered_losses`, which passes since the fix of G2, and `a_full_socket_gets_the_new_controller_and_epoch_before_their_first_message` for frames.

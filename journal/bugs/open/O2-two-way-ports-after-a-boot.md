@@ -8,6 +8,9 @@ And a process that has lost its files sees exactly what a first start sees. Eith
 **The default** is the quarantine below, whose tests stay. It is stricter than UDP itself: between plain sockets on one host, 30 to 42 of 1,000 late replies reached another client.
 A random source address in 127.0.0.0/8 gave 0 of 10,000, but was not built: it cannot help a server on another host, and breaks one that admits only 127.0.0.1. The two expected failures asked for the impossible, and have been deleted.
 
+**Lost files.** A service that has lost its state and its runtime directory, with no boot, now finds its old ports in [the host's table](T12-two-way-ports-of-two-endpoints.md).
+Left: a new container with no volume, a state directory that was restored just before a boot, and a reply that is over four minutes late. A first record that `init` and `fleet` write, with a wait for all other first starts, was not built.
+
 ## Up to 0.2.0
 
 **How it showed.** O2 was known from reading. In its first test, five lives of a forwarder with 200 clients each used an old port again, both with a boot between them
@@ -70,4 +73,4 @@ Each wait comes before the test's first time-out begins. `no_port_is_used_again_
 
 | when | what happens | what to do |
 | --- | --- | --- |
-| A two-way reply is minutes late, or the forwarding end has lost its state, or another user's end on its host has stopped | The reply can reach another client | Let clients check that a reply is theirs |
+| A two-way reply is minutes late, or the forwarding end has lost both its state and its `/dev/shm` | The reply can reach another client | Let clients check that a reply is theirs |

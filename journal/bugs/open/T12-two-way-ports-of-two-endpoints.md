@@ -1,12 +1,16 @@
 # T12. A two-way reply reaches a client of another endpoint on the host
 
-Status: a limit; the stall is fixed
+Status: fixed for endpoints that share `/dev/shm`; a limit for the others
 
 **Proof.** A reply names its client only by an address and a port. The kernel keeps a port from other processes only while a socket has it, and sockets close with their process. Two endpoints that share no file share
 only the kernel. So the one that lives on cannot tell a port that the other has just left from one that was never used. It must use such ports, or serve nobody.
 
 **The default.** Endpoints of one user and one `RuntimeDirectory` share a table of ports, as the package's units do. A socket stays bound for its two minutes while its process lives, with no bound of 512 any more.
 Sockets [close a few at a time](../../decisions/two-way-clients.md), which ends the stall. The expected failure asked for the impossible, and has been deleted.
+
+**Endpoints of other users or directories.** The proof was once taken to cover them, but they do share `/dev/shm`. Each now also notes its ports in one table there, and takes a port that rests in it only if it finds no other.
+Any user can write that table, so it only orders the ports, and can shut nobody out. It costs one more read and write for each new client.
+Test: `an_endpoint_with_other_files_takes_no_port_of_one_that_has_stopped`, which fails with the old program. Left: two containers on the host's network, each with its own `/dev/shm`.
 
 ## Up to 0.2.0
 
