@@ -123,13 +123,11 @@ impl Lease {
         // An element that starts meanwhile must find the stream.
         let endpoints = ENDPOINTS.lock();
         // The list holds one count, and this share another.
-        if self
-            .endpoint
-            .as_ref()
-            .is_some_and(|endpoint| self.is_attached || Arc::strong_count(endpoint) > 2)
-            && let Err(error) = stream.restart()
-        {
-            gst::warning!(crate::LOG, "{stream} cannot start again: {error}");
+        let is_shared = self.endpoint.as_ref().is_some_and(|it| Arc::strong_count(it) > 2);
+        match (self.is_attached || is_shared).then(|| stream.restart()) {
+            Some(Ok(fresh)) if self.is_attached => fresh.close(),
+            Some(Err(error)) => gst::warning!(crate::LOG, "{stream} cannot start again: {error}"),
+            _ => {}
         }
         drop(endpoints);
     }

@@ -9,7 +9,7 @@ use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use hawser::{Epoch, Event, Expiry, Receiver, RecvError};
+use hawser::{Event, Loan, Receiver, RecvError};
 use parking_lot::Mutex;
 
 /// How soon a wait for a message notices that the pipeline is flushing or stopping.
@@ -18,21 +18,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 const MOST_AHEAD: usize = 1_024;
 
 pub enum Input {
-    Message(Header, Vec<u8>),
+    Message(Loan, Vec<u8>),
     Other(Event),
-}
-
-/// What is known of a message that came in time.
-pub struct Header {
-    pub epoch: Epoch,
-    pub seq: u64,
-    /// On [`hawser_io::now`], which also counts a suspension of the host.
-    pub sent_at: u64,
-    pub expiry: Expiry,
-    /// As both ends have agreed it.
-    pub deadline: Duration,
-    /// It must not leave once the stream's count is another.
-    pub voidings: u64,
 }
 
 pub struct Reader {
@@ -92,16 +79,8 @@ impl Shared {
     fn read(&self) -> Result<Input, RecvError> {
         Ok(match self.receiver.lock().recv_timeout(LOOK_EVERY)? {
             Event::Message(message) => {
-                let sent_at = hawser_io::now().saturating_sub(message.age().as_nanos() as u64);
-                let header = Header {
-                    epoch: message.epoch(),
-                    seq: message.seq(),
-                    sent_at,
-                    expiry: message.expiry(),
-                    deadline: message.deadline(),
-                    voidings: message.voidings(),
-                };
-                Input::Message(header, message.into_bytes())
+                let (loan, bytes) = message.into_loan();
+                Input::Message(loan, bytes)
             }
             event => Input::Other(event),
         })

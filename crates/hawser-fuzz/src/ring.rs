@@ -20,7 +20,7 @@ const SLOTS: usize = 100;
 pub fn ring(input: &[u8]) {
     let (memory, file) = StreamMemory::create(Direction::Send, TimeDelta::ZERO).unwrap();
     let (bell, bell_file) = Bell::create().unwrap();
-    let (ring, files) = (memory.inbound().unwrap(), [file, bell_file].map(File::from));
+    let (ring, files) = (memory.inbound(), [file, bell_file].map(File::from));
     let (mut writer, mut reader) = (Writer::new(ring.clone()), Reader::new(ring));
     let (mut tape, mut bytes, mut is_spoilt) = (Tape(input), Vec::new(), false);
     let (mut written, mut released) = (VecDeque::new(), 0);

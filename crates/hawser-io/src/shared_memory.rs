@@ -30,6 +30,16 @@ unsafe impl Sync for SharedMemory {}
 impl SharedMemory {
     /// New memory, and the descriptor with which another process can [`open`](Self::open) it.
     pub fn create(len: usize) -> io::Result<(Self, OwnedFd)> {
+        let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+        // SAFETY: `limit` is valid for writing.
+        sys::check(unsafe { libc::getrlimit(libc::RLIMIT_FSIZE, &mut limit) })?;
+        // The kernel would answer with a signal that ends the process.
+        if limit.rlim_cur < len as libc::rlim_t {
+            let cause = format!(
+                "shared memory of {len} bytes is over the limit on the size of files; raise `LimitFSIZE` or `ulimit -f`"
+            );
+            return Err(io::Error::new(ErrorKind::FileTooLarge, cause));
+        }
         let flags = libc::MFD_CLOEXEC | libc::MFD_ALLOW_SEALING;
         // SAFETY: the name is a C string, and the call returns a new descriptor or an error.
         let file = unsafe { sys::own(libc::memfd_create(c"hawser".as_ptr(), flags)) }?;

@@ -14,4 +14,4 @@ Found by the outside test of clocks (a model).
 
 **Test.** `a_hidden_pause_ages_a_message_that_still_waits_and_a_silent_sender_does_not`. It failed before the fix.
 
-**Still open.** If the sender is not heard again in that session after the pause, nothing proves it, and such a message is not named. Nor is one that `hawsersrc` had read ahead before the pause.
+**Still open.** If the sender is not heard again in that session after the pause, nothing proves it, and such a message is not named. A correction now also ages what `hawsersrc` has read ahead, which was not tried with a real pause.

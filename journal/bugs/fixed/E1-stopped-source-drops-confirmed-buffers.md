@@ -14,4 +14,4 @@ Found by the outside test of clients (a model).
 
 **Test.** `what_a_source_has_read_ahead_when_it_stops_is_a_loss_for_the_next_program`. It failed before the fix.
 
-**Still open.** A process that is killed gives nothing back. The sender still counts as received what the source loses in a pause, and what a linked source loses (E15).
+**The second fix.** Giving back missed a process that is killed, the losses of a pause and an epoch that had ended. The source now only borrows its messages, and settles each when its buffer leaves. The request is gone.

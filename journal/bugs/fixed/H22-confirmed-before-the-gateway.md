@@ -8,7 +8,7 @@ It takes at most one deadline's messages. By reading, `hawser_sent_outcomes_tota
 **Cause.** The tally counts what the protocol has given to its driver. It knows nothing of the gateway's ledger.
 
 **Fix.** After each round of polling, the adapter tells the connection the lowest number that it still holds, and how many it has lost (`Undelivered`). A tally has both, so it confirms only what a crash cannot take.
-`next` itself does not wait for the gateway: the sender would take that for a gap, and send repairs for it. The tunnel counts its losses too. The library's queue is in the application's own process, and counts as handed over.
+`next` itself does not wait for the gateway: the sender would take that for a gap, and send repairs for it. The tunnel counts its losses too. Since [E15](E15-sender-counts-losses-as-received.md), a message in the library's queue is held too.
 
 A message for a closed port is now `lost` at its sender, so `a_sender_that_stops_in_a_blackout_logs_what_was_never_confirmed` needed a listener.
 

@@ -1,10 +1,10 @@
 //! What became of a receive stream's messages at its gateway: the counts, the lines and the frames that say so.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Range;
 
 use hawser::now;
+use hawser::runtime::Outcomes;
 use hawser::runtime::backlog::{Backlog, Record, StreamEvent, only};
 use hawser::stats::Failures;
 use hawser_io::IcmpError;
@@ -33,9 +33,7 @@ pub(super) struct Ledger {
     pub log: StreamLog,
     pub failures: Failures,
     deliveries: Deliveries,
-    /// This epoch's messages that wait for the way to their host, and how many have not left in time.
-    held: BTreeSet<Seq>,
-    missed: u64,
+    pub outcomes: Outcomes,
     /// If the application reads frames: its address, and the stream's id there.
     pub framing: Option<(SocketAddr, u32)>,
     /// The events whose frames must be sent before the next message.
@@ -55,13 +53,11 @@ pub(super) struct Ledger {
 impl Ledger {
     pub fn new(log: StreamLog, framing: Option<(SocketAddr, u32)>) -> Self {
         let (failures, deliveries, frames, unlogged, tried_at, announced) = Default::default();
-        let (held, missed) = Default::default();
         Self {
             log,
             failures,
             deliveries,
-            held,
-            missed,
+            outcomes: Outcomes::default(),
             framing,
             frames,
             controller: None,
@@ -78,17 +74,22 @@ impl Ledger {
 
     /// What the sender must not count as received.
     pub fn undelivered(&self) -> Undelivered {
-        Undelivered {
-            epoch: self.epoch(),
-            held_from: self.held.first().copied(),
-            lost: self.missed,
-        }
+        self.outcomes.undelivered()
     }
 
+    /// A gateway holds no message beyond its epoch.
     pub fn report(&mut self, event: StreamEvent) {
-        self.log_losses();
         if let StreamEvent::Connection(ConnectionEvent::NewEpoch(_)) = event {
-            (self.held, self.missed) = Default::default();
+            self.outcomes = Outcomes::default();
+        }
+        self.report_and_hold(event);
+    }
+
+    /// The same for a ring, whose reader may still take those of earlier epochs.
+    pub fn report_and_hold(&mut self, event: StreamEvent) {
+        self.log_losses();
+        if let StreamEvent::Connection(ConnectionEvent::NewEpoch(epoch)) = event {
+            self.outcomes.begin(epoch);
         }
         if let StreamEvent::Connection(named @ ConnectionEvent::Controller(_)) = event {
             self.controller = Some(named);
@@ -101,21 +102,21 @@ impl Ledger {
 
     /// The message waits, here or in the kernel, until it is handed over, given up or lost.
     pub fn hold(&mut self, seq: Seq) {
-        self.held.insert(seq);
+        self.outcomes.hold(self.epoch(), seq);
     }
 
     /// No error has come for a message that was held after its hand-over.
     pub fn confirm(&mut self, seq: Seq) {
-        self.held.remove(&seq);
+        self.outcomes.settle(self.epoch(), seq);
     }
 
     /// The message has left for the application, at `by` or before.
     pub fn hand_over(&mut self, Message { seq, valid_until }: Message, by: Time) {
         self.tried_at.get_or_insert(by);
-        self.held.remove(&seq);
         if by > valid_until {
-            self.name_late(seq);
+            self.give_up(seq);
         } else {
+            self.confirm(seq);
             self.deliveries.note(by, self.epoch(), seq, valid_until);
         }
     }
@@ -123,23 +124,21 @@ impl Ledger {
     /// The kernel has the message, and it is not known to have left in time.
     pub fn give_up(&mut self, seq: Seq) {
         self.miss(seq);
-        self.name_late(seq);
-    }
-
-    fn miss(&mut self, seq: Seq) {
-        self.held.remove(&seq);
-        self.missed += 1;
-    }
-
-    fn name_late(&mut self, seq: Seq) {
         self.failures.late += 1;
         self.report(StreamEvent::Late(only(seq)));
     }
 
+    fn miss(&mut self, seq: Seq) {
+        self.outcomes.settle(self.epoch(), seq);
+        self.outcomes.miss(self.epoch(), 1);
+    }
+
     pub fn correct(&mut self, correction: Correction) {
+        let before = self.failures.late;
         for event in late_events(&mut self.deliveries, correction, &self.log, &mut self.failures) {
             self.report(event);
         }
+        self.outcomes.miss(self.epoch(), self.failures.late - before);
     }
 
     /// The message was never given to the kernel, or the kernel refused it.

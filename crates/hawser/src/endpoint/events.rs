@@ -84,7 +84,7 @@ impl Events {
         if peer.service().map(Arc::as_ptr) != self.queue.service.as_ref().map(Arc::as_ptr) {
             return Err(Error::NoPeer(peer.name().into()));
         }
-        peer.claim_receive_streams()?;
+        Peer::claim_receive_streams(std::slice::from_ref(peer))?;
         peer.take_queue(&self.queue)?;
         if self.peers.len() == self.peers.capacity() {
             self.peers.retain(|peer| !peer.is_closed());
@@ -100,7 +100,7 @@ impl Events {
     }
 
     pub(super) fn of_endpoint(registry: &Arc<Registry>) -> Result<Self, Error> {
-        registry.peers().iter().try_for_each(Peer::claim_receive_streams)?;
+        Peer::claim_receive_streams(&registry.peers())?;
         let queue = Queue::new(registry.service.as_ref());
         queue.add_source();
         match &mut *registry.queue.lock() {

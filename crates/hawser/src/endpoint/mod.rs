@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | [`peer`], [`stream`], [`sender`] | the handles, and the state that each shares with a worker |
 //! | [`unread`] | one stream's events, until the application takes them |
+//! | [`account`] | what has become of its messages |
 //! | [`events`] | the queues through which it takes them |
 //! | [`changing`] | the order of changes that several threads make |
 //! | [`adapter`] | a worker's side of all this |
@@ -11,6 +12,7 @@
 //!
 //! Locks are taken in this order: a peer, one of its streams, a queue.
 
+mod account;
 mod adapter;
 mod attached;
 mod changing;
@@ -43,9 +45,10 @@ pub use self::events::{Events, Receiver, RecvError};
 pub use self::peer::Peer;
 pub use self::sender::{SendError, Sender, Sent};
 pub use self::stats::{PathStats, PeerStats, StreamStats};
-pub use self::stream::Stream;
+pub use self::stream::{Loan, Stream};
 use crate::Error;
 use crate::config::{ConfigError, EndpointSettings, EndpointSource, PeerBuilder, PeerSettings};
+use crate::ring::SpellReaders;
 use crate::runtime::clock::entropy;
 use crate::runtime::pool::OnPanic;
 use crate::runtime::process::Process;
@@ -80,6 +83,7 @@ struct Registry {
     /// It is set before any handle is given out, unless there is a service.
     control: OnceLock<EndpointControl>,
     service: Option<Arc<Service>>,
+    readers: SpellReaders,
     changing: Changing,
     process: Process,
 }

@@ -11,7 +11,8 @@ use super::changing::Change;
 use super::events::Queue;
 use super::{Event, Events, PeerStats, Receiver, Registry, Sender, Stream};
 use crate::Error;
-use crate::config::{ConsoleNames, Direction, PeerSettings, StreamBuilder};
+use crate::config::{ConsoleNames, Direction, StreamBuilder};
+use crate::ring::SpellWord;
 use crate::ring::socket::ListedPeer;
 use crate::runtime::EndpointControl;
 
@@ -26,6 +27,7 @@ struct Shared {
     /// With no streams. A service can change it without closing the handle. No other lock is taken under this one.
     listed: Mutex<ListedPeer>,
     registry: Arc<Registry>,
+    spell: Arc<SpellWord>,
     state: Mutex<State>,
 }
 
@@ -111,10 +113,11 @@ impl Peer {
     }
 
     /// Closes each stream as [`Stream::close`] does, and then the connection. It does nothing if the
-    /// peer is closed already.
+    /// peer is closed already. At an [attached](crate::Endpoint::attach) endpoint the connection goes on, and the
+    /// endpoint has a new handle for it.
     pub fn close(&self) {
-        if self.service().is_some() {
-            return self.streams().iter().for_each(Stream::close);
+        if let Some(service) = self.service() {
+            return service.close_peer(self);
         }
         let _change = self.0.registry.changing.begin(&[self.name()]);
         // The only errors say that it has gone.
@@ -133,16 +136,24 @@ impl Peer {
         self.0.registry.service.as_ref()
     }
 
-    pub(super) fn claim_receive_streams(&self) -> Result<(), Error> {
-        self.streams()
-            .iter()
-            .filter(|it| it.direction() == Direction::Receive)
-            .try_for_each(Stream::claim)
+    /// What each read of its messages compares with.
+    pub(super) fn spell(&self) -> &Arc<SpellWord> {
+        &self.0.spell
     }
 
-    /// Whether this end is a responder.
-    pub(super) fn is_a_console(&self) -> bool {
-        self.0.listed.lock().console.is_none()
+    /// Gets the rings of all these peers' receive streams, or of none.
+    pub(super) fn claim_receive_streams(peers: &[Self]) -> Result<(), Error> {
+        let Some(service) = peers.first().and_then(Self::service) else { return Ok(()) };
+        let streams = peers.iter().flat_map(Self::streams);
+        service.claim(&Vec::from_iter(streams.filter(|it| it.direction() == Direction::Receive)))
+    }
+
+    /// Closes this handle of an attached peer, and returns the one that takes its name.
+    pub(super) fn replace(&self) -> Self {
+        let listed = self.0.listed.lock().clone();
+        let successor = Self::register(&self.0.registry, &listed, self.spell().clone());
+        self.unregister();
+        successor
     }
 
     pub(super) fn set_listed(&self, listed: &ListedPeer) {
@@ -212,17 +223,18 @@ impl Peer {
 
 /// What the peer's worker calls.
 impl Peer {
-    pub(super) fn register(registry: &Arc<Registry>, settings: &PeerSettings) -> Self {
-        Self::register_listed(registry, &ListedPeer::new(settings))
-    }
-
-    pub(super) fn register_listed(registry: &Arc<Registry>, listed: &ListedPeer) -> Self {
+    pub(super) fn register(
+        registry: &Arc<Registry>,
+        listed: &ListedPeer,
+        spell: Arc<SpellWord>,
+    ) -> Self {
         let name = listed.name.clone();
         let listed = ListedPeer { streams: Vec::new(), ..listed.clone() }.into();
         let peer = Self(Arc::new(Shared {
             name,
             listed,
             registry: registry.clone(),
+            spell,
             state: Mutex::default(),
         }));
         registry.peers.lock().insert(peer.name().into(), peer.clone());

@@ -8,6 +8,7 @@ use hawser_proto::{
     TargetRate, Time, TimeDelta,
 };
 
+use super::Stamp;
 use crate::runtime::backlog::StreamEvent;
 
 pub(super) const LABEL_WORDS: usize = 5;
@@ -29,6 +30,9 @@ const SKIPPED: u32 = 13;
 const CORRECTION: u32 = 14;
 /// The one alarm that has an address.
 const RELAY_SICK: u32 = 15;
+const SPELL: u32 = 16;
+const MISSED: u32 = 17;
+const TAKEN_LATE: u32 = 18;
 
 /// All of a record but a message's bytes. Times are on the service's clock.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,6 +54,21 @@ pub enum Label {
     Event(Epoch, StreamEvent),
     /// The clock bound was too generous.
     Correction(Correction),
+    /// The messages that follow are of this spell of control.
+    Spell(Stamp),
+    /// From the application of a receive stream, before it releases the messages.
+    Miss(Miss),
+}
+
+/// Messages that an application has not had in time.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Miss {
+    /// Their epoch.
+    pub epoch: Epoch,
+    /// Their numbers.
+    pub numbers: Range<Seq>,
+    /// If it has taken them: how many it names as late for the first time. Otherwise all are lost.
+    pub late: Option<u64>,
 }
 
 impl Label {
@@ -67,6 +86,11 @@ impl Label {
         let (kind, epoch, [first, second, third]) = match *self {
             Self::Message { epoch, seq, sent_at, then } => {
                 (MESSAGE, epoch, [seq.0, sent_at.as_nanos(), then.as_nanos()])
+            }
+            Self::Spell(Stamp { word, mask }) => (SPELL, Epoch(0), [word, mask, 0]),
+            Self::Miss(Miss { epoch, ref numbers, late }) => {
+                let kind = if late.is_some() { TAKEN_LATE } else { MISSED };
+                (kind, epoch, [numbers.start.0, numbers.end.0, late.unwrap_or(0)])
             }
             Self::NewEpoch(epoch, next) => (NEW_EPOCH, epoch, [next.0, 0, 0]),
             Self::Event(epoch, ref event) => {
@@ -90,6 +114,11 @@ impl Label {
                 Self::Message { epoch, seq: Seq(first), sent_at: time(second), then: time(third) }
             }
             NEW_EPOCH => Self::NewEpoch(epoch, Seq(first)),
+            SPELL => Self::Spell(Stamp { word: first, mask: second }),
+            kind @ (MISSED | TAKEN_LATE) if first <= second => {
+                let late = (kind == TAKEN_LATE).then_some(third);
+                Self::Miss(Miss { epoch, numbers: Seq(first)..Seq(second), late })
+            }
             CORRECTION => {
                 let by = TimeDelta::from_nanos(third);
                 Self::Correction(Correction { since: time(first), until: time(second), by })
@@ -222,7 +251,7 @@ mod tests {
 
     #[test]
     fn every_kind_reads_back_and_writes_the_same_words_again() {
-        let used: [[u64; 3]; 15] = [
+        let used: [[u64; 3]; 18] = [
             [3, 4, 5],
             [3, 9, 2],
             [3, 9, 0],
@@ -238,13 +267,16 @@ mod tests {
             [5, 0, 0],
             [3, 4, 5],
             [2 << 16 | 7_300, 0, 0xffff_c000_0201],
+            [3, 7, 0],
+            [3, 9, 0],
+            [3, 9, 2],
         ];
         for (kind, [first, second, third]) in (1..).zip(used) {
-            let epoch = if kind == u64::from(CORRECTION) { 0 } else { 77 };
+            let epoch = if [CORRECTION, SPELL].contains(&(kind as u32)) { 0 } else { 77 };
             let words = [kind | 12 << 32, epoch, first, second, third];
             let (label, len) = Label::decode(words).unwrap();
             assert_eq!(label.encode(len), words, "{label:?}");
         }
-        assert_eq!([0, 16].map(|kind| Label::decode([kind, 0, 0, 0, 0])), [None, None]);
+        assert_eq!([0, 19].map(|kind| Label::decode([kind, 0, 0, 0, 0])), [None, None]);
     }
 }

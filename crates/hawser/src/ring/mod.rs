@@ -6,26 +6,27 @@
 //! | `label` | what a record says |
 //! | `bell` | which streams have new records, and who must be woken |
 //! | `inlet` | from a ring of messages to a send stream |
+//! | `spells` | how a reader learns that control has changed |
 //! | [`socket`] | how an application asks `hawser endpoint` for a stream |
 //!
 //! Either side may find anything in the memory. Each word is read once, and is checked before it is used.
 //!
 //! # The memory
 //!
-//! This is version 1. `socket` has the requests, with which a program gets one sealed `memfd` for each stream.
+//! This is version 2. `socket` has the requests, with which a program gets one sealed `memfd` for each stream.
 //! Words are 64 bits, in the host's order. Times are nanoseconds of the service's clock.
 //!
 //! | offset | written by | holds |
 //! | --- | --- | --- |
 //! | 0, 8 | service | its ring's head and base |
-//! | 16, 24 | service | the position before which messages are void, after a hand-over; that up to which the program must read ahead, for a correction of the clock |
+//! | 16, 24 | service | the position before which messages are void; that up to which the program must read ahead, for a correction of the clock |
 //! | 32, 40, 48 | service | not zero once it writes no more; once it takes no more; while the program must ask for another worker's bell |
-//! | 56 | service | the present epoch, or zero |
+//! | 56, 64 | service | the present epoch; one that it has asked the sender to end. Zero is none |
 //! | 128 | program | that ring's tail |
-//! | 136, 144, 152 | program | its counts of expired, late and refused messages |
-//! | 256, 264; 384 | program; service | a send stream's ring of messages: head and base; tail |
+//! | 136, 152 | program | the position before which it has borrowed the messages; its count of refused sends |
+//! | 256, 264; 384 | program; service | the program's ring: head and base; tail |
 //! | 4,096 | service | its ring: the capacity and 72 KiB more. A send stream's has only events, and a capacity of 64 KiB |
-//! | 143,360 | program | a send stream's ring of messages |
+//! | after that | program | its ring: a send stream's messages, or the numbers that a receive stream has missed |
 //!
 //! A position counts bytes, and lies at `(position - base) % size`. A record takes a multiple of 64 bytes: its kind
 //! and its length in 32 bits each, the epoch, three values, and a message's bytes. A message's values are its
@@ -40,6 +41,7 @@ mod inlet;
 mod label;
 mod queue;
 pub mod socket;
+mod spells;
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
@@ -51,15 +53,18 @@ use hawser_proto::TimeDelta;
 
 pub use self::bell::{Bell, MOST_SLOTS, Sleeper};
 pub use self::inlet::{Inlet, Intook};
-pub use self::label::Label;
+pub use self::label::{Label, Miss};
 use self::queue::OVERHANG;
 pub use self::queue::{Corrupt, Reader, Ring, Writer};
+pub use self::spells::{PeerReaders, SpellReaders, SpellTable, SpellWord, Stamp};
 use crate::config::{DEFAULT_DEADLINE, Direction};
 
 /// A send stream's ring of messages is full with so many bytes: over 150 ms at 50 Mbit/s.
 pub const SEND_RING: usize = 1 << 20;
 /// The same for its ring of events.
 const EVENT_RING: usize = 1 << 16;
+/// The same for the ring in which an application names the messages that it has missed.
+const MISS_RING: usize = 1 << 18;
 /// The page at the start, with the positions and the [`Word`]s.
 const HEADER: usize = 4096;
 
@@ -75,7 +80,7 @@ pub struct StreamMemory {
 /// A word of the header, by its offset. Each is in the cache line of a position that the same side writes.
 #[derive(Clone, Copy)]
 pub enum Word {
-    /// From the service: no message before this position may be handed over any more.
+    /// From the service: a correction has found no room, so no message before this position may be handed over.
     VoidBefore = 16,
     /// From the service: the records before this position must all be read before any more is handed over.
     ReadAheadTo = 24,
@@ -87,10 +92,10 @@ pub enum Word {
     Unbound = 48,
     /// From the service: the stream's present epoch, or zero. The records may still be of an earlier one.
     Epoch = 56,
-    /// From the application: the messages that ran out before it read them.
-    Expired = 136,
-    /// From the application: those that it has named as late.
-    Late = 144,
+    /// From the service: the epoch that it has asked the sender to end, or zero.
+    EndedHere = 64,
+    /// From the application: it has read the messages before this position in time, and will settle them itself.
+    LentTo = 136,
     /// From the application: its sends that have failed.
     Refused = 152,
 }
@@ -118,11 +123,15 @@ impl StreamMemory {
         Ring::new(self.memory.clone(), 0, HEADER, self.outbound)
     }
 
-    /// The ring from the application to the service. Only a send stream has one.
-    pub fn inbound(&self) -> Option<Ring> {
-        let ring =
-            || Ring::new(self.memory.clone(), 256, HEADER + self.outbound + OVERHANG, SEND_RING);
-        (self.direction == Direction::Send).then(ring)
+    /// The ring from the application to the service.
+    pub fn inbound(&self) -> Ring {
+        let capacity = if self.direction == Direction::Send { SEND_RING } else { MISS_RING };
+        Ring::new(self.memory.clone(), 256, HEADER + self.outbound + OVERHANG, capacity)
+    }
+
+    /// The most bytes that the service can have written and the application not taken.
+    pub fn most_unread(&self) -> usize {
+        self.outbound + OVERHANG
     }
 
     /// One word of the header.
@@ -153,6 +162,6 @@ fn sizes(direction: Direction, deadline: TimeDelta) -> (usize, usize) {
     let messages = (deadlines as usize) << 20;
     match direction {
         Direction::Send => (EVENT_RING, HEADER + EVENT_RING + SEND_RING + 2 * OVERHANG),
-        Direction::Receive => (messages, HEADER + messages + OVERHANG),
+        Direction::Receive => (messages, HEADER + messages + MISS_RING + 2 * OVERHANG),
     }
 }

@@ -131,6 +131,11 @@ impl Writer {
         self.push_below(self.ring.size, label, &[])
     }
 
+    /// How many more records [`push_urgent`](Self::push_urgent) would take.
+    pub fn urgent_room(&self) -> usize {
+        ((self.ring.size - (self.head - self.peek_released())) / ALIGN) as usize
+    }
+
     fn push_below(&mut self, limit: u64, label: &Label, payload: &[u8]) -> bool {
         assert!(payload.len() <= MAX_MESSAGE);
         let len = record_len(payload.len());

@@ -3,14 +3,14 @@
 
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::path::{Path, PathBuf};
 
 use hawser_proto::Role;
 use rustix::io::retry_on_intr;
 use rustix::net::{
-    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags,
-    SendAncillaryBuffer, SendAncillaryMessage, SendFlags, SocketFlags, SocketType,
+    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, SocketFlags, SocketType,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -18,9 +18,12 @@ use serde::{Deserialize, Serialize};
 use crate::config::{Direction, PeerSettings, StreamSettings};
 
 /// It changes with the layout of the memory too.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 /// The slot of an application's bell that says that the list of streams may have changed.
 pub const CHANGES_SLOT: u32 = 0;
+
+/// The most streams or peers that one request may name.
+pub const MOST_AT_ONCE: usize = 64;
 
 /// A peer with all its streams takes far less.
 const LONGEST_PACKET: usize = 32 << 10;
@@ -37,6 +40,18 @@ pub enum Request {
     },
     /// The answer is a [`Reply::Peer`] for each peer, and then [`Reply::Done`].
     List,
+    /// With the descriptor of its [table of spells](super::SpellTable). It comes before any request for these peers'
+    /// streams. The answer is [`Reply::Done`].
+    Follow {
+        /// Each peer's name, and its place in the table.
+        peers: Vec<(String, usize)>,
+    },
+    /// Announces its next requests to attach, and to bind those that send. The service then asks its workers for all of
+    /// them at once. The answer is [`Reply::Done`].
+    Prepare {
+        /// The peer, the stream and the slot of each.
+        streams: Vec<(String, ListedStream, u32)>,
+    },
     /// The answer is [`Reply::Attached`].
     Attach {
         /// The peer's name.
@@ -51,13 +66,6 @@ pub enum Request {
         /// As in the request to attach.
         slot: u32,
     },
-    /// Makes losses of messages that it has taken, but not used. The answer is [`Reply::Done`].
-    GiveBack {
-        /// As in the request to attach.
-        slot: u32,
-        /// Their epochs and numbers.
-        unused: Vec<(u64, Range<u64>)>,
-    },
     /// Gives up the stream that has this slot. The answer is [`Reply::Done`].
     Detach {
         /// As in the request to attach.
@@ -71,12 +79,15 @@ pub enum Request {
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Reply {
-    /// Its clock, since the application may be in another time namespace.
+    /// Its clock, since the application may be in another time namespace. It comes with a file in which this user's
+    /// programs lock their streams, unless the service cannot make one.
     Welcome {
         /// What it reads now.
         now: u64,
-        /// See [`hawser_io::boot_offset`].
-        boot_offset: Option<i64>,
+        /// See [`hawser_io::time_namespace_offset`].
+        clock_offset: Option<i64>,
+        /// What its [`run_mark`] points at.
+        run: PathBuf,
     },
     /// A peer that has rings for this user.
     Peer(ListedPeer),
@@ -158,6 +169,25 @@ impl ListedStream {
     }
 }
 
+/// The symbolic link beside `socket` that names the last run of a service that listened there. It outlasts that run, so
+/// a program that has been held up can tell whether it has missed one.
+pub fn run_mark(socket: &Path) -> PathBuf {
+    beside(socket, "run")
+}
+
+/// A file whose name is the socket's, with one more ending.
+pub fn beside(socket: &Path, ending: &str) -> PathBuf {
+    let mut name = socket.as_os_str().to_owned();
+    name.extend([".".as_ref(), std::ffi::OsStr::new(ending)]);
+    name.into()
+}
+
+/// The descriptors of a packet that must have so many. The kernel drops those that a process has no room for.
+pub fn exactly<const N: usize>(files: Vec<OwnedFd>) -> io::Result<[OwnedFd; N]> {
+    let dropped = |_| io::Error::other("a descriptor was dropped; raise the limit on open files");
+    files.try_into().map_err(dropped)
+}
+
 /// A socket of the kind that both sides use.
 pub fn open() -> io::Result<OwnedFd> {
     Ok(rustix::net::socket_with(
@@ -207,9 +237,6 @@ pub fn recv<T: DeserializeOwned>(socket: impl AsFd) -> io::Result<(T, Vec<OwnedF
     }
     match packet.bytes {
         0 => Err(io::Error::new(ErrorKind::UnexpectedEof, "the other side has gone")),
-        _ if packet.flags.contains(ReturnFlags::CTRUNC) => {
-            Err(io::Error::other("a descriptor was dropped; raise the limit on open files"))
-        }
         len => Ok((serde_json::from_slice(&text[..len])?, descriptors)),
     }
 }

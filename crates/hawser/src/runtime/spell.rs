@@ -50,6 +50,15 @@ pub enum SpellCause {
     Desk,
 }
 
+/// The changes that make losses of an epoch's unread messages.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Bond {
+    /// Those of the holder and of its generation. What a console receives is no command, and outlasts them.
+    pub to_console: bool,
+    /// Those of the far end behind a switchboard.
+    pub to_desk: bool,
+}
+
 /// Follows the spells of one connection. Each method returns the spell that begins, if one does.
 pub(super) struct Spells {
     present: Cell<Spell>,
@@ -116,6 +125,11 @@ impl Spells {
         let (old, desk) = (self.present.get(), Some(origin));
         (self.has_stragglers.take() || old.desk != desk)
             .then(|| self.begin(Spell { desk, ..old }, SpellCause::Desk, old.desk.is_none()))
+    }
+
+    /// That of an epoch with this origin.
+    pub fn bond(&self, origin: Option<u16>) -> Bond {
+        Bond { to_console: self.present.get().role == Role::Responder, to_desk: origin.is_some() }
     }
 
     /// A message has come in an epoch with this origin.

@@ -4,17 +4,20 @@ use std::cell::Cell;
 
 use hawser_io::{Inbox, Poller};
 use hawser_proto::{
-    Connection, ConnectionEvent, ConnectionStats, Event, Priority, Role, Scope, StreamId, Time,
+    Connection, ConnectionEvent, ConnectionStats, Event, Priority, Scope, StreamId, Time, TimeDelta,
 };
 use slab::Slab;
 
 use super::adapter::{Adapter, PeerKey, SendStream, Sink, StreamKey, Watcher};
 use super::clock::now;
 use super::removal::CloseGuard;
-use super::spell::{Spell, SpellCause, Spells};
+use super::spell::{Spell, Spells};
 use super::uptime::UptimeMeter;
 use crate::config::{ConsoleNames, Direction};
 use crate::stats::{ClockSettings, ProtocolStats, StreamSnapshot};
+
+/// A message may prove late after it has been taken. The connection hears of that within this time.
+const SETTLE_EVERY: TimeDelta = TimeDelta::from_millis(50);
 
 /// A worker's adapters, and what it lends them.
 pub(super) struct Adapters {
@@ -40,8 +43,8 @@ pub(super) struct Stream {
     pub clock: ClockSettings,
     pub opened: Time,
     pub uptime: Cell<UptimeMeter>,
-    /// What its adapter has not handed over may have changed, since the connection was last told.
-    pub is_unsettled: Cell<bool>,
+    /// When the connection must next be told what the adapter has not handed over.
+    pub settle_at: Cell<Time>,
     /// Its adapter passes its messages on, and so follows the clock's check of them.
     pub is_passed_on: bool,
     /// The [origin](hawser_proto::Epoch::origin) of a receive stream's latest epoch, if that has one.
@@ -68,12 +71,19 @@ impl Stream {
             let since = connection.unchecked_since(now, self.id);
             adapters.all[self.adapter].note_unchecked(self.key, since);
         }
-        if self.is_unsettled.take()
-            && let Some(undelivered) = adapters.all[self.adapter].undelivered(self.key)
-        {
-            self.is_unsettled.set(undelivered.held_from.is_some());
-            connection.set_undelivered(undelivered);
+        if now >= self.settle_at.get() {
+            self.tell_outcomes(connection, adapters, now);
         }
+    }
+
+    fn tell_outcomes(&self, connection: &mut Connection, adapters: &mut Adapters, now: Time) {
+        let adapter = &mut adapters.all[self.adapter];
+        let undelivered = (self.direction == Direction::Receive).then(|| {
+            adapter.settle(self.key, now);
+            adapter.undelivered(self.key).inspect(|&it| connection.set_undelivered(it))
+        });
+        let holds = undelivered.flatten().is_some_and(|it| it.held_from.is_some());
+        self.settle_at.set(if holds { Time::default() } else { now + SETTLE_EVERY });
     }
 
     pub fn remove(&self, adapters: &mut Adapters) {
@@ -144,6 +154,7 @@ impl<'a> Dispatcher<'a> {
                 continue;
             };
             self.follow_spell(scope, change, connection);
+            self.prepare_for_epoch(scope, change, connection);
             self.dispatch(scope, Event::Connection(change));
         }
     }
@@ -152,13 +163,7 @@ impl<'a> Dispatcher<'a> {
         let Some(spell) = spell else { return };
         self.adapters.all.iter_mut().for_each(|it| it.begin_spell(self.peer, spell));
         for (_, stream) in self.streams.iter().filter(|it| it.1.direction == Direction::Receive) {
-            let is_ended = match spell.cause {
-                SpellCause::Desk => stream.origin.get().is_some(),
-                _ => spell.role == Role::Responder,
-            };
-            if is_ended {
-                self.adapters.all[stream.adapter].void_unread(stream.key);
-            }
+            self.adapters.all[stream.adapter].settle(stream.key, now());
         }
     }
 
@@ -168,9 +173,25 @@ impl<'a> Dispatcher<'a> {
             self.begin_spell(self.spells.follow_generation(connection));
             let origin = connection.has_origin(id).then(|| epoch.origin());
             self.begin_spell(origin.and_then(|it| self.spells.follow_desk(it)));
-            if let Some((_, stream)) = self.streams.iter().find(|(_, it)| it.id == id) {
-                stream.origin.set(origin);
-            }
+        }
+    }
+
+    /// Closes the account of a receive stream's last epoch, if `change` begins another.
+    fn prepare_for_epoch(
+        &mut self,
+        scope: Scope,
+        change: ConnectionEvent,
+        connection: &mut Connection,
+    ) {
+        if let (Scope::Stream(id), ConnectionEvent::NewEpoch(epoch)) = (scope, change)
+            && let Some((_, stream)) = self.streams.iter().find(|(_, it)| it.id == id)
+            && stream.direction == Direction::Receive
+        {
+            self.flush();
+            stream.tell_outcomes(connection, self.adapters, now());
+            stream.origin.set(connection.has_origin(id).then(|| epoch.origin()));
+            let bond = self.spells.bond(stream.origin.get());
+            self.adapters.all[stream.adapter].set_bond(stream.key, bond);
         }
     }
 
@@ -204,7 +225,7 @@ impl<'a> Dispatcher<'a> {
             (event, _) => adapter.handle_event(stream.key, event),
         }
         self.unflushed = Some(stream.adapter);
-        stream.is_unsettled.set(true);
+        stream.settle_at.take();
     }
 
     fn flush(&mut self) {

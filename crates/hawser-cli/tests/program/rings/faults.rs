@@ -3,7 +3,6 @@
 use std::io::Write;
 
 use hawser_daemon::log::Event as Logged;
-use rustix::process::Signal;
 
 use super::*;
 

@@ -1,9 +1,13 @@
 //! Rings in shared memory, between real services and their applications.
 
+mod both;
 mod faults;
 mod hostile;
+mod hosts;
 mod names;
+mod outcomes;
 mod settings;
+mod spells;
 mod uses;
 
 use std::io::{BufRead, BufReader};
@@ -12,11 +16,14 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::sync::mpsc;
+use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use hawser::{Endpoint, Epoch, Event, Receiver, SendError, Sender};
+use hawser_daemon::monitor::{EndpointStatus, Target};
 use hawser_proto::Role;
 use hawser_testkit::{TIMEOUT, eventually, reserve_address};
+use rustix::process::Signal;
 
 use crate::direct::{peer, start_end, write_end};
 use crate::fixture::{Fixture, Program, Service, output};
@@ -28,9 +35,19 @@ const CRANE: Role = Role::Responder;
 struct Pair {
     console: Service,
     crane: Service,
+    id: u32,
     address: SocketAddr,
     fixture: Fixture,
 }
+
+/// How a program reaches its streams.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    Linked,
+    Attached,
+}
+
+const KINDS: [Kind; 2] = [Kind::Linked, Kind::Attached];
 
 /// The C example, as another process.
 struct Client {
@@ -50,14 +67,23 @@ type Streams<'a> = &'a [(&'a str, &'a str)];
 
 impl Pair {
     fn new(streams: Streams<'_>) -> Self {
+        Self::with_id(1, streams)
+    }
+
+    /// For a test that raises a generation. Every crane on the host with the same key and id would remember that.
+    fn with_own_id(streams: Streams<'_>) -> Self {
+        Self::with_id(fastrand::u32(1 << 16..1 << 24), streams)
+    }
+
+    fn with_id(id: u32, streams: Streams<'_>) -> Self {
         let (fixture, address) = (Fixture::in_memory(), reserve_address());
         let [console, crane] = [CONSOLE, CRANE]
-            .map(|role| start_end(&fixture, &file(role), role, &text(role, address, streams)));
-        Self { console, crane, address, fixture }
+            .map(|role| start_end(&fixture, &file(role), role, &text(role, id, address, streams)));
+        Self { console, crane, id, address, fixture }
     }
 
     fn rewrite(&self, role: Role, streams: Streams<'_>) {
-        write_end(&self.fixture, &file(role), role, &text(role, self.address, streams));
+        write_end(&self.fixture, &file(role), role, &text(role, self.id, self.address, streams));
     }
 
     fn socket(&self, role: Role) -> PathBuf {
@@ -66,6 +92,24 @@ impl Pair {
 
     fn attach(&self, role: Role) -> Endpoint {
         Endpoint::attach(self.socket(role)).unwrap()
+    }
+
+    /// A linked program takes its service's place.
+    fn open(&mut self, role: Role, kind: Kind) -> Endpoint {
+        if kind == Kind::Attached {
+            return self.attach(role);
+        }
+        self.service(role).stop(Signal::TERM);
+        Endpoint::open(self.fixture.path(&file(role))).unwrap()
+    }
+
+    fn service(&mut self, role: Role) -> &mut Service {
+        if role == CONSOLE { &mut self.console } else { &mut self.crane }
+    }
+
+    /// Starts a service that has stopped.
+    fn start(&mut self, role: Role) {
+        *self.service(role) = self.fixture.start(&format!("endpoint {}", file(role)));
     }
 
     /// It has an epoch.
@@ -116,17 +160,37 @@ impl Pair {
     }
 }
 
+fn status(service: &Service) -> EndpointStatus {
+    let own = Target::local().unwrap().into_iter().find(|it| it.pid() == Some(service.pid()));
+    crate::watch::endpoint_status(&own.unwrap())
+}
+
+/// Waits until so many messages have reached a service.
+fn arrive(service: &Service, count: u64) {
+    eventually("they arrive", || status(service).messages.received >= count);
+}
+
+/// Reads up to the next epoch, and waits until the sender has it too.
+fn meet(sender: &Sender, receiver: &mut Receiver) -> Epoch {
+    loop {
+        if let Event::NewEpoch(epoch) = next(receiver) {
+            eventually("the sender has it too", || sender.wait_for_epoch(TIMEOUT) == Ok(epoch));
+            return epoch;
+        }
+    }
+}
+
 fn file(role: Role) -> String {
     if role == CONSOLE { "console.toml" } else { "crane.toml" }.into()
 }
 
-fn text(role: Role, address: SocketAddr, streams: Streams<'_>) -> String {
+fn text(role: Role, id: u32, address: SocketAddr, streams: Streams<'_>) -> String {
     let stream = |&(name, keys): &(&str, &str)| {
         let list = if role == CONSOLE { "send" } else { "receive" };
         let deadline = if keys.contains("deadline") { "" } else { "deadline = '20s'" };
         format!("[[peer.{list}]]\nname = '{name}'\nring = true\n{deadline}\n{keys}\n")
     };
-    peer(role, "peer", 1, address, &Vec::from_iter(streams.iter().map(stream)))
+    peer(role, "peer", id, address, &Vec::from_iter(streams.iter().map(stream)))
 }
 
 impl Client {

@@ -1,49 +1,62 @@
 //! The ring that leads to one application, and a private list of what is in it.
 //!
-//! Nothing is ever read back from the ring. The application only says how far it has got, and adds to two counts.
+//! Nothing is ever read back from that ring. The application says how far it has got, and names what it has missed in a
+//! ring of its own.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::SeqCst;
 
-use hawser::ring::{Label, Word, Writer};
+use hawser::ring::{Label, Miss, Reader, Stamp, Word, Writer};
+use hawser::runtime::Bond;
 use hawser::runtime::backlog::{Backlog, Record};
 use hawser_proto::{Correction, Epoch, Seq, Time};
 
 use super::places::Attachment;
 
+/// An honest application names a message as lost, as late and in a correction, each once at most. No more is read.
+const NAMINGS_PER_MESSAGE: u64 = 3;
+/// A [summary](Backlog::summary) has fewer records.
+const LONGEST_SUMMARY: usize = 64;
+
 pub(super) struct Client {
     pub attachment: Attachment,
     writer: Writer,
+    misses: Reader,
+    /// How many more numbers it may name there, and how many it may count as late.
+    may_name: u64,
+    may_be_late: u64,
     /// A receive stream's records that it has not released, each with its position.
-    messages: VecDeque<(u64, Seq, Time)>,
+    messages: VecDeque<Waiting>,
     records: VecDeque<(u64, Record)>,
-    /// So many of the first messages have run out, and have been counted as lost.
-    expired: usize,
-    /// The messages from this position on are of the latest epoch.
-    epoch_from: u64,
-    /// How many messages it has released, and how many of those are counted as lost and as late.
-    released: u64,
-    counted: [u64; 2],
-    /// How many of them it has given back, and those losses for its successor.
-    unused: u64,
-    pub given_back: Backlog,
-    /// Its own two counts, as they were before it had released those.
-    told: [u64; 2],
+    /// So many of the first messages have run out, or have been lent.
+    checked: usize,
+    /// That of the last message.
+    spell: Stamp,
     /// The corrections that have found no room, as one.
     correction: Option<Correction>,
     /// Those in the ring that it has not released, each with its position.
     corrections: VecDeque<(u64, Correction)>,
 }
 
+struct Waiting {
+    position: u64,
+    id: (Epoch, Seq),
+    valid_until: Time,
+    spell: Stamp,
+}
+
 /// A record that leaves the list.
 pub(super) enum Listed {
-    Message {
-        seq: Seq,
-        /// It has been counted as lost.
-        has_expired: bool,
-        is_of_latest_epoch: bool,
-    },
+    Message(Epoch, Seq),
     Record(Record),
+}
+
+/// What is learnt of the application's reading.
+pub(super) enum Progress {
+    Named(Miss),
+    Released(Listed),
+    /// It has not taken this message, and never will.
+    RanOut(Epoch, Seq),
 }
 
 impl Client {
@@ -51,36 +64,60 @@ impl Client {
     pub fn new(attachment: Attachment, greeting: impl Iterator<Item = Label>) -> Self {
         let mut writer = Writer::new(attachment.memory.outbound());
         greeting.for_each(|label| assert!(writer.push(&label, label.bytes()), "the ring is new"));
-        let (messages, records, expired, epoch_from, released, counted, told, correction) =
+        let (may_name, may_be_late, messages, records, checked, spell, correction, corrections) =
             Default::default();
         Self {
+            misses: Reader::new(attachment.memory.inbound()),
             attachment,
             writer,
+            may_name,
+            may_be_late,
             messages,
             records,
-            expired,
-            epoch_from,
-            released,
-            counted,
-            unused: 0,
-            given_back: Backlog::default(),
-            told,
+            checked,
+            spell,
             correction,
-            corrections: VecDeque::new(),
+            corrections,
         }
     }
 
     /// Returns whether it had room.
     pub fn push_message(
         &mut self,
-        (epoch, seq): (Epoch, Seq),
+        id @ (epoch, seq): (Epoch, Seq),
         [sent_at, then]: [Time; 2],
+        bond: Bond,
         payload: &[u8],
     ) -> bool {
+        let spell = self.attachment.spell.stamp(bond);
+        if spell != self.spell && !self.writer.push(&Label::Spell(spell), &[]) {
+            return false;
+        }
+        self.spell = spell;
         let position = self.writer.position();
         let has_room = self.writer.push(&Label::Message { epoch, seq, sent_at, then }, payload);
-        self.messages.extend(has_room.then_some((position, seq, then)));
+        if has_room {
+            self.messages.push_back(Waiting { position, id, valid_until: then, spell });
+            self.may_name += NAMINGS_PER_MESSAGE;
+            self.may_be_late += 1;
+        }
         has_room
+    }
+
+    /// Writes the last events into the ring's reserve, in as much detail as that has room for.
+    pub fn finish(&mut self, backlog: &mut Backlog) {
+        let mut summary = Backlog::summary();
+        let write = |writer: &mut Writer, Record { epoch, event, .. }| {
+            _ = writer.push_urgent(&Label::Event(epoch, event));
+        };
+        while let Some(record) = backlog.pop() {
+            match summary.front().is_none() && self.writer.urgent_room() > LONGEST_SUMMARY {
+                true => write(&mut self.writer, record),
+                false => summary.push(record),
+            }
+        }
+        std::iter::from_fn(|| summary.pop()).for_each(|it| write(&mut self.writer, it));
+        self.publish(false);
     }
 
     /// Writes what must come before the next message. Returns whether all of it had room.
@@ -112,7 +149,7 @@ impl Client {
             self.attachment.memory.word(Word::ReadAheadTo).store(self.writer.position(), SeqCst);
         } else {
             self.correction = Some(correction);
-            self.void_messages();
+            self.attachment.memory.word(Word::VoidBefore).store(position, SeqCst);
         }
     }
 
@@ -121,16 +158,8 @@ impl Client {
         self.corrections.into_iter().map(|it| it.1).chain(self.correction)
     }
 
-    /// Makes every message in the ring a loss, unless the application has taken it already.
-    pub fn void_messages(&mut self) {
-        self.attachment.memory.word(Word::VoidBefore).store(self.writer.position(), SeqCst);
-    }
-
     pub fn set_epoch(&mut self, epoch: Option<Epoch>) {
         self.attachment.memory.word(Word::Epoch).store(epoch.map_or(0, |it| it.0), SeqCst);
-        if epoch.is_some() {
-            self.epoch_from = self.writer.position();
-        }
     }
 
     pub fn publish(&mut self, is_urgent: bool) {
@@ -149,61 +178,51 @@ impl Client {
         self.attachment.session.bell.ring(self.attachment.slot, true);
     }
 
-    /// Gives `visit` what the application has taken since the last call.
-    pub fn take_released(&mut self, mut visit: impl FnMut(Listed)) {
-        self.told =
-            [Word::Expired, Word::Late].map(|it| self.attachment.memory.word(it).load(SeqCst));
-        let released = self.writer.released();
+    /// Gives `visit` what a receive stream's application has done since the last call. `now` must have passed.
+    ///
+    /// The application names a miss before it releases the message, and checks the clock and the spell after that. So
+    /// this reads the three in the opposite order.
+    pub fn follow(&mut self, now: Time, mut visit: impl FnMut(Progress)) {
+        let (word, released) = (self.attachment.spell.read(), self.writer.released());
+        let lent_to = self.attachment.memory.word(Word::LentTo).load(SeqCst);
+        self.misses.look().ok();
+        while let Some(miss) = self.next_miss() {
+            visit(Progress::Named(miss));
+        }
         while self.corrections.pop_front_if(|it| it.0 < released).is_some() {}
         while let Some(listed) = self.pop_before(released) {
-            if let Listed::Message { has_expired, .. } = listed {
-                self.released += 1;
-                self.counted[0] += u64::from(has_expired);
-            }
-            visit(listed);
+            visit(Progress::Released(listed));
         }
+        let is_over = |it: &&Waiting| it.valid_until < now || !it.spell.lasts(word);
+        while let Some(&Waiting { position, id, .. }) =
+            self.messages.get(self.checked).filter(is_over)
+        {
+            self.checked += 1;
+            if position >= lent_to {
+                visit(Progress::RanOut(id.0, id.1));
+            }
+        }
+    }
+
+    fn next_miss(&mut self) -> Option<Miss> {
+        let Label::Miss(mut miss) = (self.may_name > 0).then(|| self.misses.pop().ok()?)?? else {
+            return None;
+        };
+        let cost = if miss.late.is_some() { 1 } else { miss.numbers.end.0 - miss.numbers.start.0 };
+        self.may_name = self.may_name.checked_sub(cost.max(1))?;
+        miss.late = miss.late.map(|it| it.min(self.may_be_late));
+        self.may_be_late -= miss.late.unwrap_or(0);
+        Some(miss)
     }
 
     /// The oldest listed record, if it begins before `position`.
     pub fn pop_before(&mut self, position: u64) -> Option<Listed> {
         let next_record = self.records.front().map_or(position, |it| it.0.min(position));
-        let Some((start, seq, _)) = self.messages.pop_front_if(|it| it.0 < next_record) else {
+        let Some(Waiting { id, .. }) = self.messages.pop_front_if(|it| it.position < next_record)
+        else {
             return self.records.pop_front_if(|it| it.0 < position).map(|it| Listed::Record(it.1));
         };
-        let has_expired = self.expired > 0;
-        self.expired -= usize::from(has_expired);
-        Some(Listed::Message { seq, has_expired, is_of_latest_epoch: start >= self.epoch_from })
-    }
-
-    /// The next message that was still unreleased after it had run out, and whether it is of the latest epoch. Take
-    /// what has been released after `now`, and before this.
-    pub fn next_expired(&mut self, now: Time) -> Option<(Seq, bool)> {
-        let &(start, seq, _) = self.messages.get(self.expired).filter(|it| it.2 < now)?;
-        self.expired += 1;
-        Some((seq, start >= self.epoch_from))
-    }
-
-    /// How many more the application has found to be lost, and late, than have been counted.
-    pub fn take_counts(&mut self) -> [u64; 2] {
-        std::array::from_fn(|index| {
-            let more = self.told[index].min(self.released).saturating_sub(self.counted[index]);
-            self.counted[index] += more;
-            more
-        })
-    }
-
-    /// Counts one more of the released messages as lost. Returns false if all are counted already.
-    pub fn count_unused(&mut self) -> bool {
-        let has_one = self.counted[0] + self.unused < self.released;
-        self.unused += u64::from(has_one);
-        has_one
-    }
-
-    /// The messages of the latest epoch whose fate is open, in the order of the ring.
-    pub fn held(&self) -> impl Iterator<Item = Seq> {
-        let from = self.writer.peek_released().max(self.epoch_from);
-        self.messages
-            .range(self.messages.partition_point(|it| it.0 < from).max(self.expired)..)
-            .map(|it| it.1)
+        self.checked = self.checked.saturating_sub(1);
+        Some(Listed::Message(id.0, id.1))
     }
 }

@@ -49,7 +49,7 @@ impl Inflow {
 
     /// Returns the number that the application must go on from.
     pub fn attach(&mut self, memory: &StreamMemory) -> Option<Seq> {
-        let inlet = Inlet::new(memory.inbound().expect("it is a send stream"));
+        let inlet = Inlet::new(memory.inbound());
         self.source = Some(Source {
             inlet,
             memory: memory.clone(),

@@ -11,12 +11,16 @@
 //! | `places` | how a session finds a stream's worker, and what it may ask |
 //! | `server` | the socket, and who may have which stream |
 //! | `session` | the thread that answers one application |
+//! | `ahead` | the answers that it has got from the workers before they are asked for |
+//! | `marks` | the files beside the socket, which outlast the service |
 //!
 //! A worker never waits for an application, and makes no system call on anything that one could block.
 
+mod ahead;
 mod client;
 mod inflow;
 mod lines;
+mod marks;
 mod outflow;
 mod places;
 mod server;
@@ -27,12 +31,13 @@ use std::io;
 use std::sync::{Arc, mpsc};
 
 use hawser::config::{PeerSettings, StreamSettings};
+use hawser::ring::{PeerReaders, SpellReaders};
 use hawser::runtime::backlog::StreamEvent;
-use hawser::runtime::{Adapter, Luggage, PeerKey, SendStream, StreamKey, Watcher};
+use hawser::runtime::{Adapter, Bond, Luggage, PeerKey, SendStream, Spell, StreamKey, Watcher};
 use hawser::stats::Failures;
 use hawser::{Direction, Error};
 use hawser_io::{Poller, Waker};
-use hawser_proto::{ConnectionEvent, Console, Delivery, Event, Time, Undelivered};
+use hawser_proto::{ConnectionEvent, Console, Event, Time, Undelivered};
 use rustc_hash::FxHashMap;
 
 use self::inflow::Inflow;
@@ -50,6 +55,8 @@ const MAILBOX: u64 = 0;
 pub(crate) struct RingAdapter {
     logger: Logger,
     places: Places,
+    readers: SpellReaders,
+    peers: FxHashMap<PeerKey, PeerReaders>,
     mailbox: Arc<Mailbox>,
     commands: mpsc::Receiver<Command>,
     /// It has the mailbox and the lines' eventfds.
@@ -75,10 +82,15 @@ struct Entry {
 }
 
 /// What goes to another worker.
-type Packing = Vec<(StreamKey, Entry)>;
+type Packing = (Option<PeerReaders>, Vec<(StreamKey, Entry)>);
 
 impl RingAdapter {
-    fn new(logger: Logger, places: Places, number: usize) -> io::Result<Self> {
+    fn new(
+        logger: Logger,
+        places: Places,
+        readers: SpellReaders,
+        number: usize,
+    ) -> io::Result<Self> {
         let ((sender, commands), poller) = (mpsc::channel(), Poller::new()?);
         let mailbox = Arc::new(Mailbox { number, commands: sender, waker: Waker::new()? });
         poller.add(&mailbox.waker, MAILBOX)?;
@@ -87,6 +99,8 @@ impl RingAdapter {
         Ok(Self {
             logger,
             places,
+            readers,
+            peers: FxHashMap::default(),
             mailbox,
             commands,
             poller,
@@ -130,11 +144,7 @@ impl RingAdapter {
             (Question::Detach(id), Some(holder), None) if holder.id == id => {
                 return self.detach(key);
             }
-            (Question::GiveBack(id, unused), Some(holder), None) if holder.id == id => {
-                entry.outflow.take_back(unused);
-                Answer::Done
-            }
-            (Question::Bind(..) | Question::GiveBack(..) | Question::Detach(_), ..) => return,
+            (Question::Bind(..) | Question::Detach(_), ..) => return,
         };
         answer.try_send(outcome).ok();
     }
@@ -189,17 +199,31 @@ impl Adapter for RingAdapter {
         stream.ring.is_some()
     }
 
+    fn add_peer(&mut self, key: PeerKey, peer: &PeerSettings, _: Watcher<'_>) -> Result<(), Error> {
+        self.peers.insert(key, self.readers.add_peer(&peer.name));
+        Ok(())
+    }
+
+    fn begin_spell(&mut self, key: PeerKey, spell: Spell) {
+        self.peers[&key].begin(spell);
+    }
+
+    fn remove_peer(&mut self, key: PeerKey) {
+        self.peers.remove(&key);
+    }
+
     fn can_move(&self, _: bool) -> bool {
         true
     }
 
-    fn pack(&mut self, _: PeerKey, streams: &[StreamKey], _: Watcher<'_>) -> Luggage {
+    fn pack(&mut self, peer: PeerKey, streams: &[StreamKey], _: Watcher<'_>) -> Luggage {
         let streams = streams.iter().map(|&key| (key, self.take_out(key))).collect();
-        Box::<Packing>::new(streams)
+        Box::<Packing>::new((self.peers.remove(&peer), streams))
     }
 
     fn unpack(&mut self, peer: PeerKey, luggage: Luggage, _: Watcher<'_>) {
-        let streams = *luggage.downcast::<Packing>().expect("it is this adapter's");
+        let (readers, streams) = *luggage.downcast::<Packing>().expect("it is this adapter's");
+        self.peers.extend(readers.map(|it| (peer, it)));
         for (old, entry) in streams {
             let key = old.with_peer(peer);
             *entry.place.location.lock() = Some((self.mailbox.clone(), key));
@@ -222,9 +246,7 @@ impl Adapter for RingAdapter {
         let (outflow, inflow) = match stream.direction {
             Direction::Send => (Outflow::of_send_stream(), Some(Inflow::new(log).into())),
             Direction::Receive => {
-                let (ledger, is_ordered) =
-                    (Ledger::new(log, None), stream.delivery != Delivery::Unordered);
-                (Outflow::of_receive_stream(ledger, stream.deadline, is_ordered), None)
+                (Outflow::of_receive_stream(Ledger::new(log, None), stream.deadline), None)
             }
         };
         let (name, location) =
@@ -240,6 +262,10 @@ impl Adapter for RingAdapter {
         self.places.remove(&entry.place);
         entry.inflow.iter_mut().for_each(|it| it.close());
         while self.take_in(stream, true) {}
+    }
+
+    fn close_receiver(&mut self, key: StreamKey) {
+        self.entry(key).outflow.note_closing();
     }
 
     fn remove_stream(&mut self, key: StreamKey, _: Watcher<'_>) {
@@ -315,8 +341,12 @@ impl Adapter for RingAdapter {
         self.handle_event(key, Event::Connection(ConnectionEvent::Controller(Some(console))));
     }
 
-    fn void_unread(&mut self, key: StreamKey) {
-        self.entry(key).outflow.void_messages();
+    fn set_bond(&mut self, key: StreamKey, bond: Bond) {
+        self.entry(key).outflow.set_bond(bond);
+    }
+
+    fn settle(&mut self, key: StreamKey, now: Time) {
+        self.entry(key).outflow.settle(now);
     }
 
     fn flush(&mut self) {

@@ -6,20 +6,19 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
-use hawser::ring::Label;
+use hawser::ring::{Label, Miss, Word};
+use hawser::runtime::Bond;
 use hawser::runtime::backlog::{Backlog, Record, StreamEvent, only};
 use hawser::stats::Failures;
 use hawser_proto::{ConnectionEvent, Correction, Epoch, Event, Seq, Time, TimeDelta, Undelivered};
 
-use super::client::{Client, Listed};
+use super::client::{Client, Listed, Progress};
 use super::places::Attachment;
 use super::session::Session;
 use super::taken::Taken;
 use crate::adapters::ledger::Ledger;
-
-/// One request gives back at most so many messages, which bounds the worker's work.
-const MOST_GIVEN_BACK: usize = 2_048;
 
 pub(super) struct Outflow {
     client: Option<Client>,
@@ -38,10 +37,10 @@ pub(super) struct Outflow {
 struct Receiving {
     ledger: Ledger,
     deadline: TimeDelta,
-    is_ordered: bool,
-    /// The losses of this epoch that only the application has the numbers of.
-    unnumbered: u64,
+    bond: Bond,
     taken: Taken,
+    /// The application checks a message once more after it has released it, and may then still name it as lost.
+    last_taken: Option<(Epoch, Seq)>,
 }
 
 /// What an application that attaches is told first.
@@ -69,13 +68,13 @@ impl Outflow {
         }
     }
 
-    pub fn of_receive_stream(ledger: Ledger, deadline: TimeDelta, is_ordered: bool) -> Self {
+    pub fn of_receive_stream(ledger: Ledger, deadline: TimeDelta) -> Self {
         Self {
             receiving: Some(Receiving {
                 ledger,
                 deadline,
-                is_ordered,
-                unnumbered: 0,
+                bond: Bond::default(),
+                last_taken: None,
                 taken: Taken::default(),
             }),
             ..Self::of_send_stream()
@@ -103,53 +102,40 @@ impl Outflow {
     /// The stream has ended. Its application may still read what is in the ring.
     pub fn close(&mut self) {
         self.flush();
-        self.client.iter_mut().for_each(|it| while it.pop_before(u64::MAX).is_some() {});
+        self.settle(hawser::now());
+        if let Some(client) = &mut self.client {
+            client.finish(&mut self.backlog);
+            while client.pop_before(u64::MAX).is_some() {}
+        }
     }
 
-    /// Makes losses of messages that the application says it has taken and not used.
-    pub fn take_back(&mut self, unused: Vec<(u64, Range<u64>)>) {
-        self.flush();
-        let Some((client, receiving)) = self.client.as_mut().zip(self.receiving.as_mut()) else {
-            return;
-        };
-        let each =
-            unused.into_iter().flat_map(|(epoch, all)| all.map(move |it| (Epoch(epoch), Seq(it))));
-        for (epoch, seq) in each.take(MOST_GIVEN_BACK) {
-            let next = self.context.epoch.filter(|it| it.0 == epoch).map(|it| it.1);
-            if next.is_some_and(|it| seq >= it) || !client.count_unused() {
-                return;
-            }
-            receiving.lose(seq, next.is_some() && epoch == self.epoch);
-            // The next application begins in the epoch that this one has reached.
-            if next.is_some() {
-                let event = StreamEvent::lost(only(seq));
-                client.given_back.push(Record { at: Time::default(), epoch, event });
-            }
+    /// This end has asked the sender to end the epoch.
+    pub fn note_closing(&self) {
+        if let Some(client) = self.client.as_ref().filter(|_| self.is_live) {
+            client.attachment.memory.word(Word::EndedHere).store(self.epoch.0, SeqCst);
         }
+    }
+
+    pub fn set_bond(&mut self, bond: Bond) {
+        self.receiving.iter_mut().for_each(|it| it.bond = bond);
     }
 
     /// Ends the ring.
     pub fn detach(&mut self) {
         self.flush();
-        self.take_counts();
+        self.settle(hawser::now());
         let Some(mut client) = self.client.take() else { return };
         client.close();
-        let mut later =
-            std::mem::replace(&mut self.backlog, std::mem::take(&mut client.given_back));
+        let mut later = std::mem::take(&mut self.backlog);
         if let Some(receiving) = &mut self.receiving {
-            let mut epoch = self.context.epoch.map_or(self.epoch, |it| it.0);
             while let Some(listed) = client.pop_before(u64::MAX) {
-                let record = match listed {
-                    Listed::Message { seq, has_expired, is_of_latest_epoch } => {
-                        if !has_expired {
-                            receiving.lose(seq, is_of_latest_epoch);
-                        }
+                self.backlog.push(match listed {
+                    Listed::Message(epoch, seq) => {
+                        receiving.lose(epoch, seq);
                         Record { at: Time::default(), epoch, event: StreamEvent::lost(only(seq)) }
                     }
                     Listed::Record(record) => record,
-                };
-                epoch = record.epoch;
-                self.backlog.push(record);
+                });
             }
             std::iter::from_fn(|| later.pop()).for_each(|it| self.backlog.push(it));
             receiving.taken.end();
@@ -162,7 +148,7 @@ impl Outflow {
     /// Takes an event of a receive stream. The application sees it after the next [`flush`](Self::flush).
     pub fn put(&mut self, event: Event<'_>) {
         let receiving = self.receiving.as_mut().expect("it is a receive stream");
-        let Receiving { ledger, deadline, .. } = receiving;
+        let Receiving { ledger, deadline, bond, .. } = receiving;
         let event = match event {
             Event::Delivered { seq, payload, sent_at, valid_until } => {
                 match &mut self.client {
@@ -171,10 +157,11 @@ impl Outflow {
                             && client.push_message(
                                 (self.epoch, seq),
                                 [sent_at, valid_until],
+                                *bond,
                                 payload,
                             )
                         {
-                            return;
+                            return ledger.hold(seq);
                         }
                         ledger.lose(seq);
                     }
@@ -191,7 +178,7 @@ impl Outflow {
             Event::Lost(numbers) => StreamEvent::lost(numbers),
             Event::Connection(event) => StreamEvent::Connection(event),
         };
-        ledger.report(event.clone());
+        ledger.report_and_hold(event.clone());
         self.tell(event);
     }
 
@@ -203,10 +190,8 @@ impl Outflow {
                 event = name.map_or(event, |it| StreamEvent::NamedController(console, it));
             }
             StreamEvent::Connection(ConnectionEvent::NewEpoch(epoch)) => {
-                self.take_counts();
                 (self.epoch, self.is_live) = (epoch, true);
                 self.client.iter_mut().for_each(|it| it.set_epoch(Some(epoch)));
-                self.receiving.iter_mut().for_each(|it| it.unnumbered = 0);
             }
             StreamEvent::Connection(ConnectionEvent::EpochEnded { .. }) => {
                 self.is_live = false;
@@ -231,39 +216,40 @@ impl Outflow {
         self.client.iter().for_each(Client::alert);
     }
 
-    /// Makes every message in the ring a loss, unless the application has taken it already.
-    pub fn void_messages(&mut self) {
-        self.client.iter_mut().for_each(Client::void_messages);
-    }
-
     pub fn flush(&mut self) {
         let Some(client) = &mut self.client else { return };
         client.catch_up(&mut self.backlog, self.receiving.is_some());
         client.publish(self.receiving.is_none());
-        client.take_released(|listed| match listed {
-            Listed::Message { seq, has_expired, .. } => {
-                self.context.account_for(only(seq).end);
-                if let Some((receiving, (epoch, _))) =
-                    self.receiving.as_mut().zip(self.context.epoch)
-                    && !has_expired
-                {
-                    receiving.taken.add(epoch, seq);
-                }
+    }
+
+    /// Settles each message that the application has taken or missed by `now`, which must have passed.
+    pub fn settle(&mut self, now: Time) {
+        let Some((client, receiving)) = self.client.as_mut().zip(self.receiving.as_mut()) else {
+            return;
+        };
+        client.follow(now, |progress| match progress {
+            Progress::Named(Miss { epoch, numbers, late: Some(count) }) => {
+                receiving.name_late(epoch, numbers, count)
             }
-            Listed::Record(record) => self.context.apply(&record.event),
+            Progress::Named(Miss { epoch, numbers, late: None }) => {
+                (numbers.start.0..numbers.end.0).for_each(|it| receiving.lose(epoch, Seq(it)))
+            }
+            Progress::RanOut(epoch, seq) => receiving.lose(epoch, seq),
+            Progress::Released(Listed::Message(epoch, seq)) => {
+                self.context.account_for(only(seq).end);
+                receiving.take(epoch, seq);
+            }
+            Progress::Released(Listed::Record(record)) => self.context.apply(&record.event),
         });
     }
 
     /// Call it often, with a time that has passed.
     pub fn maintain(&mut self, now: Time) {
         self.flush();
-        self.take_counts();
+        self.settle(now);
         let Some(receiving) = &mut self.receiving else { return };
-        if let Some(client) = &mut self.client {
+        if self.client.is_some() {
             receiving.taken.date(now);
-            while let Some((seq, is_of_latest_epoch)) = client.next_expired(now) {
-                receiving.lose(seq, is_of_latest_epoch);
-            }
             if receiving.ledger.failures.icmp_error.is_some() {
                 receiving.ledger.let_alarm_run_out();
             }
@@ -271,49 +257,49 @@ impl Outflow {
         receiving.ledger.maintain();
     }
 
-    /// A message in the ring is held until the application takes it, or until it has run out.
     pub fn undelivered(&self) -> Option<Undelivered> {
-        let Receiving { ledger, is_ordered, unnumbered, .. } = self.receiving.as_ref()?;
-        let mut held = self.client.iter().flat_map(Client::held);
-        let Undelivered { epoch, lost, .. } = ledger.undelivered();
-        let held_from = if *is_ordered { held.next() } else { held.min() };
-        Some(Undelivered { epoch, held_from, lost: lost + unnumbered })
+        Some(self.receiving.as_ref()?.ledger.undelivered())
     }
 
     /// Those of a receive stream.
     pub fn failures(&self) -> Failures {
         self.receiving.as_ref().map(|it| it.ledger.failures).unwrap_or_default()
     }
-
-    fn take_counts(&mut self) {
-        if let Some((client, receiving)) = self.client.as_mut().zip(self.receiving.as_mut()) {
-            let [lost, late] = client.take_counts();
-            receiving.ledger.failures.lost += lost;
-            receiving.ledger.failures.late += late;
-            receiving.unnumbered += lost;
-        }
-    }
 }
 
 impl Receiving {
     /// Reports what the applications that have ended may have got late, in the log and to their successor.
     fn correct(&mut self, correction: Correction, backlog: &mut Backlog) {
-        let (late, count) = self.taken.correct(correction);
-        self.ledger.failures.late += count;
+        let (late, mut count) = self.taken.correct(correction);
         for (epoch, numbers) in late {
-            let event = StreamEvent::Late(numbers);
-            if epoch == self.ledger.epoch() {
-                self.ledger.report(event.clone());
-            }
-            backlog.push(Record { at: Time::default(), epoch, event });
+            self.name_late(epoch, numbers.clone(), std::mem::take(&mut count));
+            backlog.push(Record { at: Time::default(), epoch, event: StreamEvent::Late(numbers) });
         }
     }
 
-    /// No line of an earlier epoch may follow the start of a new one.
-    fn lose(&mut self, seq: Seq, is_of_latest_epoch: bool) {
-        match is_of_latest_epoch {
-            true => self.ledger.lose(seq),
-            false => self.ledger.failures.lost += 1,
+    fn take(&mut self, epoch: Epoch, seq: Seq) {
+        if self.ledger.outcomes.settle(epoch, seq) {
+            self.taken.add(epoch, seq);
+            self.last_taken = Some((epoch, seq));
+        }
+    }
+
+    /// It leaves a message that is settled. No line of an earlier epoch may follow the start of a new one.
+    fn lose(&mut self, epoch: Epoch, seq: Seq) {
+        let is_open = self.ledger.outcomes.settle(epoch, seq)
+            || self.last_taken.take_if(|it| *it == (epoch, seq)).is_some();
+        match (is_open, epoch == self.ledger.epoch()) {
+            (false, _) => {}
+            (true, true) => self.ledger.lose(seq),
+            (true, false) => self.ledger.failures.lost += 1,
+        }
+    }
+
+    fn name_late(&mut self, epoch: Epoch, numbers: Range<Seq>, count: u64) {
+        self.ledger.failures.late += count;
+        self.ledger.outcomes.miss(epoch, count);
+        if epoch == self.ledger.epoch() {
+            self.ledger.report(StreamEvent::Late(numbers));
         }
     }
 }
@@ -358,7 +344,7 @@ mod tests {
     const DEADLINE: TimeDelta = TimeDelta::from_secs(60);
 
     fn in_an_epoch() -> Outflow {
-        let mut outflow = Outflow::of_receive_stream(Ledger::for_test(), DEADLINE, true);
+        let mut outflow = Outflow::of_receive_stream(Ledger::for_test(), DEADLINE);
         outflow.put(Event::Connection(ConnectionEvent::NewEpoch(EPOCH)));
         outflow
     }
@@ -367,7 +353,10 @@ mod tests {
         let (socket, bell) = (socket::open().unwrap().into(), Bell::create().unwrap().0);
         let memory = StreamMemory::create(Direction::Receive, DEADLINE).unwrap().0;
         let (session, reader) = (Session { id: 1, socket, bell }, Reader::new(memory.outbound()));
-        outflow.attach(Attachment { session: session.into(), slot: 1, memory }, None);
+        outflow.attach(
+            Attachment { session: session.into(), slot: 1, memory, spell: Arc::default() },
+            None,
+        );
         reader
     }
 

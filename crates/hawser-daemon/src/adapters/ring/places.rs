@@ -2,12 +2,11 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, mpsc};
 
 use hawser::config::StreamSettings;
-use hawser::ring::{Bell, StreamMemory};
+use hawser::ring::{Bell, SpellWord, StreamMemory};
 use hawser::runtime::StreamKey;
 use hawser_io::Waker;
 use parking_lot::Mutex;
@@ -51,15 +50,12 @@ pub(super) enum Question {
     Attach(Attachment),
     /// The session with this id will ring this bell for its send stream.
     Bind(u64, Arc<WorkerBell>),
-    /// The session with this id has not used the messages of these epochs and numbers.
-    GiveBack(u64, Vec<(u64, Range<u64>)>),
     /// From the session with this id. The channel closes once the worker has let go of the memory.
     Detach(u64),
 }
 
 pub(super) enum Answer {
     Attached,
-    Done,
     /// With the stream's slot in the bell.
     Bound(u32),
     Taken(Arc<Session>),
@@ -75,6 +71,8 @@ pub(super) struct Attachment {
     /// In the session's bell.
     pub slot: u32,
     pub memory: StreamMemory,
+    /// Its word for the stream's peer.
+    pub spell: Arc<SpellWord>,
 }
 
 /// What one application rings when it has sent on any of one worker's streams.

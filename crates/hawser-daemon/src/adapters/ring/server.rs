@@ -10,19 +10,23 @@ use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use hawser::Error;
 use hawser::config::{ConfigError, EndpointSettings, PeerSettings};
+use hawser::ring::SpellReaders;
 use hawser::ring::socket::{self, CHANGES_SLOT, ListedPeer, ListedStream, Reply};
 use hawser::runtime::EndpointControl;
-use parking_lot::{Mutex, RwLock};
+use nix::sys::socket::{getsockopt, sockopt};
+use parking_lot::Mutex;
 use rustix::io::Errno;
 use rustix::net::{Shutdown, SocketAddrUnix, SocketFlags};
 
 use super::RingAdapter;
+use super::ahead::Permits;
+use super::marks::Marks;
 use super::places::Places;
 use super::session::Session;
 use crate::log::{Event, Logger};
@@ -50,15 +54,18 @@ pub(crate) struct Listener {
     /// The device and the inode of its file.
     identity: (u64, u64),
     socket: Arc<OwnedFd>,
+    marks: Marks,
 }
 
 /// What the sessions share.
 #[derive(Default)]
 pub(super) struct Directory {
     pub places: Places,
+    pub readers: SpellReaders,
+    pub permits: Permits,
     pub is_stopping: AtomicBool,
-    /// For the streams that their applications restart. There is none while the service changes them itself.
-    pub control: RwLock<Option<EndpointControl>>,
+    /// For the streams that their applications restart.
+    pub control: OnceLock<EndpointControl>,
     listing: Mutex<Arc<Listing>>,
     connections: Mutex<Vec<Connection>>,
     /// For each user, when its last request would have been answered at the steady pace.
@@ -83,12 +90,17 @@ impl RingServer {
     /// The adapter of one more worker.
     pub fn adapter(&mut self, logger: &Logger) -> io::Result<RingAdapter> {
         self.workers += 1;
-        RingAdapter::new(logger.clone(), self.directory.places.clone(), self.workers - 1)
+        RingAdapter::new(
+            logger.clone(),
+            self.directory.places.clone(),
+            self.directory.readers.clone(),
+            self.workers - 1,
+        )
     }
 
-    /// Lets applications restart their streams, or waits until none does.
-    pub fn set_control(&self, control: Option<EndpointControl>) {
-        *self.directory.control.write() = control;
+    /// Lets applications restart their streams.
+    pub fn set_control(&self, control: EndpointControl) {
+        self.directory.control.get_or_init(|| control);
     }
 
     /// Opens the socket that `settings` need, unless it is open. Connections wait there until [`apply`](Self::apply).
@@ -127,7 +139,10 @@ impl RingServer {
         sessions.iter().for_each(|session| session.bell.ring(CHANGES_SLOT, true));
         if let Some(listener) = new {
             let (socket, directory) = (listener.socket.clone(), self.directory.clone());
-            thread::Builder::new().name("rings".into()).spawn(move || directory.accept(&socket))?;
+            let marks = listener.marks.clone();
+            thread::Builder::new()
+                .name("rings".into())
+                .spawn(move || directory.accept(&socket, &marks))?;
             logger.write(None, Event::RingsReady { socket: listener.path.display().to_string() });
             self.listener = Some(listener);
         }
@@ -170,9 +185,9 @@ impl Listener {
             }
         }
         rustix::net::bind(&socket, &address)?;
-        let listener =
-            Self { path: path.to_owned(), identity: identity(path)?, socket: socket.into() };
-        rustix::net::listen(&listener.socket, 4096)?;
+        rustix::net::listen(&socket, 4096)?;
+        let (identity, marks) = (identity(path)?, Marks::new(path));
+        let listener = Self { path: path.to_owned(), identity, socket: socket.into(), marks };
         fs::set_permissions(path, Permissions::from_mode(0o666))?;
         Ok(listener)
     }
@@ -214,13 +229,13 @@ impl Directory {
         own.into_iter().for_each(|it| it.2 = Arc::downgrade(session));
     }
 
-    fn accept(self: Arc<Self>, listener: &OwnedFd) {
+    fn accept(self: Arc<Self>, listener: &OwnedFd, marks: &Marks) {
         loop {
             match rustix::net::accept_with(listener, SocketFlags::CLOEXEC) {
                 Ok(socket) => {
                     let socket = Arc::new(socket);
                     if let Some(reply) = self
-                        .admit(&socket)
+                        .admit(&socket, marks.clone())
                         .unwrap_or_else(|it| Some(Reply::Refused(it.to_string())))
                     {
                         socket::send(socket, &reply, &[]).ok();
@@ -233,8 +248,9 @@ impl Directory {
     }
 
     /// Starts a session, or returns the only answer.
-    fn admit(self: &Arc<Self>, socket: &Arc<OwnedFd>) -> io::Result<Option<Reply>> {
-        let uid = rustix::net::sockopt::socket_peercred(socket)?.uid.as_raw();
+    fn admit(self: &Arc<Self>, socket: &Arc<OwnedFd>, marks: Marks) -> io::Result<Option<Reply>> {
+        // Not rustix, which cannot hold the process id of zero that a program in another namespace has.
+        let uid = getsockopt(socket, sockopt::PeerCredentials)?.uid();
         let streams = self.listing().streams_of(uid);
         if streams == 0 {
             return Ok(Some(Reply::Stranger { uid }));
@@ -250,7 +266,7 @@ impl Directory {
         let (socket, directory) = (socket.clone(), self.clone());
         thread::Builder::new()
             .name("session".into())
-            .spawn(move || Session::serve(socket, uid, &directory))?;
+            .spawn(move || Session::serve(socket, uid, &directory, &marks))?;
         Ok(None)
     }
 }

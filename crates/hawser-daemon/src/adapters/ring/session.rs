@@ -3,8 +3,8 @@
 //! A user's share of the service is bounded: in sessions, in requests a second, and to one unread answer in each session.
 //! The kernel counts the descriptors in unread answers against the service's user, and past a limit passes no more to anybody.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
@@ -15,13 +15,17 @@ use std::time::Duration;
 
 use hawser::Direction;
 use hawser::config::RingSettings;
-use hawser::ring::socket::{self, CHANGES_SLOT, ListedPeer, ListedStream, Reply, Request, VERSION};
-use hawser::ring::{Bell, MOST_SLOTS, StreamMemory};
+use hawser::ring::socket::{
+    self, CHANGES_SLOT, ListedPeer, ListedStream, MOST_AT_ONCE, Reply, Request, VERSION,
+};
+use hawser::ring::{Bell, MOST_SLOTS, SpellTable, SpellWord, StreamMemory};
 use hawser_proto::TimeDelta;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec};
 use rustix::net::Shutdown;
 
 use super::MAILBOX;
+use super::ahead::Ahead;
+use super::marks::Marks;
 use super::places::{
     Answer, Attachment, Command, Mailbox, Name, Place, Question, WorkerBell, has_closed,
 };
@@ -49,6 +53,11 @@ struct Server<'a> {
     held: HashMap<Name, Held>,
     /// By the number of their worker, each with its descriptor.
     bells: HashMap<usize, (Arc<Mailbox>, Arc<WorkerBell>, OwnedFd)>,
+    table: Option<SpellTable>,
+    /// The words of its table of spells that are kept up to date, by their place. Then each peer's latest.
+    words: HashMap<usize, Arc<SpellWord>>,
+    spells: HashMap<String, Arc<SpellWord>>,
+    ahead: Ahead,
 }
 
 struct Held {
@@ -59,18 +68,25 @@ struct Held {
 
 impl Session {
     /// Answers until the application hangs up, or breaks the rules.
-    pub fn serve(socket: Arc<OwnedFd>, uid: u32, directory: &Directory) {
+    pub fn serve(socket: Arc<OwnedFd>, uid: u32, directory: &Directory, marks: &Marks) {
         directory.wait_for_turn(uid);
-        let session = match Self::greet(&socket) {
+        let session = match Self::greet(&socket, uid, marks) {
             Ok(session) => Arc::new(session),
             Err(error) => {
                 return drop(socket::send(socket, &Reply::Refused(error.to_string()), &[]));
             }
         };
         directory.register(&session);
+        let (held, bells, table, words, spells, ahead) = Default::default();
         let mut server =
-            Server { session, uid, directory, held: HashMap::new(), bells: HashMap::new() };
-        while socket::recv(&socket).and_then(|(request, _)| server.answer(request)).is_ok() {}
+            Server { session, uid, directory, held, bells, table, words, spells, ahead };
+        while socket::recv(&socket)
+            .and_then(|(request, files)| server.answer(request, files))
+            .is_ok()
+        {
+            server.ahead.end_if_empty();
+        }
+        server.ahead = Ahead::default();
         // If it is this side that has failed, the application still reads its rings, so they must not be wiped yet.
         rustix::net::shutdown(&socket, Shutdown::Write).ok();
         while !server.session.has_hung_up(None) {}
@@ -85,7 +101,7 @@ impl Session {
         }
     }
 
-    fn greet(socket: &Arc<OwnedFd>) -> io::Result<Self> {
+    fn greet(socket: &Arc<OwnedFd>, uid: u32, marks: &Marks) -> io::Result<Self> {
         static IDS: AtomicU64 = AtomicU64::new(MAILBOX + 1);
         let (Request::Hello { version }, files) = socket::recv(socket)? else {
             return Err(io::Error::other("the first request must be `hello`"));
@@ -97,9 +113,11 @@ impl Session {
                 "{problem}; use the library that came with the service"
             )));
         }
-        let bell = Bell::open(files.first().ok_or(ErrorKind::InvalidData)?.as_fd())?;
-        let (now, boot_offset) = (hawser_io::now(), hawser_io::boot_offset());
-        socket::send(socket, &Reply::Welcome { now, boot_offset }, &[])?;
+        let [bell] = socket::exactly(files)?;
+        let (bell, locks) = (Bell::open(bell.as_fd())?, marks.open_locks(uid));
+        let (clock_offset, run) = (hawser_io::time_namespace_offset(), marks.run.clone());
+        let welcome = Reply::Welcome { now: hawser_io::now(), clock_offset, run };
+        socket::send(socket, &welcome, locks.as_ref().map(AsFd::as_fd).as_slice())?;
         Ok(Self { id: IDS.fetch_add(1, Relaxed), socket: socket.clone(), bell })
     }
 
@@ -114,7 +132,7 @@ impl Session {
 }
 
 impl Server<'_> {
-    fn answer(&mut self, request: Request) -> io::Result<()> {
+    fn answer(&mut self, request: Request, files: Vec<OwnedFd>) -> io::Result<()> {
         self.directory.wait_for_turn(self.uid);
         match request {
             _ if self.session.has_unread() => return Err(ErrorKind::InvalidData.into()),
@@ -134,14 +152,14 @@ impl Server<'_> {
                 return self.send_outcome(outcome);
             }
             Request::Bind { slot } => {
-                let outcome = self.place_in(slot).and_then(|it| self.bind(&it));
+                let outcome = self.bind(slot);
                 return self.send_outcome(outcome);
             }
-            Request::GiveBack { slot, unused } => {
-                let question = |_: &_| Ok(Question::GiveBack(self.session.id, unused.clone()));
-                let answer = self.place_in(slot).and_then(|it| ask(&it, question));
-                return self.send_outcome(answer.map(|_| (Reply::Done, Vec::new())));
+            Request::Follow { peers } => {
+                let outcome = self.follow(peers, files).map(|()| (Reply::Done, Vec::new()));
+                return self.send_outcome(outcome);
             }
+            Request::Prepare { streams } => self.prepare(streams),
             Request::Detach { slot, restart } => {
                 for (_, held) in Vec::from_iter(self.held.extract_if(|_, it| it.slot == slot)) {
                     let place = held.place.clone();
@@ -163,15 +181,69 @@ impl Server<'_> {
             .ok_or_else(has_closed)
     }
 
-    /// A stream that a reload has replaced meanwhile has had a new epoch already. It may still be closing, but its name
-    /// is its successor's. No reload runs while the control is held.
+    /// A stream that a reload has ended or replaced meanwhile has had its end already.
     fn restart(&self, place: &Arc<Place>) {
+        let (places, meant) = (self.directory.places.clone(), place.clone());
+        let is_meant = move || places.find(&meant.name).is_some_and(|it| Arc::ptr_eq(&it, &meant));
         let (peer, stream) = &place.name;
-        if let Some(control) = &*self.directory.control.read()
-            && self.directory.places.find(&place.name).is_some_and(|it| Arc::ptr_eq(&it, place))
-            && control.remove_stream(peer, stream).is_ok()
-        {
-            control.add_stream(peer, place.stream.clone()).ok();
+        self.directory.control.get().map(|it| it.restart_stream(peer, stream, is_meant));
+    }
+
+    /// It learns nothing of another user's peers.
+    fn follow(&mut self, peers: Vec<(String, usize)>, files: Vec<OwnedFd>) -> io::Result<()> {
+        let ([table], listing) = (socket::exactly(files)?, self.directory.listing());
+        let table = match &self.table {
+            Some(table) => table,
+            None => self.table.insert(SpellTable::open(table.as_fd())?),
+        };
+        let own =
+            listing.peers.iter().filter(|it| it.1.iter().any(|it| listing.allows(&it.1, self.uid)));
+        let own: HashSet<_> = own.map(|it| &it.0.name).collect();
+        for (peer, index) in peers.into_iter().take(MOST_AT_ONCE) {
+            let word = table.word(index)?;
+            self.words.insert(index, word.clone());
+            if own.contains(&peer) {
+                self.directory.readers.follow(&peer, &word);
+                self.spells.insert(peer, word);
+            } else {
+                word.end_all();
+            }
+        }
+        Ok(())
+    }
+
+    /// What fails here is tried again, and answered, when the application asks for it.
+    fn prepare(&mut self, mut streams: Vec<(String, ListedStream, u32)>) {
+        let is_permitted = self.ahead.begin(&self.directory.permits, self.uid);
+        streams.truncate(if is_permitted { MOST_AT_ONCE } else { 0 });
+        let (mut asked, mut names) = (Vec::new(), HashSet::new());
+        streams.retain(|(peer, stream, _)| names.insert((peer.clone(), stream.name.clone())));
+        let_go(&self.session, names.iter().filter_map(|it| self.held.remove(it)));
+        for (peer, stream, slot) in streams {
+            self.directory.wait_for_turn(self.uid);
+            let Ok((place, attachment, file)) = self.make_rings(peer, &stream, slot) else {
+                continue;
+            };
+            let attached = place.ask(|_| Ok(Question::Attach(attachment.clone())));
+            let mut worker = 0;
+            let bound =
+                stream.sends.then(|| place.ask(|it| self.question_to_bind(it, &mut worker)));
+            asked.push((
+                Held { slot, place, memory: attachment.memory },
+                file,
+                attached,
+                bound,
+                worker,
+            ));
+        }
+        for (held, file, attached, bound, worker) in asked {
+            if let Ok(Ok(Answer::Attached)) = attached.map(|it| it.recv()) {
+                if let Some(Answer::Bound(slot)) = bound.and_then(|it| it.ok()?.recv().ok()) {
+                    self.ahead.bindings.insert(held.slot, (worker, slot));
+                }
+                self.ahead.memories.insert((held.place.name.clone(), held.slot), file);
+                self.held.insert(held.place.name.clone(), held);
+            }
         }
     }
 
@@ -192,10 +264,30 @@ impl Server<'_> {
         slot: u32,
     ) -> io::Result<(Reply, Vec<OwnedFd>)> {
         let name = (peer, stream.name.clone());
+        if let Some(file) = self.ahead.memories.remove(&(name.clone(), slot)) {
+            return Ok((Reply::Attached, vec![file]));
+        }
+        self.ahead.bindings.remove(&slot);
         let_go(&self.session, self.held.remove(&name));
+        let (place, attachment, file) = self.make_rings(name.0.clone(), &stream, slot)?;
+        let Answer::Attached = ask(&place, |_| Ok(Question::Attach(attachment.clone())))? else {
+            return Ok((Reply::Taken, Vec::new()));
+        };
+        self.held.insert(name, Held { slot, place, memory: attachment.memory });
+        Ok((Reply::Attached, vec![file]))
+    }
+
+    /// Finds a stream of this user's, and makes the memory for it.
+    fn make_rings(
+        &self,
+        peer: String,
+        stream: &ListedStream,
+        slot: u32,
+    ) -> io::Result<(Arc<Place>, Attachment, OwnedFd)> {
+        let name = (peer, stream.name.clone());
         let is_its = |it: &RingSettings| self.directory.listing().allows(&it.user, self.uid);
         let is_allowed = |it: &Arc<Place>| {
-            ListedStream::new(&it.stream) == stream && it.stream.ring.as_ref().is_some_and(is_its)
+            ListedStream::new(&it.stream) == *stream && it.stream.ring.as_ref().is_some_and(is_its)
         };
         let Some(place) = self.directory.places.find(&name).filter(is_allowed) else {
             let (peer, stream) = name;
@@ -209,28 +301,35 @@ impl Server<'_> {
         let direction = if stream.sends { Direction::Send } else { Direction::Receive };
         let (memory, file) =
             StreamMemory::create(direction, TimeDelta::from_nanos(stream.deadline_ns))?;
-        let attachment = Attachment { session: self.session.clone(), slot, memory: memory.clone() };
-        let Answer::Attached = ask(&place, |_| Ok(Question::Attach(attachment.clone())))? else {
-            return Ok((Reply::Taken, Vec::new()));
-        };
-        self.held.insert(name, Held { slot, place, memory });
-        Ok((Reply::Attached, vec![file]))
+        let spell = self.spells.get(&name.0).cloned().unwrap_or_default();
+        Ok((place, Attachment { session: self.session.clone(), slot, memory, spell }, file))
+    }
+
+    /// It also says which `worker` is asked.
+    fn question_to_bind(
+        &mut self,
+        mailbox: &Arc<Mailbox>,
+        worker: &mut usize,
+    ) -> io::Result<Question> {
+        *worker = mailbox.number;
+        if let Entry::Vacant(place) = self.bells.entry(*worker) {
+            let (bell, file) = Bell::create()?;
+            let waker = rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+            place.insert((mailbox.clone(), WorkerBell { bell, waker }.into(), file));
+        }
+        Ok(Question::Bind(self.session.id, self.bells[worker].1.clone()))
     }
 
     /// Gives a send stream a slot in this application's bell at its worker.
-    fn bind(&mut self, place: &Arc<Place>) -> io::Result<(Reply, Vec<OwnedFd>)> {
-        let mut worker = 0;
-        let answer = ask(place, |mailbox| {
-            worker = mailbox.number;
-            if let Entry::Vacant(place) = self.bells.entry(worker) {
-                let (bell, file) = Bell::create()?;
-                let waker =
-                    rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-                place.insert((mailbox.clone(), WorkerBell { bell, waker }.into(), file));
-            }
-            Ok(Question::Bind(self.session.id, self.bells[&worker].1.clone()))
-        });
-        let Answer::Bound(slot) = answer? else { return Err(has_closed()) };
+    fn bind(&mut self, slot: u32) -> io::Result<(Reply, Vec<OwnedFd>)> {
+        let (place, mut worker) = (self.place_in(slot)?, 0);
+        let (worker, slot) = match self.ahead.bindings.remove(&slot) {
+            Some(binding) => binding,
+            None => match ask(&place, |it| self.question_to_bind(it, &mut worker))? {
+                Answer::Bound(slot) => (worker, slot),
+                _ => return Err(has_closed()),
+            },
+        };
         let (_, bell, file) = &self.bells[&worker];
         Ok((Reply::Bound { worker, slot }, vec![file.try_clone()?, bell.waker.try_clone()?]))
     }

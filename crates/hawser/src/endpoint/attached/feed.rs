@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 
 use hawser_proto::{ConnectionEvent, Correction, Epoch, Event, Seq, Time};
 
 use crate::endpoint::unread::{Header, Unread, is_too_late};
-use crate::ring::{Bell, Corrupt, Label, Reader, Ring, Sleeper, StreamMemory, Word, Writer};
+use crate::ring::{Bell, Corrupt, Label, Reader, Ring, Sleeper, Stamp, StreamMemory, Word, Writer};
 use crate::runtime::backlog::{StreamEvent, only};
 
 /// Reads what the service writes.
@@ -22,13 +22,15 @@ pub(in crate::endpoint) struct Feed {
     reader: Reader,
     /// By how many nanoseconds the service's clock is ahead.
     ahead: i64,
+    /// That of the next message.
+    spell: Stamp,
     /// The last [`Word::VoidBefore`] that it has acted on.
     voided: u64,
     released: u64,
     /// The messages of the present epoch that it has read of.
     tally: Option<Tally>,
-    /// The stream's expired and late messages, as far as the service has been told of them.
-    told: Option<[u64; 2]>,
+    /// Where a receive stream names the messages that it has missed.
+    misses: Writer,
 }
 
 /// Writes a send stream's messages.
@@ -64,12 +66,13 @@ impl Feed {
     pub(super) fn new(memory: StreamMemory, ahead: i64) -> Self {
         Self {
             reader: Reader::new(memory.outbound()),
+            misses: Writer::new(memory.inbound()),
             memory,
             ahead,
+            spell: Stamp::default(),
             voided: 0,
             released: 0,
             tally: None,
-            told: None,
         }
     }
 
@@ -86,6 +89,15 @@ impl Feed {
         Some(self.memory.word(Word::Epoch).load(Acquire)).filter(|&it| it != 0).map(Epoch)
     }
 
+    /// The epoch that the service has asked the sender to end.
+    pub fn ended_here(&self) -> Option<Epoch> {
+        Some(self.memory.word(Word::EndedHere).load(Acquire)).filter(|&it| it != 0).map(Epoch)
+    }
+
+    pub fn most_unread(&self) -> usize {
+        self.memory.most_unread()
+    }
+
     /// Whether a send stream has moved to another worker.
     pub fn is_unbound(&self) -> bool {
         self.memory.word(Word::Unbound).load(Acquire) != 0
@@ -96,26 +108,28 @@ impl Feed {
         let ahead = self.memory.word(Word::ReadAheadTo).load(Acquire);
         self.reader.look()?;
         // After the look, so that it is as new as any record.
-        let void = self.follow_voiding(unread, now);
-        self.told.get_or_insert([unread.failures.lost, unread.failures.late]);
+        let void = self.memory.word(Word::VoidBefore).load(Acquire);
+        if std::mem::replace(&mut self.voided, void) != void {
+            unread.give_up_messages(now);
+        }
         while all || !unread.has_message() || self.reader.position() < ahead {
             let position = self.reader.position();
             match self.next()? {
                 None => break,
+                Some(Label::Spell(spell)) => self.spell = spell,
+                Some(Label::Miss(_)) => return Err(Corrupt),
                 Some(Label::Message { epoch, seq, sent_at, then }) => {
                     let [sent_at, valid_until] =
                         [sent_at, then].map(|it| it.minus_nanos(self.ahead));
                     let valid_until = if position < void { Time::default() } else { valid_until };
+                    let (spell, ring) = (self.spell, unread.ring);
+                    let header =
+                        Header { epoch, seq, sent_at, valid_until, spell, ring, is_lent: false };
                     let mut bytes = Vec::new();
                     if !is_too_late(now, valid_until) {
                         self.reader.read_payload(&mut bytes);
                     }
-                    unread.push_message(
-                        now,
-                        Header { epoch, seq, sent_at, valid_until },
-                        bytes,
-                        position,
-                    );
+                    unread.push_message(now, header, bytes, position);
                 }
                 Some(Label::NewEpoch(epoch, _)) => {
                     unread
@@ -134,29 +148,20 @@ impl Feed {
         Ok(())
     }
 
-    /// Gives up the messages in `unread` that the service has made void. Returns the position where those end.
-    pub fn follow_voiding(&mut self, unread: &mut Unread, now: Time) -> u64 {
-        let void = self.memory.word(Word::VoidBefore).load(Acquire);
-        if std::mem::replace(&mut self.voided, void) != void {
-            unread.give_up_messages(now, void);
-        }
-        void
-    }
-
-    /// Tells the service what the application has been given, and what has failed.
-    pub fn confirm(&mut self, unread: &Unread) {
+    /// Tells the service what has failed, and then what the application has been given. What is released and was not
+    /// named first counts as taken.
+    pub fn confirm(&mut self, unread: &mut Unread) {
+        let is_all_told = unread.account.tell(|it| self.misses.push(&Label::Miss(it.clone()), &[]));
+        self.misses.publish();
+        unread
+            .lent_to()
+            .into_iter()
+            .for_each(|it| self.memory.word(Word::LentTo).store(it, SeqCst));
         // A message from an earlier ring has no position in this one.
         let position = unread.handed_over_to(self.reader.position()).min(self.reader.position());
-        if position > self.released {
+        if is_all_told && position > self.released {
             self.released = position;
             self.reader.release(position);
-        }
-        let counts = [unread.failures.lost, unread.failures.late];
-        let told = self.told.replace(counts).unwrap_or(counts);
-        for ((word, count), told) in [Word::Expired, Word::Late].into_iter().zip(counts).zip(told) {
-            if count > told {
-                self.memory.word(word).fetch_add(count - told, Relaxed);
-            }
         }
     }
 
@@ -169,7 +174,7 @@ impl Feed {
                     take(StreamEvent::Connection(ConnectionEvent::NewEpoch(epoch)), next)
                 }
                 Label::Event(_, event) => take(event, Seq(0)),
-                Label::Message { .. } | Label::Correction(_) => return Err(Corrupt),
+                _ => return Err(Corrupt),
             }
         }
         self.reader.release(self.reader.position());
@@ -247,7 +252,7 @@ impl Tally {
 
 impl Outlet {
     pub(super) fn new(memory: StreamMemory, doorbell: Doorbell, ahead: i64) -> Self {
-        let writer = Writer::new(memory.inbound().expect("it is a send stream"));
+        let writer = Writer::new(memory.inbound());
         Self { events: memory.outbound(), memory, writer, doorbell, ahead }
     }
 
@@ -293,13 +298,13 @@ impl Doorbell {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::Ordering::SeqCst;
-
     use hawser_proto::TimeDelta;
 
     use super::*;
     use crate::config::Direction;
+    use crate::endpoint::account::Account;
     use crate::endpoint::unread::Item;
+    use crate::ring::Miss;
 
     const EPOCH: Epoch = Epoch(3);
 
@@ -338,7 +343,7 @@ mod tests {
     fn a_correction_overtakes_the_messages_that_wait_in_the_ring() {
         let (mut feed, mut writer) =
             fed(&[Label::NewEpoch(EPOCH, Seq(0)), message(0, 50), message(1, 55), message(2, 90)]);
-        let mut unread = Unread::default();
+        let mut unread = Unread::new(Account::Attached(Default::default()), Arc::default());
         assert!(
             take(&mut feed, &mut unread, 40).is_err() && take(&mut feed, &mut unread, 40) == Ok(0)
         );
@@ -349,7 +354,11 @@ mod tests {
         feed.memory.word(Word::ReadAheadTo).store(writer.position(), SeqCst);
         let rest = [(); 3].map(|()| take(&mut feed, &mut unread, 41));
         assert_eq!(rest, [Err(StreamEvent::Late(only(Seq(0)))), Err(lost(1..2)), Ok(2)]);
-        assert_eq!([Word::Expired, Word::Late].map(|it| feed.memory.word(it).load(SeqCst)), [1, 1]);
+        let mut told = Reader::new(feed.memory.inbound());
+        told.look().unwrap();
+        let miss = |seq, late| Label::Miss(Miss { epoch: EPOCH, numbers: only(Seq(seq)), late });
+        let told = Vec::from_iter(std::iter::from_fn(|| told.pop().unwrap()));
+        assert_eq!(told, [miss(1, None), miss(0, Some(1))]);
     }
 
     #[test]

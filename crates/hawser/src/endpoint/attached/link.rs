@@ -3,30 +3,30 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::io::{self, ErrorKind};
-use std::ops::Range;
-use std::os::fd::{AsFd, OwnedFd};
-use std::path::Path;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use hawser_io::Uninherited;
-use hawser_proto::{Epoch, Time, TimeDelta};
+use hawser_proto::{Time, TimeDelta};
 use rustix::net::SocketAddrUnix;
 
+use super::Service;
 use super::feed::{Doorbell, Feed, Outlet, WorkerBell};
+use super::spells::Spells;
 use crate::config::{Direction, StreamSettings};
 use crate::endpoint::Stream;
 use crate::now;
-use crate::ring::socket::{self, ListedPeer, ListedStream, Reply, Request, VERSION};
+use crate::ring::socket::{self, ListedPeer, ListedStream, MOST_AT_ONCE, Reply, Request, VERSION};
 use crate::ring::{Bell, StreamMemory};
 
 /// The longest wait for the service's welcome. Later answers are waited for as long as it lives.
 const PATIENCE: Duration = Duration::from_secs(5);
 /// Two processes estimate the host's time asleep separately, and agree far better than this.
 const CLOCKS_AGREE_WITHIN: TimeDelta = TimeDelta::from_micros(10);
-
-/// So many ranges of numbers fit one request.
-const RANGES_AT_ONCE: usize = 256;
 
 pub(super) struct Link {
     socket: Arc<Uninherited>,
@@ -35,7 +35,11 @@ pub(super) struct Link {
     /// By the number of their worker.
     bells: HashMap<usize, Arc<WorkerBell>>,
     /// A request has failed in a way that leaves the next answer unknown.
-    is_broken: bool,
+    fault: Option<ErrorKind>,
+    /// It counts them.
+    answers: Arc<AtomicU64>,
+    /// What the service calls its run.
+    run: PathBuf,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -45,15 +49,22 @@ pub(super) struct Link {
 pub(super) struct Stranger(u32);
 
 impl Link {
-    pub fn open(socket: Arc<Uninherited>, path: &Path, bell: &OwnedFd) -> io::Result<Self> {
+    pub fn open(socket: Arc<Uninherited>, service: &Service) -> io::Result<Self> {
+        let Service { path, bell_file: bell, answers, .. } = service;
         let set_patience = |it| socket.set_read_timeout(it).and(socket.set_write_timeout(it));
         set_patience(Some(PATIENCE))?;
         rustix::net::connect(&**socket, &SocketAddrUnix::new(path)?)?;
         let before = now();
         // A service that refuses this user says why and hangs up at once, so this may fail.
         socket::send(&**socket, &Request::Hello { version: VERSION }, &[bell.as_fd()]).ok();
-        let mut link =
-            Self { socket: socket.clone(), ahead: 0, bells: HashMap::new(), is_broken: false };
+        let mut link = Self {
+            socket: socket.clone(),
+            ahead: 0,
+            bells: HashMap::new(),
+            fault: None,
+            answers: answers.clone(),
+            run: PathBuf::new(),
+        };
         // If it has left the request unread, the kernel tells of that first.
         let reply = match link.answer() {
             Err(error) if error.kind() == ErrorKind::ConnectionReset => {
@@ -61,13 +72,17 @@ impl Link {
             }
             reply => reply,
         };
-        let (theirs, boot_offset) = match reply?.0 {
-            Reply::Welcome { now, boot_offset } => (Time::from_nanos(now), boot_offset),
-            other => return Err(unexpected(other)),
+        let (theirs, clock_offset) = match reply? {
+            (Reply::Welcome { now, clock_offset, run }, files) => {
+                files.into_iter().for_each(|it| service.holds.set_file(it));
+                link.run = run;
+                (Time::from_nanos(now), clock_offset)
+            }
+            (other, _) => return Err(unexpected(other)),
         };
-        link.ahead = hawser_io::boot_offset()
-            .zip(boot_offset)
-            .map_or(0, |(own, theirs)| own.wrapping_sub(theirs));
+        link.ahead = hawser_io::time_namespace_offset()
+            .zip(clock_offset)
+            .map_or(0, |(own, theirs)| theirs.wrapping_sub(own));
         if !(before - CLOCKS_AGREE_WITHIN..=now() + CLOCKS_AGREE_WITHIN)
             .contains(&theirs.minus_nanos(link.ahead))
         {
@@ -79,7 +94,12 @@ impl Link {
     }
 
     pub fn is_broken(&self) -> bool {
-        self.is_broken
+        self.fault.is_some()
+    }
+
+    pub fn has_hung_up(&self) -> bool {
+        use ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+        matches!(self.fault, Some(UnexpectedEof | BrokenPipe | ConnectionReset))
     }
 
     pub fn list(&mut self) -> io::Result<Vec<ListedPeer>> {
@@ -89,6 +109,29 @@ impl Link {
             reply = self.answer()?.0;
         }
         if let Reply::Done = reply { Ok(peers) } else { Err(unexpected(reply)) }
+    }
+
+    /// Has the service count each change of control in the words that it does not know of yet.
+    pub fn follow(&mut self, spells: &Spells, path: &Path) -> io::Result<()> {
+        for peers in spells.take_unfollowed().chunks(MOST_AT_ONCE) {
+            match self.ask_with(&Request::Follow { peers: peers.into() }, &[spells.file.as_fd()])?.0
+            {
+                Reply::Done => {}
+                other => return Err(unexpected(other)),
+            }
+        }
+        spells.set_source(&self.socket, path, &self.run);
+        Ok(())
+    }
+
+    /// Says that it will now attach to these, so that it need not wait for a worker's turn for each.
+    pub fn prepare(&mut self, streams: &[(u32, Stream)]) {
+        let entry = |(slot, it): &(u32, Stream)| {
+            (it.peer().name().into(), ListedStream::new(&it.settings()), *slot)
+        };
+        if streams.len() > 1 {
+            self.ask(&Request::Prepare { streams: streams.iter().map(entry).collect() }).ok();
+        }
     }
 
     /// The rings of `stream`, or none if another application has them.
@@ -104,7 +147,7 @@ impl Link {
         };
         match self.ask(&request)? {
             (Reply::Attached, files) => self
-                .map(slot, stream, &files)
+                .map(slot, stream, files)
                 .map(Some)
                 .inspect_err(|_| _ = self.detach(slot, false)),
             (Reply::Taken, _) => Ok(None),
@@ -116,14 +159,6 @@ impl Link {
         self.ask(&Request::Detach { slot, restart }).map(drop)
     }
 
-    /// Returns whether the service has taken all of them.
-    pub fn give_back(&mut self, slot: u32, unused: &[(Epoch, Range<u64>)]) -> bool {
-        unused.chunks(RANGES_AT_ONCE).all(|these| {
-            let unused = these.iter().map(|(epoch, numbers)| (epoch.0, numbers.clone())).collect();
-            matches!(self.ask(&Request::GiveBack { slot, unused }), Ok((Reply::Done, _)))
-        })
-    }
-
     /// What to ring for the send stream in `slot`.
     pub fn bind(&mut self, slot: u32) -> io::Result<Doorbell> {
         let (worker, slot, files) = match self.ask(&Request::Bind { slot })? {
@@ -131,7 +166,7 @@ impl Link {
             (other, _) => return Err(unexpected(other)),
         };
         if let Entry::Vacant(place) = self.bells.entry(worker) {
-            let [bell, waker] = files.try_into().map_err(|_| ErrorKind::InvalidData)?;
+            let [bell, waker] = socket::exactly(files)?;
             place.insert(WorkerBell { bell: Bell::open(bell.as_fd())?, waker }.into());
         }
         Ok(Doorbell { worker: self.bells[&worker].clone(), slot })
@@ -141,10 +176,11 @@ impl Link {
         &mut self,
         slot: u32,
         stream: &Stream,
-        files: &[OwnedFd],
+        files: Vec<OwnedFd>,
     ) -> io::Result<(Feed, Option<Outlet>)> {
-        let file = files.first().ok_or(ErrorKind::InvalidData)?.as_fd();
-        let memory = StreamMemory::open(file, stream.direction(), stream.deadline().into())?;
+        let [file] = socket::exactly(files)?;
+        let memory =
+            StreamMemory::open(file.as_fd(), stream.direction(), stream.deadline().into())?;
         let doorbell =
             (stream.direction() == Direction::Send).then(|| self.bind(slot)).transpose()?;
         let outlet = doorbell.map(|it| Outlet::new(memory.clone(), it, self.ahead));
@@ -152,23 +188,27 @@ impl Link {
     }
 
     fn ask(&mut self, request: &Request) -> io::Result<(Reply, Vec<OwnedFd>)> {
-        if self.is_broken {
+        self.ask_with(request, &[])
+    }
+
+    fn ask_with(
+        &mut self,
+        request: &Request,
+        files: &[BorrowedFd<'_>],
+    ) -> io::Result<(Reply, Vec<OwnedFd>)> {
+        if self.is_broken() {
             return Err(ErrorKind::BrokenPipe.into());
         }
-        socket::send(&**self.socket, request, &[]).inspect_err(|_| self.is_broken = true)?;
+        socket::send(&**self.socket, request, files)
+            .inspect_err(|it| self.fault = Some(it.kind()))?;
         self.answer()
     }
 
     fn answer(&mut self) -> io::Result<(Reply, Vec<OwnedFd>)> {
-        socket::recv(&**self.socket).inspect_err(|_| self.is_broken = true)
+        let answer = socket::recv(&**self.socket).inspect_err(|it| self.fault = Some(it.kind()))?;
+        self.answers.fetch_add(1, SeqCst);
+        Ok(answer)
     }
-}
-
-pub(super) fn is_hang_up(error: &io::Error) -> bool {
-    matches!(
-        error.kind(),
-        ErrorKind::UnexpectedEof | ErrorKind::BrokenPipe | ErrorKind::ConnectionReset
-    )
 }
 
 pub(super) fn settings_of(entry: &ListedStream) -> StreamSettings {

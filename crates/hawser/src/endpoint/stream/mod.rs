@@ -1,8 +1,9 @@
 //! The handle of one stream, and the way of its events from the worker to a queue.
 
-mod ahead;
+mod loan;
 mod rings;
 
+use std::collections::VecDeque;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
@@ -10,20 +11,26 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hawser_proto::{ConnectionEvent, Epoch, Seq, TimeDelta};
+use hawser_proto::{ConnectionEvent, Epoch, Seq, Time, TimeDelta, Undelivered};
 use parking_lot::{Mutex, MutexGuard};
 
+pub use self::loan::Loan;
+use super::account::Account;
 use super::attached::Feed;
 use super::events::Queue;
 use super::sender::Outgoing;
-use super::unread::Unread;
+use super::unread::{Header, Unread};
 use super::{Event, Peer, Receiver, Sender, StreamStats};
 use crate::config::{Direction, StreamSettings};
+use crate::runtime::Bond;
 use crate::runtime::backlog::StreamEvent;
 use crate::runtime::clock::quick_now;
 use crate::runtime::process::Process;
 use crate::stats::Failures;
 use crate::{Error, now};
+
+/// A stream remembers so many of the epochs that its own end has closed. Each takes a reload or a restart.
+const MOST_ENDED_HERE: usize = 1_024;
 
 /// One stream of one peer, in either direction. An [`Events`](crate::Events) queue gives one with each
 /// event.
@@ -57,6 +64,8 @@ struct State {
     /// At an attached endpoint: its slot in the bell once the application wants it, and what the service writes.
     slot: Option<u32>,
     feed: Option<Feed>,
+    /// The epochs that ended because this end closed, oldest first.
+    ended_here: VecDeque<Epoch>,
 }
 
 impl Stream {
@@ -112,6 +121,14 @@ impl Stream {
         Ok(self.lock().feed.as_ref().and_then(Feed::present_epoch))
     }
 
+    /// Whether this epoch of a receive stream has ended because its own end closed, reloaded or stopped. Such an end can
+    /// be `clean` although the sender goes on.
+    pub fn has_ended_here(&self, epoch: Epoch) -> bool {
+        let state = self.lock();
+        state.ended_here.contains(&epoch)
+            || state.feed.as_ref().is_some_and(|it| it.ended_here() == Some(epoch))
+    }
+
     /// Its counters. This waits for the peer's thread, for about a millisecond at most.
     pub fn stats(&self) -> Result<StreamStats, Error> {
         let streams = self.peer().stats()?.streams;
@@ -129,7 +146,7 @@ impl Stream {
     /// goes on.
     pub fn close(&self) {
         if let Some(service) = self.peer().service() {
-            return service.release(self, false);
+            return service.close(self);
         }
         let _change = self.peer().begin_change(self.name());
         if let Some(control) = self.peer().control().ok().filter(|_| self.is_open()) {
@@ -150,7 +167,7 @@ impl Stream {
         }
         if let Some(service) = self.peer().service() {
             self.claim()?;
-            service.release(self, true);
+            service.restart(self);
             return self.peer().stream(self.name());
         }
         let (peer, control) = (self.peer(), self.peer().control()?);
@@ -201,13 +218,17 @@ impl Stream {
             return None;
         }
         // The last check, which is the one that counts, has the whole clock.
-        let (now, State { unread, feed, .. }) = (quick_now(), &mut *state);
-        if feed
-            .as_mut()
-            .is_some_and(|it| self.outgoing().is_none() && it.fill(unread, now, false).is_err())
-        {
-            self.end_feed(&mut state);
-            self.peer().service().into_iter().for_each(|it| it.wake_keeper());
+        let now = quick_now();
+        self.fill(&mut state, now);
+        if let Some(service) = self.peer().service() {
+            state.unread.expire(now);
+            if state.unread.next_needs_control() && !service.spells.are_known(self) {
+                if !state.unread.is_closed() {
+                    state.is_listed = false;
+                    return None;
+                }
+                state.unread.give_up_messages(now);
+            }
         }
         let item = state.unread.pop(now);
         self.confirm(&mut state);
@@ -217,28 +238,24 @@ impl Stream {
             true => queue.list_first(self.clone()),
             false => self.list(&mut state),
         }
-        let voidings = state.unread.voidings;
         drop(state);
-        let mut event = Event::new(item?, self);
-        if let Event::Message(message) = &mut event {
-            message.voidings = voidings;
-        }
-        Some(event)
+        Some(Event::new(item?, self))
     }
 
-    /// Takes note of a message that the last check before the return found too old.
-    pub(super) fn note_expired(&self) {
-        let mut state = self.lock();
-        state.unread.failures.lost += 1;
-        self.confirm(&mut state);
+    /// Makes a loss of a message that has left the queue. The caller tells the application.
+    pub(super) fn lose(&self, header: Header) {
+        self.settle(|unread| unread.lose(header));
     }
 
-    pub(super) fn note_late(&self, epoch: Epoch, seq: Seq) {
-        if self.0.process.is_inherited() {
-            return;
+    pub(super) fn note_late(&self, header: Header) {
+        if !self.0.process.is_inherited() {
+            self.settle(|unread| unread.push_late(now(), header));
         }
+    }
+
+    fn settle(&self, change: impl FnOnce(&mut Unread)) {
         let mut state = self.lock();
-        state.unread.push_late(now(), epoch, seq);
+        change(&mut state.unread);
         self.confirm(&mut state);
         self.list(&mut state);
     }
@@ -276,7 +293,10 @@ impl Stream {
         settings: &StreamSettings,
         outgoing: Option<Outgoing>,
     ) -> Self {
-        let (settings, state, process) = (settings.clone(), Mutex::default(), Process::default());
+        let account = peer.service().map(|_| Account::Attached(VecDeque::new()));
+        let unread = Unread::new(account.unwrap_or_default(), peer.spell().clone());
+        let state = Mutex::new(State { unread, ..State::default() });
+        let (settings, process) = (settings.clone(), Process::default());
         let deadline = settings.deadline.as_nanos().into();
         let stream = Self(Arc::new(Shared {
             settings,
@@ -315,8 +335,21 @@ impl Stream {
         state.unread.push_event(now(), StreamEvent::Connection(event));
     }
 
-    pub(super) fn give_up_messages(&self) {
-        self.lock().unread.give_up_messages(now(), u64::MAX);
+    pub(super) fn set_bond(&self, bond: Bond) {
+        self.lock().unread.bond = bond;
+    }
+
+    /// Makes losses of the messages that nobody has read in time.
+    pub(super) fn expire(&self, now: Time) {
+        self.lock().unread.expire(now);
+    }
+
+    pub(super) fn undelivered(&self) -> Option<Undelivered> {
+        Some(self.lock().unread.account.outcomes()?.undelivered())
+    }
+
+    pub(super) fn note_ended_here(&self, epoch: Option<Epoch>) {
+        self.lock().note_ended_here(epoch);
     }
 
     pub(super) fn push_event(&self, event: StreamEvent) {
@@ -329,7 +362,7 @@ impl Stream {
 
     pub(super) fn failures(&self) -> Failures {
         let refused = self.outgoing().map_or(0, Outgoing::refused);
-        Failures { refused, ..self.lock().unread.failures }
+        Failures { refused, ..self.lock().unread.account.failures() }
     }
 
     pub(super) fn begin_closing(&self) {
@@ -347,6 +380,15 @@ impl Stream {
         }
         drop(state);
         self.peer().note_stream_removed(self);
+    }
+}
+
+impl State {
+    fn note_ended_here(&mut self, epoch: Option<Epoch>) {
+        self.ended_here.extend(epoch);
+        if self.ended_here.len() > MOST_ENDED_HERE {
+            self.ended_here.pop_front();
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-use hawser_proto::Seq;
+use hawser_proto::{Seq, Time};
 
 use super::{State, Stream};
 use crate::config::{Direction, StreamSettings};
@@ -25,7 +25,7 @@ impl Stream {
 
     /// Gets its rings, if its endpoint is attached.
     pub(in crate::endpoint) fn claim(&self) -> Result<(), Error> {
-        self.peer().service().map_or(Ok(()), |service| service.claim(self))
+        self.peer().service().map_or(Ok(()), |service| service.claim(std::slice::from_ref(self)))
     }
 
     pub(in crate::endpoint) fn slot(&self) -> Option<u32> {
@@ -59,7 +59,8 @@ impl Stream {
         is_stopping: &AtomicBool,
     ) {
         let mut state = self.lock();
-        if !is_stopping.load(SeqCst) {
+        if !is_stopping.load(SeqCst) && !state.is_closing {
+            state.unread.more_room = state.unread.more_room.max(2 * feed.most_unread());
             state.feed = Some(feed);
             self.outgoing().map(|outgoing| outgoing.set_outlet(outlet));
         }
@@ -90,18 +91,41 @@ impl Stream {
 
     /// The application gives the stream up. The service tells the next one of what has not been handed over.
     pub(in crate::endpoint) fn drop_rings(&self) {
-        let mut state = self.lock();
         self.outgoing().into_iter().for_each(Outgoing::close);
+        self.forget_rings();
+    }
+
+    /// The same, but its handle can take it again.
+    pub(in crate::endpoint) fn forget_rings(&self) {
+        let mut state = self.lock();
         self.outgoing().map(|outgoing| outgoing.set_outlet(None));
         if state.feed.take().is_some() {
-            state.unread.give_up_messages(now(), u64::MAX);
+            state.unread.end_ring();
+            state.unread.give_up_messages(now());
         }
+    }
+
+    /// Reads a receive stream's ring up to its next message.
+    pub(super) fn fill(&self, state: &mut State, now: Time) {
+        if let Some(feed) = state.feed.as_mut().filter(|_| self.outgoing().is_none())
+            && feed.fill(&mut state.unread, now, false).is_err()
+        {
+            self.end_feed(state);
+            // The service is alive, and takes them for losses.
+            state.unread.give_up_messages(now);
+            self.peer().service().into_iter().for_each(|it| it.wake_keeper());
+        }
+    }
+
+    /// This side has ended the rings of a service that may be alive, and so takes their messages for losses.
+    pub(in crate::endpoint) fn give_up_messages(&self) {
+        self.lock().unread.give_up_messages(now());
     }
 
     /// Tells the service what a receive stream has handed over.
     pub(super) fn confirm(&self, state: &mut State) {
         if let Some(feed) = state.feed.as_mut().filter(|_| self.outgoing().is_none()) {
-            feed.confirm(&state.unread);
+            feed.confirm(&mut state.unread);
         }
     }
 
@@ -114,8 +138,9 @@ impl Stream {
         }
         let Some(feed) = state.feed.take() else { return };
         let sent = self.outgoing().map(|outgoing| outgoing.set_outlet(None).unwrap_or(Seq(0)));
+        state.note_ended_here(feed.ended_here());
         feed.last_events(sent).into_iter().for_each(|event| state.unread.push_event(now(), event));
-        state.unread.forget_positions();
+        state.unread.end_ring();
     }
 
     /// A send stream's events decide what a send does, so they do not wait for a reader.

@@ -44,6 +44,8 @@ pub struct Senders {
     idle_turn: usize,
     /// Oldest first. Beyond [`MAX_STREAMS`], the oldest is forgotten.
     closed: Vec<Closed>,
+    /// Those of the streams that have closed, oldest first, until they are taken.
+    last_stats: Vec<SendStats>,
     next_number: u64,
     basis: Basis,
     fair_queues: [FairQueue; MAX_PATHS],
@@ -129,10 +131,20 @@ impl Senders {
         Ok(())
     }
 
-    fn remove(&mut self, index: usize) -> Sender {
-        let sender = self.senders.remove(index);
+    /// Its epoch must have ended.
+    fn remove(&mut self, index: usize) -> NameHash {
+        let Sender { name, stats, .. } = self.senders.remove(index);
+        if self.last_stats.len() == 2 * MAX_STREAMS {
+            self.last_stats.remove(0);
+        }
+        self.last_stats.push(stats);
         self.visit_all();
-        sender
+        name
+    }
+
+    /// The last counters of a stream that has closed.
+    pub fn take_closed(&mut self, stream: StreamId) -> Option<SendStats> {
+        Some(self.last_stats.remove(self.last_stats.iter().position(|it| it.stream == stream)?))
     }
 
     /// Call it when the list or a stream's state has changed.
@@ -164,7 +176,7 @@ impl Senders {
         match self.senders[index].state {
             State::Open(_) => _ = self.senders[index].closing_until.get_or_insert(now + linger),
             State::Opening(number) => {
-                let name = self.remove(index).name;
+                let name = self.remove(index);
                 let mark = HighWaterMark { at: now, symbol: FIRST_NUMBER, seq: Seq(0) };
                 self.remember(Closed { number, name, mark, open: None });
             }
@@ -356,9 +368,9 @@ impl Senders {
     pub fn tick(&mut self, now: Time, has_session: bool, events: &mut EventQueue) {
         let has_lingered = |sender: &Sender| sender.closing_until.is_some_and(|until| until <= now);
         while let Some(index) = self.awake.iter().find(|&it| has_lingered(&self.senders[it])) {
-            let mut sender = self.remove(index);
-            sender.closed(now).into_iter().for_each(|it| self.remember(it));
-            sender.end_epoch(true, events);
+            self.senders[index].closed(now).into_iter().for_each(|it| self.remember(it));
+            self.senders[index].end_epoch(true, events);
+            self.remove(index);
         }
         if has_session {
             self.number_new_streams(now);
@@ -409,7 +421,9 @@ impl Senders {
             sender.end_epoch(false, events);
             (sender.reopen_at, sender.pause_stamp) = Default::default();
         }
-        self.senders.retain(|sender| sender.closing_until.is_none());
+        while let Some(index) = self.senders.iter().position(|it| it.closing_until.is_some()) {
+            self.remove(index);
+        }
         self.visit_all();
         self.closed.clear();
         (self.next_number, self.has_session_ended) = (0, true);

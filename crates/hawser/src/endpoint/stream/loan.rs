@@ -1,0 +1,87 @@
+//! For a binding that reads messages before its own application wants them, as `hawsersrc` does.
+//!
+//! It only borrows them. Each is held, and so not confirmed, until the binding hands it over or loses it.
+
+use std::time::Duration;
+
+use hawser_proto::Epoch;
+
+use super::Stream;
+use crate::endpoint::unread::Header;
+use crate::now;
+
+/// A message that has been read in time, and is not settled.
+#[doc(hidden)]
+#[derive(Debug)]
+pub struct Loan {
+    stream: Stream,
+    header: Header,
+}
+
+impl Stream {
+    /// From now on, the reader must settle each message through its [`Loan`].
+    #[doc(hidden)]
+    pub fn start_lending(&self) {
+        self.lock().unread.start_lending();
+    }
+
+    /// Makes losses of the messages that are still lent. Returns whether that is left to a service, which logs them and
+    /// tells the next program once the stream is [closed](Self::close).
+    #[doc(hidden)]
+    pub fn stop_lending(&self) -> bool {
+        let mut state = self.lock();
+        if state.feed.is_none() {
+            state.unread.stop_lending();
+        }
+        state.feed.is_some()
+    }
+}
+
+#[allow(missing_docs, reason = "these are as a message's")]
+impl Loan {
+    pub(in crate::endpoint) fn new(stream: Stream, header: Header) -> Self {
+        Self { stream, header }
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.header.epoch
+    }
+
+    pub fn seq(&self) -> u64 {
+        self.header.seq.0
+    }
+
+    /// That of its epoch: the shorter of the two ends'.
+    pub fn deadline(&self) -> Duration {
+        (self.header.valid_until - self.header.sent_at).into()
+    }
+
+    /// Its age and whether its deadline may have passed, after all that has been learnt of the clocks.
+    pub fn age(&self) -> (Duration, bool) {
+        let mut state = self.stream.lock();
+        self.stream.fill(&mut state, now());
+        self.stream.list(&mut state);
+        let (Header { sent_at, valid_until, .. }, now) =
+            (state.unread.corrected(self.header), now());
+        ((now - sent_at).into(), now > valid_until)
+    }
+
+    /// Settles it as taken, in time or not. Returns false if it is a loss instead, since control may have changed.
+    pub fn hand_over(self, is_late: bool) -> bool {
+        let (Self { stream, header }, peer) = (&self, self.stream.peer());
+        stream.settle(|unread| unread.settle(*header));
+        let is_known =
+            !header.spell.can_end() || peer.service().is_none_or(|it| it.spells.are_known(stream));
+        let lasts = is_known && header.spell.lasts(peer.spell().read());
+        match (lasts, is_late) {
+            (false, _) => self.lose(),
+            (true, true) => stream.settle(|unread| unread.count_late(*header)),
+            (true, false) => {}
+        }
+        lasts
+    }
+
+    pub fn lose(self) {
+        self.stream.lose(self.header);
+    }
+}
