@@ -42,6 +42,11 @@ impl ReceiveQueue {
         })
     }
 
+    /// Whether over half of it is used.
+    pub fn is_crowded(&self) -> bool {
+        self.used > self.size / 2
+    }
+
     /// Counts a datagram of this length in, if it is sure to fit. Returns whether it is.
     pub fn admit(&mut self, len: usize) -> bool {
         // The kernel rounds a buffer of up to 16 KiB up to a power of two, with its headers and bookkeeping.

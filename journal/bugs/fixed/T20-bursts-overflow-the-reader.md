@@ -18,3 +18,9 @@ Status: fixed
 
 **What the attack found.** A black-box test found that the check was off for `gateway = "[::ffff:127.0.0.1]:7301"`: a reader missed about 700 of 6,000 with no line. The gateway now sends to the plain address. Test: `the_room_is_known_at_a_loopback_address_in_its_ipv6_form`, which failed before.
 A black-box test then attacked this fix and that of [T21](T21-waiting-for-arp.md) together, and 14 runs with IPv6, routers and rules by source held.
+
+## The limits, mended later
+
+[G9](G9-two-way-overflows-silently.md) covers two-way flows, framed streams and the host's other addresses. Another sender can still take the room between the question and the send. So if a batch leaves the socket over half full, its drops are read again.
+If they have risen, the batch is named `late`, and its sender counts it as missed. Test: `a_message_that_a_crowded_socket_may_have_dropped_is_not_confirmed`.
+Left: a kernel with no `udp_diag`, a listener at a group, and another sender that fills half the socket during one send.

@@ -106,14 +106,17 @@ impl Intake {
         self.skip(sink, Time::from_nanos(inbox.read_at()), count);
     }
 
+    /// Within an epoch it is no change: a crane that gets its first list names the controller that it has.
+    pub fn begin_spell(&mut self) {
+        if !self.has_epoch {
+            self.control_changed_at = hawser::now();
+        }
+    }
+
     pub fn notify(&mut self, event: ConnectionEvent) {
         match event {
             ConnectionEvent::NewEpoch(_) => self.has_epoch = true,
             ConnectionEvent::EpochEnded { .. } => self.has_epoch = false,
-            // Within an epoch it is no change: a crane that gets its first list names the controller that it has.
-            ConnectionEvent::Controller(_) if !self.has_epoch => {
-                self.control_changed_at = hawser::now()
-            }
             _ => {}
         }
         self.log_shed();

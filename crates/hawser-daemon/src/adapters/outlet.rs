@@ -16,7 +16,7 @@ use std::{io, iter};
 
 use hawser::now;
 use hawser::runtime::backlog::{Record, StreamEvent};
-use hawser_io::{IcmpError, Notice, Outgoing, ReceiveQueue, Socket};
+use hawser_io::{IcmpError, Notice, Outgoing, Socket};
 use hawser_proto::{ConnectionEvent, DELIVERY_MARGIN, Seq, Time, TimeDelta};
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
@@ -229,12 +229,9 @@ impl Outlet {
         let queue = reader.queue();
         let run = iter::once((Cargo::Frame(record.clone()), frame));
         // Another thread may have taken the room meanwhile.
-        let has_dropped = |before: ReceiveQueue| {
-            Reader::of(socket, frame).queue().is_some_and(|it| it.drops != before.drops)
-        };
         let is_sent = queue.is_none_or(|mut it| it.admit(frame.bytes.len()))
             && self.transmit(socket, reader, run, ledger).is_ok()
-            && !queue.is_some_and(has_dropped);
+            && !reader.has_dropped(socket, frame);
         if is_sent && let StreamEvent::Connection(ConnectionEvent::Controller(_)) = record.event {
             self.told = queue.map_or(Told::JustNow, |it| Told::Socket(it.cookie));
         }
@@ -416,15 +413,17 @@ impl Outlet {
             self.fragments = Fragments::Receipted(host(first.to), first.bytes.len());
         }
         let is_cut_off = self.is_to_group() && is_cut_off(socket, first.to);
+        if is_cut_off {
+            ledger.note_error(IcmpError::NoCarrier);
+        }
+        let lengths = run.clone().take(count).map(|(_, it)| it.bytes.len());
+        let may_be_dropped = reader.is_crowded_by(lengths) && reader.has_dropped(socket, first);
         for (cargo, _) in run.take(count) {
             let seq = cargo.seq();
             match cargo {
                 Cargo::Message(message) if is_unheard => ledger.lose_unheard(message.seq),
-                // Only a listener on this host can have it.
-                Cargo::Message(message) if is_cut_off => {
-                    ledger.note_error(IcmpError::NoCarrier);
-                    ledger.give_up(message.seq);
-                }
+                // A listener on this host may have it all the same.
+                Cargo::Message(it) if is_cut_off || may_be_dropped => ledger.give_up(it.seq),
                 Cargo::Message(message) => ledger.hand_over(message, now),
                 _ => {}
             }
@@ -618,4 +617,30 @@ pub(super) fn is_own(address: SocketAddr) -> bool {
 
 fn is_broadcast(to: SocketAddr) -> bool {
     route(source_for(to), to, false).is_err() && route(source_for(to), to, true).is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_io::Options;
+
+    use super::*;
+
+    /// A filter stands for another sender, which takes the room between the question and the send.
+    #[test]
+    fn a_message_that_a_crowded_socket_may_have_dropped_is_not_confirmed() {
+        let bind = |buffer| {
+            Socket::bind(([127, 0, 0, 1], 0).into(), &Options { buffer, ..Options::default() })
+                .unwrap()
+        };
+        let (socket, application, mut ledger) = (bind(1 << 20), bind(2_000), Ledger::for_test());
+        let datagram = Outgoing::from((application.local_addr(), &[0; 1_000][..]));
+        if Reader::of(&socket, datagram).queue().is_none() {
+            return hawser_testkit::skip("this kernel has no `udp_diag`");
+        }
+        application.set_discarding(true).unwrap();
+        let message = Message { seq: Seq(0), valid_until: now() + TimeDelta::from_secs(100) };
+        let mut outlet = Outlet::new(&socket, datagram.to).unwrap();
+        outlet.send(&socket, iter::once((message, datagram)), &mut ledger);
+        assert_eq!((ledger.failures.late, ledger.undelivered().lost), (1, 1));
+    }
 }

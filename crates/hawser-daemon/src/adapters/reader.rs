@@ -52,6 +52,19 @@ impl Reader {
         if let Self::Found(queue) = self { Some(queue) } else { None }
     }
 
+    /// Whether these datagrams leave so little room that another sender may take it first.
+    pub fn is_crowded_by(self, lengths: impl Iterator<Item = usize>) -> bool {
+        let Some(mut queue) = self.queue() else { return false };
+        lengths.for_each(|len| _ = queue.admit(len));
+        queue.is_crowded()
+    }
+
+    /// Whether the socket has dropped a datagram since this was found.
+    pub fn has_dropped(self, socket: &Socket, datagram: Outgoing<'_>) -> bool {
+        let Some(before) = self.queue() else { return false };
+        Self::of(socket, datagram).queue().is_some_and(|it| it.drops != before.drops)
+    }
+
     /// How many of the datagrams with these lengths to send: those that are sure to fit, or all if that is not known.
     pub fn room_for(self, lengths: impl Iterator<Item = usize>) -> usize {
         self.queue().map_or(usize::MAX, |mut it| lengths.take_while(|&len| it.admit(len)).count())

@@ -102,7 +102,7 @@ counters! {
     over_burst as "over_burst_messages_total" { Sender: stats.over_burst }
     /// Messages that the sender did not accept, and so did not number.
     refused as "refused_messages_total" { Sender: failures.refused }
-    /// Messages that the receiver has confirmed as received in time.
+    /// Messages that the receiver has handed over in time. For an application on another host, that means only that they left its gateway.
     peer_received as "sent_outcomes_total" ["outcome" = "received"] { Sender: stats.received }
     /// Messages that the receiver has confirmed as lost.
     peer_lost as "sent_outcomes_total" ["outcome" = "lost"] { Sender: stats.lost }
@@ -111,7 +111,7 @@ counters! {
     /// Unconfirmed messages whose epoch a change of desk or crane ended.
     abandoned as "abandoned_messages_total" { Sender: stats.abandoned }
 
-    /// Messages that arrived in time.
+    /// Messages that arrived at this endpoint in time.
     received as "messages_total" ["outcome" = "received"] { Receiver: stats.received }
     /// Messages that did not arrive in time.
     lost as "messages_total" ["outcome" = "lost"] { Receiver: stats.lost }

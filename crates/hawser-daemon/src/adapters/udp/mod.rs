@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use std::io;
 
 use hawser::config::{PeerSettings, StreamSettings};
-use hawser::runtime::{Adapter, Luggage, PeerKey, SendStream, StreamKey, Watcher};
+use hawser::runtime::{Adapter, Luggage, PeerKey, SendStream, Spell, StreamKey, Watcher};
 use hawser::stats::Failures;
 use hawser::{Direction, Error, Role};
 use hawser_io::Poller;
@@ -195,6 +195,11 @@ impl Adapter for UdpAdapter {
             self.tokens.insert(self.last_token, old.with_peer(peer));
             self.receivers.insert(old.with_peer(peer), egress);
         }
+    }
+
+    fn begin_spell(&mut self, peer: PeerKey, _: Spell) {
+        let own = self.senders.iter_mut().filter(|(key, _)| key.peer() == peer);
+        own.for_each(|(_, it)| it.begin_spell());
     }
 
     fn close_stream(&mut self, stream: &mut SendStream<'_>, watcher: Watcher<'_>) {
