@@ -3,6 +3,7 @@
 import asyncio
 import os
 import pathlib
+import resource
 import subprocess
 import tempfile
 import unittest
@@ -63,6 +64,21 @@ class Attached(unittest.TestCase):
             self.assertEqual(asyncio.run(asyncio.wait_for(next_message(receiver), TIMEOUT)), b"hoist")
         with self.assertRaisesRegex(hawser.Error, "attached to a service"):
             console.stats()
+
+        # With no descriptor left, only the stream that is being taken fails.
+        console.close_stream("answers")
+        crane.sender("commands").send(b"slew")
+        limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (3, limits[1]))
+        try:
+            with self.assertRaisesRegex(hawser.Error, "limit on open files"):
+                console.sender("answers")
+        finally:
+            resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+        console.sender("answers").wait_for_epoch(TIMEOUT)
+        crane.sender("commands").send(b"stop")
+        while getattr(event := commands.recv(TIMEOUT), "data", None) != b"stop":
+            self.assertNotIsInstance(event, (hawser.EpochEnded, hawser.Lost, type(None)))
 
 
 if __name__ == "__main__":

@@ -233,6 +233,14 @@ while getattr(next_event(receiver), "data", None) != b"stop":
     def test_a_child_exits_and_leaves_its_parents_connection_alone(self):
         subprocess.run([sys.executable, "-c", self.PROGRAM], cwd=pathlib.Path(__file__).parent, check=True)
 
+    def test_each_call_of_a_child_fails_at_once(self):
+        uses = """signal.alarm(TIMEOUT)
+        for call in [lambda: sender.send(b"slew"), receiver.recv, console.events, lambda: crane.peer("console")]:
+            unittest.TestCase().assertRaises(hawser.Error, call)
+        assert not crane.peers()"""
+        program = self.PROGRAM.replace("signal.alarm(TIMEOUT)", uses)
+        subprocess.run([sys.executable, "-c", program], cwd=pathlib.Path(__file__).parent, check=True)
+
     def test_a_child_keeps_no_lock_of_its_parents_crane(self):
         consoles = [hawser.Console("north", hawser.public_key(CONSOLE_KEY))]
         settings = dict(role="responder", id=7, key=hawser.generate_key(), consoles=consoles)

@@ -12,6 +12,8 @@ use std::sync::atomic::Ordering::SeqCst;
 /// One bit for each descriptor, up to the kernel's default limit (`fs.nr_open`). The child may take no lock.
 static MARKED: [AtomicU64; (1 << 20) / 64] = [const { AtomicU64::new(0) }; _];
 
+static FORKS: AtomicU64 = AtomicU64::new(0);
+
 /// In the child of a `fork`, its descriptor stays open but is no longer the socket or the file.
 #[derive(Debug)]
 pub struct Uninherited<T: AsRawFd = socket2::Socket>(T);
@@ -26,14 +28,24 @@ impl Uninherited {
 impl<T: AsRawFd> Uninherited<T> {
     /// Marks any owner of a descriptor, until it is dropped.
     pub fn of(owner: T) -> Self {
-        static HANDLER: Once = Once::new();
-        // SAFETY: the handler makes only system calls. If this fails, a child keeps the sockets.
-        HANDLER.call_once(|| _ = unsafe { libc::pthread_atfork(None, None, Some(let_go)) });
+        watch_forks();
         if let Some((word, bit)) = mark_of(owner.as_raw_fd()) {
             word.fetch_or(bit, SeqCst);
         }
         Self(owner)
     }
+}
+
+/// A number that is higher in the child of any later `fork`. It takes no system call.
+pub fn forks() -> u64 {
+    watch_forks();
+    FORKS.load(SeqCst)
+}
+
+fn watch_forks() {
+    static HANDLER: Once = Once::new();
+    // SAFETY: the handler makes only system calls. If this fails, a child keeps the sockets.
+    HANDLER.call_once(|| _ = unsafe { libc::pthread_atfork(None, None, Some(let_go)) });
 }
 
 fn mark_of(descriptor: RawFd) -> Option<(&'static AtomicU64, u64)> {
@@ -42,6 +54,7 @@ fn mark_of(descriptor: RawFd) -> Option<(&'static AtomicU64, u64)> {
 
 /// The descriptors are replaced and not closed, because the child may still drop their owners.
 extern "C" fn let_go() {
+    FORKS.fetch_add(1, SeqCst);
     // SAFETY: it takes two integers.
     let dummy = unsafe { libc::eventfd(0, libc::EFD_CLOEXEC | libc::EFD_NONBLOCK) };
     if dummy < 0 {

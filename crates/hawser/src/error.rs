@@ -111,6 +111,9 @@ pub enum Error {
         "this endpoint is attached to a service; use that service's file, `hawser take` or `hawser status`"
     )]
     Attached,
+    /// This is the child of a `fork`, which has none of the endpoint's threads.
+    #[error("this endpoint belongs to the parent process; open another after the `fork`")]
+    Inherited,
     /// The endpoint has been shut down.
     #[error("the service has stopped")]
     Stopped,

@@ -295,10 +295,12 @@ mod tests {
         ledger
             .hand_over(Message { seq: Seq(1), valid_until: now - TimeDelta::from_millis(1) }, now);
         assert_eq!(ledger.failures, Failures { late: 1, ..Failures::default() });
+        assert_eq!(ledger.undelivered().lost, 1);
 
         let by = TimeDelta::from_secs(101);
         ledger.correct(Correction { since: Time::default(), until: now, by });
         assert_eq!(ledger.failures.late, 2, "the first is late too if the clock stood still");
+        assert_eq!(ledger.undelivered().lost, 2);
     }
 
     /// One correction names the middle run, and the next names the runs on both sides of it as one range.

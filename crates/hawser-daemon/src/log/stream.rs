@@ -179,6 +179,11 @@ impl StreamLog {
         self.logger.write(Some(&self.queue.name), event);
     }
 
+    /// Logs losses of an earlier epoch. The caller limits their rate.
+    pub fn write_earlier(&self, among: super::Numbers, lost: u64) {
+        self.logger.write(Some(&self.queue.name), super::Event::LostEarlier { among, lost });
+    }
+
     /// Writes the held events if the limit now allows that. Call this periodically.
     pub fn poll(&mut self) {
         if self.held.front().is_none() && !self.share.is_in_use() {

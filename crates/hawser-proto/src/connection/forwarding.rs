@@ -27,6 +27,11 @@ impl Connection {
         self.senders.agreed_deadline(stream)
     }
 
+    /// The same for a receive stream.
+    pub fn receive_deadline(&self, stream: StreamId) -> Option<TimeDelta> {
+        self.receivers.agreed_deadline(stream)
+    }
+
     /// Whether the peer has yet to account for some message of a send stream's epoch.
     pub fn has_unconfirmed(&self, stream: StreamId) -> bool {
         self.senders.has_unconfirmed(stream)

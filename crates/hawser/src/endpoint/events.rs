@@ -81,6 +81,7 @@ impl Events {
     /// [`events`](Peer::events). A program can so share its peers among a few threads. The peers of an
     /// [attached](crate::Endpoint::attach) endpoint share a queue with no others.
     pub fn add_peer(&mut self, peer: &Peer) -> Result<(), Error> {
+        self.queue.process.check()?;
         if peer.service().map(Arc::as_ptr) != self.queue.service.as_ref().map(Arc::as_ptr) {
             return Err(Error::NoPeer(peer.name().into()));
         }
@@ -310,6 +311,7 @@ impl Queue {
     }
 
     fn descriptor(&self) -> io::Result<BorrowedFd<'_>> {
+        self.process.check().map_err(io::Error::other)?;
         let state = self.state.lock();
         if let Some(waker) = self.descriptor.get() {
             return Ok(waker.as_fd());
@@ -325,6 +327,9 @@ impl Queue {
     }
 
     fn pop(self: &Arc<Self>) -> Result<(Stream, Event), RecvError> {
+        if self.process.check().is_err() {
+            return Err(RecvError::Closed);
+        }
         loop {
             // Each time, or a stream that always has something would hide the others.
             self.service.iter().for_each(|service| service.poll());

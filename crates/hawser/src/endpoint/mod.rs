@@ -57,7 +57,7 @@ use crate::runtime::{Adapter, Changes, EndpointControl, Engine};
 /// Connections to any number of peers, carried by threads of its own.
 ///
 /// Threads may share it. Dropping it is the same as [`shutdown`](Self::shutdown), so keep it for as
-/// long as its handles are used. The child of a `fork` may drop it and its handles, but not use them.
+/// long as its handles are used. The child of a `fork` may drop it and its handles, and finds them closed.
 pub struct Endpoint {
     /// It has one of these: its own workers, or the threads that keep it attached.
     _engine: Option<Engine>,
@@ -141,6 +141,7 @@ impl Endpoint {
     /// Starts a connection to one more peer, without disturbing the others. It blocks while DNS names
     /// are looked up, and while a peer of its name is closing, but does not wait for the peer.
     pub fn add_peer(&self, peer: PeerBuilder) -> Result<Peer, Error> {
+        self.registry.process.check()?;
         let (peer, warnings) = peer.build_with_warnings()?;
         let name = peer.name.clone();
         let change = self.registry.changing.begin(&[&name]);
@@ -153,11 +154,15 @@ impl Endpoint {
 
     /// The peer of this name.
     pub fn peer(&self, name: &str) -> Result<Peer, Error> {
+        self.registry.process.check()?;
         self.registry.peers.lock().get(name).cloned().ok_or_else(|| Error::NoPeer(name.to_owned()))
     }
 
     /// Every peer, sorted by name.
     pub fn peers(&self) -> Vec<Peer> {
+        if self.registry.process.check().is_err() {
+            return Vec::new();
+        }
         self.registry.peers()
     }
 
@@ -176,6 +181,7 @@ impl Endpoint {
     ///
     /// There is one such queue at a time. It ends when the endpoint has shut down.
     pub fn events(&self) -> Result<Events, Error> {
+        self.registry.process.check()?;
         Events::of_endpoint(&self.registry)
     }
 
@@ -188,6 +194,7 @@ impl Endpoint {
         &self,
         peers: impl IntoIterator<Item = PeerBuilder>,
     ) -> Result<Changes, Error> {
+        self.registry.process.check()?;
         let (mut wanted, mut warnings) = (Vec::<PeerSettings>::new(), Vec::new());
         for peer in peers {
             let (peer, more) = peer.build_with_warnings()?;
@@ -215,6 +222,9 @@ impl Endpoint {
     /// What the last `open`, `add_peer`, `set_peers` or `reload` accepted, but an operator should look
     /// at, such as a token that is about to expire. The library itself prints nothing.
     pub fn warnings(&self) -> Vec<ConfigError> {
+        if self.registry.process.check().is_err() {
+            return Vec::new();
+        }
         self.origin.lock().warnings.clone()
     }
 
@@ -255,6 +265,7 @@ impl fmt::Debug for Endpoint {
 
 impl Registry {
     fn control(&self) -> Result<&EndpointControl, Error> {
+        self.process.check()?;
         self.control.get().ok_or(Error::Attached)
     }
 

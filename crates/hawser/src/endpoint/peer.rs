@@ -66,17 +66,22 @@ impl Peer {
 
     /// The stream of this name, in either direction.
     pub fn stream(&self, name: &str) -> Result<Stream, Error> {
+        self.0.registry.process.check()?;
         let found = self.streams().into_iter().rfind(|stream| stream.name() == name);
         found.ok_or_else(|| Error::NoStream { peer: self.name().into(), stream: name.into() })
     }
 
     /// Its streams in both directions, in the order in which they were added.
     pub fn streams(&self) -> Vec<Stream> {
+        if self.0.registry.process.check().is_err() {
+            return Vec::new();
+        }
         self.0.state.lock().streams.iter().filter(|stream| stream.is_open()).cloned().collect()
     }
 
     /// Starts one more stream, without disturbing the others. It waits while another thread closes one of its name.
     pub fn add_stream(&self, stream: StreamBuilder) -> Result<Stream, Error> {
+        self.0.registry.process.check()?;
         let settings = stream.settings();
         let name = settings.name.clone();
         let _change = self.begin_change(&name);
@@ -89,6 +94,7 @@ impl Peer {
     ///
     /// A peer has one such queue at a time. It ends when all its peers have closed.
     pub fn events(&self) -> Result<Events, Error> {
+        self.0.registry.process.check()?;
         Events::of_peer(self)
     }
 
@@ -116,6 +122,9 @@ impl Peer {
     /// peer is closed already. At an [attached](crate::Endpoint::attach) endpoint the connection goes on, and the
     /// endpoint has a new handle for it.
     pub fn close(&self) {
+        if self.0.registry.process.check().is_err() {
+            return;
+        }
         if let Some(service) = self.service() {
             return service.close_peer(self);
         }

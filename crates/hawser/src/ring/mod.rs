@@ -21,7 +21,7 @@
 //! | 0, 8 | service | its ring's head and base |
 //! | 16, 24 | service | the position before which messages are void; that up to which the program must read ahead, for a correction of the clock |
 //! | 32, 40, 48 | service | not zero once it writes no more; once it takes no more; while the program must ask for another worker's bell |
-//! | 56, 64 | service | the present epoch; one that it has asked the sender to end. Zero is none |
+//! | 56, 64, 72 | service | the present epoch; one that it has asked the sender to end; the agreed deadline. Zero is none |
 //! | 128 | program | that ring's tail |
 //! | 136, 152 | program | the position before which it has borrowed the messages; its count of refused sends |
 //! | 256, 264; 384 | program; service | the program's ring: head and base; tail |
@@ -94,6 +94,8 @@ pub enum Word {
     Epoch = 56,
     /// From the service: the epoch that it has asked the sender to end, or zero.
     EndedHere = 64,
+    /// From the service: the deadline of a receive stream's latest epoch in nanoseconds, or zero.
+    Deadline = 72,
     /// From the application: it has read the messages before this position in time, and will settle them itself.
     LentTo = 136,
     /// From the application: its sends that have failed.

@@ -191,7 +191,11 @@ impl<'a> Dispatcher<'a> {
             stream.tell_outcomes(connection, self.adapters, now());
             stream.origin.set(connection.has_origin(id).then(|| epoch.origin()));
             let bond = self.spells.bond(stream.origin.get());
-            self.adapters.all[stream.adapter].set_bond(stream.key, bond);
+            self.adapters.all[stream.adapter].set_terms(
+                stream.key,
+                bond,
+                connection.receive_deadline(id),
+            );
         }
     }
 

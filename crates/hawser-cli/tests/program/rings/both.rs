@@ -131,3 +131,21 @@ fn a_stream_restarts_while_a_reload_waits_for_another_peer() {
     let again = to_live.stream().restart().unwrap().sender().unwrap();
     assert_ne!(again.wait_for_epoch(TIMEOUT).unwrap(), old);
 }
+
+#[test]
+fn streams_that_return_together_each_get_their_own_rings() {
+    let names = Vec::from_iter((0..12).map(|it| format!("s{it}")));
+    let mut pair = Pair::new(&Vec::from_iter(names.iter().map(|it| (&**it, ""))));
+    let (console, crane) = (pair.attach(CONSOLE), pair.attach(CRANE));
+    let ends = |it: &String| {
+        (console.peers()[0].sender(it).unwrap(), crane.peers()[0].receiver(it).unwrap())
+    };
+    let mut ends = Vec::from_iter(names.iter().map(ends));
+    for restarted in [None, Some(CRANE), Some(CONSOLE)] {
+        restarted.into_iter().for_each(|it| pair.restart(it));
+        for (count, (sender, receiver)) in (1..).zip(&mut ends) {
+            meet(sender, receiver);
+            carries(sender, receiver, 0..count);
+        }
+    }
+}

@@ -165,3 +165,14 @@ fn a_send_stream_that_a_reload_ends_leaves_an_outcome_for_each_message() {
         counts.unconfirmed + counts.peer_lost == 50
     });
 }
+
+#[test]
+fn what_a_reader_leaves_of_an_earlier_epoch_is_logged() {
+    let pair = Pair::new(&[("video", "")]);
+    let ((_console, sender, old), reader) = (pair.sender("video"), pair.receiver("video"));
+    send(&sender, 0..30, 0);
+    sender.stream().restart().unwrap().sender().unwrap().wait_for_epoch(TIMEOUT).unwrap();
+    drop(reader);
+    let among = hawser_daemon::log::Numbers { epoch: old, first: 0, count: 30 };
+    pair.crane.wait_for(|it| *it == Logged::LostEarlier { among, lost: 30 });
+}

@@ -37,7 +37,7 @@ use hawser::runtime::{Adapter, Bond, Luggage, PeerKey, SendStream, Spell, Stream
 use hawser::stats::Failures;
 use hawser::{Direction, Error};
 use hawser_io::{Poller, Waker};
-use hawser_proto::{ConnectionEvent, Console, Event, Time, Undelivered};
+use hawser_proto::{ConnectionEvent, Console, Event, Time, TimeDelta, Undelivered};
 use rustc_hash::FxHashMap;
 
 use self::inflow::Inflow;
@@ -242,7 +242,10 @@ impl Adapter for RingAdapter {
         stream: &StreamSettings,
         _: Watcher<'_>,
     ) -> Result<(), Error> {
-        let log = StreamLog::of_stream(&self.logger, peer, stream, Losses::Summarised);
+        // If a reader dies or none comes, only the log has the numbers.
+        let losses =
+            if stream.direction == Direction::Send { Losses::Summarised } else { Losses::Exact };
+        let log = StreamLog::of_stream(&self.logger, peer, stream, losses);
         let (outflow, inflow) = match stream.direction {
             Direction::Send => (Outflow::of_send_stream(), Some(Inflow::new(log).into())),
             Direction::Receive => {
@@ -341,8 +344,8 @@ impl Adapter for RingAdapter {
         self.handle_event(key, Event::Connection(ConnectionEvent::Controller(Some(console))));
     }
 
-    fn set_bond(&mut self, key: StreamKey, bond: Bond) {
-        self.entry(key).outflow.set_bond(bond);
+    fn set_terms(&mut self, key: StreamKey, bond: Bond, deadline: Option<TimeDelta>) {
+        self.entry(key).outflow.set_terms(bond, deadline);
     }
 
     fn settle(&mut self, key: StreamKey, now: Time) {

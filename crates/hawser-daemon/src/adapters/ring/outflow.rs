@@ -19,6 +19,10 @@ use super::places::Attachment;
 use super::session::Session;
 use super::taken::Taken;
 use crate::adapters::ledger::Ledger;
+use crate::log::Numbers;
+
+/// The losses of earlier epochs get so many lines at once. Beyond that, one line stands for several runs.
+const EARLIER_LINES: usize = 8;
 
 pub(super) struct Outflow {
     client: Option<Client>,
@@ -38,9 +42,12 @@ struct Receiving {
     ledger: Ledger,
     deadline: TimeDelta,
     bond: Bond,
+    agreed_deadline: Option<TimeDelta>,
     taken: Taken,
     /// The application checks a message once more after it has released it, and may then still name it as lost.
     last_taken: Option<(Epoch, Seq)>,
+    /// The losses of earlier epochs that are not in the log yet: their span, and their count.
+    earlier: Vec<(Epoch, Range<u64>, u64)>,
 }
 
 /// What an application that attaches is told first.
@@ -74,7 +81,9 @@ impl Outflow {
                 ledger,
                 deadline,
                 bond: Bond::default(),
+                agreed_deadline: None,
                 last_taken: None,
+                earlier: Vec::new(),
                 taken: Taken::default(),
             }),
             ..Self::of_send_stream()
@@ -96,6 +105,7 @@ impl Outflow {
         let client = self.client.insert(Client::new(attachment, greeting.into_iter().flatten()));
         client.set_epoch(self.is_live.then_some(self.epoch));
         self.receiving.iter_mut().for_each(|it| it.taken.begin());
+        self.tell_deadline();
         self.flush();
     }
 
@@ -116,8 +126,16 @@ impl Outflow {
         }
     }
 
-    pub fn set_bond(&mut self, bond: Bond) {
-        self.receiving.iter_mut().for_each(|it| it.bond = bond);
+    pub fn set_terms(&mut self, bond: Bond, deadline: Option<TimeDelta>) {
+        self.receiving.iter_mut().for_each(|it| (it.bond, it.agreed_deadline) = (bond, deadline));
+        self.tell_deadline();
+    }
+
+    fn tell_deadline(&self) {
+        if let Some((client, receiving)) = self.client.as_ref().zip(self.receiving.as_ref()) {
+            let nanos = receiving.agreed_deadline.map_or(0, TimeDelta::as_nanos);
+            client.attachment.memory.word(Word::Deadline).store(nanos, SeqCst);
+        }
     }
 
     /// Ends the ring.
@@ -138,6 +156,7 @@ impl Outflow {
                 });
             }
             std::iter::from_fn(|| later.pop()).for_each(|it| self.backlog.push(it));
+            receiving.log_earlier();
             receiving.taken.end();
             client
                 .into_unread_corrections()
@@ -254,6 +273,7 @@ impl Outflow {
                 receiving.ledger.let_alarm_run_out();
             }
         }
+        receiving.log_earlier();
         receiving.ledger.maintain();
     }
 
@@ -284,14 +304,34 @@ impl Receiving {
         }
     }
 
-    /// It leaves a message that is settled. No line of an earlier epoch may follow the start of a new one.
+    /// It leaves a message that is settled.
     fn lose(&mut self, epoch: Epoch, seq: Seq) {
         let is_open = self.ledger.outcomes.settle(epoch, seq)
             || self.last_taken.take_if(|it| *it == (epoch, seq)).is_some();
         match (is_open, epoch == self.ledger.epoch()) {
             (false, _) => {}
             (true, true) => self.ledger.lose(seq),
-            (true, false) => self.ledger.failures.lost += 1,
+            (true, false) => self.lose_earlier(epoch, seq.0),
+        }
+    }
+
+    fn lose_earlier(&mut self, epoch: Epoch, number: u64) {
+        self.ledger.failures.lost += 1;
+        let is_full = self.earlier.len() >= EARLIER_LINES;
+        match self.earlier.last_mut().filter(|it| it.0 == epoch && (is_full || it.1.end == number))
+        {
+            Some((_, span, count)) => {
+                (*span, *count) = (span.start.min(number)..span.end.max(number + 1), *count + 1)
+            }
+            None => self.earlier.push((epoch, number..number + 1, 1)),
+        }
+    }
+
+    fn log_earlier(&mut self) {
+        for (epoch, Range { start, end }, lost) in self.earlier.drain(..) {
+            self.ledger
+                .log
+                .write_earlier(Numbers { epoch, first: start, count: end - start }, lost);
         }
     }
 

@@ -10,7 +10,7 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 
-use hawser_proto::{ConnectionEvent, Correction, Epoch, Event, Seq, Time};
+use hawser_proto::{ConnectionEvent, Correction, Epoch, Event, Seq, Time, TimeDelta};
 
 use crate::endpoint::unread::{Header, Unread, is_too_late};
 use crate::ring::{Bell, Corrupt, Label, Reader, Ring, Sleeper, Stamp, StreamMemory, Word, Writer};
@@ -92,6 +92,11 @@ impl Feed {
     /// The epoch that the service has asked the sender to end.
     pub fn ended_here(&self) -> Option<Epoch> {
         Some(self.memory.word(Word::EndedHere).load(Acquire)).filter(|&it| it != 0).map(Epoch)
+    }
+
+    pub fn agreed_deadline(&self) -> Option<TimeDelta> {
+        let nanos = self.memory.word(Word::Deadline).load(Acquire);
+        (nanos != 0).then(|| TimeDelta::from_nanos(nanos))
     }
 
     pub fn most_unread(&self) -> usize {
@@ -298,8 +303,6 @@ impl Doorbell {
 
 #[cfg(test)]
 mod tests {
-    use hawser_proto::TimeDelta;
-
     use super::*;
     use crate::config::Direction;
     use crate::endpoint::account::Account;

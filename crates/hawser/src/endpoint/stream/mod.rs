@@ -64,6 +64,8 @@ struct State {
     /// At an attached endpoint: its slot in the bell once the application wants it, and what the service writes.
     slot: Option<u32>,
     feed: Option<Feed>,
+    /// At a linked endpoint: the deadline of a receive stream's latest epoch.
+    agreed_deadline: Option<TimeDelta>,
     /// The epochs that ended because this end closed, oldest first.
     ended_here: VecDeque<Epoch>,
 }
@@ -89,8 +91,16 @@ impl Stream {
         Duration::from_nanos(self.0.deadline.load(Relaxed))
     }
 
+    /// The deadline of a receive stream's latest epoch, which is the shorter of the two ends'.
+    #[doc(hidden)]
+    pub fn agreed_deadline(&self) -> Option<Duration> {
+        let state = self.lock();
+        state.feed.as_ref().map_or(state.agreed_deadline, Feed::agreed_deadline).map(Duration::from)
+    }
+
     /// A handle that sends on it, if it is a send stream. Any number may be taken.
     pub fn sender(&self) -> Result<Sender, Error> {
+        self.0.process.check()?;
         self.require(Direction::Send)?;
         self.claim().map(|()| Sender(self.clone()))
     }
@@ -98,6 +108,7 @@ impl Stream {
     /// A handle that gets this stream's events and no others, in either direction. There is one at a
     /// time. While it exists, no other queue gets them.
     pub fn events(&self) -> Result<Receiver, Error> {
+        self.0.process.check()?;
         self.claim()?;
         let (mut state, queue) = (self.lock(), Queue::new(self.peer().service()));
         if std::mem::replace(&mut state.has_receiver, true) {
@@ -114,6 +125,7 @@ impl Stream {
     /// Its present epoch, if it has one. Events that have not been read yet may be of an earlier one. This may wait
     /// as [`stats`](Self::stats) does.
     pub fn epoch(&self) -> Result<Option<Epoch>, Error> {
+        self.0.process.check()?;
         if self.peer().service().is_none() {
             return self.stats().map(|stats| stats.epoch);
         }
@@ -145,6 +157,9 @@ impl Stream {
     /// At an [attached](crate::Endpoint::attach) endpoint it only gives the stream back to the service, and the epoch
     /// goes on.
     pub fn close(&self) {
+        if self.0.process.check().is_err() {
+            return;
+        }
         if let Some(service) = self.peer().service() {
             return service.close(self);
         }
@@ -159,6 +174,7 @@ impl Stream {
     /// clean end and a new epoch. This handle stays closed, so use the one that it returns.
     /// It fails if the stream is closed already.
     pub fn restart(&self) -> Result<Self, Error> {
+        self.0.process.check()?;
         // One change, or a reload in between would be undone.
         let _change = self.peer().begin_change(self.name());
         if !self.is_open() {
@@ -185,6 +201,10 @@ impl Stream {
 
     pub(super) fn settings(&self) -> StreamSettings {
         StreamSettings { deadline: TimeDelta::from(self.deadline()), ..self.0.settings.clone() }
+    }
+
+    pub(super) fn process(&self) -> Process {
+        self.0.process
     }
 
     pub(super) fn is_open(&self) -> bool {
@@ -335,8 +355,9 @@ impl Stream {
         state.unread.push_event(now(), StreamEvent::Connection(event));
     }
 
-    pub(super) fn set_bond(&self, bond: Bond) {
-        self.lock().unread.bond = bond;
+    pub(super) fn set_terms(&self, bond: Bond, deadline: Option<TimeDelta>) {
+        let state = &mut *self.lock();
+        (state.unread.bond, state.agreed_deadline) = (bond, deadline);
     }
 
     /// Makes losses of the messages that nobody has read in time.

@@ -278,6 +278,10 @@ impl Receivers {
         self.receivers.iter().any(|it| it.stream.is_some() && !it.confirmed)
     }
 
+    pub fn agreed_deadline(&self, stream: StreamId) -> Option<TimeDelta> {
+        Some(self.receivers[self.position(stream)?].stream.as_ref()?.parameters.deadline)
+    }
+
     pub fn longest_deadline(&self) -> Option<TimeDelta> {
         self.open().map(|stream| stream.parameters.deadline).max()
     }
