@@ -8,7 +8,7 @@ use hawser_wire::crypto::Secret;
 use hawser_wire::format::handshake::{ControlState, Initiation, Offer, Request, Response, Wait};
 use hawser_wire::format::packet::SessionId;
 use hawser_wire::format::split_tag;
-use hawser_wire::{Console, DropReason, PoolSecret, PrivateKey, PublicKey};
+use hawser_wire::{Console, DropReason, PoolSecret, PrivateKey, PublicKey, TimeDelta};
 use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::{CryptoResolver, DefaultResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
@@ -147,8 +147,10 @@ impl Pair {
         config: &ConnectionConfig,
         initiation: &Initiation<'_>,
         state: (ControlState, SessionId),
+        age: TimeDelta,
     ) -> Vec<u8> {
         let mut busy = Response::busy_bytes(initiation.id, config.generation, state);
+        busy.extend(initiation.age_bytes(age));
         busy.extend(self.secret.mac(RESPONSE_LABEL, &[&busy]));
         busy
     }
@@ -159,8 +161,10 @@ impl Pair {
         config: &ConnectionConfig,
         initiation: &Initiation<'_>,
         wait: Wait,
+        age: TimeDelta,
     ) -> Vec<u8> {
         let mut body = Response::wait_bytes(initiation.id, config.generation, wait);
+        body.extend(initiation.age_bytes(age));
         body.extend(self.secret.mac(RESPONSE_LABEL, &[&body]));
         body
     }

@@ -51,11 +51,16 @@ fn a_session() {
     assert_eq!(initiation.request, request);
     let released = ControlState { term: Term(6), controller: None };
     assert_eq!(
-        pair.busy(&responder, &initiation, (released, hawser_wire::format::packet::SessionId(9))),
+        pair.busy(
+            &responder,
+            &initiation,
+            (released, hawser_wire::format::packet::SessionId(9)),
+            Default::default()
+        ),
         vector("busy")
     );
     let wait = handshake::Wait::ForTake(hawser_wire::format::packet::SessionId(7));
-    assert_eq!(pair.wait(&responder, &initiation, wait), vector("wait"));
+    assert_eq!(pair.wait(&responder, &initiation, wait, Default::default()), vector("wait"));
     assert_eq!(initiator.verify(&own, &vector("wait")).unwrap().wait, Some(wait));
     let seed = Secret::new(key("responder-seed"));
     let (theirs, response) = pair.respond(&responder, &initiation, &seed, OFFERED).unwrap();

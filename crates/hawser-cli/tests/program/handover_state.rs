@@ -151,7 +151,8 @@ fn a_copy_that_has_missed_a_take_on_its_own_host_grants_nothing() {
 fn a_service_does_not_undo_a_release_that_a_trial_by_hand_has_confirmed() {
     let Some(()) = in_own_network() else { return };
     for takes in [true, false] {
-        let (fixture, [crane, north, south]) = start_guides(&["state_directory", "takeover_after"]);
+        let (fixture, [crane, mut north, south]) =
+            start_guides(&["state_directory", "takeover_after"]);
         drop((crane, south));
         let own = ["RUNTIME_DIRECTORY", "STATE_DIRECTORY"].map(|it| (it, fixture.path("")));
         let trial = Service::start(fixture.command("endpoint crane.toml").envs(own));
@@ -161,8 +162,12 @@ fn a_service_does_not_undo_a_release_that_a_trial_by_hand_has_confirmed() {
                 .into_iter()
                 .for_each(|verb| _ = fixture.run(&command(verb, &north)));
         } else {
-            // The release of a crane that waits stops it in the same term.
-            fixture.refuses(&command("release", &north), &["not in control"]);
+            // The release of a crane that waits stops it in the same term. Only a console that may have had it gives one.
+            drop(north);
+            crate::api::pause(&trial);
+            north = fixture.start("endpoint north.toml");
+            fixture.refuses(&command("release", &north), &["not confirmed"]);
+            trial.signal(Signal::CONT);
             wait_until_saved(&fixture, "controller-17", "released");
         }
         drop((trial, north));

@@ -33,7 +33,8 @@ impl Inventory {
             let hosts = BTreeSet::from_iter(tables.hosts.keys().chain(tables.standby.keys()));
             all.extend(hosts.into_iter().map(|host| Machine::Centre(CentreHost { centre, host })));
         }
-        all.extend(self.desks().map(Machine::Desk));
+        // With `--only`, a desk's centres may be left with no host.
+        all.extend(self.desks().filter(|it| !it.hosts().is_empty()).map(Machine::Desk));
         all
     }
 }

@@ -1,9 +1,9 @@
 //! One request to a process, and its answer.
 
-use std::io;
 use std::os::unix::net::UnixStream;
-use std::sync::LazyLock;
+use std::sync::{LazyLock, mpsc};
 use std::time::Duration;
+use std::{io, thread};
 
 use axum::http::{Method, Request, StatusCode, header};
 use http_body_util::{BodyExt, Limited};
@@ -20,6 +20,8 @@ use super::tls::{self, Identity};
 
 /// Longer than a process takes to say that its workers are not answering.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// The next address of a name is tried after this time, beside those that have not answered (RFC 8305).
+const NEXT_ADDRESS_AFTER: Duration = Duration::from_millis(100);
 /// Some ten times the status of 8,000 streams.
 const LONGEST_ANSWER: usize = 128 << 20;
 
@@ -89,12 +91,30 @@ pub fn connect_local(name: &str) -> io::Result<UnixStream> {
 }
 
 fn connect(address: &str) -> io::Result<std::net::TcpStream> {
-    let mut outcome = Err(io::ErrorKind::NotFound.into());
-    for address in hawser::config::look_up(address)? {
-        outcome =
-            outcome.or_else(|_| std::net::TcpStream::connect_timeout(&address, ANSWER_TIMEOUT));
+    let socket = first_to_answer(hawser::config::look_up(address)?)?;
+    socket.set_nonblocking(true).and(socket.set_nodelay(true)).and(Ok(socket))
+}
+
+fn first_to_answer(addresses: Vec<std::net::SocketAddr>) -> io::Result<std::net::TcpStream> {
+    let (answer, answers) = mpsc::channel();
+    let mut last = Err(io::ErrorKind::NotFound.into());
+    for address in addresses {
+        let answer = answer.clone();
+        thread::spawn(move || {
+            answer.send(std::net::TcpStream::connect_timeout(&address, ANSWER_TIMEOUT))
+        });
+        last = answers.recv_timeout(NEXT_ADDRESS_AFTER).unwrap_or(last);
+        if last.is_ok() {
+            return last;
+        }
     }
-    outcome.and_then(|it| it.set_nonblocking(true).and(it.set_nodelay(true)).and(Ok(it)))
+    drop(answer);
+    while last.is_err()
+        && let Ok(next) = answers.recv()
+    {
+        last = next;
+    }
+    last
 }
 
 fn wait(patience: Duration, work: impl Future<Output = io::Result<Answer>>) -> io::Result<Answer> {
@@ -134,5 +154,25 @@ fn cause(error: &(dyn std::error::Error + 'static)) -> io::Error {
             io::Error::other("its answer is not HTTP")
         }
         _ => io::Error::other(error.to_string()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+    use std::time::Instant;
+
+    use super::*;
+
+    #[test]
+    fn an_address_that_is_silent_does_not_hold_up_the_next() {
+        let [full, sound] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let addresses = [&full, &sound].map(|it| it.local_addr().unwrap());
+        // A full queue answers no SYN.
+        rustix::net::listen(&full, 0).unwrap();
+        let _queued = TcpStream::connect(addresses[0]).unwrap();
+        let began = Instant::now();
+        assert_eq!(first_to_answer(addresses.into()).unwrap().peer_addr().unwrap(), addresses[1]);
+        assert!(began.elapsed() < ANSWER_TIMEOUT);
     }
 }

@@ -51,6 +51,8 @@ pub struct Tick {
     pub waking: bool,
     /// It is later than now if the tick rides with a message.
     pub due_at: Time,
+    /// How long after the time that its driver was given it has come, also at an idle end.
+    pub late_by: TimeDelta,
 }
 
 impl Activity {
@@ -153,7 +155,7 @@ impl Activity {
     /// An idle end's next tick comes after the keep-alive interval, or after `at_most`.
     pub fn poll_tick(&mut self, now: Time, at_most: Option<TimeDelta>) -> Option<Tick> {
         let awake = (now < self.awake_until && !self.is_paced) || self.keep_alive == TICK;
-        let waking = self.idle && awake;
+        let (waking, late_by) = (self.idle && awake, now - self.next_tick);
         if self.is_paced {
             let for_news = (self.asked_at > self.last_tick).then_some(RETRY_INTERVAL);
             let calls = at_most.into_iter().chain(for_news).map(|it| self.last_tick + it);
@@ -172,7 +174,12 @@ impl Activity {
         let idle_interval = at_most.map_or(self.keep_alive, |it| it.min(self.keep_alive));
         self.next_tick = now + if awake { TICK } else { idle_interval };
         self.rides_from = self.next_tick;
-        Some(Tick { idle_time, waking, due_at: if waking || !awake { now } else { due_at } })
+        Some(Tick {
+            idle_time,
+            waking,
+            late_by,
+            due_at: if waking || !awake { now } else { due_at },
+        })
     }
 
     pub fn last_tick(&self) -> Time {

@@ -7,19 +7,29 @@ use hawser_wire::{Time, TimeDelta};
 
 use crate::handover::Desk;
 
-/// The most that one stall adds. A long one is a silence, which the crane counts itself, and is over once it can be told.
-const LONGEST_STALL: TimeDelta = TimeDelta::from_millis(300);
+/// So many stalls may be single silences, which the crane counts itself, and which are over once they can be told.
+/// Each adds at most this much. The later ones of a series count whole.
+const FIRST_STALLS: u32 = 4;
+const FIRST_STALL: TimeDelta = TimeDelta::from_millis(300);
 /// Time in which it keeps its deadlines takes off this share of itself. So it must lose over a fifth of its time.
 const RECOVERY: f64 = 0.25;
 /// Less is not worth a frame, since no crane acts on it.
 const TOLD_FROM: TimeDelta = TimeDelta::from_millis(500);
+/// It yields for only this long after a stall. A standby owns up to its stalls for longer, so those that hit both move nothing.
+const TOLD_FOR: TimeDelta = TimeDelta::from_millis(1_500);
 
 #[derive(Default)]
 pub struct Yielding {
     /// Its turn to leave, in a drain.
     leaves_at: Option<Time>,
     lost: TimeDelta,
-    ticked_at: Option<Time>,
+    stalls: u32,
+    /// When its last stall ended, and when it will have been sound for long enough that the series is over.
+    stalled_at: Time,
+    forget_at: Time,
+    /// Its last tick, and the deadline that it had then.
+    ticked_at: Time,
+    deadline: Option<TimeDelta>,
 }
 
 impl Yielding {
@@ -28,20 +38,31 @@ impl Yielding {
     pub fn tick(&mut self, now: Time, desk: &Desk, deadline: Option<TimeDelta>, is_paused: bool) {
         self.leaves_at =
             desk.is_draining().then(|| self.leaves_at.unwrap_or_else(|| desk.next_turn(now)));
-        let last = std::mem::replace(&mut self.ticked_at, deadline.map(|_| now));
-        self.lost = match deadline.zip(last) {
-            Some((deadline, last)) if is_paused || now - last > deadline + hawser_wire::TICK => {
-                self.lost + (now - last).min(LONGEST_STALL)
-            }
-            Some((_, last)) => self.lost - (now - last).scaled(RECOVERY),
-            None => TimeDelta::ZERO,
-        };
+        let passed = now - std::mem::replace(&mut self.ticked_at, now);
+        // After a long stall no message is recent, so the deadline from before it counts.
+        let deadline = std::mem::replace(&mut self.deadline, deadline);
+        if deadline.is_some_and(|it| is_paused || passed > it + hawser_wire::TICK) {
+            self.stalls = self.stalls.saturating_add(1);
+            let is_first = self.stalls <= FIRST_STALLS;
+            self.lost = self.lost + if is_first { passed.min(FIRST_STALL) } else { passed };
+            self.stalled_at = now;
+            self.forget_at = self.forget_at.max(now + passed.scaled(1.0 / RECOVERY).max(TOLD_FOR));
+        } else if now < self.forget_at {
+            self.lost = self.lost - passed.scaled(RECOVERY);
+        } else {
+            self.forget_stalls();
+        }
+    }
+
+    pub fn forget_stalls(&mut self) {
+        (self.lost, self.stalls, self.forget_at) = Default::default();
     }
 
     pub fn frame(&self, now: Time) -> Option<Yield> {
         match self.leaves_at {
             Some(at) if at <= now => Some(Yield::Now),
-            _ => (self.lost >= TOLD_FROM).then_some(Yield::Lost(self.lost)),
+            _ => (self.lost >= TOLD_FROM && now - self.stalled_at < TOLD_FOR)
+                .then_some(Yield::Lost(self.lost)),
         }
     }
 }

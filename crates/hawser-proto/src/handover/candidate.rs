@@ -176,8 +176,13 @@ impl Candidate {
         }
     }
 
+    /// A console that has been told that the crane is not its own only asks whether that still holds.
     pub fn release(&mut self) -> Outcome {
-        self.start(Command::Release).inspect(|()| self.repeat_release())
+        self.start(Command::Release)?;
+        if self.may_control {
+            self.repeat_release();
+        }
+        Ok(())
     }
 
     /// It tells the crane of a release until that has arrived, or a take has succeeded.
@@ -221,6 +226,9 @@ impl Candidate {
         // Only a take ends that wait. So if nobody is in control now, another console has taken and released it.
         let has_waited = std::mem::take(&mut self.crane_waits);
         (self.known, self.challenge, self.is_challenged) = (Some(controller), challenge, false);
+        if controller == Some(self.own) && self.command == Some(Command::Release) {
+            self.repeat_release();
+        }
         self.needs_session = controller == Some(self.own) && self.has_released();
         if self.needs_session {
             self.usual.term = term;
@@ -266,6 +274,9 @@ impl Candidate {
     pub fn handle_challenge(&mut self, challenge: SessionId) -> Option<Outcome> {
         // A take with the challenge may get a waiting crane, so it must not be sent only to carry a Release frame.
         (self.needs_session, self.challenge, self.is_challenged) = (false, challenge, true);
+        if self.command == Some(Command::Release) && !self.has_released() {
+            return self.give_up(HandoverError::NotInControl);
+        }
         let is_over = self.is_taking() && self.has_moved_on();
         self.command.take_if(|_| is_over).map(|_| Err(HandoverError::NoAnswer))
     }

@@ -50,8 +50,8 @@ impl Desk {
         self.0.is_draining.load(Relaxed)
     }
 
-    pub(crate) fn note_tick(&self, now: Time, due_at: Time) {
-        if now - due_at > STALL_FROM {
+    pub(crate) fn note_tick(&self, now: Time, late_by: TimeDelta) {
+        if late_by > STALL_FROM {
             self.0.stalling_until.fetch_max((now + STALLING_FOR).as_nanos(), Relaxed);
         }
     }

@@ -68,14 +68,17 @@ pub enum HandoverError {
     /// There is nothing to release.
     #[error("this console is not in control")]
     NotInControl,
-    /// Another console has got control since this one last heard of the crane.
+    /// The crane has been taken or released since the command was given, or since this console last heard of it.
     #[error(
-        "another console has just taken control; give the command again to take it from that one"
+        "another console has just taken control, or the crane has just been released or restarted; give the command again to take it all the same"
     )]
     Overtaken,
     /// The crane's answer has not come. It may have been lost after the command had its effect.
     #[error("the peer has not confirmed it in time; its status will show who is in control")]
     NoAnswer,
+    /// The crane is not heard, so it is not known whether it waits for a take. Nothing was done.
+    #[error("the peer is not heard, and may be waiting for a take")]
+    NotHeard,
     /// The disk of a crane with no list of consoles has failed or is too slow. A take has had no effect. After a
     /// release the crane obeys no console, but may forget that when it restarts.
     #[error(

@@ -202,3 +202,15 @@ fn the_refusal_of_a_relay_that_has_died_does_not_stop_a_path() {
     let sources: usize = sources.sum();
     assert!(sources > 400, "the fibre carried {sources} of about 500 messages");
 }
+
+#[test]
+fn a_console_that_is_cut_off_just_after_its_restart_blames_no_rival() {
+    for millis in (20..160).step_by(20) {
+        let mut rig = lossless(millis).open();
+        rig.start(CONSOLE);
+        rig.run(millis * MS);
+        (0..3).for_each(|path| rig.set_cut(CONSOLE, path, [true; 2]));
+        rig.run(3 * SECOND);
+        assert!(!rig.alarms(CONSOLE).contains(&Alarm::PeerTaken), "{millis} ms");
+    }
+}

@@ -479,7 +479,7 @@ impl FirstHop {
 
     /// Whether the server says that another process holds this end's attachment.
     pub fn is_taken(&self) -> bool {
-        matches!(&self.side, Side::Client(pool) if pool.active().is_some_and(|it| it.is_still_taken()))
+        matches!(&self.side, Side::Client(pool) if pool.active().is_some_and(|it| it.was_just_refused()))
     }
 
     /// Why this end cannot reach the other, as far as the first hop shows.

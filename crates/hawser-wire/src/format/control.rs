@@ -44,6 +44,7 @@ const INVITE: u8 = 15;
 const CONTROL_PROOF: u8 = 16;
 const YIELD: u8 = 17;
 const UPSTREAM: u8 = 20;
+const TAKE: u8 = 21;
 
 /// The reason in a Refuse. It has none if the name is unknown.
 const DEADLINE_TOO_SHORT: u8 = 1;
@@ -91,6 +92,8 @@ pub struct HandoverFrames {
     pub term: Option<Term>,
     /// From the initiator: it gives control up.
     pub release: bool,
+    /// From an initiator that is in control, and has been given a take all the same: that command's number.
+    pub take: Option<u32>,
     /// From the responder: its disk does not name this console yet.
     pub unsaved: bool,
     /// From the responder: for the relay of the path with this index.
@@ -249,6 +252,9 @@ impl Control {
         if self.handover.release {
             write_field(RELEASE, out, |_| {});
         }
+        if let Some(number) = self.handover.take {
+            write_field(TAKE, out, |out| out.extend(number.to_be_bytes()));
+        }
         match self.handover.yields {
             Some(Yield::Now) => write_field(YIELD, out, |_| {}),
             Some(Yield::Lost(time)) => {
@@ -321,6 +327,7 @@ impl Control {
                 WALL_CLOCK => control.wall = Some(WallOffset(value.u64()?.cast_signed())),
                 REPORT => control.report = Some(Report::parse(at, value)?),
                 TERM => control.handover.term = Some(Term::wrapping(value.varint()?)),
+                TAKE => control.handover.take = Some(value.u32()?),
                 RELEASE => control.handover.release = true,
                 YIELD => {
                     control.handover.yields = Some(value.duration().map_or(Yield::Now, Yield::Lost))

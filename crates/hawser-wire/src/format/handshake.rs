@@ -3,8 +3,8 @@
 //! ```text
 //! Initiation  generation:4  current session:8  intent:1  term:4    noise( e, es, ss, Offer )  mac:16
 //! Response    initiation id:8  generation:4  term:4  controller:1  noise( e, ee, se, Offer )  mac:16
-//! Busy        initiation id:8  generation:4  term:4  controller:1  challenge:8                mac:16
-//! Wait        initiation id:8  generation:4  0:4     254:1         reason:1  challenge:8      mac:16
+//! Busy        initiation id:8  generation:4  term:4  controller:1  challenge:8  [age:8]       mac:16
+//! Wait        initiation id:8  generation:4  0:4     254:1         reason:1  challenge:8  [age:8]  mac:16
 //! ```
 
 use super::packet::{SessionId, max_symbol};
@@ -17,6 +17,8 @@ const PATH: u8 = 2;
 const METERED: u8 = 3;
 /// In the place of the controller, it marks a Wait.
 const WAIT: u8 = 254;
+/// As an Initiation's `current`, it asks for the [age](Response::age) of the crane's last command.
+pub const ASKS_AGE: SessionId = SessionId(u64::MAX);
 
 /// Numbers the times for which one console has had control. Zero is none.
 ///
@@ -135,6 +137,11 @@ impl<'a> Initiation<'a> {
         .concat()
     }
 
+    /// The end of a Busy or a Wait that answers it.
+    pub fn age_bytes(&self, age: TimeDelta) -> impl Iterator<Item = u8> {
+        (self.current == ASKS_AGE).then(|| age.as_nanos().to_be_bytes()).into_iter().flatten()
+    }
+
     pub fn parse(signed: &'a [u8]) -> Result<Self, DropReason> {
         let mut reader = Reader::new(signed);
         let (generation, current) = (reader.u32()?, SessionId(reader.u64()?));
@@ -165,6 +172,8 @@ pub struct Response<'a> {
     /// In a Busy, the name of the crane's present state, which no other state has had. An Initiation that has it as
     /// its `current` was made for that state.
     pub challenge: Option<SessionId>,
+    /// In a Busy or a Wait, if it was [asked for](ASKS_AGE): for at least this long, nobody has taken or released the crane.
+    pub age: Option<TimeDelta>,
     /// The Noise message. Only a response has one.
     pub message: &'a [u8],
 }
@@ -176,7 +185,7 @@ impl<'a> Response<'a> {
         [&id[..], &generation.to_be_bytes(), &control.term.0.to_be_bytes(), &[controller]].concat()
     }
 
-    /// A whole Busy.
+    /// A Busy, up to its age.
     pub fn busy_bytes(
         id: [u8; 8],
         generation: u32,
@@ -185,7 +194,7 @@ impl<'a> Response<'a> {
         [&Self::head_bytes(id, generation, control)[..], &challenge.0.to_be_bytes()].concat()
     }
 
-    /// A whole Wait.
+    /// A Wait, up to its age.
     pub fn wait_bytes(id: [u8; 8], generation: u32, wait: Wait) -> Vec<u8> {
         let (reason, challenge) = match wait {
             Wait::NotSaved => (0, 0),
@@ -203,16 +212,20 @@ impl<'a> Response<'a> {
         let control = ControlState { term, controller: Console::new(controller) };
         if controller != WAIT {
             let rest = reader.rest();
-            let challenge = rest.try_into().ok().map(|it| SessionId(u64::from_be_bytes(it)));
-            let message = if challenge.is_some() { &[] } else { rest };
-            return Ok(Self { id, generation, control, wait: None, challenge, message });
+            let (busy, message) =
+                rest.split_at(if matches!(rest.len(), 8 | 16) { rest.len() } else { 0 });
+            let mut busy = Reader::new(busy);
+            let challenge = busy.u64().ok().map(SessionId);
+            let age = busy.u64().ok().map(TimeDelta::from_nanos);
+            return Ok(Self { id, generation, control, wait: None, challenge, age, message });
         }
         let wait = match (reader.u8()?, SessionId(reader.u64()?)) {
             (0, _) => Wait::NotSaved,
             (1, challenge) => Wait::ForTake(challenge),
             (_, challenge) => Wait::Challenge(challenge),
         };
-        Ok(Self { id, generation, control, wait: Some(wait), challenge: None, message: &[] })
+        let age = reader.u64().ok().map(TimeDelta::from_nanos);
+        Ok(Self { id, generation, control, wait: Some(wait), challenge: None, age, message: &[] })
     }
 }
 

@@ -56,6 +56,7 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
             term: Some(Term(u32::MAX)),
             release: true,
             unsaved: true,
+            take: Some(3),
             proof: None,
             yields: None,
         },

@@ -4,6 +4,7 @@ use std::io::Write;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixStream};
 use std::thread;
+use std::time::Duration;
 
 use hawser_daemon::log::{Action, Command, Event};
 use hawser_testkit::eventually;
@@ -172,4 +173,70 @@ fn a_take_whose_client_gave_up_on_a_paused_console_does_nothing() {
     north.signal(Signal::CONT);
     assert!(next_command(&north).error.unwrap().contains("too old"));
     assert_eq!(port.state(SOUTH), "waiting null");
+}
+
+#[test]
+fn a_take_that_has_waited_at_a_paused_console_leaves_a_later_one_alone() {
+    let Some(port) = Port::new() else { return };
+    let [_crane, north, _south] = port.start();
+    let address = SocketAddr::from_abstract_name(pause(&north)).unwrap();
+    let mut socket = UnixStream::connect_addr(&address).unwrap();
+    socket.write_all(format!("POST {CRANE}/take HTTP/1.1\r\n\r\n").as_bytes()).unwrap();
+    thread::sleep(Duration::from_millis(400));
+    for command in ["take", "release"] {
+        assert_eq!(port.outcome("tos", SOUTH, &format!("POST {CRANE}/{command}"), ""), "ok");
+    }
+    north.signal(Signal::CONT);
+    assert!(next_command(&north).error.is_some());
+}
+
+#[test]
+fn commands_for_a_paused_console_say_so_and_do_nothing_later() {
+    let Some(port) = Port::new() else { return };
+    let north = port.0.start("endpoint north.toml");
+    let address = SocketAddr::from_abstract_name(pause(&north)).unwrap();
+    let mut socket = UnixStream::connect_addr(&address).unwrap();
+    socket.write_all(b"PUT /v1/drain HTTP/1.1\r\n\r\n").unwrap();
+    port.0.refuses("release crane-17", &["does not answer"]);
+    north.signal(Signal::CONT);
+    assert!(next_command(&north).error.unwrap().contains("too old"));
+}
+
+#[test]
+fn a_release_that_was_held_up_leaves_a_later_take_alone() {
+    let Some(port) = Port::new() else { return };
+    let _services = port.start();
+    let listed_at = &port.ask("tos", NORTH, "GET /v1/cranes", "").1["listed_at"];
+    assert_eq!(port.outcome("tos", NORTH, &format!("POST {CRANE}/take"), ""), "ok");
+    let body = serde_json::json!({ "cranes": ["crane-17"], "listed_at": listed_at }).to_string();
+    assert_eq!(
+        port.ask("tos", NORTH, "POST /v1/release", &body).1["cranes"][0]["error"],
+        "too_old"
+    );
+}
+
+#[test]
+fn a_crane_that_is_not_heard_is_not_said_to_be_not_waiting() {
+    let Some(port) = Port::new() else { return };
+    let _north = port.0.start("endpoint north.toml");
+    let (take, body) = (format!("POST {CRANE}/take"), r#"{"if_waiting": true}"#);
+    assert_eq!(port.outcome("tos", NORTH, &take, body), "not_heard");
+    assert_eq!(port.0.command("take --waiting").output().unwrap().status.code(), Some(3));
+}
+
+#[test]
+fn a_command_that_is_refused_has_a_line_for_each_of_its_cranes() {
+    let Some(port) = Port::new() else { return };
+    let [_crane, _north, south] = port.start();
+    for (client, request, body, cranes) in [
+        ("tos", "PUT /v1/desks/none", r#"{"crane": "a", "mode": "watch"}"#, &["a"][..]),
+        ("tos", "POST /v1/cranes/crane-17/take", r#"{"if_waiting": true}"#, &["crane-17"]),
+        ("prometheus", "POST /v1/release", r#"{"cranes": ["b", "c"]}"#, &["b", "c"]),
+    ] {
+        assert_ne!(port.outcome(client, SOUTH, request, body), "ok");
+        for &name in cranes {
+            let Command { crane, error, .. } = next_command(&south);
+            assert_eq!((crane.as_deref(), error.is_some()), (Some(name), true));
+        }
+    }
 }

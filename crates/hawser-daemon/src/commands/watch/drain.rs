@@ -16,7 +16,7 @@ use crate::{errln, outln};
 /// A process may serve the same status for a quarter of a second.
 const ASK_EVERY: Duration = Duration::from_millis(300);
 /// The exit code if only cranes that are not heard are left. Some may be switched off, so a script may accept it.
-const SOME_UNHEARD: u8 = 3;
+pub(super) const SOME_UNHEARD: u8 = 3;
 
 /// Move a relay's connections to the rest of its pool, or a console's cranes to their standbys, so that it can be stopped
 ///

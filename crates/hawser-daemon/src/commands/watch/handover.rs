@@ -10,8 +10,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow, bail, ensure};
 use hawser::config::text::check_name;
 use hawser::runtime::TakeIf;
+use parking_lot::Mutex;
 
 use super::batches::{self, BATCH, Outcome};
+use super::drain::SOME_UNHEARD;
 use super::remote::Remote;
 use crate::monitor::{self, Target};
 use crate::{errln, outln};
@@ -21,6 +23,8 @@ use crate::{errln, outln};
 const OTHERS_WAIT: Duration = Duration::from_millis(50);
 /// With `--all`, any process may have more cranes, so they all get this long.
 const ALL_WAIT: Duration = Duration::from_secs(1);
+/// No process gets longer, so that a command fails within three seconds.
+const LONGEST_WAIT: Duration = Duration::from_millis(2_500);
 /// How often a long command says how far it has got.
 const PROGRESS_EVERY: Duration = Duration::from_secs(1);
 
@@ -31,7 +35,8 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(1);
 /// Many cranes are taken in batches, and each is then tried up to three times.
 #[derive(clap::Args)]
 pub struct Take {
-    /// Every crane that waits for a take, as after its boot, unless this console is its standby
+    /// Every crane that waits for a take, as after its boot, unless this console is its standby. The exit code is 3 if
+    /// some are not heard
     #[arg(long, group = "which")]
     waiting: bool,
     /// Fail for a crane that another console controls, and leave it there
@@ -84,13 +89,23 @@ pub fn take(Take { cranes, waiting, if_free }: Take) -> anyhow::Result<ExitCode>
         _ => TakeIf::Always,
     };
     let consoles = cranes.find_consoles(waiting)?;
+    let unheard = Mutex::new(Vec::new());
     let count = consoles.command("is in control of", |process, listed, names, report| {
         let take = |batch: &[&str]| {
             let renewed = (names.len() > BATCH).then(|| process.renew(listed)).transpose()?;
-            process.take(renewed.as_ref().unwrap_or(listed), batch, condition)
+            let (outcomes, others) =
+                process.take(renewed.as_ref().unwrap_or(listed), batch, condition)?;
+            unheard.lock().extend(others);
+            Ok(outcomes)
         };
         batches::run(names, take, report);
     })?;
+    let mut unheard = unheard.into_inner();
+    if !unheard.is_empty() {
+        unheard.sort();
+        errln!("these cranes are not heard, and may be waiting: {}", unheard.join(", "));
+        return Ok(SOME_UNHEARD.into());
+    }
     if count == 0 {
         errln!("no crane in reach waits for this console");
     }
@@ -135,11 +150,8 @@ impl Cranes {
         let needs_all = *all || waiting;
         // A single host that is far away holds up no other.
         let is_bounded = needs_all && (is_local || processes.len() > 1);
-        let mut until = is_bounded.then(|| Instant::now() + ALL_WAIT);
-        while let Some((index, cranes)) = match until {
-            Some(until) => answers.recv_timeout(until - Instant::now()).ok(),
-            None => answers.recv().ok(),
-        } {
+        let mut until = Instant::now() + if is_bounded { ALL_WAIT } else { LONGEST_WAIT };
+        while let Ok((index, cranes)) = answers.recv_timeout(until - Instant::now()) {
             silent.retain(|it| *it != processes[index]);
             // An initiator with no list at all may be anything, such as a crane that calls its centre.
             let is_console = cranes.names.iter().any(|(_, is_listed)| *is_listed);
@@ -157,8 +169,8 @@ impl Cranes {
                 }
             }
             listed.insert(index, cranes);
-            if names.iter().all(|name| of_crane.contains_key(name)) {
-                until.get_or_insert(Instant::now() + if is_local { OTHERS_WAIT } else { ALL_WAIT });
+            if !needs_all && names.iter().all(|name| of_crane.contains_key(name)) {
+                until = until.min(Instant::now() + if is_local { OTHERS_WAIT } else { ALL_WAIT });
             }
         }
         let missing = names.iter().find(|&name| !of_crane.contains_key(name));
@@ -167,6 +179,11 @@ impl Cranes {
             let crane =
                 missing.map_or("a crane with `consoles`".into(), |name| format!("`{name}`"));
             ensure!(is_local, "no host that answers is a console of {crane}");
+            if let Some(process) = silent.first() {
+                bail!(
+                    "{process} does not answer, and may be paused; no other is a console of {crane}"
+                );
+            }
             bail!(
                 "no endpoint on this machine is a console of {crane}; `hawser status` lists their peers. \
                  Another user's endpoint must be named with --pid"

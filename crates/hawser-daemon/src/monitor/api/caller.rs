@@ -18,6 +18,8 @@ const LONGEST_OPERATOR: usize = 200;
 /// A client waits five seconds for an answer, and a take or an assignment can have its effect for up to three. So it
 /// must start within the rest. Otherwise a host that was paused would obey a command that has long been given up.
 pub const STARTS_WITHIN: TimeDelta = TimeDelta::from_secs(2);
+/// A connection that seems younger may not have waited at all, since an idle listener is looked at only five times a second.
+const HAS_WAITED_FROM: TimeDelta = TimeDelta::from_millis(300);
 
 #[derive(Clone)]
 pub struct Caller {
@@ -78,6 +80,16 @@ impl Caller {
     pub(super) fn start_by(&self, listed_at: Option<u64>) -> Time {
         let given_at = |it: Time| listed_at.map_or(it, Time::from_nanos).min(it);
         self.connected_after.map_or(Time::default(), |it| given_at(it) + STARTS_WITHIN)
+    }
+
+    /// When its take was given. With no date of its own, one that has waited for this process counts from the start of that wait.
+    pub(super) fn given_at(&self, listed_at: Option<u64>) -> Time {
+        let waited_from =
+            self.connected_after.filter(|&it| self.accepted_at - it > HAS_WAITED_FROM);
+        listed_at
+            .map(Time::from_nanos)
+            .or(waited_from)
+            .map_or(self.accepted_at, |it| it.min(self.accepted_at))
     }
 
     pub fn is_known(&self) -> bool {
@@ -146,8 +158,15 @@ impl Commander {
         Self { desk: Some((desk, may)), ..self }
     }
 
-    /// A refusal is logged.
-    pub fn check(&self, api: &Api, action: Action, crane: Option<&str>) -> Result<(), Problem> {
+    /// Whether it has the right for all these cranes. A refusal is logged for each.
+    pub fn check(&self, api: &Api, action: Action, cranes: &[Option<&str>]) -> Result<(), Problem> {
+        let verdict = cranes.iter().try_for_each(|&crane| self.check_one(action, crane));
+        verdict.inspect_err(|it| {
+            cranes.iter().for_each(|&crane| self.log(api, action, crane, Some(it)))
+        })
+    }
+
+    fn check_one(&self, action: Action, crane: Option<&str>) -> Result<(), Problem> {
         let (desk, may) = self.desk.as_ref().map(|(name, may)| (name.as_str(), *may)).unzip();
         let (right, name) = match action {
             // Any other desk may be in control, also of another host's crane, and would lose that.
@@ -172,9 +191,7 @@ impl Commander {
         let desk_named = desk.map(|it| format!(" at `{it}`")).unwrap_or_default();
         let message =
             format!("client `{}` lacks the right `{name}`{crane_named}{desk_named}", client.name);
-        let problem = Problem::new(Code::Forbidden, message);
-        self.log(api, action, crane, Some(&problem));
-        Err(problem)
+        Err(Problem::new(Code::Forbidden, message))
     }
 
     pub fn log(&self, api: &Api, action: Action, crane: Option<&str>, problem: Option<&Problem>) {

@@ -60,6 +60,8 @@ pub struct Take {
 #[serde(default, deny_unknown_fields)]
 pub struct Release {
     pub cranes: Option<Vec<String>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub listed_at: Option<u64>,
     pub operator: Option<String>,
 }
 
@@ -155,8 +157,7 @@ async fn take_these(
         (_, true) => (Action::TakeIfFree, TakeIf::Free),
         _ => (Action::Take, TakeIf::Always),
     };
-    let (first, accepted_at) = (take.first_listed_at.or(take.listed_at), by.caller.accepted_at);
-    let first = first.map_or(accepted_at, Time::from_nanos).min(accepted_at);
+    let first = by.caller.given_at(take.first_listed_at.or(take.listed_at));
     let times = Some([first, by.caller.start_by(take.listed_at)]);
     command(api, by.acting_for(take.operator)?, action, names, move |control, names| {
         let outcomes = control.take_if(names, condition, times).into_iter();
@@ -186,8 +187,13 @@ async fn release_these(
     release: Release,
 ) -> Result<Outcomes, Problem> {
     let (names, by) = (names(name, release.cranes)?, by.acting_for(release.operator)?);
-    command(api, by, Action::Release, names, |control, names| {
-        control.release(names).into_iter().map(|it| it.err().map(Problem::from)).collect()
+    let given_at = release.listed_at.map_or(by.caller.accepted_at, Time::from_nanos);
+    command(api, by, Action::Release, names, move |control, names| {
+        control
+            .release_as_of(names, given_at)
+            .into_iter()
+            .map(|it| it.err().map(Problem::from))
+            .collect()
     })
     .await
 }
@@ -201,15 +207,15 @@ async fn command(
     act: impl FnOnce(&EndpointControl, &[&str]) -> Vec<Option<Problem>> + Send + 'static,
 ) -> Result<Outcomes, Problem> {
     aside(move || {
-        names.iter().try_for_each(|name| by.check(&api, action, Some(name)))?;
+        by.check(&api, action, &Vec::from_iter(names.iter().map(|it| Some(it.as_str()))))?;
         let Subject::Endpoint(control) = &api.subject else {
-            return Err(Problem::new(Code::NotFound, "only an endpoint can be a console"));
+            let problem = Problem::new(Code::NotFound, "only an endpoint can be a console");
+            names.iter().for_each(|name| by.log(&api, action, Some(name), Some(&problem)));
+            return Err(problem);
         };
         let problems = act(control, &Vec::from_iter(names.iter().map(String::as_str)));
         let outcome = |(name, problem): (String, Option<Problem>)| {
-            if problem.as_ref().is_none_or(|it| it.error != Code::NotWaiting) {
-                by.log(&api, action, Some(&name), problem.as_ref());
-            }
+            by.log(&api, action, Some(&name), problem.as_ref());
             Outcome { name, problem }
         };
         Ok(Outcomes { cranes: names.into_iter().zip(problems).map(outcome).collect() })

@@ -96,9 +96,12 @@ async fn command(
     act: impl FnOnce(&Switchboard, &mut DeskState) -> Result<(), Refusal> + Send + 'static,
 ) -> Result<Response, Problem> {
     aside(move || {
-        let (board, mut desk) = find(&api, &name)?;
-        let by = by.at_desk(name, desk.may);
-        by.check(&api, action, crane.as_deref())?;
+        check(&name)?;
+        let found = find(&api, &name);
+        let by = by.at_desk(name, found.as_ref().map_or(Mode::Watch, |it| it.1.may));
+        let (board, mut desk) =
+            found.inspect_err(|it| by.log(&api, action, crane.as_deref(), Some(it)))?;
+        by.check(&api, action, &[crane.as_deref()])?;
         let outcome = act(board, &mut desk).map_err(Problem::from);
         by.log(&api, action, crane.as_deref(), outcome.as_ref().err());
         outcome.map(|()| json(&desk))

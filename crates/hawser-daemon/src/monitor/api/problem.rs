@@ -24,6 +24,7 @@ pub enum Code {
     TooLarge,
     NotFree,
     NotWaiting,
+    NotHeard,
     Overtaken,
     InProgress,
     NotInControl,
@@ -61,6 +62,7 @@ impl Code {
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::NotFree
             | Self::NotWaiting
+            | Self::NotHeard
             | Self::Overtaken
             | Self::InProgress
             | Self::NotInControl
@@ -82,6 +84,7 @@ impl From<Error> for Problem {
                 HandoverError::InProgress => Code::InProgress,
                 HandoverError::NotInControl => Code::NotInControl,
                 HandoverError::Overtaken => Code::Overtaken,
+                HandoverError::NotHeard => Code::NotHeard,
                 HandoverError::Stale => Code::TooOld,
                 _ => Code::Unconfirmed,
             },

@@ -66,7 +66,13 @@ async fn command(
     act: impl FnOnce(&Api) -> Result<Response, Problem> + Send + 'static,
 ) -> Result<Response, Problem> {
     let by = by.acting_for(parse::<Body>(body)?.operator)?;
-    by.check(&api, action, None)?;
+    by.check(&api, action, &[None])?;
+    // Its client may have been told that it failed, and have given the opposite command since.
+    if action != Action::Reload && hawser::now() > by.caller.start_by(None) {
+        let problem = Problem::new(Code::TooOld, hawser::HandoverError::Stale.to_string());
+        by.log(&api, action, None, Some(&problem));
+        return Err(problem);
+    }
     aside(move || {
         let outcome = act(&api);
         by.log(&api, action, None, outcome.as_ref().err());

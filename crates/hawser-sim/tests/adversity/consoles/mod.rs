@@ -2,6 +2,7 @@
 
 mod disks;
 mod invitations;
+mod order;
 mod port;
 mod share_of_the_hop;
 mod spares;

@@ -95,8 +95,13 @@ impl Port {
     }
 
     pub fn start_take(&mut self, end: usize) -> Result<(), HandoverError> {
+        self.start_old_take(end, 0)
+    }
+
+    /// Starts a take that was given so long ago.
+    pub fn start_old_take(&mut self, end: usize, age: Nanos) -> Result<(), HandoverError> {
         self.outcome(end);
-        self.command(end, Connection::take)?;
+        self.command(end, |it, now| it.take_as_of(now, now - TimeDelta::from_nanos(age)))?;
         self.takes.push((self.rig.now(), end, Nanos::MAX));
         Ok(())
     }

@@ -164,3 +164,60 @@ fn a_spare_that_is_removed_and_added_costs_no_message_and_takes_only_while_it_is
         assert_eq!(port.take(B), Ok(()));
     }
 }
+
+fn stall(port: &mut Port, ends: &[usize], [stopped, running]: [Nanos; 2], times: usize) {
+    for _ in 0..times {
+        for (change, millis) in [(Change::Pause, stopped), (Change::Wake, running)] {
+            ends.iter().for_each(|&end| port.change_end(end, change));
+            port.run(millis * MS);
+        }
+    }
+}
+
+#[test]
+fn a_controller_whose_stalls_are_long_loses_the_crane_too() {
+    for times in [[1_500, 1_500], [1_900, 100], [800, 1_200]] {
+        let (mut port, [first, _]) = with_spares(1, Some(2 * SECOND));
+        port.allows_yielding = true;
+        stall(&mut port, &[A], times, 8);
+        assert_eq!(port.controllers(CRANE), [Some(A), Some(first)], "{times:?}");
+    }
+}
+
+#[test]
+fn stalls_that_are_over_move_nothing() {
+    for is_spare_off in [true, false] {
+        let mut port = Port::open(lossless(1), 2, Some(SECOND));
+        if is_spare_off {
+            port.change_end(B, Change::Kill);
+        }
+        stall(&mut port, if is_spare_off { &[A] } else { &[A, B] }, [250, 50], 30);
+        port.run(4 * SECOND);
+        port.start(B);
+        port.run(SECOND);
+        stall(&mut port, &[A], [250, 2_000], 1);
+        assert_eq!(port.controllers(CRANE), [Some(A)]);
+    }
+}
+
+#[test]
+fn a_stall_does_not_cost_the_first_spare_its_place_after_a_controller_that_has_died() {
+    for seed in 0..8 {
+        let (mut port, [first, _]) = with_spares(seed, Some(500 * MS));
+        port.run(SECOND + seed * 37 * MS);
+        stall(&mut port, &[first], [300 + seed * 29, 50], 1);
+        port.change_end(A, Change::Kill);
+        port.run(1_300 * MS);
+        assert_eq!(port.controllers(CRANE), [Some(A), Some(first)], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_spare_that_is_idle_notices_its_own_stalls() {
+    let mut port = Port::open(lossless(1), 2, Some(500 * MS));
+    port.fall_silent();
+    stall(&mut port, &[B], [600, 10], 1);
+    port.quiet = false;
+    stall(&mut port, &[A], [250, 50], 7);
+    assert_eq!(port.controllers(CRANE), [Some(A)]);
+}

@@ -1,0 +1,83 @@
+//! No command undoes one that was given after it, and none acts that has been refused.
+
+use hawser_proto::{Handover, HandoverError};
+
+use super::*;
+
+fn take_given_at(port: &mut Port, end: usize, given_at: Nanos) -> Result<(), HandoverError> {
+    let age = port.now() - given_at;
+    port.start_old_take(end, age).and_then(|()| port.await_outcome(end))
+}
+
+/// One console's take is held up, while the others give commands, and it restarts or is cut off.
+#[test]
+fn a_take_that_was_held_up_succeeds_just_if_the_crane_has_obeyed_no_command_since() {
+    for seed in 0..12 {
+        let mut port = Port::open(lossless(seed), 3, None);
+        let mut controller = Some(A);
+        for round in 0..10 {
+            let [first, second, command, fault, wait, ..] = port.entropy().map(usize::from);
+            let [late, other] = [first, first + 1 + second % 2].map(|it| port.consoles[it % 3]);
+            port.run(SECOND);
+            let given_at = port.now();
+            port.partition(late, if fault % 3 == 0 { CUT } else { WHOLE });
+            port.run((60 + wait as Nanos) * MS);
+            let is_overtaken = match (command % 3, controller) {
+                (0, _) => port.take(other).map(|()| controller = Some(other)).is_ok(),
+                (1, Some(end)) => {
+                    port.release(end).map(|()| controller = None).is_ok() || end == late
+                }
+                _ => false,
+            };
+            port.partition(late, WHOLE);
+            if command % 3 == 1 && controller.take().is_some() {
+                // Its own release is still on its way.
+                assert!(take_given_at(&mut port, late, given_at).is_err());
+                port.run(SECOND);
+            } else if fault % 3 == 1 {
+                port.start(late);
+            }
+            port.run(wait as Nanos % 2 * 500 * MS);
+            let wanted = if is_overtaken { Err(HandoverError::Overtaken) } else { Ok(()) };
+            let outcome = take_given_at(&mut port, late, given_at);
+            assert_eq!(outcome, wanted, "seed {seed}, round {round}");
+            controller = if is_overtaken { controller } else { Some(late) };
+            assert_eq!(port.controller_at(CRANE), controller, "seed {seed}, round {round}");
+        }
+    }
+}
+
+#[test]
+fn a_restart_of_the_crane_does_not_let_an_older_take_undo_a_release() {
+    let mut port = Port::open(lossless(1), 2, None);
+    let given_at = port.now();
+    port.run(100 * MS);
+    port.release(A).unwrap();
+    port.start(CRANE);
+    port.run(SECOND);
+    assert_eq!(take_given_at(&mut port, B, given_at), Err(HandoverError::Overtaken));
+    assert_eq!(port.take(B), Ok(()));
+}
+
+#[test]
+fn a_standbys_release_that_has_failed_does_not_keep_a_booted_crane_waiting() {
+    for is_off in [true, false] {
+        let mut port = Port::open(lossless(1), 2, None);
+        port.run(SECOND);
+        if is_off {
+            port.change_end(CRANE, Change::Kill)
+        } else {
+            port.boot()
+        }
+        port.run(SECOND);
+        assert!(port.release(B).is_err());
+        if is_off {
+            port.boot();
+        }
+        port.run(SECOND);
+        port.ends[A].config.handover = Some(Handover { take_waiting: true, ..Handover::default() });
+        let config = port.ends[A].config.clone();
+        port.command(A, |it, now| it.set_consoles(now, config.peers, config.handover));
+        port.expect_controller(Some(A));
+    }
+}
