@@ -1,0 +1,20 @@
+# The order of commands
+
+**The problem.** A take can be held up: in a batch, at a paused console, or on its way. It then undid later takes and releases (I5, I16, DA4, Z4). The console guessed the time of the crane's last change from when it saw the name change. That missed a release, a take by the controller itself, and all that came before a restart or a reload.
+
+**The options.** Only the last was built.
+
+| option | verdict |
+| --- | --- |
+| The take carries its age | An Initiation is repeated unchanged, so delay would make it look younger |
+| Compare terms, which come from the crane's wall clock | They have whole seconds, and need clocks that agree |
+| Every Busy has the age | A console of c538f867 reads a longer Busy as a Response |
+| The console asks for the age, with a reserved challenge | Chosen. Old ends never ask, and answer the question as they do a stale challenge |
+
+A take acts only with the challenge of the crane's present state, and each command draws a new one. So the console checks the age of one state, and no command can come between the check and the take.
+If it knew the state before the take was given, it need not ask, so the usual take is as quick as before.
+
+**What is not known** is how long the reply was under way. Half the round trip is assumed, and at most 50 ms, so commands as close as that may count in either order.
+A crane that has restarted counts its last command from its start, which can only refuse a take.
+
+**What stays.** A take still fails if the crane names a controller that its console did not know of. That makes one of two takes at once fail, whichever was given first.
