@@ -14,4 +14,4 @@ Status: fixed
 
 **The test** is `an_address_that_has_left_its_name_is_no_longer_called`, in `program/modems.rs`.
 
-**Still open.** By the code, the old entry also stays if a reload replaces the name with its own lowest address, written as a number.
+**Later.** RB4 is the case in which a reload replaces the name with its own lowest address, written as a number.

@@ -12,7 +12,7 @@ use crate::runtime::adapter::{Luggage, PeerKey};
 use crate::runtime::clock::now;
 use crate::runtime::peer::{Key, Peer};
 use crate::runtime::placement::Usage;
-use crate::runtime::sockets::{OwnSocket, Sharing};
+use crate::runtime::sockets::{Listing, OwnSocket, Sharing};
 
 /// So many bytes on the paths cost about as much as one more message.
 const BYTES_PER_RECORD: u64 = 1_400;
@@ -21,6 +21,7 @@ const BYTES_PER_RECORD: u64 = 1_400;
 pub(in crate::runtime) struct Traveller {
     connection: Moving,
     sockets: Vec<OwnSocket>,
+    listings: Vec<Listing>,
     peer: Peer,
     /// One for each adapter.
     luggage: Vec<Luggage>,
@@ -64,11 +65,16 @@ impl Worker {
         let peer = peers.place(handle).take()?;
         let sockets = slots.into_iter().map(|slot| sockets.take(slot, &adapters.poller)).collect();
         let luggage = peer.pack(adapters);
-        Some(Traveller { connection: self.endpoint.take(handle), sockets, peer, luggage })
+        let listings = self.host.listings.remove(&key).expect("the peer was here");
+        Some(Traveller { connection: self.endpoint.take(handle), sockets, listings, peer, luggage })
     }
 
     /// Ends the second step, and begins the third.
-    pub fn put_peer(&mut self, Traveller { connection, sockets, mut peer, luggage }: Traveller) {
+    pub fn put_peer(
+        &mut self,
+        Traveller { connection, sockets, listings, mut peer, luggage }: Traveller,
+    ) {
+        self.host.listings.insert(peer.key(), listings);
         let Host { adapters, sockets: own, peers, .. } = &mut self.host;
         let slots = Vec::from_iter(sockets.into_iter().map(|it| own.put(it, &adapters.poller)));
         let handle = self.endpoint.put(now(), connection, &slots);
@@ -82,7 +88,7 @@ impl Worker {
         self.find(key).into_iter().for_each(|it| _ = self.change_sockets(it, Sharing::Shared));
     }
 
-    /// Returns false, and changes nothing, if a socket cannot be opened.
+    /// Returns false, and changes nothing, if a socket cannot be opened or shared.
     fn change_sockets(&mut self, handle: ConnectionHandle, sharing: Sharing) -> bool {
         let Host { adapters, sockets, peers, .. } = &mut self.host;
         let old = Vec::from_iter(self.endpoint.connection(handle).sockets());
