@@ -13,4 +13,4 @@ That state was only in memory. After a restart of the desk the source jumped, so
 
 | when | what happens | what to do |
 | --- | --- | --- |
-| A desk with `rtp = true` restarts without its state directory, and its player runs on | MediaMTX follows. GStreamer and ffmpeg keep the last crane's picture for seconds or minutes | Keep that directory on a volume, or restart the player with the desk |
+| A desk with `rtp = true` boots without its state directory, and its player runs on | MediaMTX follows. GStreamer and ffmpeg keep the last crane's picture for seconds or minutes | Keep that directory on a volume, or restart the player with the desk |

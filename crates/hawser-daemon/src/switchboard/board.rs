@@ -126,7 +126,11 @@ impl Board {
             desk.ends.watch(crane);
             *awaits = Step::Streams;
         }
-        if *awaits == Step::Streams && desk.answer.is_ready && desk.ends.has_answered() {
+        if *awaits == Step::Streams
+            && desk.answer.is_ready
+            && desk.ends.has_answered()
+            && crane.is_heard()
+        {
             crane.ask_for_keyframes();
             if controls {
                 let controller =
@@ -233,6 +237,11 @@ impl Board {
             .for_each(|it| (it.ticket, it.answer) = Default::default());
     }
 
+    /// A desk that is not heard may take another host's crane meanwhile, so it must answer anew.
+    pub fn doubt(&mut self, name: &str) {
+        self.desks.get_mut(name).into_iter().for_each(|it| it.answer = Answer::default());
+    }
+
     pub fn handle_answer(&mut self, now: Time, name: &str, answer: Answer) {
         let Some(desk) = self.desks.get_mut(name) else { return };
         desk.answer = answer;
@@ -285,9 +294,13 @@ impl Desk {
 
     /// Whether its offer is to be repeated.
     pub fn is_behind(&self) -> bool {
+        !self.has_confirmed() && self.is_connected()
+    }
+
+    fn has_confirmed(&self) -> bool {
         let wanted = (self.ticket, self.assignment().map(|it| it.mode));
         let is_pending = self.held.as_ref().is_some_and(|it| it.pending.is_some());
-        (is_pending || wanted != (self.answer.ticket, self.answer.mode)) && self.is_connected()
+        !is_pending && wanted == (self.answer.ticket, self.answer.mode)
     }
 
     pub fn state(&self, name: &str) -> DeskState {
@@ -297,6 +310,7 @@ impl Desk {
             number: self.ends.number,
             may: if self.may_control { Mode::Control } else { Mode::Watch },
             connected: self.is_connected(),
+            unconfirmed: assignment.is_some() && !self.has_confirmed(),
             crane: assignment.map(|it| it.crane.clone()),
             mode: assignment.map(|it| it.mode),
             operator: assignment.and_then(|it| it.operator.clone()),

@@ -3,11 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hawser::now;
-use hawser_proto::Time;
-
 use super::note::NOBODY;
-use super::queue::{Item, Queue};
+use super::queue::Queue;
 use super::source::Source;
 
 #[derive(Default)]
@@ -81,10 +78,8 @@ impl Ends {
     }
 
     pub fn ask_for_keyframes(&self) {
-        let (now, valid_until) = (now(), Time::from_nanos(u64::MAX));
-        let request = (Item::Message { sent_at: now, valid_until, queued_at: now }, &[][..]);
         let cameras = self.outputs.values().filter(|it| it.is_rtcp);
-        cameras.for_each(|it| it.queue.push([request].into_iter()));
+        cameras.for_each(|it| it.queue.ask_for_keyframe());
     }
 
     fn queues(&self) -> impl Iterator<Item = &Queue> {

@@ -38,6 +38,8 @@ struct Stream {
     is_of_crane: bool,
     role: Role,
     log: StreamLog,
+    /// It is closing, so its last events are no news of its peer.
+    has_left: bool,
 }
 
 enum Role {
@@ -113,6 +115,7 @@ impl Adapter for HostAdapter {
                 (Direction::Receive, true) => Role::Answers(NoteReader::default()),
             },
             log: StreamLog::of_stream(&self.logger, peer, settings, Losses::Summarised),
+            has_left: false,
         };
         stream.join(&mut self.board.0.lock(), peer, settings);
         self.insert(key, stream);
@@ -136,11 +139,11 @@ impl Adapter for HostAdapter {
 
     fn close_stream(&mut self, stream: &mut SendStream<'_>, _: Watcher<'_>) {
         self.feed(stream);
-        self.streams[&stream.key].leave(&mut self.board.0.lock());
+        self.streams.get_mut(&stream.key).expect("it was added").leave(&mut self.board.0.lock());
     }
 
     fn remove_stream(&mut self, key: StreamKey, _: Watcher<'_>) {
-        self.streams.remove(&key).into_iter().for_each(|it| it.leave(&mut self.board.0.lock()));
+        self.streams.remove(&key).into_iter().for_each(|mut it| it.leave(&mut self.board.0.lock()));
     }
 
     fn read(&mut self, _: u32, _: Option<Time>, waiting: &mut Vec<StreamKey>) {
@@ -266,7 +269,8 @@ impl Stream {
     }
 
     /// A stream of the same name may have taken its place already.
-    fn leave(&self, board: &mut Board) {
+    fn leave(&mut self, board: &mut Board) {
+        self.has_left = true;
         if let Role::Offers(queue) = &self.role
             && let Some(desk) = board.desks.get_mut(&self.peer)
             && desk.offers.take_if(|it| Arc::ptr_eq(it, queue)).is_some()
@@ -292,8 +296,11 @@ impl Stream {
     }
 
     fn handle_change(&mut self, event: ConnectionEvent, board: &Switchboard) {
-        use ConnectionEvent::{EpochEnded, NewEpoch, Refused};
+        use ConnectionEvent::{EpochEnded, LinkDown, NewEpoch, Refused};
         self.log.write(StreamEvent::Connection(event));
+        if let (LinkDown, Role::Offers(_)) = (event, &self.role) {
+            board.0.lock().doubt(&self.peer);
+        }
         let is_end = matches!(event, EpochEnded { .. });
         // Held throughout, so that no assignment starts between an epoch's end and its consequence.
         let mut board = (is_end || matches!(event, NewEpoch(_) | Refused)).then(|| board.0.lock());
@@ -308,7 +315,7 @@ impl Stream {
             }
             Role::Answers(_) => false,
         };
-        let Some(board) = &mut board else { return };
+        let Some(board) = board.as_mut().filter(|_| !self.has_left) else { return };
         if is_end && matches!(self.role, Role::Offers(_) | Role::Answers(_)) {
             board.forget(&self.peer);
         }

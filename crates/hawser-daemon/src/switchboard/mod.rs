@@ -54,6 +54,9 @@ pub struct DeskState {
     pub may: Mode,
     /// Whether the host hears it.
     pub connected: bool,
+    /// The desk may not have that crane: it has not said so yet, or not since it was last out of reach.
+    #[serde(default)]
+    pub unconfirmed: bool,
     /// Its crane, if it has one of this host's.
     pub crane: Option<String>,
     /// What it does with that.

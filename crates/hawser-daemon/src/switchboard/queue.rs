@@ -20,6 +20,9 @@ const MOST_ENDED: usize = 4;
 /// A correction by this much names every message, since no deadline is as long.
 const LONGEST_CORRECTION: TimeDelta = TimeDelta::from_secs(120);
 
+/// A stream with no epoch is not told of its link. So its peer counts as heard only for so long after it was asked for one.
+const ANSWERS_WITHIN: TimeDelta = TimeDelta::from_millis(500);
+
 /// Wakes one worker, and tells it which streams to feed.
 pub(super) struct Bell {
     pub waker: Waker,
@@ -40,12 +43,16 @@ struct State {
     newest: Backlog,
     /// That of the oldest epoch.
     phase: Phase,
+    /// Since when the stream has asked for an epoch, unless it has one.
+    left_at: Option<Time>,
     /// What comes before the epoch is open is no part of it.
     joins_late: bool,
     /// When the stream was last given an item.
     fed_at: Time,
     /// The receiver needs news of the clock's check until that has come this far.
     check_until: Option<Time>,
+    /// The request is made only once the newest epoch is open, since that may take longer than its deadline.
+    wants_keyframe: bool,
     is_refused: bool,
     is_heard: bool,
 }
@@ -133,7 +140,8 @@ impl Queue {
     }
 
     pub fn is_heard(&self) -> bool {
-        self.state.lock().is_heard
+        let state = self.state.lock();
+        state.is_heard && state.left_at.is_none_or(|it| now() - it < ANSWERS_WITHIN)
     }
 
     pub fn push<'a>(&self, items: impl Iterator<Item = (Item, &'a [u8])>) {
@@ -150,6 +158,12 @@ impl Queue {
                 *overflow = overflow.saturating_add(count);
             }
         }
+        state.ring();
+    }
+
+    pub fn ask_for_keyframe(&self) {
+        let mut state = self.state.lock();
+        state.wants_keyframe = true;
         state.ring();
     }
 
@@ -186,7 +200,7 @@ impl Queue {
         let mut state = self.state.lock();
         match event {
             ConnectionEvent::NewEpoch(_) => {
-                (state.is_refused, state.is_heard) = (false, true);
+                (state.is_refused, state.is_heard, state.left_at) = (false, true, None);
                 if state.phase == Phase::Opening {
                     state.phase = Phase::Open;
                     state.ring();
@@ -224,6 +238,12 @@ impl Queue {
         let oldest = state.oldest();
         swap(&mut oldest.items, batch);
         let (overflow, upstream) = (take(&mut oldest.overflow), oldest.upstream);
+        if state.is_open() && take(&mut state.wants_keyframe) {
+            batch.push(
+                Item::Message { sent_at: now, valid_until: now + deadline, queued_at: now },
+                |_| (),
+            );
+        }
         if !batch.is_empty() {
             state.fed_at = now;
         } else if let Some(&(_, clean)) = state.ended.front() {
@@ -274,6 +294,7 @@ impl State {
     /// Ends the stream's epoch, and asks the peer for the oldest that waits.
     fn open(&mut self, now: Time, sink: &mut Sink<'_>, ends_cleanly: bool) {
         self.phase = Phase::Opening;
+        self.left_at.get_or_insert(now);
         let &mut Backlog { origin, upstream, .. } = self.oldest();
         match ends_cleanly {
             true => sink.finish(now, origin),

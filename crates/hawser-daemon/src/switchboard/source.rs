@@ -27,6 +27,8 @@ impl Source {
     pub fn plug(&self, queue: &Arc<Queue>, wanted: Option<u16>) {
         let mut state = self.0.lock();
         (state.wanted, state.is_live) = (wanted, state.is_live && wanted.is_none());
+        // A crane's stream with no epoch brings nothing. A desk's is about to begin one.
+        state.is_down |= wanted.is_none() && !state.is_live;
         queue.set_source(state.is_down, state.unchecked_since);
         state.queues.push(queue.clone());
     }

@@ -55,6 +55,12 @@ impl Switched {
 }
 
 impl StreamSettings {
+    /// At a desk: whether two hosts' streams of one name can use the same open port.
+    pub fn has_same_port(&self, other: &Self) -> bool {
+        let port = |it: &Self| (it.direction, it.gateway, it.rtp, it.silent_after);
+        port(self) == port(other)
+    }
+
     /// Whether it is one of the two in which a host and a desk agree on an assignment.
     pub fn carries_notes(&self) -> bool {
         self.switched.is_some_and(|it| it != Switched::Crane) && NOTES.contains(&&*self.name)
@@ -95,6 +101,23 @@ pub(super) fn check_switched(
         _ if hosts.is_empty() => Ok(threads),
         None | Some(NonZeroUsize::MIN) => Ok(Some(NonZeroUsize::MIN)),
         Some(_) => Err(ConfigError::new("threads", "a desk has one; remove this")),
+    }
+}
+
+/// A desk's file has each port at one host. Every host gets it here, so that no host's streams depend on another's.
+pub(super) fn share_ports(peers: &mut [PeerSettings]) {
+    let streams = peers.iter_mut().flat_map(|it| &mut it.streams);
+    let (mut with, without): (Vec<_>, Vec<_>) = streams
+        .filter(|it| it.switched == Some(Switched::Host))
+        .partition(|it| it.gateway.is_some());
+    // Only the desk's number, in the last bits, is the same in the ids of all its connections.
+    let sent = with.iter_mut().filter(|it| it.direction == Direction::Send);
+    sent.flat_map(|it| &mut it.gateway).for_each(|it| it.frame_id &= u32::from(u16::MAX));
+    for stream in without {
+        if let Some(port) = with.iter().find(|it| it.name == stream.name) {
+            (stream.gateway, stream.rtp, stream.silent_after) =
+                (port.gateway, port.rtp, port.silent_after);
+        }
     }
 }
 

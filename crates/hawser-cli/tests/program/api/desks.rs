@@ -18,7 +18,7 @@ use crate::docs::blocks;
 use crate::fixture::{Fixture, Service};
 
 const GUIDE: &str = include_str!("../../../../../docs/desks.md");
-const HOST: u16 = 9746;
+pub const HOST: u16 = 9746;
 const API: &str = "
 [api]
 listen = '127.0.0.1:9746'
@@ -32,33 +32,33 @@ clients = [
   { name = 'prometheus' },
 ]";
 
-struct Terminal {
-    host: Service,
-    crane: Service,
-    desks: [Service; 3],
+pub(super) struct Terminal {
+    pub host: Service,
+    pub crane: Service,
+    pub desks: [Service; 3],
     _relay: Service,
-    port: Port,
+    pub port: Port,
 }
 
 /// In the inventory, the `[api]` would be the relay's too.
-fn write_files(Port(fixture): &Port) {
+pub(super) fn write_files(Port(fixture): &Port) {
     fixture.run("fleet inventory.toml --out fleet");
     let host = "fleet/centres/north/north-1.toml";
     fixture.write(host, &(fixture.read(host) + API));
 }
 
 impl Terminal {
-    fn start() -> Option<Self> {
+    pub fn start() -> Option<Self> {
         Self::start_with("")
     }
 
     /// With these keys added to its video.
-    fn start_with(keys: &str) -> Option<Self> {
+    pub fn start_with(keys: &str) -> Option<Self> {
         Self::start_with_first_stream(&format!("name = 'video'\n{keys}"))
     }
 
     /// With this text in the place of its first stream's name.
-    fn start_with_first_stream(text: &str) -> Option<Self> {
+    pub fn start_with_first_stream(text: &str) -> Option<Self> {
         let port = Port::new()?;
         port.0.write("inventory.toml", &blocks(GUIDE, "toml").concat());
         port.0.edit("inventory.toml", "name = \"video\"", text);
@@ -82,7 +82,7 @@ impl Terminal {
         Some(terminal)
     }
 
-    fn put(&self, client: &str, desk: u8, mode: &str, if_free: bool) -> String {
+    pub fn put(&self, client: &str, desk: u8, mode: &str, if_free: bool) -> String {
         let body = json!({ "crane": "crane-0007", "mode": mode, "if_free": if_free, "operator": "badge-4411" });
         self.port.outcome(client, HOST, &format!("PUT /v1/desks/desk-000{desk}"), &body.to_string())
     }
@@ -97,12 +97,12 @@ impl Terminal {
         outcome
     }
 
-    fn assign(&self, desk: u8, mode: &str) {
+    pub fn assign(&self, desk: u8, mode: &str) {
         assert_eq!(self.outcome("tos", desk, mode, false), "ok");
     }
 
     /// Each desk's mode.
-    fn modes(&self) -> String {
+    pub fn modes(&self) -> String {
         let desks = self.port.ask("prometheus", HOST, "GET /v1/desks", "").1;
         let modes =
             desks["desks"].as_array().unwrap().iter().map(|it| it["mode"].as_str().unwrap_or("-"));

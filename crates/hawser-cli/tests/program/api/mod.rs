@@ -1,9 +1,11 @@
 //! The HTTP API, as `curl` and the commands use it, with the certificates that `docs/api.md` makes.
 
+mod assignments;
 mod certificates;
 mod control;
 mod desks;
 mod openapi;
+mod players;
 mod refusals;
 
 use std::io::{BufRead, BufReader};

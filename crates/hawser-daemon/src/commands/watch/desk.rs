@@ -74,20 +74,28 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 impl Args {
     fn assign(&self, desk: &str, crane: &str, mode: Mode) -> anyhow::Result<()> {
-        let mut errors = Vec::new();
-        let has_both = |it: &Host| it.cranes.controlled.iter().any(|it| it == crane);
-        let found = self.hosts(&mut errors)?.find(has_both);
-        errors.push(format!("no host that answers has both desk `{desk}` and crane `{crane}`"));
-        let Host { target, cranes, .. } = found.with_context(|| errors.join("\n"))?;
-        let assign = Assign {
-            crane: crane.into(),
-            mode,
-            if_free: self.if_free,
-            listed_at: Some(cranes.listed_at),
-            operator: self.operator.clone(),
+        let ask = |Host { target, cranes, .. }: Host| {
+            let assign = Assign {
+                crane: crane.into(),
+                mode,
+                if_free: self.if_free,
+                listed_at: Some(cranes.listed_at),
+                operator: self.operator.clone(),
+            };
+            target.assign(desk, &assign).with_context(|| target.to_string()).transpose()
         };
-        let state = target.assign(desk, &assign);
-        print(&state.with_context(|| target.to_string())?)
+        // A host lists only the cranes that it is a console of. One that calls the host may be at any other.
+        let (mut errors, mut others) = (Vec::new(), Vec::new());
+        let state = self.hosts(&mut errors)?.find_map(|host| {
+            if host.cranes.controlled.iter().any(|it| it == crane) {
+                return ask(host);
+            }
+            others.extend(host.cranes.names.iter().all(|it| it.0 != crane).then_some(host));
+            None
+        });
+        let state = state.or_else(|| others.into_iter().find_map(ask));
+        errors.push(format!("no host that answers has both desk `{desk}` and crane `{crane}`"));
+        print(&state.with_context(|| errors.join("\n"))??)
     }
 
     /// Any host may have the desk, so all are commanded.
@@ -111,8 +119,12 @@ impl Args {
     fn list(&self) -> anyhow::Result<()> {
         let mut errors = Vec::new();
         let mut desks = Vec::from_iter(self.hosts(&mut errors)?.flat_map(|it| it.desks));
-        desks.sort_by_key(|it| (it.name.clone(), it.crane.is_none(), !it.connected));
-        desks.dedup_by(|later, first| later.name == first.name && later.crane.is_none());
+        desks
+            .sort_by_key(|it| (it.name.clone(), it.crane.is_none(), it.unconfirmed, !it.connected));
+        desks.dedup_by(|later, first| {
+            later.name == first.name
+                && (later.crane.is_none() || later.unconfirmed && !first.unconfirmed)
+        });
         desks.iter().try_for_each(print)?;
         errors.extend(desks.is_empty().then(|| "no host that answers has such a desk".to_owned()));
         ensure!(errors.is_empty(), errors.join("\n"));
@@ -154,9 +166,14 @@ fn ask(target: Target, pid: Option<u32>, desk: Option<String>) -> io::Result<Opt
 }
 
 fn print(
-    DeskState { name, connected, crane, mode, operator, .. }: &DeskState,
+    DeskState { name, connected, unconfirmed, crane, mode, operator, .. }: &DeskState,
 ) -> anyhow::Result<()> {
-    let verb = if *mode == Some(Mode::Control) { "controls" } else { "watches" };
+    let verb = match (mode, unconfirmed) {
+        (Some(Mode::Control), false) => "controls",
+        (Some(Mode::Control), true) => "may be controlling",
+        (_, false) => "watches",
+        (_, true) => "may be watching",
+    };
     let has = crane.as_ref().map_or("has no crane".into(), |crane| format!("{verb} {crane}"));
     let operator = operator.as_ref().map(|it| format!(" for {it:?}")).unwrap_or_default();
     Ok(outln!("{name} {has}{operator}{}", if *connected { "" } else { ", and is not heard" })?)

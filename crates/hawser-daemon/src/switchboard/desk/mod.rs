@@ -88,8 +88,10 @@ impl DeskAdapter {
     /// Leaves the epochs of its send streams, and those of all if it is `for_new_ticket`.
     fn hold(&mut self, new: Option<Held>, for_new_ticket: bool) {
         let old = std::mem::replace(&mut self.held, new);
-        let left =
-            self.ports.iter_mut().filter(|it| for_new_ticket || it.direction == Direction::Send);
+        let left = self
+            .ports
+            .iter_mut()
+            .filter(|it| for_new_ticket || it.settings.direction == Direction::Send);
         left.for_each(|port| port.leave(&mut self.gateways));
         let origins = [old.map(|it| Held { crane: NOBODY, ..it }), new];
         for Held { host, crane, .. } in
@@ -158,8 +160,36 @@ impl DeskAdapter {
             .for_each(|it| (it.reader, it.offer) = Default::default());
     }
 
-    fn remove_port_of(&mut self, owner: StreamKey, watcher: Watcher<'_>) {
-        if let Some(index) = self.ports.iter().position(|it| it.owner == owner) {
+    /// Joins a stream to the port of its name, which it opens if need be.
+    fn join_port(
+        &mut self,
+        stream: StreamKey,
+        peer: &PeerSettings,
+        settings: &StreamSettings,
+        watcher: Watcher<'_>,
+    ) -> Result<(), Error> {
+        let is_named = |it: &Port| it.settings.name == settings.name;
+        // Other hosts' streams may not have left it yet.
+        self.close_port(|it| is_named(it) && !it.settings.has_same_port(settings), watcher);
+        if let Some(port) = self.ports.iter_mut().find(|it| is_named(it)) {
+            port.streams.push(stream);
+            return Ok(());
+        }
+        self.last_port += 1;
+        let port = Port::new(settings.clone(), StreamKey::unbound(self.last_port), stream);
+        let peer = PeerSettings { name: PEER_IN_LOG.into(), ..peer.clone() };
+        self.gateways.add_stream(port.key, &peer, settings, watcher.for_unbound())?;
+        self.ports.push(port);
+        Ok(())
+    }
+
+    fn leave_port(&mut self, stream: StreamKey, watcher: Watcher<'_>) {
+        self.close_port(|it| it.streams == [stream], watcher);
+        self.ports.iter_mut().for_each(|port| port.streams.retain(|it| *it != stream));
+    }
+
+    fn close_port(&mut self, is_due: impl Fn(&Port) -> bool, watcher: Watcher<'_>) {
+        if let Some(index) = self.ports.iter().position(is_due) {
             self.release(Cause::HostGone);
             self.gateways.flush();
             self.gateways.remove_stream(self.ports.remove(index).key, watcher.for_unbound());
@@ -227,11 +257,7 @@ impl Adapter for DeskAdapter {
     ) -> Result<(), Error> {
         let (name, direction) = (settings.name.clone(), settings.direction);
         if settings.gateway.is_some() {
-            self.last_port += 1;
-            let port = Port::new(name.clone(), direction, StreamKey::unbound(self.last_port), key);
-            let peer = PeerSettings { name: PEER_IN_LOG.into(), ..peer.clone() };
-            self.gateways.add_stream(port.key, &peer, settings, watcher.for_unbound())?;
-            self.ports.push(port);
+            self.join_port(key, peer, settings, watcher)?;
         }
         let log = || StreamLog::of_stream(&self.logger, peer, settings, Losses::Summarised);
         let log = settings.carries_notes().then(log);
@@ -239,26 +265,24 @@ impl Adapter for DeskAdapter {
         if log.is_some() && direction == Direction::Send {
             host.answers = Some(key);
         }
-        self.streams.insert(key, Stream { name, direction, log, renewal: None, is_refused: false });
-        // A reload may add the port after the stream of the host whose crane it controls.
-        let controlled = self.held.filter(|it| it.mode == Mode::Control);
-        for (&other, stream) in self.streams.iter_mut().filter(|it| it.1.is_for_crane()) {
-            if other == key || (settings.gateway.is_some() && stream.name == settings.name) {
-                let crane = controlled.filter(|it| it.host == other.peer()).map(|it| it.crane);
-                stream.renewal = Some(crane.unwrap_or(NOBODY));
-                self.due.push(other);
-            }
+        let mut stream = Stream { name, direction, log, renewal: None, is_refused: false };
+        if stream.is_for_crane() {
+            let controlled =
+                self.held.filter(|it| (it.host, it.mode) == (key.peer(), Mode::Control));
+            stream.renewal = Some(controlled.map_or(NOBODY, |it| it.crane));
+            self.due.push(key);
         }
+        self.streams.insert(key, stream);
         Ok(())
     }
 
     fn close_stream(&mut self, stream: &mut SendStream<'_>, watcher: Watcher<'_>) {
         self.feed(stream);
-        self.remove_port_of(stream.key, watcher);
+        self.leave_port(stream.key, watcher);
     }
 
     fn remove_stream(&mut self, key: StreamKey, watcher: Watcher<'_>) {
-        self.remove_port_of(key, watcher);
+        self.leave_port(key, watcher);
         for port in self.ports.iter_mut().filter(|it| it.shows(key)) {
             port.leave(&mut self.gateways);
             port.shown = None;
@@ -309,7 +333,9 @@ impl Adapter for DeskAdapter {
             change.into_iter().for_each(|it| _ = log.write(StreamEvent::Connection(it)));
             return self.handle_note_event(key, event);
         }
-        let Some(port) = self.ports.iter_mut().find(|it| it.name == stream.name) else { return };
+        let Some(port) = self.ports.iter_mut().find(|it| it.settings.name == stream.name) else {
+            return;
+        };
         match change {
             Some(ConnectionEvent::Alarm(_) | ConnectionEvent::Controller(_)) => {}
             Some(ConnectionEvent::Refused) => stream.is_refused = true,
@@ -355,7 +381,7 @@ impl Adapter for DeskAdapter {
     }
 
     fn failures(&self, key: StreamKey) -> Failures {
-        let port = self.ports.iter().find(|it| it.owner == key);
+        let port = self.ports.iter().find(|it| it.streams[0] == key);
         port.map(|it| self.gateways.failures(it.key)).unwrap_or_default()
     }
 }

@@ -2,18 +2,19 @@
 
 use std::ops::Range;
 
+use hawser::config::StreamSettings;
 use hawser::runtime::backlog::only;
 use hawser::runtime::{Adapter, StreamKey};
 use hawser::{Direction, now};
 use hawser_proto::{ConnectionEvent, Correction, Epoch, Event, Seq, Time};
 
 pub(super) struct Port {
-    pub name: String,
-    pub direction: Direction,
+    /// Those of the stream that has opened it.
+    pub settings: StreamSettings,
     /// What its gateway knows it by.
     pub key: StreamKey,
-    /// The stream whose settings have the gateway.
-    pub owner: StreamKey,
+    /// Its stream at each host. It closes with the last.
+    pub streams: Vec<StreamKey>,
     pub shown: Option<Shown>,
     pub empty_at: Option<Time>,
     is_down: bool,
@@ -31,8 +32,8 @@ pub(super) struct Shown {
 }
 
 impl Port {
-    pub fn new(name: String, direction: Direction, key: StreamKey, owner: StreamKey) -> Self {
-        Self { name, direction, key, owner, shown: None, empty_at: None, is_down: false }
+    pub fn new(settings: StreamSettings, key: StreamKey, stream: StreamKey) -> Self {
+        Self { settings, key, streams: vec![stream], shown: None, empty_at: None, is_down: false }
     }
 
     pub fn shows(&self, stream: StreamKey) -> bool {
@@ -41,7 +42,7 @@ impl Port {
 
     /// The stream to feed with its datagrams, which refuses them unless it is shown.
     pub fn feeds(&self) -> StreamKey {
-        self.shown.as_ref().map_or(self.owner, |it| it.stream)
+        self.shown.as_ref().map_or(self.streams[0], |it| it.stream)
     }
 
     /// Call it before the epoch's first event is passed.
@@ -65,7 +66,7 @@ impl Port {
             Event::Lost(numbers) => shown.count(numbers.clone()),
             Event::Connection(ConnectionEvent::EpochEnded { confirmed, .. }) => {
                 // Only the host has confirmed them, and not the crane.
-                if self.direction == Direction::Send {
+                if self.settings.direction == Direction::Send {
                     *confirmed = Seq(0);
                 }
                 self.shown = None;
@@ -87,7 +88,7 @@ impl Port {
         let Some(shown) = &mut self.shown else { return };
         shown.takes_from = None;
         if let Some(Shown { epoch, unchecked_since, next, gaps, .. }) =
-            self.shown.take_if(|_| self.direction == Direction::Receive)
+            self.shown.take_if(|_| self.settings.direction == Direction::Receive)
         {
             let end = ConnectionEvent::EpochEnded { epoch, next, confirmed: next, clean: false };
             let doubt = unchecked_since.map(Correction::of_all).map(Event::Corrected);
@@ -118,7 +119,7 @@ mod tests {
     #[test]
     fn the_gaps_of_an_unordered_stream_are_known_when_the_desk_leaves_it() {
         let key = StreamKey::default();
-        let mut port = Port::new(String::new(), Direction::Receive, key, key);
+        let mut port = Port::new(StreamSettings::new("video", Direction::Receive), key, key);
         port.show(key, Epoch(1));
         let shown = port.shown.as_mut().unwrap();
         for (start, end) in [(0, 1), (6, 7), (9, 10), (4, 5), (1, 3), (7, 9)] {

@@ -7,12 +7,13 @@ use hawser::runtime::SendStream;
 use hawser_io::{Options, Poller, Socket};
 use hawser_proto::{Time, TimeDelta};
 
-use super::packet::{self, is_rtcp};
+use super::packet::{self, is_rtcp, may_be_rtcp};
 use super::send;
 use crate::adapters::intake::Intake;
 
 /// A keyframe is a burst, so viewers that come closer together than this share the next one.
 const KEYFRAMES_APART: TimeDelta = TimeDelta::from_millis(250);
+const MOST_SOURCES: usize = 8;
 
 pub struct Camera {
     /// At the gateway's second port.
@@ -22,8 +23,8 @@ pub struct Camera {
     stated: Option<SocketAddr>,
     /// Where its last RTCP came from, and to which port. It is never guessed, since a guess could reach any program.
     learnt: Option<(SocketAddr, Port)>,
-    /// The SSRC of its last RTP packet.
-    source: Option<[u8; 4]>,
+    /// The last SSRC of each payload type. Only the camera knows which is its video, so all are asked.
+    sources: Vec<(u8, [u8; 4])>,
     wants_keyframe: bool,
     next_request: Time,
     requests: u8,
@@ -42,7 +43,7 @@ impl Camera {
             has_rtcp: false,
             stated,
             learnt: None,
-            source: None,
+            sources: Vec::new(),
             wants_keyframe: false,
             next_request: Time::default(),
             // A camera ignores a request with the number of the last, which may be from before a restart.
@@ -63,8 +64,12 @@ impl Camera {
     pub fn note(&mut self, from: SocketAddr, bytes: &[u8]) {
         if is_rtcp(bytes) {
             self.learnt = Some((from, Port::Rtp));
-        } else {
-            self.source = packet::position(bytes).map(|it| it.source).or(self.source);
+        } else if let Some(new) = packet::position(bytes).map(|it| (bytes[1] & 0x7f, it.source))
+            && !self.sources.contains(&new)
+        {
+            self.sources.retain(|it| it.0 != new.0 && it.1 != new.1);
+            self.sources.insert(0, new);
+            self.sources.truncate(MOST_SOURCES);
         }
     }
 
@@ -77,9 +82,12 @@ impl Camera {
         let empty_at = stream.empty_at.take();
         intake.read(&mut self.rtcp, stream, |datagram, submit| {
             // The other end would take anything else for RTP.
-            if is_rtcp(datagram.bytes) {
+            if may_be_rtcp(datagram.bytes) {
                 self.learnt = Some((datagram.from, Port::Rtcp));
-                submit.send(datagram.bytes);
+                match is_rtcp(datagram.bytes) {
+                    true => submit.send(datagram.bytes),
+                    false => submit.send(&packet::with_report(datagram.bytes)),
+                };
             }
         });
         stream.empty_at = empty_at;
@@ -96,15 +104,19 @@ impl Camera {
             self.poll(rtp);
             return true;
         }
-        is_rtcp(message) && self.send(rtp, message)
+        may_be_rtcp(message) && self.send(rtp, message)
     }
 
     /// Sends the request for a keyframe, if one is due. It waits until the camera is known.
     pub fn poll(&mut self, rtp: &Socket) {
-        if let Some(source) = self.source.filter(|_| self.wants_keyframe)
+        if self.wants_keyframe
+            && !self.sources.is_empty()
             && let now = hawser::now()
             && now >= self.next_request
-            && self.send(rtp, &packet::keyframe_request(source, self.requests))
+            && self
+                .sources
+                .iter()
+                .all(|it| self.send(rtp, &packet::keyframe_request(it.1, self.requests)))
         {
             (self.wants_keyframe, self.next_request) = (false, now + KEYFRAMES_APART);
             self.requests = self.requests.wrapping_add(1);

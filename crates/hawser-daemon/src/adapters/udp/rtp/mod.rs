@@ -57,7 +57,7 @@ impl Application {
             Self::Camera(camera) => camera.note(from, bytes),
             // A player that has had no RTCP yet guesses a port, which may be another stream's.
             Self::Player(it)
-                if is_rtcp(bytes) && (it.is_port_known || it.address == Some(from)) =>
+                if packet::may_be_rtcp(bytes) && (it.is_port_known || it.address == Some(from)) =>
             {
                 it.translations.iter().for_each(|it| it.reverse().apply_to_rtcp(message.to_mut()))
             }

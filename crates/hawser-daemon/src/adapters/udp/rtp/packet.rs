@@ -6,6 +6,7 @@ const VERSION: u8 = 2;
 const SENDER_REPORT: u8 = 200;
 const RECEIVER_REPORT: u8 = 201;
 const SOURCE_DESCRIPTION: u8 = 202;
+const BYE: u8 = 203;
 const TRANSPORT_FEEDBACK: u8 = 205;
 const PAYLOAD_FEEDBACK: u8 = 206;
 /// The formats of feedback: RFC 4585, section 6, and RFC 5104, section 4.3.1.
@@ -15,9 +16,30 @@ const FULL_INTRA_REQUEST: u8 = 4;
 /// The item CNAME, and the end of the list.
 const NAME: &[u8; 12] = b"\x01\x06hawser\0\0\0\0";
 
-/// Tells RTCP from RTP on one port, by RFC 5761, section 4.
+/// Tells a camera's RTCP from its RTP. Only the payload types 72 to 76 are reserved for that (RFC 3551, section 6).
 pub fn is_rtcp(packet: &[u8]) -> bool {
+    may_be_rtcp(packet) && matches!(packet[1], 200..=204)
+}
+
+/// For a place that gets no RTP. Feedback may come there with no report before it (RFC 5506).
+pub fn may_be_rtcp(packet: &[u8]) -> bool {
     matches!(packet, [first, 192..=223, _, _, ..] if first >> 6 == VERSION)
+}
+
+/// Puts an empty report before such a packet, so that it [is RTCP](is_rtcp) anywhere.
+pub fn with_report(packet: &[u8]) -> Vec<u8> {
+    [&[VERSION << 6, RECEIVER_REPORT, 0, 1], packet.get(4..8).unwrap_or(&[0; 4]), packet].concat()
+}
+
+/// Cuts a compound packet off at its BYE, which comes last (RFC 3550, section 6.1).
+pub fn remove_bye(compound: &mut Vec<u8>) {
+    let mut start = 0;
+    while let Some(&[_, kind, high, low, ..]) = compound.get(start..)
+        && kind != BYE
+    {
+        start += 4 + 4 * usize::from(u16::from_be_bytes([high, low]));
+    }
+    compound.truncate(start);
 }
 
 /// An RTP packet's SSRC, sequence number and timestamp.

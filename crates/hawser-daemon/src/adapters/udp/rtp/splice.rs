@@ -92,15 +92,28 @@ impl Splice {
         let source = &mut sources[index];
         let has_new_type = source.payload_types & 1 << kind == 0;
         source.payload_types |= 1 << kind;
-        let was_taken = source.is_taken;
+        let (was_taken, clock_rate) = (source.is_taken, source.clock_rate);
         let is_new = source.pass(packet, own, sent_at);
         self.wants_keyframe |= is_new && was_taken;
         let number = source.last.0.number;
-        if has_new_type || !(LEAD / 2..=LEAD).contains(&source.saved_number.wrapping_sub(number)) {
+        if has_new_type
+            || source.clock_rate != clock_rate
+            || !(LEAD / 2..=LEAD).contains(&source.saved_number.wrapping_sub(number))
+        {
             source.saved_number = number.wrapping_add(LEAD);
             self.save();
         }
         is_new
+    }
+
+    /// Rewrites a camera's RTCP. Returns whether any of it is for the player, whose source outlasts the camera's. A report
+    /// that comes before its camera's first picture cannot be translated.
+    pub fn pass_rtcp(&self, compound: &mut Vec<u8>) -> bool {
+        packet::remove_bye(compound);
+        let translations = self.translations();
+        let is_known = translations.iter().any(|it| compound.get(4..8) == Some(&it.from));
+        translations.iter().for_each(|it| it.apply_to_rtcp(compound));
+        is_known
     }
 
     fn save(&self) {
@@ -307,6 +320,18 @@ mod tests {
                     assert!(source == known && (1..3_000).contains(&number.wrapping_sub(before)));
                 }
             }
+        }
+    }
+
+    #[test]
+    fn no_outage_makes_the_numbers_go_back() {
+        for missed in (1..200_000_u32).step_by(499) {
+            let (splice, ms) = (&mut after(&[b"AAAA"], 6), u64::from(missed / 2));
+            pass(splice, b"BBBB", 0, 0, 0);
+            let (_, number, _) = pass(splice, b"BBBB", missed as u16, 90 * ms as u32, ms);
+            assert!((8..3_007).contains(&number), "{missed}");
+            splice.begin_epoch();
+            assert_eq!(pass(splice, b"CCCC", 5, 5, ms + 1).1, number + 1);
         }
     }
 
