@@ -121,6 +121,12 @@ fn the_end_of_a_picture_is_rtp_with_any_payload_type_and_lone_feedback_is_rtcp()
     for kind in (64..72).chain(77..96) {
         site.show(&rtp(0x80 | kind, kind.into(), 1, b"SSRC"));
     }
+    eventually("one that was sent to the second port comes too", || {
+        site.camera
+            .send_to(&[&rtp(0x80 | 95, 96, 1, b"SSRC")[..], b"end"].concat(), "127.0.0.1:7301")
+            .unwrap();
+        all(&site.screen).iter().any(|it| it.ends_with(b"end"))
+    });
     eventually("it comes", || {
         site.camera.send_to(b"\x80\xcf\0\x02SSRCmore", "127.0.0.1:7301").unwrap();
         all(&site.reports).iter().any(|it| it.ends_with(b"more"))

@@ -64,7 +64,7 @@ impl Camera {
     pub fn note(&mut self, from: SocketAddr, bytes: &[u8]) {
         if is_rtcp(bytes) {
             self.learnt = Some((from, Port::Rtp));
-        } else if let Some(new) = packet::position(bytes).map(|it| (bytes[1] & 0x7f, it.source))
+        } else if let Some(new) = source_of(bytes)
             && !self.sources.contains(&new)
         {
             self.sources.retain(|it| it.0 != new.0 && it.1 != new.1);
@@ -81,8 +81,10 @@ impl Camera {
         // That is known only of the first port.
         let empty_at = stream.empty_at.take();
         intake.read(&mut self.rtcp, stream, |datagram, submit| {
-            // The other end would take anything else for RTP.
-            if may_be_rtcp(datagram.bytes) {
+            // ffmpeg sends the ends of its pictures here if their payload type looks like RTCP.
+            if source_of(datagram.bytes).is_some_and(|it| self.sources.contains(&it)) {
+                submit.send(datagram.bytes);
+            } else if may_be_rtcp(datagram.bytes) {
                 self.learnt = Some((datagram.from, Port::Rtcp));
                 match is_rtcp(datagram.bytes) {
                     true => submit.send(datagram.bytes),
@@ -130,4 +132,9 @@ impl Camera {
             None => false,
         }
     }
+}
+
+/// An RTP packet's payload type and SSRC.
+fn source_of(bytes: &[u8]) -> Option<(u8, [u8; 4])> {
+    packet::position(bytes).map(|it| (bytes[1] & 0x7f, it.source))
 }

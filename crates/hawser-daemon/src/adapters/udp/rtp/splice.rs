@@ -3,6 +3,7 @@
 //! A player that meets other numbers and timestamps keeps showing the old crane's last picture. So the source also
 //! outlasts the desk's process. `journal/decisions/rtp.md` has what real players do.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::SystemTime;
 
@@ -54,6 +55,8 @@ struct Source {
     /// The timestamp from which the clock's rate is measured.
     since: (u32, Time),
     clock_rate: u64,
+    /// The numbers and timestamps of its latest packets, oldest first. A NACK can bring any of them again.
+    recent: VecDeque<(u16, u32)>,
     /// It has had a packet in this epoch.
     is_taken: bool,
 }
@@ -138,9 +141,9 @@ fn wall_ahead() -> TimeDelta {
 
 impl From<SavedSource> for Source {
     fn from(SavedSource { payload_types, position, unix_nanos, clock_rate }: SavedSource) -> Self {
-        let (translation, since, is_taken) = Default::default();
+        let (translation, since, recent, is_taken) = Default::default();
         let (last, saved_number) = ((position, Time::from_nanos(unix_nanos)), position.number);
-        Self { payload_types, translation, last, saved_number, since, clock_rate, is_taken }
+        Self { payload_types, translation, last, saved_number, since, clock_rate, recent, is_taken }
     }
 }
 
@@ -175,6 +178,10 @@ impl Source {
             && (1..MAX_DROPOUT).contains(&out.number.wrapping_sub(last.number).cast_signed())
         {
             self.last = (out, sent_at);
+            if self.recent.len() == MAX_DROPOUT as usize {
+                self.recent.pop_front();
+            }
+            self.recent.push_back((out.number, out.time));
             self.measure_clock(out.time, sent_at);
         }
         is_new
@@ -192,12 +199,25 @@ impl Source {
         if sent_at < self.last.1 && numbers < 0 {
             return false;
         }
+        if numbers <= -MAX_MISORDER && silence < RESTART_AFTER && self.fits_earlier(out) {
+            return false;
+        }
         let least = if silence >= RESTART_AFTER { 1 } else { 1 - MAX_MISORDER };
         // The clock's rate may not have been measured yet, so this goes by the fastest.
         let [back, ahead] =
             [TIME_STRAYS, silence + TIME_STRAYS].map(|it| ticks(it, CLOCK_RATES[0]).cast_signed());
         let time = i64::from(out.time.wrapping_sub(last.time).cast_signed());
         !(least..MAX_DROPOUT).contains(&numbers) || !(-back..=ahead).contains(&time)
+    }
+
+    /// Whether a packet has the timestamp that belongs to its recent number. If it was lost, its neighbours tell that.
+    fn fits_earlier(&self, Position { number, time, .. }: Position) -> bool {
+        let index = self.recent.partition_point(|it| it.0.wrapping_sub(number).cast_signed() < 0);
+        let Some(&(found, after)) = self.recent.get(index) else { return false };
+        let before = index.checked_sub(usize::from(found != number)).map(|it| self.recent[it].1);
+        before.is_some_and(|it| {
+            time.wrapping_sub(it) <= after.wrapping_sub(it).cast_signed().max(0).cast_unsigned()
+        })
     }
 
     fn measure_clock(&mut self, time: u32, sent_at: Time) {
@@ -320,6 +340,16 @@ mod tests {
                     assert!(source == known && (1..3_000).contains(&number.wrapping_sub(before)));
                 }
             }
+        }
+    }
+
+    #[test]
+    fn a_packet_that_is_sent_again_keeps_its_number_whether_it_was_lost_or_not() {
+        let splice = &mut after(&[b"AAAA"], 0);
+        let numbers = (1..1_000).filter(|&it| it != 700).chain([850, 851, 700, 1_000]);
+        for (number, ms) in numbers.zip(0..) {
+            let time = 90 * u32::from(number - 1);
+            assert_eq!(pass(splice, b"BBBB", number, time, ms), (*b"AAAA", number, time));
         }
     }
 
