@@ -10,7 +10,7 @@ Found by the outside test of connectors (a model).
 
 **Fix.** In a camera's stream only the reserved types 72 to 76 are. Other RTCP at its second port gets an empty report in front.
 
-**What failed.** That alone did not help: ffmpeg itself sends those packets to the second port. They are now known there by their payload type and SSRC.
+**What failed.** That alone did not help: ffmpeg itself sends those packets to the second port. They are now known there by their payload type and SSRC, or by lengths that do not fit.
 
 **Cost.** RTCP that a camera sends to its first port with no report in front now goes to the player's first port.
 

@@ -148,7 +148,10 @@ impl Board {
         if self.let_go(name, cause) {
             let desk = self.desks.get_mut(name).expect("it had a crane");
             desk.cause = cause;
-            desk.ends.renew(NOBODY);
+            match cause {
+                Cause::CraneGone => desk.ends.run_out(),
+                _ => desk.ends.renew(NOBODY),
+            }
             desk.offers.iter().for_each(|it| it.ring());
             self.logger.write(None, Event::of_desk(name, None, cause));
         }

@@ -80,6 +80,10 @@ impl PeerSettings {
         self.streams.iter().find_map(|it| it.switched)
     }
 
+    pub(crate) fn is_desk_of_host(&self) -> bool {
+        matches!(self.switched(), Some(Switched::Desk | Switched::Watcher))
+    }
+
     /// The last 16 bits of its id. They are the [origin](hawser_proto::Epoch::origin) of the epochs in which a
     /// switchboard passes its messages on.
     pub fn number(&self) -> u16 {

@@ -4,6 +4,7 @@ use std::net::UdpSocket;
 use std::thread;
 use std::time::Duration;
 
+use hawser_daemon::log::Event;
 use hawser_testkit::{TIMEOUT, eventually};
 use rustix::process::Signal;
 
@@ -172,4 +173,34 @@ fn the_command_finds_the_host_of_a_crane_that_is_the_initiator() {
         fixture.command("desk watch desk crane").output().unwrap().status.success()
     });
     Applications::new(7300, 7400).assert_messages_come_through();
+}
+
+#[test]
+fn a_desk_gets_all_that_its_host_has_when_that_reloads_or_stops() {
+    for stops in [false, true] {
+        let Some(mut terminal) = Terminal::start_with("deadline = '5s'") else { return };
+        terminal.assign(1, "watch");
+        let mut video = Applications::new(7300, 7410);
+        video.assert_messages_come_through();
+        let _pictures = Background::repeat(move || {
+            video.input.send(b"picture").ok();
+            thread::sleep(Duration::from_micros(200));
+        });
+        terminal.port.0.edit("inventory.toml", "'5s'", "'6s'");
+        write_files(&terminal.port);
+        if stops {
+            terminal.host.stop(Signal::TERM)
+        } else {
+            terminal.host.signal(Signal::HUP)
+        }
+        // The host has two epochs that end: the crane's and the desk's.
+        let ends =
+            [&terminal.host, &terminal.host, &terminal.desks[0]].map(|service| {
+                match service.wait_for(|it| matches!(it, Event::EpochEnded { next: 100.., .. })) {
+                    Event::EpochEnded { next, .. } => next,
+                    _ => unreachable!(),
+                }
+            });
+        assert_eq!(ends, [ends[0]; 3], "{stops}");
+    }
 }

@@ -82,7 +82,9 @@ impl Camera {
         let empty_at = stream.empty_at.take();
         intake.read(&mut self.rtcp, stream, |datagram, submit| {
             // ffmpeg sends the ends of its pictures here if their payload type looks like RTCP.
-            if source_of(datagram.bytes).is_some_and(|it| self.sources.contains(&it)) {
+            if source_of(datagram.bytes).is_some_and(|it| self.sources.contains(&it))
+                || packet::only_looks_like_rtcp(datagram.bytes)
+            {
                 submit.send(datagram.bytes);
             } else if may_be_rtcp(datagram.bytes) {
                 self.learnt = Some((datagram.from, Port::Rtcp));

@@ -33,13 +33,22 @@ pub fn with_report(packet: &[u8]) -> Vec<u8> {
 
 /// Cuts a compound packet off at its BYE, which comes last (RFC 3550, section 6.1).
 pub fn remove_bye(compound: &mut Vec<u8>) {
-    let mut start = 0;
-    while let Some(&[_, kind, high, low, ..]) = compound.get(start..)
-        && kind != BYE
-    {
-        start += 4 + 4 * usize::from(u16::from_be_bytes([high, low]));
-    }
-    compound.truncate(start);
+    let bye = parts(compound).find(|&it| compound.get(it + 1) == Some(&BYE));
+    compound.truncate(bye.unwrap_or(usize::MAX));
+}
+
+/// Whether a packet begins as RTCP may, but its lengths show that it is RTP.
+pub fn only_looks_like_rtcp(packet: &[u8]) -> bool {
+    may_be_rtcp(packet) && !is_rtcp(packet) && parts(packet).last() != Some(packet.len())
+}
+
+/// Where each part of a compound packet starts, and where the last one says that it ends.
+fn parts(compound: &[u8]) -> impl Iterator<Item = usize> {
+    std::iter::successors(Some(0), |&start| {
+        let &[_, _, high, low] =
+            compound.get(start..).filter(|it| may_be_rtcp(it))?.first_chunk()?;
+        Some(start + 4 + 4 * usize::from(u16::from_be_bytes([high, low])))
+    })
 }
 
 /// An RTP packet's SSRC, sequence number and timestamp.
