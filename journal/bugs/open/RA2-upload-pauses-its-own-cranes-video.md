@@ -8,6 +8,7 @@ Status: open
 
 **Cause.** A runaway connection is barred as a whole, and not from its lowest priority. That is from reading.
 
-**Fix.** Not tried yet.
+**Fix, in part.** If streams of low priority are over half of a lagging connection, only they are paused. So the video is no longer paused, and `an_upload_that_lags_does_not_take_its_own_video_with_it` shows that.
+But it shares the connection's slice with each new try of the upload. It missed 8% in one run, and over 10% in another.
 
 **Test.** [Its script](../../../tests/open-bugs/stress/ra2-upload-pauses-its-own-cranes-video.py) is expected to fail. [The README](../../../README.md#known-issues) lists it.

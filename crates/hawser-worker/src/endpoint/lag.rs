@@ -17,6 +17,7 @@ pub(super) struct Lag {
     pub deferred_since: Option<Time>,
     hold: TimeDelta,
     held_until: Time,
+    on_trial_until: Time,
 }
 
 impl Lag {
@@ -40,6 +41,16 @@ impl Lag {
 
     pub fn is_held(&self, now: Time) -> bool {
         now < self.held_until
+    }
+
+    /// Call it now and then while a stream is paused because the connection lagged.
+    pub fn note_pause(&mut self, now: Time) {
+        self.on_trial_until = now + LONGEST_HOLD;
+    }
+
+    /// Whether such a stream is still paused, or has not yet shown that it fits.
+    pub fn is_on_trial(&self, now: Time) -> bool {
+        now < self.on_trial_until
     }
 }
 

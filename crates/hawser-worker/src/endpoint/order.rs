@@ -32,6 +32,7 @@ pub(super) struct Entry {
     /// Its connection has just been found to [lag](super::lag), or lately.
     pub lags: bool,
     pub is_held: bool,
+    pub is_on_trial: bool,
     pub load: StreamLoad,
 }
 
@@ -42,6 +43,8 @@ enum Tier {
     /// A receiver takes a stream's priority from its peer, and this one claims too much.
     Overclaimed,
     Low,
+    /// Its connection is huge, and has lagged. So it displaces no stream of another.
+    OnTrial,
     /// Its connection is huge, and lags. It is paused wherever the line is.
     Barred,
 }
@@ -138,12 +141,9 @@ impl Order {
     /// Rates are uneven, so among equals a paused stream never overtakes one that runs.
     /// Returns how many are not barred.
     fn sort(&mut self, huge: &Sizes) -> usize {
-        // One that has streams paused already is not far beyond what fits, and keeps half of the others.
-        for streams in self.entries.chunk_by_mut(|a, b| a.handle == b.handle) {
-            let running = streams.iter().filter(|it| it.runs()).count();
-            let kept = if running < streams.len() { running / 2 } else { 0 };
-            streams.iter_mut().filter(|it| it.runs()).take(kept).for_each(|it| it.lags = false);
-        }
+        // An earlier call has parted each connection's streams.
+        self.entries.sort_by_key(|it| (it.handle, it.load.stream));
+        self.entries.chunk_by_mut(|a, b| a.handle == b.handle).for_each(spare_some);
         let usual = self.usual_rate();
         let claims_much = |it: &Entry| it.is_claim() && it.load.rate > usual * LARGE_FROM;
         let claimed = rate(self.entries.iter().filter(|it| claims_much(it)));
@@ -157,10 +157,12 @@ impl Order {
                 _ if is_barred(it) => Tier::Barred,
                 Priority::High if claims_much(it) && !is_trusted => Tier::Overclaimed,
                 Priority::High => Tier::High,
+                _ if it.is_on_trial && huge.contains_key(&it.handle) => Tier::OnTrial,
                 Priority::Normal => Tier::Normal,
                 Priority::Low => Tier::Low,
             };
             let size = huge.get(&it.handle);
+            let tier = (tier, it.load.priority == Priority::Low);
             (tier, Reverse(it.importance), !it.runs(), size, it.id, it.handle, it.load.stream)
         });
         self.entries.partition_point(|it| !is_barred(it))
@@ -202,6 +204,18 @@ impl Entry {
     }
 }
 
+/// Takes the blame for a lag from those streams of one connection that can stay.
+fn spare_some(streams: &mut [Entry]) {
+    let is_low = |it: &Entry| it.load.priority == Priority::Low;
+    if rate(streams.iter().filter(|it| it.runs() && is_low(it))) > running_rate(streams) / 2.0 {
+        streams.iter_mut().for_each(|it| it.lags &= is_low(it));
+    }
+    // One that has streams paused already is not far beyond what fits, and keeps half of the others.
+    let running = streams.iter().filter(|it| it.runs()).count();
+    let kept = if running < streams.len() { running / 2 } else { 0 };
+    streams.iter_mut().filter(|it| it.runs()).take(kept).for_each(|it| it.lags = false);
+}
+
 fn running_rate(entries: &[Entry]) -> f64 {
     rate(entries.iter().filter(|it| it.runs()))
 }
@@ -214,25 +228,58 @@ fn rate<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> f64 {
 mod tests {
     use super::*;
 
+    fn entry(index: usize, (priority, importance, rate): (Priority, i16, f64)) -> Entry {
+        let (stream, place) = Default::default();
+        Entry {
+            handle: ConnectionHandle(index),
+            id: ConnectionId(index as u32),
+            importance,
+            lags: false,
+            is_held: false,
+            is_on_trial: false,
+            load: StreamLoad { stream, priority, is_received: true, place, rate },
+        }
+    }
+
+    /// The rates of the streams that are paused, in the window in which connection 0 lags and in the two after it.
+    fn paused_after_a_lag(streams: &[(usize, (Priority, i16, f64))]) -> [Vec<f64>; 3] {
+        let entries = streams.iter().map(|it| Entry { lags: it.0 == 0, ..entry(it.0, it.1) });
+        let mut order = Order { entries: entries.collect(), credit: 0.0 };
+        [(); 3].map(|()| {
+            let placed = order.place(1.0).map(|(it, place)| {
+                let (load, has_lagged) = (StreamLoad { place, ..it.load }, it.handle.0 == 0);
+                Entry { load, lags: false, is_held: has_lagged, is_on_trial: has_lagged, ..it }
+            });
+            order.entries = placed.collect();
+            order.entries.sort_by_key(|it| it.handle);
+            order.entries.iter().filter(|it| !it.runs()).map(|it| it.load.rate).collect()
+        })
+    }
+
+    #[test]
+    fn a_connection_that_lagged_displaces_no_stream_of_less_importance_or_priority() {
+        use Priority::{Low, Normal};
+        for (importance, priority) in [(1, Normal), (0, Low)] {
+            let (runaway, other) = ((Normal, importance, 60_000.0), (priority, 0, 2_000.0));
+            let paused = paused_after_a_lag(&[(0, runaway), (1, other), (2, other)]);
+            assert_eq!(paused, [[60_000.0]; 3]);
+        }
+    }
+
+    #[test]
+    fn an_upload_that_lags_does_not_take_its_own_video_with_it() {
+        let (upload, video) = ((Priority::Low, 0, 60_000.0), (Priority::Normal, 0, 2_000.0));
+        let paused = paused_after_a_lag(&[(0, upload), (0, video), (1, video), (2, video)]);
+        assert_eq!(paused, [[60_000.0]; 3]);
+    }
+
     /// The ids that run after each factor, of connections with one stream each.
     fn running<const N: usize>(
         streams: &[(Priority, i16, f64)],
         factors: [f64; N],
     ) -> [Vec<usize>; N] {
-        let entry = |(index, &(priority, importance, rate)): (usize, &(Priority, i16, f64))| {
-            let (stream, place) = Default::default();
-            let load = StreamLoad { stream, priority, is_received: true, place, rate };
-            Entry {
-                handle: ConnectionHandle(index),
-                id: ConnectionId(index as u32),
-                importance,
-                lags: false,
-                is_held: false,
-                load,
-            }
-        };
-        let mut order =
-            Order { entries: streams.iter().enumerate().map(entry).collect(), credit: 0.0 };
+        let entries = streams.iter().enumerate().map(|(index, it)| entry(index, *it)).collect();
+        let mut order = Order { entries, credit: 0.0 };
         factors.map(|factor| {
             let placed = order.place(factor).map(|(it, place)| Entry {
                 load: StreamLoad { place, ..it.load },

@@ -86,19 +86,23 @@ impl Endpoint {
             let (id, importance) = (config.id, config.importance);
             let lags = self.fair_queue.is_deferred(handle)
                 && lag.note_deferral(self.clock, self.line.stall());
-            let is_held = lag.is_held(self.clock);
+            let (is_held, is_on_trial) = (lag.is_held(self.clock), lag.is_on_trial(self.clock));
             // A dead peer's messages are hardly sent. If they counted, a live peer would be paused in its place.
             let weight = f64::from(connection.has_peer(self.turn_began));
             connection.measure_streams(self.clock, |mut load| {
                 load.rate *= weight;
-                self.order.entries.push(Entry { handle, id, importance, lags, is_held, load });
+                let entry = Entry { handle, id, importance, lags, is_held, is_on_trial, load };
+                self.order.entries.push(entry);
             });
         }
     }
 
     fn place_streams(&mut self, factor: f64) {
         let (mut order, mut paused) = (std::mem::take(&mut self.order), 0);
-        for (Entry { handle, load, lags, is_held, .. }, place) in order.place(factor) {
+        for (Entry { handle, load, lags, is_held, is_on_trial, .. }, place) in order.place(factor) {
+            if place == Place::Paused && (lags || is_on_trial) {
+                self.slots[handle.0].lag.note_pause(self.clock);
+            }
             if lags && place == Place::Paused && load.place != Place::Paused {
                 // The sockets are still full of its packets, and that is no reason to pause its neighbours.
                 let backlog = self.line.load.wait.min(LONGEST_HORIZON * 2);
