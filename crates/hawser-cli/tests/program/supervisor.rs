@@ -132,9 +132,8 @@ fn under_its_unit_a_service_outlasts_a_pause_but_not_a_stuck_worker() {
     for (kind, file, worker) in KINDS {
         let (_network, systemd) = Supervisor::start_with(kind, file, Duration::from_secs(3_600));
         systemd.notification();
-        systemd.service.signal(Signal::STOP);
-        std::thread::sleep(Duration::from_secs(3));
-        systemd.service.signal(Signal::CONT);
+        let both = format!("{0} $(pgrep -P {0})", systemd.service.pid());
+        run(&format!("kill -STOP {both}; sleep 3; kill -CONT {both}"));
         systemd.is_fed();
 
         let worker = systemd.stop_thread(worker);

@@ -65,6 +65,9 @@ impl Command {
 
 /// Sets the process up, runs `command`, and prints its error if it fails.
 pub fn main(command: impl FnOnce() -> anyhow::Result<ExitCode>) -> ExitCode {
+    if service::watchdog::is_watcher() {
+        return service::watchdog::watch().map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS);
+    }
     hawser_io::reserve_heap();
     command().unwrap_or_else(|error| {
         errln!("error: {error:#}");

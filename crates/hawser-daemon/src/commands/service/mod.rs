@@ -4,6 +4,6 @@ mod diagnose;
 pub mod endpoint;
 mod process;
 pub mod relay;
-mod watchdog;
+pub(super) mod watchdog;
 
 pub use process::{failed, warn, warn_of_host, warn_of_relays_host};

@@ -1,17 +1,24 @@
-//! Has systemd restart a service that has a worker stuck.
+//! Has systemd restart a service that has a worker stuck, or that is stopped as a whole.
 //!
-//! The process judges that itself. systemd's timer runs on while the whole machine stands still, as for a snapshot,
-//! so it would end a sound service, and with it all that is only in memory.
+//! A child process, the *watcher*, judges that. systemd's timer runs on while the whole machine stands still, as for a
+//! snapshot, so it would end a sound service, and with it all that is only in memory.
 
-use std::sync::mpsc::{self, RecvTimeoutError};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
+use anyhow::Context;
 use sd_notify::NotifyState;
 
 use super::process::{notify, spawn};
 
-/// A worker is stuck if it has not answered during so many waits in a row. A pause of the process, however long, is
+/// The name by which the program is the watcher.
+const WATCHER: &str = "hawser-watchdog";
+/// A service is stuck if it has not answered during so many waits in a row. A pause of the machine, however long, is
 /// only one wait.
 const MOST_WAITS: u32 = 8;
 const WAIT: Duration = Duration::from_millis(250);
@@ -23,25 +30,64 @@ pub(super) fn start(
     ping: impl Fn() -> Result<(), hawser::Error> + Send + 'static,
 ) -> anyhow::Result<()> {
     let Some(timeout) = sd_notify::watchdog_enabled() else { return Ok(()) };
-    let (answer, answers) = mpsc::sync_channel(1);
-    spawn("ping", move || {
+    let mut watcher = Watcher::start().context("cannot start the watchdog's process")?;
+    spawn("watchdog", move || {
         while ping().is_ok() {
-            // A full queue already holds the same news.
-            answer.try_send(()).ok();
+            watcher.feed();
             notify(&[NotifyState::Watchdog]);
             thread::sleep(WAIT.min(timeout / PINGS_IN_A_TIMEOUT));
         }
-    })?;
-    spawn("watchdog", move || {
-        let mut waits = 0;
-        // The first may have passed before the ping.
-        while waits <= MOST_WAITS {
-            match answers.recv_timeout(WAIT) {
-                Ok(()) => waits = 0,
-                Err(RecvTimeoutError::Timeout) => waits += 1,
-                Err(RecvTimeoutError::Disconnected) => return,
-            }
-        }
-        notify(&[NotifyState::WatchdogTrigger]);
     })
+}
+
+/// It ends when its socket is closed.
+struct Watcher {
+    process: Child,
+    socket: UnixStream,
+}
+
+impl Watcher {
+    fn start() -> io::Result<Self> {
+        let (socket, input) = UnixStream::pair()?;
+        socket.set_nonblocking(true)?;
+        // An upgrade may have replaced the program's file.
+        let mut command = Command::new("/proc/self/exe");
+        command.arg0(WATCHER).stdin(OwnedFd::from(input));
+        Ok(Self { process: command.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?, socket })
+    }
+
+    fn feed(&mut self) {
+        // A signal to the whole unit ends it too.
+        if matches!(self.process.try_wait(), Ok(Some(_)))
+            && let Ok(next) = Self::start()
+        {
+            *self = next;
+        }
+        // A full socket already holds the same news.
+        self.socket.write_all(&[0]).ok();
+    }
+}
+
+pub fn is_watcher() -> bool {
+    std::env::args_os().next().is_some_and(|name| name == WATCHER)
+}
+
+/// All that the watcher does.
+pub fn watch() -> io::Result<()> {
+    let mut answers = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    answers.set_read_timeout(Some(WAIT))?;
+    let mut waits = 0;
+    loop {
+        match answers.read(&mut [0; 64]) {
+            Ok(0) => return Ok(()),
+            Ok(_) => waits = 0,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => waits += 1,
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+        // The first may have passed before the ping. systemd ignores a sender that has already ended.
+        if waits == MOST_WAITS + 1 {
+            notify(&[NotifyState::WatchdogTrigger]);
+        }
+    }
 }
