@@ -8,6 +8,7 @@ mod demands;
 use std::collections::BTreeMap;
 use std::env;
 use std::path::Path;
+use std::str::SplitWhitespace;
 
 use hawser_sim::scenario::Scenario;
 use hawser_testkit::seeds::{Run, judge, runs};
@@ -74,10 +75,14 @@ fn play(name: &str, scenario: &Scenario, run: &mut Run) {
     let report = hawser_sim::run(&Scenario { seed: run.seed, ..scenario.clone() }).report;
     let mut known = Vec::from_iter(known_failures().filter(|known| known.file == name));
     demands::state(run, &report, |key, figure| {
-        for KnownFailure { bug, ceiling, seeds, .. } in known.extract_if(.., |it| it.key == key) {
+        for KnownFailure { bug, ceiling, options, .. } in known.extract_if(.., |it| it.key == key) {
             let bug = figure.known_bug(bug, ceiling);
-            if let Some(seeds) = seeds {
-                bug.on_at_most(seeds);
+            for option in options {
+                match option.split_once('=') {
+                    Some(("worst", worst)) => bug.at_worst(worst.parse().expect(option)),
+                    _ if option == "not-own" => bug.not_on_own_seeds(),
+                    _ => bug.on_at_most(option.parse().expect(option)),
+                };
             }
         }
     });
@@ -113,7 +118,7 @@ struct KnownFailure {
     file: &'static str,
     key: &'static str,
     ceiling: f64,
-    seeds: Option<usize>,
+    options: SplitWhitespace<'static>,
 }
 
 fn known_failures() -> impl Iterator<Item = KnownFailure> {
@@ -121,7 +126,6 @@ fn known_failures() -> impl Iterator<Item = KnownFailure> {
     lines.filter(|line| !line.is_empty() && !line.starts_with('#')).map(|line| {
         let mut words = line.split_whitespace();
         let [bug, file, key, ceiling] = [(); 4].map(|()| words.next().expect(line));
-        let seeds = words.next().map(|seeds| seeds.parse().expect(line));
-        KnownFailure { bug, file, key, ceiling: ceiling.parse().expect(line), seeds }
+        KnownFailure { bug, file, key, ceiling: ceiling.parse().expect(line), options: words }
     })
 }

@@ -5,7 +5,7 @@ use hawser_testkit::seeds::on_seeds;
 
 fn keeps_its_bars(node: Node) {
     let thread = Thread::measure(node, 1);
-    assert!((10..31).contains(&thread.capacity), "{thread:?}");
+    assert!((17..31).contains(&thread.capacity), "{thread:?}");
     on_seeds([1], |run| {
         for bar in Vec::from_iter(Case::ALL.into_iter().flat_map(|it| thread.bars(it, run.seed))) {
             let Bar { case, figure, value, limit, is_least, is_aim } = bar;
@@ -15,7 +15,7 @@ fn keeps_its_bars(node: Node) {
                     run.at_most(&name, value, limit).known_bug("D1", 97.0);
                 }
                 _ if is_aim => {}
-                true => _ = run.at_least(&name, value, limit),
+                true => _ = run.share_of_each_run(&name, value / 100.0, limit / 100.0),
                 false => _ = run.at_most(&name, value, limit),
             }
         }

@@ -191,7 +191,7 @@ fn a_stream_that_takes_all_of_a_connections_time_does_not_delay_anothers_loss_re
         let report = play(run, Receiver, &streams, (0.0, 1.0), "batch_us = 6000").report;
         demands::state(run, &report, |key, figure| {
             if key == "loss_overdue" {
-                figure.known_bug("D13", 8.0).on_at_most(5);
+                figure.known_bug("D13", 2.0).on_at_most(5);
             }
         });
     });
@@ -227,7 +227,7 @@ fn a_stall_in_each_second_pauses_nothing_on_a_nearly_full_thread() {
 fn frequent_stalls_pause_nothing_on_a_thread_that_is_all_but_full() {
     on_seeds([1], |run| {
         let outcome = play(run, Receiver, &with_commands(19), (2.0, 5.0), &stalls(30, 450));
-        run.at_most("alarms", alarms(&outcome) as f64, 0.0).known_bug("D13", 46.0);
+        run.at_most("alarms", alarms(&outcome) as f64, 0.0).known_bug("D13", 25.0);
     });
 }
 
@@ -239,10 +239,7 @@ fn stalls_that_overload_a_receiver_raise_the_alarm() {
             let outcome =
                 play(run, Receiver, &with_commands(count), (0.0, 2.0), &stalls(45, every_ms));
             assert!(outcome.report.on_time < 0.95, "{count} cranes are no overload");
-            let silent = run.at_most("no alarm", f64::from(alarms(&outcome) == 0), 0.0);
-            if count == 16 {
-                silent.known_bug("D13", 1.0).on_at_most(6);
-            }
+            run.at_most("no alarm", f64::from(alarms(&outcome) == 0), 0.0);
         }
     });
 }
@@ -251,7 +248,10 @@ fn stalls_that_overload_a_receiver_raise_the_alarm() {
 fn stalls_that_overload_a_receiver_do_not_keep_it_from_pausing_for_its_commands() {
     on_seeds([1], |run| {
         let outcome = play(run, Receiver, &with_commands(17), (2.0, 3.0), &stalls(45, 200));
-        run.share("commands", commands(&outcome), 0.96).known_bug("D13", 0.92).on_at_most(7);
+        run.share("commands", commands(&outcome), 0.96)
+            .known_bug("D13", 0.92)
+            .at_worst(0.86)
+            .on_at_most(7);
     });
 }
 
@@ -261,9 +261,7 @@ fn stalls_pause_hardly_more_streams_on_a_thread_that_has_paused_some() {
         let [calm, stalled] = [String::new(), stalls(45, 700)]
             .map(|thread| alarms(&play(run, Receiver, &with_commands(26), (2.0, 5.0), &thread)));
         assert!(calm > 0, "no alarm");
-        run.at_most("alarms against calm", stalled as f64 / calm as f64, 1.5)
-            .known_bug("D13", 1.9)
-            .on_at_most(5);
+        run.at_most("alarms against calm", stalled as f64 / calm as f64, 1.5);
     });
 }
 
@@ -321,7 +319,9 @@ fn a_sender_keeps_the_commands_from_the_start_of_an_overload() {
 fn a_sender_with_a_quarter_of_its_core_keeps_the_commands_from_the_start() {
     on_seeds(1..=4, |run| {
         let outcome = play(run, Sender, &with_commands(40), (0.0, 1.5), &stalls(9, 12));
-        run.at_least("commands", commands(&outcome), 0.999).known_bug("D3", 0.95).on_at_most(8);
+        run.share_of_each_run("commands", commands(&outcome), 0.999)
+            .known_bug("D3", 0.99)
+            .on_at_most(8);
     });
 }
 
@@ -331,7 +331,7 @@ fn a_command_that_comes_during_a_late_turn_does_not_wait_for_the_next() {
     on_seeds(1..=4, |run| {
         let thread = stalls(12, 16) + "batch_us = 40";
         let outcome = play(run, Sender, &with_commands(48), (1.0, 2.0), &thread);
-        run.share("commands", commands(&outcome), 0.999).known_bug("D3", 0.985);
+        run.share("commands", commands(&outcome), 0.999).known_bug("D3", 0.994);
     });
 }
 
@@ -360,9 +360,7 @@ fn an_overloaded_sender_reports_the_losses_of_a_stall_in_time() {
         let streams = with_commands(32).replace("1200", "300");
         let report = play(run, Sender, &streams, (0.8, 3.0), &stalls(95, 700)).report;
         let late: u64 = report.offences.values().sum();
-        run.at_most("reported late", late as f64 / report.sent as f64, 0.0005)
-            .known_bug("D13", 0.0034)
-            .on_at_most(5);
+        run.at_most("reported late", late as f64 / report.sent as f64, 0.0005);
     });
 }
 
@@ -383,7 +381,7 @@ fn a_sender_with_a_quarter_of_its_core_reports_its_losses_in_time() {
         let report = play(run, Sender, &with_commands(56), (0.4, 0.6), &stalls(9, 12)).report;
         demands::state(run, &report, |key, figure| {
             if key == "loss_overdue" {
-                figure.known_bug("D3", 3_100.0);
+                figure.known_bug("D3", 2_100.0);
             }
         });
     });
@@ -403,9 +401,7 @@ fn a_sender_keeps_video_of_high_priority_from_the_start_of_an_overload() {
         let outcome =
             play(run, Sender, &(cranes(60) + &claimants(6, 2_000, 1_200)), (0.0, 1.5), "");
         assert!(alarms(&outcome) > 0, "no alarm");
-        run.share("claimed", outcome.report.also["claimed"].on_time, 0.999)
-            .known_bug("D13", 0.997)
-            .on_at_most(8);
+        run.share("claimed", outcome.report.also["claimed"].on_time, 0.999);
     });
 }
 
@@ -652,7 +648,7 @@ fn cranes_that_fill_a_thread_delay_a_neighbour_by_at_most_1_ms() {
         let [alone, beside] = [String::new(), claimants(12, 3_000, 1_200)].map(|hostile| {
             play(run, Receiver, &(cranes(5) + &hostile), (1.5, 2.5), "").report.p99_ms
         });
-        run.at_most("added ms", beside - alone, 1.0).known_bug("O5", 5.6);
+        run.at_most("added ms", beside - alone, 1.0).known_bug("O5", 5.6).at_worst(10.0);
     });
 }
 
@@ -675,7 +671,7 @@ fn a_nearly_full_sender_reports_the_losses_of_a_long_stall_in_time() {
         let report = play(run, Sender, &with_commands(19), (0.8, 2.5), &stalls(100, 1000)).report;
         demands::state(run, &report, |key, figure| {
             if key == "loss_overdue" {
-                figure.known_bug("D3", 92.0);
+                figure.known_bug("D3", 10.0);
             }
         });
     });
@@ -736,7 +732,11 @@ fn a_runaway_crane_gets_its_losses_reported_in_time_and_costs_its_neighbours_not
             let outcome = play(run, Receiver, &streams, (0.3, 2.0), "");
             assert!(alarms(&outcome) > 0, "no alarm");
             demands::state(run, &outcome.report, |_, _| {});
-            run.at_least("the worst neighbour", outcome.report.worst_stream_on_time, 0.999);
+            run.share_of_each_run(
+                "the worst neighbour",
+                outcome.report.worst_stream_on_time,
+                0.999,
+            );
             run.share("its commands", commands(&outcome), 0.999);
         }
     });

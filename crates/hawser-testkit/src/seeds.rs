@@ -6,8 +6,9 @@
 //! - A [share](Run::share) must reach its limit over all runs together. The worst run may miss
 //!   three times as much.
 //! - Any [other limit](Run::at_most) must hold on the test's own seeds, and on all but one of the
-//!   common seeds. That one is printed. It may break a limit that is not zero by a factor of three.
+//!   common seeds. That one is printed, and may be three times worse. So no seed may break a limit of zero.
 //! - For a figure that an open bug spoils, a [ceiling](Figure::known_bug) takes the limit's place.
+//!   It has no such factor.
 //!
 //! `HAWSER_SEEDS=N` plays N seeds. `journal/decisions/seeds.md` has the measurements.
 
@@ -75,7 +76,12 @@ impl Run {
         self.state(name, Kind::Share, value, least)
     }
 
-    /// States a figure that each run must bring to `least`.
+    /// States a share that each run must bring to `least`, and not only the runs together.
+    pub fn share_of_each_run(&mut self, name: &str, value: f64, least: f64) -> &mut Figure {
+        self.state(name, Kind::ShareOfEachRun, value, least)
+    }
+
+    /// States a figure that is no share, and that each run must bring to `least`.
     pub fn at_least(&mut self, name: &str, value: f64, least: f64) -> &mut Figure {
         self.state(name, Kind::AtLeast, value, least)
     }
@@ -108,7 +114,13 @@ impl Figure {
     ///
     /// Once every seed keeps the limit, the test fails until this call is removed.
     pub fn known_bug(&mut self, id: &str, ceiling: f64) -> &mut KnownBug {
-        self.bug.insert(KnownBug { id: id.to_owned(), ceiling, most_seeds: None })
+        self.bug.insert(KnownBug {
+            id: id.to_owned(),
+            ceiling,
+            worst: ceiling,
+            most_seeds: None,
+            spares_own_seeds: false,
+        })
     }
 }
 
@@ -116,15 +128,30 @@ impl Figure {
 pub struct KnownBug {
     id: String,
     ceiling: f64,
+    worst: f64,
     most_seeds: Option<usize>,
+    spares_own_seeds: bool,
 }
 
 impl KnownBug {
     /// The bug breaks the limit on some seeds only: at most so many of eight.
     ///
     /// All eight may then pass by luck, so that prints a note and does not fail.
-    pub fn on_at_most(&mut self, seeds: usize) {
+    pub fn on_at_most(&mut self, seeds: usize) -> &mut Self {
         self.most_seeds = Some(seeds);
+        self
+    }
+
+    /// Where the rule lets a run break a limit, it may break the ceiling, as far as `worst`.
+    pub fn at_worst(&mut self, worst: f64) -> &mut Self {
+        self.worst = worst;
+        self
+    }
+
+    /// The test's own seeds must keep the limit itself.
+    pub fn not_on_own_seeds(&mut self) -> &mut Self {
+        self.spares_own_seeds = true;
+        self
     }
 }
 
@@ -134,6 +161,7 @@ type Values<'a> = Vec<(&'a Run, f64)>;
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
     Share,
+    ShareOfEachRun,
     AtLeast,
     AtMost,
 }
@@ -144,8 +172,17 @@ impl Kind {
         values.iter().filter(|(_, value)| breaks(*value)).map(|(run, _)| *run).collect()
     }
 
-    /// How the `values` break the rule for this `limit`, if they do.
-    fn fault(self, values: &Values, limit: f64) -> Option<String> {
+    /// What is [`WORST_FACTOR`] times worse than `value`.
+    fn much_worse_than(self, value: f64) -> f64 {
+        match self {
+            Self::Share | Self::ShareOfEachRun => value / (value + WORST_FACTOR * (1.0 - value)),
+            Self::AtLeast => value / WORST_FACTOR,
+            Self::AtMost => value * WORST_FACTOR,
+        }
+    }
+
+    /// How the `values` break the rule for this `limit`, if they do. No run may break `worst`.
+    fn fault(self, values: &Values, limit: f64, worst: f64) -> Option<String> {
         let (runs, failing) = (values.len(), self.failing(values, limit));
         if self == Self::Share {
             // Differences are exact near the limit, so runs that just reach it also do so together.
@@ -156,12 +193,6 @@ impl Kind {
         } else if failing.iter().any(|run| run.is_own) || failing.len() > runs.div_ceil(SEEDS) {
             return Some(format!("breaks {limit} on its own seed, or on several"));
         }
-        let worst = match self {
-            Self::Share => limit / (limit + WORST_FACTOR * (1.0 - limit)),
-            Self::AtLeast => limit / WORST_FACTOR,
-            Self::AtMost if limit == 0.0 => f64::INFINITY,
-            Self::AtMost => limit * WORST_FACTOR,
-        };
         self.failing(values, worst).first().map(|_| format!("breaks {worst:.6} on the worst seed"))
     }
 }
@@ -195,14 +226,18 @@ pub fn judge(test: &str, runs: &[Run]) -> Vec<String> {
 fn fault(name: &str, Figure { kind, limit, bug, .. }: &Figure, values: &Values) -> Option<String> {
     let (runs, failing) = (values.len(), kind.failing(values, *limit).len());
     let broken = format!("breaks {limit} on {failing} of {runs} seeds");
-    let Some(KnownBug { id, ceiling, most_seeds }) = bug else {
+    let Some(KnownBug { id, ceiling, worst, most_seeds, spares_own_seeds }) = bug else {
         if failing > 0 && *kind != Kind::Share {
             note(&format!("{name} {broken}"));
         }
-        return kind.fault(values, *limit);
+        return kind.fault(values, *limit, kind.much_worse_than(*limit));
     };
     let has_spread = most_seeds.is_some_and(|most| failing > most * runs.div_ceil(SEEDS));
-    if let Some(fault) = kind.fault(values, *ceiling).or(has_spread.then_some(broken)) {
+    let on_own = *spares_own_seeds && kind.failing(values, *limit).iter().any(|run| run.is_own);
+    let on_own = on_own.then(|| format!("breaks {limit} on its own seed"));
+    if let Some(fault) =
+        kind.fault(values, *ceiling, *worst).or(has_spread.then_some(broken)).or(on_own)
+    {
         return Some(format!("{fault}, which is worse than the open bug {id}"));
     }
     if failing == 0 && runs >= SEEDS {
@@ -211,7 +246,11 @@ fn fault(name: &str, Figure { kind, limit, bug, .. }: &Figure, values: &Values) 
             Some(_) => note(&format!("{name} passes on all {runs} seeds. Is {id} fixed?")),
         }
     }
-    None
+    let worse =
+        Vec::from_iter(values.iter().map(|&(run, value)| (run, kind.much_worse_than(value))));
+    let is_far = *ceiling > 0.0 && kind.failing(&worse, *ceiling).is_empty();
+    (is_far && failing > 0 && runs >= SEEDS)
+        .then(|| format!("is far better than {ceiling}, so tighten the ceiling for {id}"))
 }
 
 /// The test harness would hide what `eprintln!` prints in a test that passes.
@@ -276,9 +315,48 @@ mod tests {
     #[test]
     fn a_known_bug_may_not_get_worse_and_is_fixed_when_every_seed_passes() {
         let test = |run: &mut Run, value| _ = run.share("x", value, 0.999).known_bug("Z1", 0.99);
-        assert!(passes(&[], 0.99, test) && passes(&[0.998], 1.0, test));
-        assert!(!passes(&[], 0.989, test) && !passes(&[0.96], 1.0, test));
+        assert!(passes(&[], 0.99, test) && passes(&[0.995], 1.0, test));
+        assert!(!passes(&[], 0.989, test) && !passes(&[0.989], 1.0, test));
         assert!(!passes(&[], 0.999, test));
+    }
+
+    #[test]
+    fn no_seed_may_break_a_limit_of_zero() {
+        assert!(!passes(&[0.0, 1.0], 0.0, |run, value| _ = run.at_most("x", value, 0.0)));
+    }
+
+    #[test]
+    fn a_share_of_each_run_may_miss_three_times_as_much_on_one_common_seed() {
+        let test = |run: &mut Run, value| _ = run.share_of_each_run("x", value, 0.999);
+        assert!(passes(&[1.0, 0.9971], 1.0, test));
+        for values in [&[0.9989][..], &[1.0, 0.997], &[1.0, 0.9989, 0.9989]] {
+            assert!(!passes(values, 1.0, test), "{values:?}");
+        }
+    }
+
+    #[test]
+    fn a_run_may_break_a_ceiling_only_as_far_as_is_stated() {
+        let test = |run: &mut Run, value| _ = run.at_most("x", value, 5.0).known_bug("Z1", 9.0);
+        assert!(!passes(&[9.0, 9.1], 9.0, test));
+        let test = |run: &mut Run, value| {
+            run.at_most("x", value, 5.0).known_bug("Z1", 9.0).at_worst(10.0);
+        };
+        assert!(passes(&[9.0, 10.0], 9.0, test));
+        assert!(!passes(&[9.0, 10.1], 9.0, test) && !passes(&[9.0, 10.0, 10.0], 9.0, test));
+    }
+
+    #[test]
+    fn a_bug_of_common_seeds_leaves_the_own_seed_its_limit() {
+        let test = |run: &mut Run, value| {
+            run.share("x", value, 0.999).known_bug("Z1", 0.99).not_on_own_seeds();
+        };
+        assert!(passes(&[1.0], 0.99, test) && !passes(&[0.998], 0.99, test));
+    }
+
+    #[test]
+    fn a_ceiling_must_follow_a_bug_that_has_become_much_smaller() {
+        let test = |run: &mut Run, value| _ = run.at_most("x", value, 0.0).known_bug("Z1", 10.0);
+        assert!(passes(&[4.0], 0.0, test) && !passes(&[], 3.0, test));
     }
 
     #[test]

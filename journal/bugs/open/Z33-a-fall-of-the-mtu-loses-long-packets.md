@@ -6,7 +6,7 @@ Status: open
 
 **Fix.** Not tried yet.
 
-**Test.** None yet.
+**Test.** `a_narrow_hop_is_ready_for_a_cut_at_any_time` is expected to fail for cuts in the first 50 ms.
 
 [The README](../../../README.md#known-issues) lists it.
 

@@ -52,10 +52,7 @@ fn with_two_paths_it_overloads_neither_end() {
         let mut rig = setup.build();
         rig.relays[FIVE_G].compromise();
         let mut rig = rig.open();
-        if is_on_a_hop {
-            // Until the search has ended, the connections do not know that the path is narrow.
-            rig.run(2 * SECOND);
-        } else {
+        if !is_on_a_hop {
             drop_over(&mut rig, FIVE_G, 530);
         }
         expect_the_promise_for_all(&mut rig);
@@ -110,14 +107,21 @@ fn play(seed: u64, [near, far]: [u16; 2], ipv6: bool, rest: &str) -> hawser_sim:
 }
 
 #[test]
-fn a_narrow_hop_is_ready_for_a_cut_200_ms_into_a_session() {
+fn a_narrow_hop_is_ready_for_a_cut_at_any_time() {
     let hops = [[1_500, 1_280], [1_280, 1_500], [900, 1_400], [1_500, 530]];
+    let mut most_missed = 0;
     for (seed, mtus) in (1..).zip(hops) {
-        for at_s in [0.2, 0.7, 2.0] {
+        for at_s in [0.0, 0.05, 0.2, 0.7, 2.0] {
             let cut = format!("faults = [{{ do = 'cut', path = 'fibre', at_s = {at_s} }}]");
-            play(seed, mtus, seed % 2 == 0, &(cut + "\nexpect = { on_time = 1 }"));
+            let missed = play(seed, mtus, seed % 2 == 0, &(cut + "\nexpect = {}")).missed;
+            assert!(missed == 0 || at_s < 0.2, "{mtus:?} at {at_s} s: {missed} missed");
+            most_missed = most_missed.max(missed);
         }
     }
+    assert!(most_missed <= 40, "{most_missed} missed, which is worse than the open bug");
+    hawser_testkit::known_bug("Z33", "before the search ends", || {
+        assert_eq!(most_missed, 0, "missed in a cut before the search ends");
+    });
 }
 
 fn fall(hop: &str, cut_at_s: f64) -> String {

@@ -119,7 +119,7 @@ fn a_sender_that_loses_most_of_its_core_reports_the_first_losses_in_time() {
         rig.run(SECOND);
         assert!(rig.losses().iter().sum::<u64>() > 100_000, "it is not overloaded");
         let late: u64 = rig.checkers().flat_map(|it| it.verdict().offences.values()).sum();
-        run.at_most("reported late", late as f64, 0.0).known_bug("D3", 12_000.0);
+        run.at_most("reported late", late as f64, 0.0).known_bug("D3", 20.0);
     });
 }
 

@@ -198,8 +198,8 @@ fn a_message_is_silently_late_only_by_a_pause_that_no_sample_could_show() {
 fn pauses_in_turn_do_not_cover_each_other() {
     // Each once showed a fault.
     for seed in [
-        5_040, 5_081, 5_086, 5_170, 5_242, 5_322, 5_378, 5_581, 5_619, 5_648, 6_170, 20_129,
-        20_256, 41_800, 41_864, 51_340, 51_656, 402_568, 601_903,
+        5_040, 5_081, 5_086, 5_170, 5_242, 5_322, 5_378, 5_581, 5_619, 5_648, 6_170, 41_800,
+        41_864, 51_340, 51_656, 402_568, 601_903,
     ] {
         Day::draw(seed).with_pauses_in_turn().expect_every_silence_excused();
     }
@@ -227,8 +227,8 @@ fn slower_paths_do_not_confirm_a_bound_that_pauses_in_turn_have_left_too_high() 
 
 #[test]
 fn no_day_with_pauses_in_turn_makes_a_message_silently_late() {
-    let rigs =
-        [70_013, 70_062, 70_171, 72_804].map(|it| Day::draw(it).with_pauses_in_turn().play());
+    let rigs = [20_129, 20_256, 70_013, 70_062, 70_171, 72_804]
+        .map(|it| Day::draw(it).with_pauses_in_turn().play());
     let silent = rigs.iter().flat_map(late).filter(|it| !it.is_named_late).count();
     assert_eq!(silent, 0, "silently late");
 }
@@ -246,7 +246,10 @@ fn a_route_that_becomes_shorter_does_not_cover_pauses_in_turn() {
 #[test]
 fn pauses_in_turn_of_twice_the_jitter_do_not_cover_each_other() {
     let day = Day::draw(506_666).with_pauses_in_turn();
-    let fault = day.unexcused(&day.play());
+    let rig = day.play();
+    let silent = late(&rig).filter(|it| !it.is_named_late).count();
+    assert!(silent <= 1, "{silent} messages, which is worse than the open bug");
+    let fault = day.unexcused(&rig);
     hawser_testkit::known_bug("N18", "silently late", || assert_eq!(fault, None, "silently late"));
 }
 

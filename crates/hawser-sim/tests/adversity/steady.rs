@@ -17,10 +17,7 @@ fn jitter(run: &mut Run, delivery: Delivery, claims_delays: bool) -> [Nanos; 2] 
     let (missed, sent) = rig.missed(OPENED + 1..rig.now());
     let name = format!("on time, {delivery:?}, claims {claims_delays}");
     run.share(&name, 1.0 - missed as f64 / sent as f64, 0.999);
-    let in_each_run = run.at_most("missed", missed as f64, (sent / 1_000) as f64);
-    if !claims_delays {
-        in_each_run.known_bug("K14", 30.0).on_at_most(1);
-    }
+    run.at_most("missed", missed as f64, (sent / 1_000) as f64);
     jitter_of(&rig)
 }
 

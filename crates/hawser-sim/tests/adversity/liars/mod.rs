@@ -114,7 +114,8 @@ fn a_stream_leaves_a_liar_for_an_honest_relay_of_the_same_pool() {
         }
         run.at_most("sent to the liar", most_trusted as f64, 0.0)
             .known_bug("X8", 1_000.0)
-            .on_at_most(4);
+            .on_at_most(4)
+            .not_on_own_seeds();
     });
 }
 
