@@ -13,3 +13,5 @@ Found by the outside test of clocks (a model).
 **Cost.** Those two shares, also with no slew. The expiry is unchanged.
 
 **Test.** `an_applications_times_hold_while_a_time_daemon_slows_its_clock_by_a_tenth`. It failed before the fix.
+
+**Second reading.** The gateway's fixture took its expected time from the code under test, with a wider tolerance. It now works out the ninth itself, and keeps 1 ms.

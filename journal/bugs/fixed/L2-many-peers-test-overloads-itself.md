@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** A stream that has reached its goal falls silent. Each must still deliver 100, and account for every number. The product is unchanged, so it costs nothing.
 
 **Test.** Four copies on one core pass.
+
+**Second reading.** To let finished lines fall silent was found less strict, since it hid a line that starves beside the others. Now all lines send to the end, and each round waits until the one before is accounted for.

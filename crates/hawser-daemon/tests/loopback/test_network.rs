@@ -274,14 +274,14 @@ impl Line {
     }
 }
 
-/// Sends on each line until it has delivered 100 more, and checks that all is accounted for. A line that is done falls
-/// silent, since an overloaded thread keeps its first streams and pauses the others.
+/// Sends on every line until each has delivered 100 more, and checks that all is accounted for. Each round waits until
+/// the one before is accounted for, so the load follows what the machine carries.
 pub fn exercise(lines: &mut [Line]) {
     let goals: Vec<_> = lines.iter().map(|line| line.checker.delivered + 100).collect();
     eventually("messages get through", || {
-        let short =
-            lines.iter_mut().zip(&goals).filter(|(line, goal)| line.checker.delivered < **goal);
-        short.for_each(|(line, _)| line.send(3));
+        if lines.iter().all(|line| line.checker.next == line.sent) {
+            lines.iter_mut().for_each(|line| line.send(3));
+        }
         let arrived = |(line, &goal): (&mut Line, _)| {
             line.read();
             line.checker.delivered >= goal

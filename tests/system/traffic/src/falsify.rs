@@ -1,5 +1,6 @@
 //! Shows that the checker can fail: a true record is falsified, and each lie must be caught.
 
+use crate::holdups::Holdup;
 use crate::judge::{Finding, Judge, Verdict};
 use crate::plan::{Case, Node};
 use crate::record::*;
@@ -154,17 +155,17 @@ fn raise(record: &mut Record, alarm: &str, ago: &[u64]) {
     for life in &record.lives {
         nodes.extend((!nodes.contains(&life.node)).then_some(life.node));
     }
-    let stops = |node| ago.iter().map(move |ms| (node, time - ms * MS));
+    let stops = |node| ago.iter().map(move |ms| Holdup { node, thread: 0, began: time - ms * MS });
     record.holdups = nodes.into_iter().flat_map(stops).collect();
 }
 
 /// The same for an overload, when every process has been woken so many milliseconds before.
 fn raise_after_pauses(record: &mut Record, ago: [u64; 2]) {
     raise(record, "overloaded", &ago);
-    record.wakes = std::mem::take(&mut record.holdups);
+    record.wakes = record.holdups.drain(..).map(|it| (it.node, it.began)).collect();
 }
 
-const PHASED_LIES: [Lie; 32] = [
+const PHASED_LIES: [Lie; 33] = [
     ("a changed byte", 1, |record| record.sinks[BARE].frames[9].hash ^= 1),
     ("a repeated message", 1, |record| record.sinks[BARE].frames.copy_within(8..9, 9)),
     ("two messages swapped", 1, |record| record.sinks[BARE].frames.swap(8, 9)),
@@ -211,7 +212,11 @@ const PHASED_LIES: [Lie; 32] = [
     ("an overload after one holdup", 22, |record| raise(record, "overloaded", &[1])),
     ("an overload after one pause and one holdup", 22, |record| {
         raise(record, "overloaded", &[1]);
-        record.wakes = record.holdups.clone();
+        record.wakes = record.holdups.iter().map(|it| (it.node, it.began)).collect();
+    }),
+    ("an overload after one holdup of each of two threads", 22, |record| {
+        raise(record, "overloaded", &[1, 51]);
+        record.holdups.iter_mut().zip(0..).for_each(|(it, thread)| it.thread = thread);
     }),
     ("a peer's overload on such a machine", 22, |record| raise(record, "peer_overloaded", &[])),
     ("an overload long after the machine was starved", 22, |record| {

@@ -13,10 +13,18 @@ use crate::sys::{self, MS, now};
 /// The unit of `/proc/stat`.
 const TICK: u64 = 10 * MS;
 
-/// Watches each process that has `started`. Returns the start of each sample in which one of a node's threads lost more
-/// than [`HOLDUP`], on the run queue or to the hypervisor. The kernel adds a wait when it ends, so one stop of one
-/// thread is in one sample, however long it is.
-pub fn watch(started: Receiver<(Node, u32)>, over: &AtomicBool) -> Vec<(Node, u64)> {
+/// A sample in which one thread lost more than [`HOLDUP`], on the run queue or to the hypervisor.
+#[derive(Clone, Copy)]
+pub struct Holdup {
+    pub node: Node,
+    /// Counts the threads of all processes, in the order in which they were first seen.
+    pub thread: usize,
+    pub began: u64,
+}
+
+/// Watches each process that has `started`. The kernel adds a wait when it ends, so one stop of one thread is in one
+/// sample, however long it is.
+pub fn watch(started: Receiver<(Node, u32)>, over: &AtomicBool) -> Vec<Holdup> {
     let (mut holdups, mut processes, mut waits) = (Vec::new(), Vec::new(), HashMap::new());
     let (mut began, mut stolen_before) = (now(), stolen());
     while !over.load(Relaxed) {
@@ -24,16 +32,18 @@ pub fn watch(started: Receiver<(Node, u32)>, over: &AtomicBool) -> Vec<(Node, u6
         let (ended, stolen) = (now(), stolen());
         processes.extend(started.try_iter().filter(|(node, _)| !matches!(node, Node::Relay(..))));
         processes.retain(|&(node, pid)| {
-            let lost = sys::threads(pid).map(|thread| {
-                let Some((waited, core)) = wait_and_core(&thread) else { return 0 };
+            let paths = Vec::from_iter(sys::threads(pid));
+            for path in &paths {
+                let Some((waited, core)) = wait_and_core(path) else { continue };
                 let [before, after] =
                     [&stolen_before, &stolen].map(|it| it.get(&core).copied().unwrap_or(0));
-                waited.saturating_sub(waits.insert(thread, waited).unwrap_or(0))
-                    + after.saturating_sub(before)
-            });
-            let most = lost.max();
-            holdups.extend(most.filter(|it| *it > HOLDUP).map(|_| (node, began)));
-            most.is_some()
+                let next = waits.len();
+                let (thread, waited_before) = waits.entry(path.clone()).or_insert((next, 0));
+                let lost = waited.saturating_sub(*waited_before) + after.saturating_sub(before);
+                *waited_before = waited;
+                holdups.extend((lost > HOLDUP).then_some(Holdup { node, thread: *thread, began }));
+            }
+            !paths.is_empty()
         });
         (began, stolen_before) = (ended, stolen);
     }

@@ -79,13 +79,15 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// Whether in the second before `time` the script stopped `node` more than once, or the machine did. One stall is
-    /// no overload (P34).
+    /// Whether in the second before `time` the script stopped `node` more than once, or the machine did that to one
+    /// of its threads. One stall is no overload (P34).
     fn was_starved(&self, node: Node, time: u64) -> bool {
         let second = time.saturating_sub(ALARM)..=time;
-        [&self.record.wakes, &self.record.holdups].iter().any(|stops| {
-            stops.iter().filter(|it| it.0 == node && second.contains(&it.1)).count() > 1
-        })
+        let wakes = self.record.wakes.iter().filter(|it| it.0 == node && second.contains(&it.1));
+        let mut holdups =
+            self.record.holdups.iter().filter(|it| it.node == node && second.contains(&it.began));
+        let mut threads = std::collections::HashSet::new();
+        wakes.count() > 1 || holdups.any(|it| !threads.insert(it.thread))
     }
 
     /// The last phase to have begun by `time`.
