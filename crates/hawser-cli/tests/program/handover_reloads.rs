@@ -63,3 +63,16 @@ fn a_console_gets_a_new_number_only_while_no_standby_can_take_over() {
     [&crane, &north].into_iter().for_each(|it| _ = it.reload().unwrap());
     expect_named(&crane, Some("north"));
 }
+
+#[test]
+fn a_cranes_first_list_must_leave_its_console_the_first_number() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = guides_files();
+    let listed = fixture.read("crane.toml");
+    fixture.write("crane.toml", &with_only_north(&fixture));
+    let crane = fixture.start("endpoint crane.toml");
+    fixture.write("crane.toml", &listed.replace("'north',", "'north', number = 2,"));
+    assert!(crane.reload().unwrap_err().contains("write `number = 0`"));
+    fixture.write("crane.toml", &listed);
+    crane.reload().unwrap();
+}
