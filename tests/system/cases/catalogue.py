@@ -41,10 +41,8 @@ PROGRESS = {
     *("take-works", "release-works", "reload-works", "command-ends"),
 }
 STARVED = 0.05
-# A controller that the machine starves is silent, so a standby rightly takes over.
-TAKEOVERS = {"right-console", "reason"}
 # Where the margin is a few milliseconds, or the case starves its own nodes.
-ALSO_TIMED = {takeovers: {"right-console", "resumes"}, takes: {"take-works"}, loaded: PROGRESS, pauses: PROGRESS}
+ALSO_TIMED = {takeovers: {"resumes"}, takes: {"take-works"}, loaded: PROGRESS, pauses: PROGRESS}
 # The fixed sequences that a busy machine can break, by the starts of their names. Their one rule counts unless the
 # proxies were later than this.
 MOST_LAG = {
@@ -67,7 +65,9 @@ def judged(module: ModuleType, name: str, seed: int) -> Outcome:
         # What is sent has no number until the stream has resumed.
         timed.add("delivered-or-numbered")
     if lag > STARVED:
-        timed |= PROGRESS | {"delivered-or-numbered"} | (TAKEOVERS if "takeover" in name or module is swarm else set())
+        if unjudged := sorted({it[0] for it in findings} & (PROGRESS - timed)):
+            summary += f"; NOTE too starved to judge {', '.join(unjudged)}"
+        timed |= PROGRESS
     return Outcome(findings, f"{summary}; the proxies were up to {lag * 1e3:.0f} ms late", timed, record)
 
 
@@ -85,6 +85,7 @@ def sequences(group: str, module: ModuleType) -> Iterator[Case]:
         lag = Loop.worst_lag
         is_timed = any(name.startswith(start) and lag > most for start, most in MOST_LAG.items())
         words += f"; the proxies were up to {lag * 1e3:.0f} ms late"
+        words += "; NOTE too starved to judge" * (is_timed and not held)
         return Outcome(findings, words, ["its-promise"] * is_timed, Rig.record)
 
     for name in filter(re.compile(r"h\d|control_").match, vars(module)):

@@ -61,36 +61,12 @@ impl<'a> Judge<'a> {
         frames
     }
 
-    /// A client's frames, with reports in place of those that it dropped while it did not read.
+    /// A client's frames, or those that its log stands for.
     pub(super) fn frames_of(&self, sink: &Sink) -> Vec<Frame> {
-        if self.case.is_bare(sink.stream, sink.crane) {
-            return self.frames_from_log(sink);
+        match self.case.is_bare(sink.stream, sink.crane) {
+            true => self.frames_from_log(sink),
+            false => sink.frames.clone(),
         }
-        let (mut frames, mut last, mut next) = (Vec::<Frame>::new(), Frame::default(), 0);
-        for &frame in &sink.frames {
-            if matches!(frame.kind, MESSAGE | LOST) {
-                let was_unread = last.at < sink.unread.1 && sink.unread.0 < frame.at;
-                if was_unread && frame.epoch == last.epoch && frame.number > next {
-                    let heard_last =
-                        frames.iter().find(|it| it.kind == MESSAGE && it.at + MS > last.at);
-                    frames.extend(heard_last.map(|it| Frame {
-                        kind: LATE,
-                        value: next - it.number,
-                        ..*it
-                    }));
-                    frames.push(Frame {
-                        kind: LOST,
-                        number: next,
-                        value: frame.number - next,
-                        ..last
-                    });
-                }
-                (last, next) =
-                    (frame, frame.number + if frame.kind == LOST { frame.value } else { 1 });
-            }
-            frames.push(frame);
-        }
-        frames
     }
 
     fn epochs(&mut self, sink: &Sink, frames: &[Frame]) -> Vec<Epoch> {
@@ -165,7 +141,7 @@ impl<'a> Judge<'a> {
     pub(super) fn frames(&mut self, sink: &'a Sink) {
         if self.case.phased || self.case.from_init {
             let place = |judge: &Self| judge.place(sink.stream, sink.crane, judge.record.shutdown);
-            self.check_unless_slow(true, 12, "records had holes", self.is_whole(sink), place);
+            self.check(12, "records had holes", self.is_whole(sink), place);
         }
         let mut newest = vec![None; self.record.sources.len()];
         if self.case.is_bare(sink.stream, sink.crane) && !self.is_whole(sink) {
@@ -398,8 +374,7 @@ impl<'a> Judge<'a> {
         // A sender hears of its epoch after the receiver, and may have ended by then.
         let unused = epoch.frames.is_empty()
             && outages::overlap(&restarts, (epoch.began, epoch.began + RESUME)) > 0;
-        self.check_unless_slow(
-            !restarts.is_empty(),
+        self.check(
             24,
             "epochs were unknown to their sender",
             sender.is_some() || unused || unsaid(),
@@ -409,8 +384,7 @@ impl<'a> Judge<'a> {
         if let Some(end) =
             epoch.end.filter(|end| !self.case.phased && end.at < self.record.shutdown)
         {
-            self.check_unless_slow(
-                !restarts.is_empty(),
+            self.check(
                 24,
                 "epochs ended with no restart",
                 outages::holds(&restarts, end.at),

@@ -48,7 +48,7 @@ impl Judge<'_> {
                         "sends were neither delivered nor numbered as lost, away from restarts"
                     }
                 };
-                self.check_unless_slow(is_unplaced || !restarts.is_empty(), 2, what, good, place);
+                self.check_unless_slow(is_unplaced, 2, what, good, place);
             }
             if let Fate::Lost(at) = fate {
                 let due = send.after + deadline;
