@@ -175,7 +175,7 @@ impl PeerSettings {
 
     /// Checks the number of each console that has kept a key from the `running` list.
     pub(crate) fn check_numbers_after(&self, running: &Self) -> Result<(), ConfigError> {
-        let is_same_list = running.config.id == self.config.id && running.config.handover.is_some();
+        let is_same_list = running.config.id == self.config.id;
         running.peer_keys().filter(|_| is_same_list).try_for_each(|it| match self.config.role {
             // With another key it is another console.
             Role::Initiator if running.config.key != self.config.key => Ok(()),
