@@ -5,7 +5,6 @@ This is 0.3.0. **It is not ready for a port: a crane can obey the wrong console.
 
 ## Next
 
-1. Merge [the fixes that wait](unmerged/README.md), which cover 26 of the worst bugs.
 2. Mend the regressions since c538f867: OA7 (stored surveys do not open), DA1, RA1, RA3, OA1, OA2, OA3, OA6, OA8, DA5 and DA11.
 3. Try to break the fixes of the library, the rings and `hawsersrc` from outside. CL2's change of a fixture in `udp/egress.rs` needs a second reader.
 4. Give the Z bugs and S27 their expected failures. H27 and H28 are fixed only in part (DA2, DA6, DA3, DA10).

@@ -123,7 +123,7 @@ The rule now allows none of those. What that showed:
 
 - One file breaks a limit of zero: `seed-31153781` reports one loss late on seed 8806, on a path of 44 kbit/s. It is listed under S9, by that likeness and with no trace.
 - 15 ceilings were met only with the factor. Each now states its worst run, well inside what the factor allowed.
-- 11 ceilings were over three times today's figure, one of them 12,000 for 8. They are tightened. 16 more, of figures that pass on all eight seeds, are gone. That does not show that their bugs are fixed.
+- 11 ceilings were over three times today's figure, one of them 12,000 for 8. They are tightened. 17 more, of figures that pass on all eight seeds, are gone. That does not show that their bugs are fixed.
 - The cuts at 0 and 50 ms are back, and lose up to 38 messages (Z33). A narrow hop is judged from its start again, and passes. So do the pauses' seeds 20,129 and 20,256, with no excuse.
 
 Still loose: the edge files at full size, the swarm's excuse for threads (Z7), the relay's warm-up, the formula of `random_pauses.rs`, the ceilings of N20, O9 and `k9-network-901043`, three ceilings of zero, and the ignored bars of the survey and of incidents.
