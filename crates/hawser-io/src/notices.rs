@@ -37,6 +37,8 @@ pub enum IcmpError {
     TimeExceeded,
     /// This host has found by itself that its interface has no [carrier](crate::Carrier).
     NoCarrier,
+    /// This host's own firewall or routes have refused the send.
+    RefusedHere,
     /// Any other type or code.
     Other,
 }

@@ -11,5 +11,6 @@ In the library, a message that was dropped after its `valid_until` was counted t
 
 **Tests.** `a_message_that_several_reports_cover_is_counted_once` and `a_message_that_is_dropped_late_and_named_by_a_correction_is_counted_once`. Both failed before.
 
-**Left.** The library finds a dropped message's run by its number. If a correction has named it, and the program drops it only after the next epoch has begun, or after the runs on both sides have been joined
-(over a second later), it still counts again.
+**The second fix.** A message that a correction had named counted again if the program dropped it in the next epoch, or over a second later. The last 256 named ranges are now kept.
+
+**Left.** An unordered stream still has that, since its ranges can span messages that were not counted.

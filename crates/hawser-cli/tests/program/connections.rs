@@ -19,18 +19,18 @@ use crate::stalls::Stalls;
 use crate::test_network::{COMMANDS, CRANE, TestNetwork};
 
 /// One connection, on which the console sends commands and the crane sends video and status.
-fn three_streams() -> (TestNetwork, Service) {
+fn three_streams(id: u32) -> (TestNetwork, Service) {
     let mut network = TestNetwork::new();
     let relay = network.add_relay("a");
-    network.add_connection(1);
-    network.add_stream(1, "video", CRANE);
-    network.add_stream(1, "status", CRANE);
+    network.add_connection(id);
+    network.add_stream(id, "video", CRANE);
+    network.add_stream(id, "status", CRANE);
     (network, relay)
 }
 
 #[test]
 fn streams_go_both_ways_on_one_connection_and_restart_together() {
-    let (network, relay) = three_streams();
+    let (network, relay) = three_streams(1);
     let mut ends = network.start_ends();
     network.all_flow();
 
@@ -49,17 +49,19 @@ fn streams_go_both_ways_on_one_connection_and_restart_together() {
 /// The new console has no `status` stream, and the old console must lose that one too.
 #[test]
 fn all_of_a_cranes_streams_change_hands_together() {
-    let (mut network, _relay) = three_streams();
+    // Every crane on the host with the same key and id remembers the generation.
+    const ID: u32 = 9_001;
+    let (mut network, _relay) = three_streams(ID);
     let _ends = network.start_ends();
     network.all_flow();
 
-    let status = network.remove_stream(1, "status").load;
+    let status = network.remove_stream(ID, "status").load;
     let (new_input, new_output) = (reserve_address(), reserve_address());
-    network.stream(1, COMMANDS).input = new_input;
-    network.stream(1, "video").output = new_output;
+    network.stream(ID, COMMANDS).input = new_input;
+    network.stream(ID, "video").output = new_output;
     network.write_ends();
     network.fixture.edit("console.toml", "\nrole =", "\ngeneration = 1\nrole =");
-    let [commands, video] = [COMMANDS, "video"].map(|name| network.remove_stream(1, name).load);
+    let [commands, video] = [COMMANDS, "video"].map(|name| network.remove_stream(ID, name).load);
     let new_video = video.second_sink(UdpSocket::bind(new_output).unwrap());
     let _successor = network.fixture.start("endpoint console.toml");
     new_video.flows_in(1);

@@ -1,5 +1,6 @@
 //! What became of a receive stream's messages at its gateway: the counts, the lines and the frames that say so.
 
+use std::io;
 use std::net::SocketAddr;
 use std::ops::Range;
 
@@ -178,6 +179,15 @@ impl Ledger {
         if !self.announced.contains(&error) {
             self.announced.push(error);
             self.log.write_alarm(icmp_cause(error));
+        }
+    }
+
+    /// Raises the alarm if a send has failed for a rule or a route of this host.
+    pub fn note_refusal(&mut self, error: &io::Error) {
+        use io::ErrorKind::{HostUnreachable, InvalidInput, NetworkUnreachable, PermissionDenied};
+        if let PermissionDenied | NetworkUnreachable | HostUnreachable | InvalidInput = error.kind()
+        {
+            self.note_error(IcmpError::RefusedHere);
         }
     }
 

@@ -503,7 +503,10 @@ impl Outlet {
                 self.way = Way::Group;
                 socket.send_run([datagram])
             }
-            outcome => outcome.inspect_err(|_| self.restart_receipts(socket, ledger)),
+            outcome => outcome.inspect_err(|error| {
+                ledger.note_refusal(error);
+                self.restart_receipts(socket, ledger)
+            }),
         }
     }
 

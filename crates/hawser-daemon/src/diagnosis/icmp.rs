@@ -36,6 +36,10 @@ pub(crate) fn icmp_cause(error: IcmpError) -> Cause {
             "the interface to its group has no carrier, so no other host gets its messages. Check the cable \
              and the switch"
         }
+        IcmpError::RefusedHere => {
+            "this host refuses to send its messages: its firewall drops them, its conntrack table is full, or it \
+             has no route. See `nft list ruleset`, `dmesg` and `ip route`"
+        }
         IcmpError::Other => {
             "the application's host or a router cannot use its messages (ICMP: a protocol, header or \
              fragment error). `tcpdump icmp or icmp6` shows which"

@@ -1,5 +1,6 @@
 //! Naming the messages that were delivered before the bound proved too generous.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use hawser_wire::{Seq, Time, TimeDelta};
@@ -24,6 +25,9 @@ const AGE_PER_RUN: u64 = 4;
 const JOIN_EVERY: usize = 64;
 /// Most corrections reach back less than this, so newer runs are not joined.
 const RECENT: TimeDelta = TimeDelta::from_millis(1_250);
+
+/// So many of the ranges that corrections have named are kept.
+const MOST_NAMED: usize = 256;
 
 /// This end's clock may have stood still, or a claim about it was false.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +63,11 @@ pub struct Deliveries {
     most_slack: TimeDelta,
     /// How many messages have been named for the first time, since that was last asked.
     newly_named: u64,
+    /// The number after this epoch's highest, and whether a lower one has come later.
+    next: Seq,
+    is_unordered: bool,
+    /// Ranges in which every delivered message has been counted, also of earlier epochs. Oldest first.
+    named: VecDeque<(Epoch, Range<Seq>)>,
 }
 
 #[derive(Debug)]
@@ -90,6 +99,8 @@ impl Deliveries {
     /// Takes note of a message that was delivered by `now`, and forgets those of other epochs.
     pub fn note(&mut self, now: Time, epoch: Epoch, seq: Seq, valid_until: Time) {
         self.enter(epoch);
+        self.is_unordered |= seq < self.next;
+        self.next = self.next.max(Seq(seq.0 + 1));
         let (numbers, slack) = (seq..Seq(seq.0 + 1), valid_until - now);
         let new = Run { first: now, last: now, numbers, unnamed: 1, slack };
         self.most_slack = self.most_slack.max(slack);
@@ -118,7 +129,8 @@ impl Deliveries {
 
     fn enter(&mut self, epoch: Epoch) {
         if self.epoch != Some(epoch) {
-            *self = Self { epoch: Some(epoch), ..Self::default() };
+            let named = std::mem::take(&mut self.named);
+            *self = Self { epoch: Some(epoch), named, ..Self::default() };
         }
     }
 
@@ -154,11 +166,16 @@ impl Deliveries {
             self.newly_named += if is_late { run.unnamed } else { 0 };
             !is_late
         });
+        self.named.extend(late.iter().filter(|_| !self.is_unordered).cloned());
+        self.named.drain(..self.named.len().saturating_sub(MOST_NAMED));
         late
     }
 
     /// Takes note that a message which was [noted](Self::note) has been named as late for another reason.
     pub fn name(&mut self, epoch: Epoch, seq: Seq) {
+        if self.named.iter().any(|it| it.0 == epoch && it.1.contains(&seq)) {
+            return;
+        }
         if self.epoch != Some(epoch) {
             self.newly_named += 1;
         } else if let Some(run) =

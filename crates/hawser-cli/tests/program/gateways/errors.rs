@@ -97,3 +97,17 @@ fn a_narrow_ipv4_link_behind_a_router_costs_no_message() {
     ends.send(0, 1_400);
     assert_eq!(application.recv(&mut [0; 2_000]).unwrap(), 1_400);
 }
+
+#[test]
+fn a_send_that_its_own_host_refuses_raises_an_alarm() {
+    let Some(()) = network() else { return };
+    for route in ["prohibit", "blackhole", "unreachable"] {
+        let ends = Ends::towards(ONE_WAY, "10.9.0.2:7301", "5s");
+        run(&format!("ip route add {route} 10.9.0.2"));
+        eventually(route, || {
+            ends.send(0, 8);
+            ends.fixture.read("log").contains("this host refuses")
+        });
+        run("ip route del 10.9.0.2");
+    }
+}
