@@ -2,14 +2,14 @@
 
 import functools
 import itertools
-import socket
 from collections.abc import Collection, Sequence
 from pathlib import Path
 from typing import Self
 
 from cases.disks import CONSOLES
+from cases.swarm_flows import Flows
 from rig.files import Table, by_relay, keygen, stream, toml, write_relay
-from rig.messages import ipv4, packet_socket, seal, unseal
+from rig.messages import seal, unseal
 from rig.network import Address, Wire, local, send, udp
 from rig.processes import Rig
 from rig.record import Note, sleep
@@ -129,23 +129,17 @@ class Site(Rig):
         def reply(name: str, data: bytes, source: Address, at: float) -> None:
             self.note("reply", t=at, client=name, **unseal(data))
 
-        def packet(data: bytes, source: Address, at: float) -> None:
-            if source[0] != "lo" and source[2] != socket.PACKET_OUTGOING:
-                self.note("packet", t=at, node=source[0], **unseal(data[20:]))
-
         server, clients = self.loop.read(udp(7320), serve), []
         for number, node in enumerate(self.names):
             for name in (f"{node}{it}" for it in range(4)):
                 clients.append((name, 7630 + number, self.loop.read(udp(), functools.partial(reply, name))))
-        raw = packet_socket()
-        self.loop.read(raw, packet)
+        flows = Flows(self, self.names)
 
         def tick() -> None:
             for name, port, it in clients:
                 send(it, seal(name, next(self.count)), port)
             for node in [*self.names, "crane"]:
-                ends = ("10.88.0.17", "10.88.0.1") if node == "crane" else ("10.88.0.1", "10.88.0.17")
-                send(raw, ipv4(*ends, seal(node, next(self.count))), (node, 0x0800))
+                flows.send(node, seal(node, next(self.count)))
 
         self.loop.every(0.05, tick)
 

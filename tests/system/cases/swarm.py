@@ -193,6 +193,19 @@ def judge(record: Record) -> Judgement:
         if it["t"] - it["began"] > 10.5:
             fail("command-ends", it, f"a {it['verb']} took {it['t'] - it['began']:.1f} s")
 
+    # The tunnel refuses only what was sent, in a flow that had reached the crane before a change of control.
+    # A crane that lists its consoles ends its flows when it restarts, and a console when it is told to release.
+    firsts = {it["port"]: it for it in reversed(of(record, "packet", node="crane"))}
+    restarts = [it["t"] for kind in ("start", "reload") for it in of(record, kind, node="crane")]
+    for it in of(record, "refusal"):
+        if it["port"] is None:
+            fail("bytes", it, f"an error quotes bytes that {it['node']} never sent")
+        elif not (first := firsts.get(it["port"])) or not (
+            any(first["sent"] - SLACK <= t <= it["t"] + SLACK for t in times + restarts)
+            or any(c["node"] == first["writer"] and c["began"] <= it["t"] and first["sent"] <= c["t"] for c in releases)
+        ):
+            fail("refusal", it, f"{it['node']} was refused in flow {it['port']}, which no change of control had ended")
+
     # Once all is healed, everyone agrees and everything flows. So it does after one more take.
     calm, last, end = of(record, "calm")[0], of(record, "last")[0], of(record, "end")[0]
     if not takes[-1]["ok"]:
@@ -218,7 +231,7 @@ def judge(record: Record) -> Judgement:
         ):
             if not any(begin < m["t"] < it["t"] for m in of(record, kind, **fields)):
                 fail("recovers", it, f"with no fault, no {kind} with {fields}")
-    counts = ", ".join(f"{len(of(record, it))} of kind `{it}`" for it in ("message", "reply", "packet"))
+    counts = ", ".join(f"{len(of(record, it))} of kind `{it}`" for it in ("message", "reply", "packet", "refusal"))
     return wrong, f"{len(of(record, 'command', ok=True))} of {len(takes + releases)} commands confirmed, {counts}"
 
 
@@ -240,6 +253,11 @@ def falsify(record: Record) -> Judgement:
         take.update(began=take["t"] + 1, t=take["t"] + 1.1)
         return take
 
+    def needless_refusal(copied: Record) -> None:
+        it = pick(copied, "packet", node="crane")
+        it["port"] = 1
+        copied.append(dict(it, kind="refusal", node=it["writer"]))
+
     lies: dict[str, Callable[[Record], None]] = {
         "one-controller": lambda r: stranger(pick(r, "message", node="crane"), "writer"),
         "same-console": lambda r: stranger(pick(r, "packet", writer="crane"), "node"),
@@ -247,6 +265,7 @@ def falsify(record: Record) -> Judgement:
         "once": lambda r: r.append(pick(r, "packet")),
         "bytes": lambda r: pick(r, "request").update(writer=None),
         "own-reply": lambda r: stranger(pick(r, "reply"), "client"),
+        "refusal": needless_refusal,
         "reason": extra_controller,
         "take-done": lambda r: stranger(later(pick(r, "command")), "node"),
         "release-done": lambda r: r.append(later(dict(pick(r, "command"), verb="release"))),

@@ -36,8 +36,8 @@ def packet_socket() -> socket.socket:
     return it
 
 
-def ipv4(source: str, destination: str, payload: bytes, tos: int = 0, fragment: int = 0) -> bytes:
-    head = struct.pack(">BBHHHBBH", 0x45, tos, 20 + len(payload), 0, fragment, 64, 253, 0)
+def ipv4(source: str, destination: str, payload: bytes, tos: int = 0, fragment: int = 0, protocol: int = 253) -> bytes:
+    head = struct.pack(">BBHHHBBH", 0x45, tos, 20 + len(payload), 0, fragment, 64, protocol, 0)
     head += socket.inet_aton(source) + socket.inet_aton(destination)
     total = sum(struct.unpack(">10H", head))
     total = (total & 0xFFFF) + (total >> 16)
