@@ -17,7 +17,7 @@ use crate::handover::{
     expect_named, expect_waiting, guides_files, next_alarm, next_named, start_guides,
 };
 use crate::handover_keys::{files_with_no_list, is_obeyed, replace_key};
-use crate::handover_state::{FILE, command, wait_until_saved};
+use crate::handover_state::{FILE, command, random_key, wait_until_saved};
 use crate::namespace::{
     in_own_network, is_permitted, on_own_host, rerun_in_namespaces, run, shell,
 };
@@ -109,6 +109,125 @@ fn a_backup_that_is_unpacked_under_a_released_crane_is_written_over() {
     fixture.run(&command("release", &north));
     fixture.write(FILE, &backup);
     wait_until_saved(&fixture, FILE, "released");
+}
+
+/// Waits until so many state files in this directory have these words.
+fn wait_for_files(fixture: &Fixture, directory: &str, words: &str, count: usize) {
+    let script = format!("grep -rlsF --exclude='*.new' -e '{words}' {directory} || :");
+    eventually(&format!("{directory} has {words}"), || {
+        sh(fixture, &script).lines().count() == count
+    });
+}
+
+#[test]
+fn either_end_writes_a_generation_again_that_a_backup_or_a_removal_has_taken_from_its_disk() {
+    let Some(()) = in_own_network() else { return };
+    for (mover, disk) in [("north.toml", "state"), ("crane.toml", "north.state")] {
+        let fixture = files_with_no_list();
+        fixture.edit(mover, "id = 17", "id = 17\ngeneration = 8");
+        let ends = start(&fixture, ["crane", "north"]);
+        wait_for_files(&fixture, disk, ":8:", 2);
+        drop(ends);
+        sh(&fixture, &format!("tar cf backup {disk}"));
+        fixture.edit(mover, "generation = 8", "generation = 9");
+        let _ends = start(&fixture, ["crane", "north"]);
+        for fault in [":", "tar xf backup --overwrite", &format!("mv {disk} gone")] {
+            sh(&fixture, fault);
+            wait_for_files(&fixture, disk, ":9:", 2);
+        }
+    }
+}
+
+/// North has released a crane that is switched off, and has been killed.
+fn with_unconfirmed_release() -> Fixture {
+    let fixture = files_with_no_list();
+    let [north] = start(&fixture, ["north"]);
+    fixture.refuses(&command("release", &north), &["not confirmed"]);
+    wait_for_files(&fixture, "north.state", "released", 1);
+    fixture
+}
+
+#[test]
+fn a_console_that_has_restarted_writes_its_release_again_when_its_disk_loses_it() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = with_unconfirmed_release();
+    let _north = start(&fixture, ["north"]);
+    sh(&fixture, "mv north.state gone");
+    wait_for_files(&fixture, "north.state", "released", 1);
+}
+
+#[test]
+fn a_console_keeps_its_release_through_a_rotation_of_the_cranes_key() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = with_unconfirmed_release();
+    let second = format!("id = 17\nsecond_public_key = '{}'", fixture.read("crane.public").trim());
+    replace_key(&fixture, "crane");
+    fixture.edit("north.toml", "id = 17", &second);
+    let north = start(&fixture, ["north"]);
+    wait_for_files(&fixture, "north.state", &fixture.read("crane.public")[..16], 1);
+    drop(north);
+    fixture.edit("north.toml", &second, "id = 17");
+    fixture.boot();
+    start(&fixture, ["crane", "north"])[0].wait_for(|it| {
+        assert!(!matches!(it, Event::NewEpoch { .. }), "it obeys");
+        *it == Event::Controller { console: None }
+    });
+}
+
+#[test]
+fn a_console_whose_disk_cannot_take_a_release_raises_an_alarm_and_writes_it_later() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = files_with_no_list();
+    // Not even root can make a directory here.
+    fixture.write("north.state", "");
+    let [north] = start(&fixture, ["north"]);
+    fixture.refuses(&command("release", &north), &["not confirmed"]);
+    next_alarm(&north, Fault::StateNotSaved);
+    fs::remove_file(fixture.path("north.state")).unwrap();
+    wait_for_files(&fixture, "north.state", "released", 1);
+}
+
+/// Demands that the crane does not start, and returns its exit status and its complaint.
+fn refusal(fixture: &Fixture) -> (Option<i32>, String) {
+    let errors = fs::File::create(fixture.path("errors")).unwrap();
+    let mut crane = Program(fixture.command("endpoint crane.toml").stderr(errors).spawn().unwrap());
+    eventually("it gives up", || crane.has_ended());
+    (crane.0.wait().unwrap().code(), fixture.read("errors"))
+}
+
+#[test]
+fn a_restart_refuses_a_standby_that_has_slid_as_a_mistake_in_the_file() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, [crane, _north, _south]) = start_guides(&["takeover_after"]);
+    assert_eq!(refusal(&fixture).0, Some(1), "another process is no mistake in the file");
+    drop(crane);
+    let east = format!("'east', public_key = '{}' }}, {{ name = 'south',", random_key().public());
+    fixture.edit("crane.toml", "'south',", &east);
+    let (status, errors) = refusal(&fixture);
+    assert!(
+        errors.contains("consoles[south]") && errors.contains("write `number = 1`"),
+        "{errors}"
+    );
+    assert_eq!(status, Some(2));
+    fixture.edit("crane.toml", "'south',", "'south', number = 1,");
+    fixture.edit("crane.toml", "'east',", "'east', number = 2,");
+    assert_eq!(next_named(&fixture.start("endpoint crane.toml")).as_deref(), Some("north"));
+}
+
+#[test]
+fn an_upgrade_refuses_a_list_in_which_the_controller_has_slid() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, [crane, north, south]) = start_guides(&["takeover_after"]);
+    fixture.run(&command("take", &south));
+    drop((crane, north));
+    // Version 0.3 writes only three words there.
+    let place = fixture.runtime_directory().display().to_string();
+    sh(&fixture, &format!("sed -i -E '1s/( [^ ]+){{2}}$//' {place}/*hawser-crane-*"));
+    fixture.edit("crane.toml", "{ name = 'north'", "#");
+    let (status, errors) = refusal(&fixture);
+    assert!(status == Some(2) && errors.contains("by default `number = 1`"), "{errors}");
+    fixture.edit("crane.toml", "'south',", "'south', number = 1,");
+    assert_eq!(next_named(&fixture.start("endpoint crane.toml")).as_deref(), Some("south"));
 }
 
 #[test]

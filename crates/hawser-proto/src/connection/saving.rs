@@ -1,7 +1,8 @@
-//! How far a crane's driver has got with saving its [`ControlRecord`].
+//! How far a driver has got with saving its [`ControlRecord`].
 
 use hawser_wire::{Time, TimeDelta};
 
+use super::Connection;
 use super::lasting_alarm::LastingAlarm;
 use crate::Alarm;
 use crate::event_queue::EventQueue;
@@ -13,6 +14,16 @@ const ALARM_AFTER: TimeDelta = TimeDelta::from_millis(750);
 const LOOK_EVERY: TimeDelta = TimeDelta::from_millis(1);
 const LOOK_FOR: TimeDelta = TimeDelta::from_secs(1);
 
+impl Connection {
+    /// At a console: says whether its driver has saved all that it keeps of the [record](Self::console_record). Call it
+    /// before the events are taken, since it may raise an alarm.
+    pub fn note_console_record(&mut self, now: Time, is_saved: bool) {
+        let alarm = (!is_saved).then_some(Alarm::StateNotSaved);
+        self.unsaved.update(now, (alarm, ALARM_AFTER), &mut self.events);
+    }
+}
+
+/// At a crane.
 #[derive(Default)]
 pub struct Saving {
     /// A crane that lists its consoles needs a take after a boot whatever its disk has, so no command waits for that.

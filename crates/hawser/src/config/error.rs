@@ -34,8 +34,9 @@ impl ConfigError {
         Self { line: mistake.line, ..Self::new(mistake.key, mistake.message) }
     }
 
-    /// Marks a warning as an [outage](Self::is_outage).
-    pub(super) fn outage(self) -> Self {
+    /// Marks it as an [outage](Self::is_outage).
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn outage(self) -> Self {
         Self { outage: true, ..self }
     }
 
@@ -52,8 +53,8 @@ impl ConfigError {
     }
 
     /// Whether this warning is of a relay or a path that cannot be used today, as when a name is not
-    /// in the DNS or a token has expired. The rest of the file can run. An error is one if the disk failed, so that the same
-    /// file may work later.
+    /// in the DNS or a token has expired. The rest of the file can run. An error is one if the disk failed or another process
+    /// is in the way, so that the same file may work later.
     pub fn is_outage(&self) -> bool {
         self.outage
     }

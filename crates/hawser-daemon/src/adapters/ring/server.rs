@@ -115,6 +115,7 @@ impl RingServer {
                     "socket",
                     format!("cannot open {}: {cause}{}", path.display(), remedy(&cause)),
                 )
+                .outage()
                 .into()
             }),
             None => Err(ConfigError::new(

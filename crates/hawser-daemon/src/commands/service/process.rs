@@ -78,7 +78,11 @@ pub fn failed(error: anyhow::Error) -> anyhow::Result<ExitCode> {
     const PAUSE: Duration = Duration::from_secs(2);
     errln!("error: {error:#}");
     notify(&[NotifyState::Status(&format!("{error:#}").replace('\n', " "))]);
-    if error.downcast_ref::<ConfigError>().is_some_and(|it| !it.is_outage()) {
+    let mistake = match error.downcast_ref() {
+        Some(hawser::Error::Invalid(it)) => Some(it),
+        _ => error.downcast_ref::<ConfigError>(),
+    };
+    if mistake.is_some_and(|it| !it.is_outage()) {
         return Ok(FILE_IS_WRONG.into());
     }
     if std::env::var_os("NOTIFY_SOCKET").is_some() {

@@ -31,6 +31,8 @@ pub struct ConsoleState {
     /// What they have, or are about to.
     kept: ControlRecord,
     retry: Retry,
+    /// A file or a trace may still lack that.
+    is_saving: bool,
 }
 
 impl ConsoleState {
@@ -39,8 +41,10 @@ impl ConsoleState {
         let (list, id, directory) = (List::of(peer), peer.config.id, peer.state_directory.as_ref());
         // A higher generation stands for a new host. Others may have taken the crane since this one had it.
         let unit = format!("{} {}", unit_of(peer), peer.config.generation);
-        let names = [format!("generation-{id}"), format!("console-{id}-{:016x}", hash(unit))];
-        let files = directory.map(|it| names.map(|name| StateFile::open(it.join(name))));
+        let files = directory.map(|it| {
+            let of_id = StateFile::open_shared(it.join(format!("generation-{id}")));
+            [of_id, StateFile::open(it.join(format!("console-{id}-{:016x}", hash(unit))))]
+        });
         (files.iter().flatten())
             .try_for_each(|it| it.check_version())
             .map_err(|it| error(peer, "state_directory", it))?;
@@ -52,8 +56,10 @@ impl ConsoleState {
         let [of_id, own] = [0, 1].map(|it| read(files.as_ref()?[it].line()?.ok()));
         let traced = traces.iter().map(|it| read(it.read()));
         let kept = merge(traced.chain([own, of_id.map(generations_of)]).flatten());
-        let mut state = Self { list, files, traces, kept, retry: Retry::default() };
-        if kept != own.unwrap_or(generations_of(kept)) {
+        let mut state =
+            Self { list, files, traces, kept, retry: Retry::default(), is_saving: false };
+        // Even a file that has this record needs a guard, and may name the crane by a key that is on its way out.
+        if kept != ControlRecord::default() {
             state.save();
         }
         Ok(state)
@@ -98,6 +104,14 @@ impl ConsoleState {
         } else if self.retry.is_due() {
             self.write_traces();
         }
+        if self.is_saving {
+            self.is_saving = !self.is_saved();
+            connection.note_console_record(now(), !self.is_saving);
+        }
+    }
+
+    fn is_saved(&self) -> bool {
+        self.files.iter().flatten().all(StateFile::is_saved) && !self.retry.is_pending()
     }
 
     /// Compares the kept release with the crane's last word. Returns what is to be kept from now on.
@@ -132,14 +146,12 @@ impl ConsoleState {
     }
 
     fn save(&mut self) {
+        self.is_saving = true;
         self.write_traces();
         let Some([of_id, own]) = &self.files else { return };
-        own.save(self.list.line(self.kept));
-        let generations = self.list.line(generations_of(self.kept));
-        if self.kept.generations.iter().any(|&it| it > 0)
-            && of_id.line() != Some(Ok(generations.clone()))
-        {
-            of_id.save(generations);
+        own.keep(self.list.line(self.kept));
+        if self.kept.generations.iter().any(|&it| it > 0) {
+            of_id.keep(self.list.line(generations_of(self.kept)));
         }
     }
 

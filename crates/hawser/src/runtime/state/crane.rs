@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use hawser_proto::{Connection, ControlRecord, PeerKey, Standing, TimeDelta};
+use hawser_proto::{Connection, ControlRecord, Standing, TimeDelta};
 
 use super::claim::{Claim, Taken};
 use super::copy::{BootCopy, InUse};
@@ -12,7 +12,7 @@ use super::line::{Line, List, hash};
 use super::merge::{generations_of, merge};
 use super::sole::SoleRun;
 use super::trace::Trace;
-use super::{Retry, error, unit_of, writers};
+use super::{Retry, error, numbers, unit_of, writers};
 use crate::config::{ConfigError, PeerSettings};
 use crate::runtime::clock::now;
 
@@ -63,8 +63,7 @@ impl Store {
         let sole_run = peer.config.handover.map(|_| SoleRun::claim(&peer.config));
         let sole_run = sole_run.transpose().map_err(in_use)?.flatten();
         let copy = BootCopy::open(peer).map_err(in_use)?;
-        let controller = copy.as_ref().and_then(|it| it.controller().zip(it.read()?.controller()));
-        controller.map_or(Ok(()), |(console, key)| peer.check_number(PeerKey { console, key }))?;
+        copy.iter().try_for_each(|it| numbers::check(peer, it))?;
         Ok(Self { copy, files, _claim: claim.flatten(), _sole_run: sole_run })
     }
 }
@@ -242,9 +241,8 @@ impl CraneState {
         let traced = [&self.of_key, &self.of_file]
             .map(|it| Some(it.as_ref()?.write(line.as_ref()?).is_ok()));
         if let Some(copy) = &mut self.store.copy {
-            let (line, controller) =
-                (self.list.line(self.record), self.record.standing.controller());
-            self.lacks_copy = copy.write(&line, controller, traced[0] == Some(true)).is_err();
+            let (line, numbers) = (self.list.line(self.record), self.list.numbers());
+            self.lacks_copy = copy.write(&line, &numbers, traced[0] == Some(true)).is_err();
         }
         self.retry = Retry::unless(!self.lacks_copy && !traced.contains(&Some(false)));
         if self.store.copy.is_some() {

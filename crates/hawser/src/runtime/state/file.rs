@@ -35,6 +35,7 @@ struct State {
     is_unsaved: bool,
     has_thread: bool,
     is_guarded: bool,
+    is_shared: bool,
 }
 
 impl StateFile {
@@ -47,6 +48,13 @@ impl StateFile {
         let file =
             Arc::new(Self { path: path.clone(), state: state.into(), lock: OnceLock::new() });
         OPEN.lock().insert(path, Arc::downgrade(&file));
+        file
+    }
+
+    /// Opens a file in which other units may save lines for other keys. It leaves those alone, or they would take turns for ever.
+    pub fn open_shared(path: PathBuf) -> Arc<Self> {
+        let file = Self::open(path);
+        file.state.lock().is_shared = true;
         file
     }
 
@@ -82,9 +90,22 @@ impl StateFile {
     pub fn save(self: &Arc<Self>, line: Line) {
         let mut state = self.state.lock();
         (state.line, state.is_unsaved) = (Some(Ok(line)), true);
-        state.is_guarded = state.is_guarded || writers::guard(self);
         drop(state);
+        self.guard();
         self.is_saved();
+    }
+
+    /// Like [`save`](Self::save), but writes nothing while the file has this line.
+    pub fn keep(self: &Arc<Self>, line: Line) {
+        match self.line() {
+            Some(Ok(own)) if own == line => self.guard(),
+            _ => self.save(line),
+        }
+    }
+
+    fn guard(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        state.is_guarded = state.is_guarded || writers::guard(self);
     }
 
     /// Whether the last line is safely on the disk. If not, it sees to it that a thread is at work.
@@ -117,10 +138,15 @@ impl StateFile {
     pub fn mend(self: &Arc<Self>) {
         let Some(Ok(own)) = self.line().filter(|_| self.is_saved()) else { return };
         let found = fs::read(&self.path).map(|it| Line::parse(&String::from_utf8_lossy(&it)));
+        let is_shared = self.state.lock().is_shared;
         let is_lost = match found {
-            Ok(Ok(found)) => own.follows(&found),
+            Ok(Ok(found)) if is_shared && !own.shares_a_key_with(&found) => false,
+            Ok(Ok(found)) => own.outdates(&found),
             Ok(Err(why)) => why == Unreadable::Damaged,
-            Err(error) => error.kind() == io::ErrorKind::NotFound && own.forbids(),
+            Err(error) => {
+                let matters = own.forbids() || own.has_generation_above(&Line::default());
+                error.kind() == io::ErrorKind::NotFound && matters
+            }
         };
         if is_lost {
             self.state.lock().is_unsaved = true;

@@ -95,6 +95,11 @@ impl List {
         }
     }
 
+    /// In the order of its lines.
+    pub fn numbers(&self) -> Vec<Console> {
+        self.0.iter().map(|it| it.console).collect()
+    }
+
     /// What a line means for these consoles. A release holds whoever they are, since a console may have a new key.
     pub fn record(&self, line: &Line) -> ControlRecord {
         let standing = translate(line.standing.clone(), |key| self.successor(&key, line));
@@ -161,6 +166,25 @@ impl Line {
         follows((self.term, self.forbids()), (other.term, other.forbids()))
     }
 
+    /// Whether it is from a later command, or from the same one and a later generation.
+    pub fn outdates(&self, other: &Self) -> bool {
+        self.follows(other) || (!other.follows(self) && self.has_generation_above(other))
+    }
+
+    pub fn has_generation_above(&self, other: &Self) -> bool {
+        let others = |key| other.entry_of(key).map_or(0, |it| it.generation);
+        self.consoles.iter().any(|it| it.generation > others(&it.key_start))
+    }
+
+    pub fn shares_a_key_with(&self, other: &Self) -> bool {
+        self.consoles.iter().any(|it| other.entry_of(&it.key_start).is_some())
+    }
+
+    /// Where this key stood in the list for which the line was written.
+    pub fn place_of(&self, key: &str) -> Option<usize> {
+        self.consoles.iter().position(|it| key.starts_with(&it.key_start))
+    }
+
     /// Whether a program of version 0 or 1 has granted control in it.
     pub fn is_early_grant(&self) -> bool {
         self.awaits_upgrade
@@ -175,7 +199,7 @@ impl Line {
     }
 
     fn entry_of(&self, key: &str) -> Option<&Entry> {
-        self.consoles.iter().find(|it| key.starts_with(&it.key_start))
+        self.place_of(key).map(|it| &self.consoles[it])
     }
 
     /// It is [`LINE_LEN`] bytes long.

@@ -16,6 +16,7 @@ mod crane;
 mod file;
 mod line;
 mod merge;
+mod numbers;
 mod sole;
 mod trace;
 mod writers;
@@ -43,6 +44,10 @@ impl Retry {
         Self(self.0.or(Some(now() + delay)))
     }
 
+    fn is_pending(&self) -> bool {
+        self.0.is_some()
+    }
+
     fn is_due(&self) -> bool {
         self.0.is_some_and(|at| now() >= at)
     }
@@ -54,6 +59,7 @@ fn unit_of(peer: &PeerSettings) -> String {
     of_file.unwrap_or_else(|| peer.config.key.public().to_string())
 }
 
+/// Another process or version stands in the way, so the same file may work later.
 fn error(peer: &PeerSettings, key: &str, message: impl ToString) -> ConfigError {
-    ConfigError::new(format!("peer[{}].{key}", peer.name), message.to_string())
+    ConfigError::new(format!("peer[{}].{key}", peer.name), message.to_string()).outage()
 }
