@@ -173,3 +173,18 @@ fn two_files_for_one_name_need_two_targets() {
     }
     accepts(&fixture, &with("centre.south.standby.a = '2'\ntargets.'south.a' = 'a.south'"));
 }
+
+#[test]
+fn a_desk_whose_centre_is_left_with_no_crane_gets_no_file() {
+    let fixture = Fixture::new();
+    let inventory = crate::docs::blocks(include_str!("../../../../docs/desks.md"), "toml").concat();
+    fixture.write("inventory.toml", &(inventory + "centres = ['south']\n"));
+    fixture.edit(
+        "inventory.toml",
+        "centre.north",
+        "centre.south.hosts.south-1 = '8'\ncentre.north",
+    );
+    fixture.run("fleet inventory.toml --out out --only 7");
+    let has_file = |desk| fixture.path(&format!("out/desks/desk-000{desk}.toml")).exists();
+    assert_eq!([1, 3].map(has_file), [true, false]);
+}

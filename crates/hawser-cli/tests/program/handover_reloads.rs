@@ -76,3 +76,21 @@ fn a_cranes_first_list_must_leave_its_console_the_first_number() {
     fixture.write("crane.toml", &listed);
     crane.reload().unwrap();
 }
+
+#[test]
+fn a_crane_that_returns_to_a_console_in_a_later_generation_gets_no_old_release() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = guides_files();
+    let listed = fixture.read("north.toml");
+    let (before, after) = (listed.split_once("consoles"), listed.split_once("send"));
+    fixture.write("north.toml", &format!("{}send{}", before.unwrap().0, after.unwrap().1));
+    let north = fixture.start("endpoint north.toml");
+    fixture.refuses(&command("release", &north), &["has not confirmed"]);
+    fixture.edit("north.toml", "id = 17", "id = 17\ngeneration = 2");
+    north.reload().unwrap();
+    fixture.write("crane.toml", &with_only_north(&fixture));
+    fixture.start("endpoint crane.toml").wait_for(|it| {
+        assert_ne!(*it, Event::Controller { console: None });
+        matches!(it, Event::NewEpoch { .. })
+    });
+}

@@ -20,6 +20,8 @@ pub(super) struct Identity {
     pub name: String,
     id: ConnectionId,
     keys: Vec<PublicKey>,
+    /// This console's own.
+    generation: u32,
 }
 
 impl Releases {
@@ -31,10 +33,11 @@ impl Releases {
         }
     }
 
-    /// Gives a new connection its crane's release, if there is one.
+    /// Gives a new connection its crane's release, if there is one. A higher generation is a later take.
     pub fn pass_on(&mut self, now: Time, crane: &Identity, connection: &mut Connection) {
         self.0.retain(|it| it.forget_at.is_none_or(|at| now < at));
-        if self.0.extract_if(.., |it| it.crane.is_same(crane)).count() > 0 {
+        let releases = self.0.extract_if(.., |it| it.crane.is_same(crane));
+        if releases.map(|it| it.crane.generation).max() >= Some(crane.generation) {
             connection.repeat_release();
         }
     }
@@ -43,7 +46,12 @@ impl Releases {
 impl Identity {
     pub fn of(peer: &PeerSettings) -> Self {
         let keys = peer.peer_keys().map(|it| it.key).collect();
-        Self { name: peer.name.clone(), id: peer.config.id, keys }
+        Self {
+            name: peer.name.clone(),
+            id: peer.config.id,
+            keys,
+            generation: peer.config.generation,
+        }
     }
 
     fn is_same(&self, other: &Self) -> bool {

@@ -240,3 +240,19 @@ fn a_command_that_is_refused_has_a_line_for_each_of_its_cranes() {
         }
     }
 }
+
+#[test]
+fn a_release_ends_a_take_that_is_under_way() {
+    let Some(port) = Port::new() else { return };
+    let [crane, _north, _south] = port.start();
+    let [take, release] = ["take", "release"].map(|it| format!("POST {CRANE}/{it}"));
+    assert_eq!(port.outcome("tos", NORTH, &take, ""), "ok");
+    pause(&crane);
+    thread::scope(|scope| {
+        scope.spawn(|| assert_ne!(port.outcome("tos", NORTH, &take, ""), "ok"));
+        thread::sleep(Duration::from_millis(400));
+        assert_eq!(port.outcome("tos", NORTH, &release, ""), "unconfirmed");
+    });
+    crane.signal(Signal::CONT);
+    eventually("it is released", || port.state(SOUTH) == "released null");
+}

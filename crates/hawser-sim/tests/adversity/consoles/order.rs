@@ -81,3 +81,11 @@ fn a_standbys_release_that_has_failed_does_not_keep_a_booted_crane_waiting() {
         port.expect_controller(Some(A));
     }
 }
+
+#[test]
+fn a_crane_that_is_being_taken_may_be_this_consoles() {
+    let mut port = Port::open(lossless(1), 2, None);
+    port.run(SECOND);
+    port.start_take(B).unwrap();
+    assert!(port.connection(B).may_control());
+}

@@ -221,3 +221,17 @@ fn a_spare_that_is_idle_notices_its_own_stalls() {
     stall(&mut port, &[A], [250, 50], 7);
     assert_eq!(port.controllers(CRANE), [Some(A)]);
 }
+
+#[test]
+fn a_crane_that_no_console_hears_keeps_its_controller() {
+    for via in VIAS {
+        let mut port = Port::open(lossless(1).all_via(via), 2, Some(SECOND));
+        for millis in [1_900, 3_000, 4_100, 5_200] {
+            for (cut, millis) in [([true, false], millis), (WHOLE, 1_000)] {
+                port.partition(CRANE, cut);
+                port.run(millis * MS);
+            }
+        }
+        assert_eq!(port.controllers(CRANE), [Some(A)], "{via:?}");
+    }
+}
