@@ -3,6 +3,7 @@
 mod assignments;
 mod certificates;
 mod control;
+mod delays;
 mod desks;
 mod openapi;
 mod players;

@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 use std::sync::mpsc;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use anyhow::{Context, anyhow, bail, ensure};
@@ -11,6 +12,11 @@ use super::remote::Remote;
 use crate::monitor::{Assign, Cranes, Target};
 use crate::outln;
 use crate::switchboard::{DeskState, Mode};
+
+/// Once a host has said that it has the crane, the others get this long to say so too.
+const OTHERS_WAIT: Duration = Duration::from_millis(150);
+/// A host hears of another's take within a quarter of a second, unless it is cut off.
+const SETTLES_WITHIN: Duration = Duration::from_millis(700);
 
 /// List the desks, give one a crane, or release it
 ///
@@ -101,8 +107,8 @@ impl Args {
     /// Any host may have the desk, so all are commanded.
     fn release(&self, desk: &str) -> anyhow::Result<()> {
         let (mut errors, mut outcomes) = (Vec::new(), Vec::new());
-        for Host { target, .. } in self.hosts(&mut errors)? {
-            let outcome = target.unassign(desk, self.operator.as_deref());
+        for Host { target, cranes, .. } in self.hosts(&mut errors)? {
+            let outcome = target.unassign(desk, &cranes, self.operator.as_deref());
             outcomes.push(outcome.map_err(|error| format!("{target}: {error}")));
         }
         errors.extend(outcomes.iter().filter_map(|it| it.clone().err()));
@@ -143,7 +149,10 @@ impl Args {
             let (answer, pid, desk) = (answer.clone(), self.pid, self.desk.clone());
             thread::spawn(move || answer.send((ask(target.clone(), pid, desk), target)).ok());
         }
-        Ok(answers.into_iter().filter_map(|(host, target)| match host {
+        drop(answer);
+        let first =
+            self.crane.as_ref().map(|crane| first_answers(&answers, crane)).unwrap_or_default();
+        Ok(first.into_iter().chain(answers).filter_map(|(host, target)| match host {
             // That process has ended.
             Err(error)
                 if target.pid().is_some() && error.kind() == io::ErrorKind::ConnectionRefused =>
@@ -155,12 +164,41 @@ impl Args {
     }
 }
 
+type Answer = (io::Result<Option<Host>>, Target);
+
+/// The answers until just after a host has said that it has the crane. If several say so, it waits until one is left.
+fn first_answers(answers: &mpsc::Receiver<Answer>, crane: &String) -> Vec<Answer> {
+    let has_it = |host: &Host| host.cranes.controlled.contains(crane);
+    let (mut first, mut claimed_at) = (Vec::new(), None::<Instant>);
+    while let Ok(answer) = answers
+        .recv_timeout(claimed_at.map_or(Duration::MAX, |at| at + OTHERS_WAIT - Instant::now()))
+    {
+        claimed_at = claimed_at.or(answer.0.iter().flatten().any(has_it).then(Instant::now));
+        first.push(answer);
+    }
+    let mut hosts = Vec::from_iter(first.iter_mut().flat_map(|it| it.0.iter_mut().flatten()));
+    loop {
+        hosts.retain(|it| has_it(it));
+        if hosts.len() < 2 || claimed_at.is_none_or(|at| at.elapsed() > SETTLES_WITHIN) {
+            return first;
+        }
+        thread::sleep(SETTLES_WITHIN / 20);
+        for Host { target, cranes, .. } in &mut hosts {
+            cranes.controlled = target.cranes().unwrap_or_default().controlled;
+        }
+    }
+}
+
 fn ask(target: Target, pid: Option<u32>, desk: Option<String>) -> io::Result<Option<Host>> {
     if !target.is_trusted(pid)? {
         return Ok(None);
     }
-    // The cranes come first, since a command's age counts from that request.
-    let (cranes, mut desks) = (target.cranes()?, target.desks()?);
+    // Both at once, since a command's age counts from the request for the cranes.
+    let (cranes, desks) = thread::scope(|scope| {
+        let desks = scope.spawn(|| target.desks());
+        (target.cranes(), desks.join().expect("a panic has been printed already"))
+    });
+    let (cranes, mut desks) = (cranes?, desks?);
     desks.retain(|it| desk.as_ref().is_none_or(|name| it.name == *name));
     Ok((!desks.is_empty()).then_some(Host { target, desks, cranes }))
 }

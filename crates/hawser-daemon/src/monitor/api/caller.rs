@@ -92,6 +92,13 @@ impl Caller {
             .map_or(self.accepted_at, |it| it.min(self.accepted_at))
     }
 
+    /// A time by which its release was given, as far as this process's other commands go: none of them came while it waited.
+    /// There is none if the client has given up.
+    pub(super) fn released_at(&self, listed_at: Option<u64>) -> Option<Time> {
+        let connected_by = (self.connected_after? + HAS_WAITED_FROM).min(self.accepted_at);
+        Some(listed_at.map_or(connected_by, Time::from_nanos))
+    }
+
     pub fn is_known(&self) -> bool {
         !matches!(self.who, Who::Anybody)
     }

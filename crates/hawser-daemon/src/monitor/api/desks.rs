@@ -1,16 +1,24 @@
 //! A host's desks: which crane each has, and the commands that change that.
 
+use std::collections::HashMap;
+
 use axum::body::Bytes;
 use axum::extract::State;
 use axum::response::Response;
 use hawser::config::text::check_name;
+use hawser_proto::Time;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::caller::Commander;
+use super::caller::{Commander, STARTS_WITHIN};
 use super::cranes::Named;
 use super::{Api, Caller, Code, Problem, Shared, aside, json, parse};
 use crate::log::Action;
 use crate::switchboard::{Assignment, Cause, DeskState, Mode, Refusal, Switchboard};
+
+/// When each desk's last assignment came.
+#[derive(Default)]
+pub(super) struct Assignments(Mutex<HashMap<String, Time>>);
 
 #[derive(Serialize, Deserialize)]
 pub struct Desks {
@@ -32,6 +40,7 @@ pub struct Assign {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Unassign {
+    listed_at: Option<u64>,
     operator: Option<String>,
 }
 
@@ -64,7 +73,14 @@ pub(super) async fn assign(
         (Mode::Control, false) => Action::Assign,
     };
     let (start_by, by) = (by.caller.start_by(listed_at), by.acting_for(operator.clone())?);
-    command(api, by, name, (action, Some(crane.clone())), move |board, desk| {
+    let accepted_at = by.caller.accepted_at;
+    command(api.clone(), by, name, (action, Some(crane.clone())), move |board, desk| {
+        api.assignments
+            .0
+            .lock()
+            .entry(desk.name.clone())
+            .and_modify(|it| *it = accepted_at.max(*it))
+            .or_insert(accepted_at);
         (desk.crane, desk.mode, desk.operator) =
             (Some(crane.clone()), Some(mode), operator.clone());
         board.assign(&desk.name, Assignment { crane, mode, operator }, if_free, start_by)
@@ -78,11 +94,16 @@ pub(super) async fn release(
     Named(name): Named,
     body: Bytes,
 ) -> Result<Response, Problem> {
-    let by = by.acting_for(parse::<Unassign>(&body)?.operator)?;
-    let start_by = by.caller.start_by(None);
-    command(api, by, name, (Action::Unassign, None), move |board, desk| {
+    let Unassign { listed_at, operator } = parse(&body)?;
+    let (given_at, by) = (by.caller.released_at(listed_at), by.acting_for(operator)?);
+    command(api.clone(), by, name, (Action::Unassign, None), move |board, desk| {
         (desk.crane, desk.mode, desk.operator) = Default::default();
-        board.release(&desk.name, start_by)
+        // It gives nobody control. So it may be of any age, unless it would undo a later assignment.
+        let assignments = api.assignments.0.lock();
+        if given_at <= assignments.get(&desk.name).copied() {
+            return Err(Refusal::TooOld);
+        }
+        board.release(&desk.name, hawser::now() + STARTS_WITHIN)
     })
     .await
 }

@@ -41,6 +41,7 @@ pub(super) struct Api {
     sampler: SamplerHandle,
     hooks: Hooks,
     listing: cranes::Listing,
+    assignments: desks::Assignments,
     streams: Arc<Semaphore>,
     refusals: Mutex<RateLimit>,
 }
@@ -92,6 +93,7 @@ impl Api {
             sampler,
             hooks,
             listing: cranes::Listing::default(),
+            assignments: desks::Assignments::default(),
             streams: Semaphore::new(events::MOST_STREAMS).into(),
             refusals: RateLimit::new(REFUSALS.0, REFUSALS.1).into(),
         }

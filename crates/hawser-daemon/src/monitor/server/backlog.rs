@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use hawser::now;
@@ -19,28 +19,29 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// Linux's own default. The queue holds one more.
 pub const LENGTH: usize = 4_096;
 
-pub struct Backlog<'a> {
-    listener: BorrowedFd<'a>,
+/// It must outlast a reload, since the listener's queue does.
+pub struct Backlog {
     /// When the queue was last empty, and when each connection has left it since. Under a flood it is never empty,
     /// but a connection has still entered it only after the one that was a whole queue ahead.
     times: VecDeque<Time>,
 }
 
-impl<'a> Backlog<'a> {
-    pub fn of(listener: &'a impl AsFd) -> Self {
+impl Backlog {
+    pub fn of(listener: &impl AsFd) -> Self {
         // It cannot fail for a socket that listens already.
         rustix::net::listen(listener, LENGTH as i32).ok();
-        Self { listener: listener.as_fd(), times: [now()].into() }
+        Self { times: [now()].into() }
     }
 
     /// The next connection, and a time before which it was not made.
     pub async fn next<T, F: Future<Output = io::Result<T>>>(
         &mut self,
+        listener: &impl AsFd,
         accept: impl Fn() -> F,
     ) -> (T, Time) {
         loop {
             let now = now();
-            if is_quiet(self.listener, PollFlags::IN) {
+            if is_quiet(listener, PollFlags::IN) {
                 self.times.clear();
                 self.times.push_back(now);
             }
@@ -74,7 +75,7 @@ mod tests {
         connect();
         let made_after = Vec::from_iter((0..LENGTH + 10).map(|_| {
             connect();
-            runtime.block_on(backlog.next(|| async { listener.accept() })).1
+            runtime.block_on(backlog.next(&listener, || async { listener.accept() })).1
         }));
         assert!(made_after.iter().zip(&made_by).all(|(after, by)| after <= by));
         assert!(made_after[LENGTH + 9] >= made_by[0]);

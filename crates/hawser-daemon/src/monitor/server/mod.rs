@@ -12,7 +12,7 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixListener;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -136,7 +136,7 @@ impl Service {
         let [users, operators] = [READERS, COMMANDERS].map(Connections::new);
         let mut backlog = Backlog::of(&listener);
         loop {
-            let ((socket, _), made_after) = backlog.next(|| listener.accept()).await;
+            let ((socket, _), made_after) = backlog.next(&listener, || listener.accept()).await;
             // A client may have given up while its request lay in the socket.
             let made_after = is_quiet(&socket, PollFlags::empty()).then_some(made_after);
             let Ok(user) = socket.peer_cred().map(|it| it.uid()) else { continue };
@@ -152,14 +152,18 @@ impl Service {
 
     async fn serve_tls(self, mut ports: TlsPorts) {
         let (table, for_callers) = (Connections::new(COMMANDERS), ports.clone());
+        let mut queue: Option<(Weak<TcpListener>, Backlog)> = None;
         loop {
             let port = ports.borrow_and_update().clone();
             let serve = async {
                 let Some(port) = port else { return std::future::pending().await };
                 let listener = next(|| async { register(&port.listener) }).await;
-                let mut backlog = Backlog::of(&listener);
+                let socket = Arc::downgrade(&port.listener);
+                queue.take_if(|it| !it.0.ptr_eq(&socket));
+                let (_, backlog) = queue.get_or_insert_with(|| (socket, Backlog::of(&listener)));
                 loop {
-                    let ((socket, from), made_after) = backlog.next(|| listener.accept()).await;
+                    let ((socket, from), made_after) =
+                        backlog.next(&listener, || listener.accept()).await;
                     let connection = table.admit(Client::Address(from.ip()));
                     let acceptor = port.credentials.config.clone().into();
                     tokio::spawn(self.clone().greet(

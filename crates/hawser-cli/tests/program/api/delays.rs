@@ -1,0 +1,146 @@
+//! Commands for desks that wait: at a paused host, or on their way to it.
+
+use std::io::{self, Read};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use hawser_testkit::eventually;
+use rustix::process::Signal;
+
+use super::desks::{HOST, Terminal, write_files};
+use super::{as_client, pause};
+use crate::fixture::Program;
+
+const DESK: &str = "/v1/desks/desk-0001";
+const TOO_LONG: Duration = Duration::from_millis(2_100);
+const SOON_ENOUGH: Duration = Duration::from_millis(1_900);
+
+/// A way to the host's API on which connections wait until it is opened.
+struct Detour(TcpListener);
+
+impl Detour {
+    const PORT: u16 = 9747;
+
+    /// Returns once so many of the command's `connections` wait.
+    fn hold(terminal: &Terminal, command: &str, connections: usize) -> (Self, Program) {
+        let listener = TcpListener::bind(("127.0.0.1", Self::PORT)).unwrap();
+        let command = format!("{command} {}", as_client("tos", Self::PORT));
+        let program = Program(terminal.port.0.command(&command).spawn().unwrap());
+        eventually("it has connected", || queued_at(Self::PORT) >= connections);
+        (Self(listener), program)
+    }
+
+    fn open(self) {
+        let pass = |from: &TcpStream, to: &TcpStream| {
+            let [mut from, mut to] = [from, to].map(|it| it.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut from, &mut to).and(to.shutdown(Shutdown::Write)));
+        };
+        thread::spawn(move || {
+            for client in self.0.incoming().flatten() {
+                let host = TcpStream::connect(("127.0.0.1", HOST)).unwrap();
+                pass(&client, &host);
+                pass(&host, &client);
+            }
+        });
+    }
+}
+
+fn sockets(table: &str) -> String {
+    fs::read_to_string(format!("/proc/thread-self/net/{table}")).unwrap()
+}
+
+/// How many connections the listener at this port has yet to accept.
+fn queued_at(port: u16) -> usize {
+    let table = sockets("tcp");
+    let listener = table.split_once(&format!(":{port:04X} 00000000:0000 0A 00000000:"));
+    listener.map_or(0, |it| usize::from_str_radix(&it.1[..8], 16).unwrap())
+}
+
+fn send(mut curl: Command, method: &str, body: &str) -> Program {
+    Program(curl.args(["-X", method, "-d", body]).stdout(Stdio::piped()).spawn().unwrap())
+}
+
+fn answer_to(mut curl: Program) -> String {
+    let mut answer = String::new();
+    curl.0.stdout.take().unwrap().read_to_string(&mut answer).unwrap();
+    answer
+}
+
+fn confirm(terminal: &Terminal, command: &str) {
+    eventually(command, || terminal.port.0.command(command).output().unwrap().status.success());
+}
+
+#[test]
+fn a_reload_does_not_make_an_assignment_that_has_waited_fresh() {
+    let Some(terminal) = Terminal::start() else { return };
+    pause(&terminal.host);
+    let ahead = Vec::from_iter((0..500).map(|_| TcpStream::connect(("127.0.0.1", HOST)).unwrap()));
+    let body = r#"{"crane": "crane-0007", "mode": "control"}"#;
+    let request = send(terminal.port.curl("tos", HOST, DESK), "PUT", body);
+    eventually("it waits", || queued_at(HOST) > ahead.len());
+    terminal.host.signal(Signal::HUP);
+    thread::sleep(TOO_LONG);
+    terminal.host.signal(Signal::CONT);
+    let answer = answer_to(request);
+    assert!(answer.contains("too_old"), "{answer}");
+}
+
+#[test]
+fn a_release_that_is_given_at_the_end_of_a_long_pause_acts() {
+    let Some(terminal) = Terminal::start() else { return };
+    terminal.assign(1, "control");
+    terminal.assign(2, "watch");
+    let name = pause(&terminal.host);
+    thread::sleep(TOO_LONG);
+    let (given, mut local) = (Instant::now(), Command::new("curl"));
+    local.args(["-s", "--noproxy", "*", "--abstract-unix-socket", &name]);
+    local.arg("http://localhost/v1/desks/desk-0002");
+    let requests = [local, terminal.port.curl("tos", HOST, DESK)].map(|it| send(it, "DELETE", ""));
+    eventually("both wait", || queued_at(HOST) > 0 && sockets("unix").matches(&name).count() > 1);
+    terminal.host.signal(Signal::CONT);
+    let answers = requests.map(answer_to);
+    assert!(given.elapsed() > SOON_ENOUGH || terminal.modes() == "- - -", "{answers:?}");
+}
+
+#[test]
+fn a_release_that_is_delayed_leaves_a_later_assignment_alone() {
+    let Some(terminal) = Terminal::start() else { return };
+    terminal.assign(1, "watch");
+    let (detour, mut release) = Detour::hold(&terminal, "desk release desk-0001", 1);
+    thread::sleep(TOO_LONG);
+    terminal.assign(1, "control");
+    detour.open();
+    assert!(!release.0.wait().unwrap().success());
+    assert_eq!(terminal.modes(), "control - -");
+}
+
+/// Each request takes three round trips, and they all count towards the assignment's age.
+#[test]
+fn the_command_asks_for_both_of_its_lists_before_it_has_either() {
+    let Some(terminal) = Terminal::start() else { return };
+    Detour::hold(&terminal, "desk control desk-0001 crane-0007", 2);
+}
+
+#[test]
+fn an_assignment_just_after_a_take_goes_to_the_cranes_new_host() {
+    let Some(terminal) = Terminal::start() else { return };
+    let fixture = &terminal.port.0;
+    fixture.edit(
+        "inventory.toml",
+        "centre.north",
+        "centre.south.standby = { south-1 = '7' }\ncentre.north",
+    );
+    write_files(&terminal.port);
+    for service in [&terminal.host, &terminal.crane, &terminal.desks[0]] {
+        service.reload().unwrap();
+    }
+    let south = fixture.start("endpoint fleet/centres/south/south-1.toml");
+    for pid in [south.pid(), terminal.host.pid()].repeat(6) {
+        confirm(&terminal, "desk release desk-0001");
+        confirm(&terminal, &format!("take crane-0007 --pid {pid}"));
+        confirm(&terminal, "desk watch desk-0001 crane-0007");
+        assert!(fixture.run(&format!("desk list desk-0001 --pid {pid}")).contains("crane-0007"));
+    }
+}
