@@ -12,4 +12,4 @@ Found by the outside test of control (a model).
 
 **Cost.** None known.
 
-**Test.** `a_spare_that_is_idle_notices_its_own_stalls`.
+**Test.** `a_spare_that_is_idle_notices_its_own_stalls`. It fails without the fix.

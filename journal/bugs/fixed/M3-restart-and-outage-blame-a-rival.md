@@ -12,4 +12,4 @@ Found by the outside test of a whole port's record (a model).
 
 **Cost.** None known.
 
-**Test.** `a_console_that_is_cut_off_just_after_its_restart_blames_no_rival`.
+**Test.** `a_console_that_is_cut_off_just_after_its_restart_blames_no_rival`. It fails without the fix.

@@ -20,3 +20,8 @@ Status: fixed
 
 By a black-box test, at 68912aa6. The crane moved in none of 72 restarts. All 80 takeovers came within 0.59 s after the time.
 A lead: a controller whose session still sends, but which cannot hear, kept the crane for at least 12 s. It is not silent, so no takeover is promised; it needs a `take`.
+
+## An attempt at that lead, which is not merged
+
+The crane made offers to a standby once its controller had answered nothing for `takeover_after`, and obeyed one that had confirmed them quickly for a second. In virtual time that replaced a deaf controller within 6 s, and a cut of the crane's own uplink moved nothing.
+But seed 51 of the swarm of consoles failed: the crane moved 9 ms after a command had arrived, and the judge allows a takeover only after silence. It was not checked whether that controller was deaf. The promise and its judge must first say what a deaf controller is.

@@ -1,0 +1,15 @@
+# I8. Desks use up a spares capacity
+
+Status: fixed
+
+Found by the outside test of control (a model).
+
+**How it showed.** A spare with `capacity = 2` and two desks took no crane over.
+
+**Cause.** Every initiator took a seat.
+
+**Fix.** Only cranes share their endpoint's seats and its drain.
+
+**Cost.** None known.
+
+**Test.** The finder's script held after the fix. There is no test of its own yet.
