@@ -4,11 +4,11 @@
 //! Each message also carries an outer MAC under the secret that only the two ends share. Like
 //! WireGuard's `mac1`, it is checked first, so a forged message costs no elliptic-curve operation.
 
-use hawser_wire::crypto::Secret;
+use hawser_wire::crypto::{Secret, TAG_LEN};
 use hawser_wire::format::handshake::{ControlState, Initiation, Offer, Request, Response, Wait};
 use hawser_wire::format::packet::SessionId;
 use hawser_wire::format::split_tag;
-use hawser_wire::{Console, DropReason, PoolSecret, PrivateKey, PublicKey, TimeDelta};
+use hawser_wire::{Console, DropReason, PoolSecret, PrivateKey, PublicKey, Role, TimeDelta};
 use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::{CryptoResolver, DefaultResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
@@ -63,6 +63,15 @@ pub struct Agreement {
     pub secret: Secret,
     /// The negotiated parameters.
     pub offer: Offer,
+    /// The secret of a [`Pair`] that the other end has shown that it has.
+    pub pair: Secret,
+}
+
+impl Agreement {
+    /// Shows that the end with this role in this session has the secret of this `pair` of keys.
+    pub fn key_proof(&self, role: Role, pair: &Secret) -> [u8; TAG_LEN] {
+        pair.mac("key proof", &[self.secret.bytes(), &[u8::from(role == Role::Responder)]])
+    }
 }
 
 /// The initiator's side of the handshake. It repeats one initiation until that is answered or no
@@ -70,6 +79,7 @@ pub struct Agreement {
 pub struct Initiator {
     noise: HandshakeState,
     initiation: Vec<u8>,
+    pair: Secret,
 }
 
 impl Initiator {
@@ -86,7 +96,7 @@ impl Initiator {
             noise(config, pair, &initiation, ephemeral, |builder| builder.build_initiator());
         append_offer(&mut noise, config, &mut initiation);
         initiation.extend(pair.secret.mac(INITIATION_LABEL, &[&initiation]));
-        Self { noise, initiation }
+        Self { noise, initiation, pair: pair.secret.clone() }
     }
 
     pub fn initiation(&self) -> &[u8] {
@@ -110,7 +120,7 @@ impl Initiator {
             return Ok(None);
         }
         let offer = read_offer(&mut self.noise, config, reply.message)?;
-        Ok(Some(agree(&mut self.noise, offer)))
+        Ok(Some(agree(&mut self.noise, offer, self.pair.clone())))
     }
 }
 
@@ -138,7 +148,7 @@ impl Pair {
         let mut response = Response::head_bytes(initiation.id, config.generation, control);
         append_offer(&mut noise, config, &mut response);
         response.extend(self.secret.mac(RESPONSE_LABEL, &[&response]));
-        Ok((agree(&mut noise, offer), response))
+        Ok((agree(&mut noise, offer, self.secret.clone()), response))
     }
 
     /// The body of a Busy reply.
@@ -208,11 +218,11 @@ fn read_offer(
     Ok(config.offer().negotiate(&Offer::parse(&offer[..len])?))
 }
 
-pub fn agree(noise: &mut HandshakeState, offer: Offer) -> Agreement {
+pub fn agree(noise: &mut HandshakeState, offer: Offer, pair: Secret) -> Agreement {
     let secret = Secret::new(noise.dangerously_get_raw_split().0);
     // In an initiation, zero means "no session".
     let session = SessionId(u64::from_be_bytes(secret.derive("session", &[]).prefix()).max(1));
-    Agreement { session, secret, offer }
+    Agreement { session, secret, offer, pair }
 }
 
 /// snow's default primitives, with a given ephemeral key in place of the system's random source.
@@ -253,6 +263,11 @@ impl Agreement {
         let paths =
             vec![PathOffer { rate: hawser_wire::Rate(45_000_000), mtu: 1400, metered: false }];
         let offer = Offer { clock_error: None, paths };
-        Self { session: SessionId(1), secret: Secret::new([7; 32]), offer }
+        Self {
+            pair: Secret::new([0; 32]),
+            session: SessionId(1),
+            secret: Secret::new([7; 32]),
+            offer,
+        }
     }
 }

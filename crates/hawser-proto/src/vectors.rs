@@ -69,7 +69,7 @@ fn a_session() {
     let reply = initiator.verify(&own, &response).unwrap();
     assert_eq!(reply.control, OFFERED);
     let ours = initiator.finish(&caller, &reply).unwrap().expect("a response, and not Busy");
-    for Agreement { session, secret, offer } in [ours, theirs] {
+    for Agreement { session, secret, offer, .. } in [ours, theirs] {
         assert_eq!(secret.bytes(), &key("session-secret"));
         assert_eq!(session.0.to_be_bytes()[..], vector("session"));
         assert_eq!((offer.max_symbol() as u16).to_be_bytes()[..], vector("longest-symbol"));

@@ -27,7 +27,9 @@ struct Survey<Local> {
     id: [u8; 4],
     /// The time of its start. That may be before the host's.
     origin: i64,
+    /// When its latest order came, and the prober's time in that. Any other may be a replay.
     heard_at: Micros,
+    latest_order: Micros,
     next_status: Micros,
     paths: [Option<Path<Local>>; MOST_PATHS],
     /// The arrivals from this page on.
@@ -66,16 +68,19 @@ impl<Local: Copy + PartialEq> Listener<Local> {
         let Message::Order { cookie, now: theirs, fetched, burst, is_over } = it.message else {
             return self.survey.as_mut().filter(|own| own.id == it.survey)?.take(now, route, it);
         };
-        if let Some(other) = self.survey.as_ref().filter(|own| own.id != it.survey) {
-            if other.time(now).saturating_sub(other.heard_at) < YIELDS_AFTER {
-                return Some(Message::Busy);
-            }
-            self.forget();
+        let other = self.survey.as_ref().filter(|own| own.id != it.survey);
+        if other.is_some_and(|it| it.time(now).saturating_sub(it.heard_at) < YIELDS_AFTER) {
+            return Some(Message::Busy);
         }
-        let wanted = self.derive(&format!("{:?} {} {}", it.survey, it.path, route.1));
+        // The silent survey ends only for an order that is no replay.
+        let secret = if other.is_some() { next_secret(&self.secret) } else { self.secret };
+        let wanted = derive(&secret, &format!("{:?} {} {}", it.survey, it.path, route.1));
         if cookie != wanted {
-            let instance = self.derive("");
+            let instance = derive(&secret, "");
             return Some(Message::Challenge { cookie: wanted, instance, version: VERSION });
+        }
+        if other.is_some() {
+            self.forget();
         }
         if is_over {
             self.forget();
@@ -84,13 +89,16 @@ impl<Local: Copy + PartialEq> Listener<Local> {
         let survey = self.survey.get_or_insert_with(|| Survey {
             id: it.survey,
             origin: now as i64 - i64::from(theirs) * 1_000,
-            heard_at: 0,
+            heard_at: theirs,
+            latest_order: theirs,
             next_status: 0,
             paths: Default::default(),
             first_page: 0,
             unfetched: VecDeque::new(),
         });
-        survey.heard_at = survey.time(now);
+        if theirs > survey.latest_order {
+            (survey.heard_at, survey.latest_order) = (survey.time(now), theirs);
+        }
         let freed = fetched.min(survey.pages()).saturating_sub(survey.first_page);
         survey.unfetched.drain(..freed as usize * PAGE);
         survey.first_page += freed;
@@ -130,15 +138,18 @@ impl<Local: Copy + PartialEq> Listener<Local> {
         outbox
     }
 
-    fn derive(&self, text: &str) -> u64 {
-        let hash = blake3::keyed_hash(&self.secret, text.as_bytes());
-        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
-    }
-
     fn forget(&mut self) {
-        self.survey = None;
-        self.secret = blake3::hash(&self.secret).into();
+        (self.survey, self.secret) = (None, next_secret(&self.secret));
     }
+}
+
+fn derive(secret: &[u8; 32], text: &str) -> u64 {
+    let hash = blake3::keyed_hash(secret, text.as_bytes());
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+fn next_secret(secret: &[u8; 32]) -> [u8; 32] {
+    blake3::hash(secret).into()
 }
 
 impl<Local: PartialEq> Survey<Local> {

@@ -10,4 +10,4 @@ Found by the outside test of the operator's tools (a model).
 
 **Fix.** [The ledger](../../decisions/fleet-ledger.md) keeps the last keys of every machine, present or not.
 
-**Test.** `a_crane_that_is_revoked_while_it_is_left_out_cannot_return_with_its_key`.
+**Test.** `a_crane_that_is_revoked_while_it_is_left_out_cannot_return_with_its_key`. It fails on c538f867. The fix of J6 had already mended this case.

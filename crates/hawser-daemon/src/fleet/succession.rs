@@ -134,7 +134,7 @@ impl<'a> Succession<'a> {
             for (place, console) in old.consoles.iter().enumerate() {
                 let Some(number) = console.number.and_then(Console::new) else { continue };
                 let stays = new.console(&console.name).is_some();
-                match standing_after_edit(&before, &after, number) {
+                match before.standing_after_edit(&after, number) {
                     Standing::Held(heir) => self.check_heir(id, new, console, heir)?,
                     standing if !standing.forbids() => {}
                     _ if stays && !self.is_newly_revoked(id) => forgotten.push(id),
@@ -239,19 +239,4 @@ fn pool_carries(old: &Pool, new: &Pool) -> bool {
 fn listed(ids: Vec<u32>) -> Option<String> {
     let numbers = BTreeSet::from_iter(ids.into_iter().map(|it| it as u16));
     (!numbers.is_empty()).then(|| Numbers::from_iter(numbers).to_string())
-}
-
-/// Who has the crane with its `new` settings, if console `c` had it with the `old`: the one with its key, or its name.
-fn standing_after_edit(old: &PeerSettings, new: &PeerSettings, c: Console) -> Standing {
-    let key = old.config.peers.iter().find(|it| it.console == c).unwrap().key;
-    let (a, b) = (old.config.handover.is_some(), new.config.handover.is_some());
-    let same = new.config.peers.iter().chain(&new.second_keys.peers).find(|it| it.key == key);
-    let named = new.config.peers.iter().find(|it| {
-        a && b
-            && new.consoles.of(it.console) == old.consoles.of(c)
-            && old.config.peers.iter().all(|o| o.key != it.key)
-    });
-    same.or(named).map_or(if a || b { Standing::Released } else { Standing::Untaken }, |it| {
-        Standing::Held(it.console)
-    })
 }

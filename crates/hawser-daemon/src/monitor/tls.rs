@@ -7,7 +7,9 @@ use hawser::config::{ApiClient, ApiEntry, ConfigError};
 use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::pki_types::{
+    CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName, UnixTime,
+};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
@@ -35,7 +37,19 @@ impl Credentials {
         let roots = authorities(&api.client_ca).map_err(of("api.client_ca"))?;
         let provider = Arc::new(default_provider());
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
-        let verifier = verifier.build().expect("there is an authority");
+        let lists = revocation_lists(&api.client_ca).map_err(of("api.client_ca"))?;
+        // An authority that has no list here has revoked nobody.
+        let verifier = verifier
+            .with_crls(lists)
+            .allow_unknown_revocation_status()
+            .build()
+            .map_err(|error| {
+                let name = api.client_ca.display();
+                let remedy = "it must be of version 2, with a CRL number";
+                of("api.client_ca")(format!(
+                    "a list of revoked certificates in {name} cannot be used ({error}); {remedy}"
+                ))
+            })?;
         let mut config = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
             .expect("the provider has them")
@@ -184,6 +198,11 @@ fn authorities(file: &Path) -> Result<Arc<RootCertStore>, String> {
         roots.add(certificate).map_err(|it| format!("{}: {}", file.display(), explain(&it)))?;
     }
     Ok(roots.into())
+}
+
+fn revocation_lists(file: &Path) -> Result<Vec<CertificateRevocationListDer<'static>>, String> {
+    let text = read(file)?;
+    if text.contains("BEGIN X509 CRL") { sections(file, &text, "X509 CRL") } else { Ok(Vec::new()) }
 }
 
 fn certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>, String> {

@@ -36,3 +36,14 @@ fn a_burst_on_one_path_of_a_token_costs_its_other_path_nothing() {
     world.step();
     assert_eq!(world.at_crane.iter().filter(|it| it.path == 0).count(), 3_000);
 }
+
+#[test]
+fn one_token_takes_up_a_relays_room_once_for_all_its_paths() {
+    let mut world = World::new(5);
+    let config = Site::new(Ipv4Addr::LOCALHOST).relay().resolve(&System::beside("".as_ref()));
+    let (max_connections, max_rate) = (1, Some(Rate(50_000_000)));
+    world.relay.reconfigure(RelayConfig { max_connections, max_rate, ..config.unwrap().config });
+    (0..5).for_each(|path| world.send(CONSOLE, path, kind::SOURCE, source(0, 100)));
+    world.step();
+    assert_eq!(world.at_crane.iter().filter(|it| it.kind == kind::SOURCE).count(), 5);
+}

@@ -369,7 +369,7 @@ impl TestPeer {
     }
 
     fn start_session(&mut self, mut noise: HandshakeState) {
-        let agreement = agree(&mut noise, self.config.offer());
+        let agreement = agree(&mut noise, self.config.offer(), self.pair.secret.clone());
         let protection = |path| PacketProtection::new(&agreement, self.config.role, path);
         self.paths = (0..self.config.paths.len()).map(protection).collect();
         self.agreement = Some(agreement);

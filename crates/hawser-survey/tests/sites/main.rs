@@ -328,3 +328,30 @@ fn the_largest_keyframe_fits_a_link_that_slows_down_late_in_the_survey() {
     assert!(verdict.fits, "{largest} kB\n{verdict}");
     assert_eq!(judge(70, Some(largest)).largest_keyframe_kb, None);
 }
+
+#[test]
+fn replays_keep_no_dead_survey_going_and_end_no_silent_one() {
+    let (plan, mut listener) = (plan(&site(1, 10, &[FIBRE])), Listener::new(key(), [2; 32]));
+    // A prober works for a second from then, and dies. Returns what it has sent.
+    let call = |listener: &mut Listener<()>, number, from: u64| {
+        let (mut prober, mut sent) =
+            (Prober::new(key(), plan.clone(), [number; 4], from), Vec::new());
+        for now in (0..1_000).map(|it| from + it * MILLI) {
+            for (_, bytes) in prober.poll(now, 0).unwrap() {
+                listener.handle(now, (), address(number.into()), &bytes);
+                sent.push(bytes);
+            }
+            listener.poll(now, 0).iter().for_each(|it| prober.handle(now, &it.2));
+        }
+        sent
+    };
+    let sent = call(&mut listener, 1, 0);
+    let replay = |listener: &mut Listener<()>, second: u64| {
+        sent.iter().for_each(|it| listener.handle(second * SECOND, (), address(1), it));
+    };
+    (1..=5).for_each(|second| replay(&mut listener, second));
+    call(&mut listener, 2, 5 * SECOND);
+    assert_eq!(listener.prober(), Some(address(2)));
+    replay(&mut listener, 10);
+    assert_eq!(listener.prober(), Some(address(2)));
+}

@@ -2,7 +2,8 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use hawser_wire::{ConnectionId, Rate, Time, TimeDelta};
+use hawser_wire::{ConnectionId, Rate, Time, TimeDelta, TokenClaims};
+use rustc_hash::FxHashMap;
 
 use super::overload::Overload;
 use crate::{Recode, RelayConfig, Rush};
@@ -27,14 +28,15 @@ pub struct Admission {
 /// The totals of the active connections.
 #[derive(Default)]
 struct Totals {
-    connections: usize,
-    /// The sum of the reserved rates, in bits per second.
+    /// How many paths use each token. They share its rate, so it counts once.
+    tokens: FxHashMap<TokenClaims, usize>,
+    /// The sum of their rates, in bits per second.
     rate: u128,
 }
 
-/// The capacity that one active connection holds.
+/// One path's hold on the capacity of its token.
 pub struct Reservation {
-    rate: Rate,
+    token: TokenClaims,
     last_used: Time,
 }
 
@@ -63,31 +65,40 @@ impl Admission {
         }
     }
 
-    /// Whether another connection of this rate may become active.
-    pub fn has_room(&self, rate: Rate) -> bool {
-        self.fits(&self.totals(), rate)
+    /// Whether a path with this token may become active.
+    pub fn has_room(&self, token: TokenClaims) -> bool {
+        self.fits(&self.totals(), token)
     }
 
-    fn fits(&self, totals: &Totals, rate: Rate) -> bool {
-        !self.draining
-            && totals.connections < self.max_connections
-            && self.max_rate.is_none_or(|max| totals.rate + u128::from(rate.0) <= max.0.into())
+    fn fits(&self, totals: &Totals, token: TokenClaims) -> bool {
+        let has_room = totals.tokens.len() < self.max_connections
+            && self
+                .max_rate
+                .is_none_or(|max| totals.rate + u128::from(token.rate.0) <= max.0.into());
+        !self.draining && (has_room || totals.tokens.contains_key(&token))
     }
 
     /// Makes a reservation if there is room.
-    pub fn reserve(&self, now: Time, rate: Rate) -> Option<Reservation> {
-        let mut totals = self.totals();
-        self.fits(&totals, rate).then(|| {
-            totals.connections += 1;
-            totals.rate += u128::from(rate.0);
-            Reservation { rate, last_used: now }
+    pub fn reserve(&self, now: Time, token: TokenClaims) -> Option<Reservation> {
+        let totals = &mut *self.totals();
+        self.fits(totals, token).then(|| {
+            let paths = totals.tokens.entry(token).or_default();
+            if *paths == 0 {
+                totals.rate += u128::from(token.rate.0);
+            }
+            *paths += 1;
+            Reservation { token, last_used: now }
         })
     }
 
-    pub fn release(&self, reservation: Reservation) {
-        let mut totals = self.totals();
-        totals.connections -= 1;
-        totals.rate -= u128::from(reservation.rate.0);
+    pub fn release(&self, Reservation { token, .. }: Reservation) {
+        let totals = &mut *self.totals();
+        let paths = totals.tokens.get_mut(&token).expect("it has been reserved");
+        *paths -= 1;
+        if *paths == 0 {
+            totals.tokens.remove(&token);
+            totals.rate -= u128::from(token.rate.0);
+        }
     }
 
     fn totals(&self) -> MutexGuard<'_, Totals> {

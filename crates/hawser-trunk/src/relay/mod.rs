@@ -155,9 +155,9 @@ impl Relay {
             .get_mut(&key)
             .and_then(|entry| entry.find(claims.role, claims.console).map(|end| (entry, end)));
         let attachment = known.as_mut().and_then(|(entry, end)| entry.attachment(*end).as_ref());
-        // An Initial for an end that is attached may be anyone's replay.
+        // It may be anyone's replay, so its end counts as new only when it has proved its address.
         if attachment.is_none() {
-            self.admission.count_caller(now, header.connection, true);
+            self.admission.count_caller(now, header.connection, false);
         }
         if is_stale(now, received.envelope.arrived, &self.admission) {
             return Err(DropReason::Stale);

@@ -13,6 +13,7 @@ use super::hop::ControlProof;
 use super::packet::StreamNumber;
 use super::report::Report;
 use super::{FIRST_NUMBER, Reader, flags, write_field, write_varint};
+use crate::crypto::TAG_LEN;
 use crate::{
     DropReason, MAX_PATHS, Priority, REST_TICKS, Seq, TICK, Time, TimeDelta, Upstream, WallOffset,
 };
@@ -43,6 +44,7 @@ const UNSAVED: u8 = 14;
 const INVITE: u8 = 15;
 const CONTROL_PROOF: u8 = 16;
 const YIELD: u8 = 17;
+const KEY_PROOF: u8 = 19;
 const UPSTREAM: u8 = 20;
 const TAKE: u8 = 21;
 
@@ -100,6 +102,8 @@ pub struct HandoverFrames {
     pub proof: Option<(usize, ControlProof)>,
     /// From the initiator.
     pub yields: Option<Yield>,
+    /// From either end, while it prefers other keys than those that made the session: it has those too.
+    pub key_proof: Option<[u8; TAG_LEN]>,
 }
 
 /// A controller's word that a standby may be better for the crane.
@@ -262,6 +266,9 @@ impl Control {
             }
             None => {}
         }
+        if let Some(mac) = self.handover.key_proof {
+            write_field(KEY_PROOF, out, |out| out.extend(mac));
+        }
         if self.handover.unsaved {
             write_field(UNSAVED, out, |_| {});
         }
@@ -332,6 +339,7 @@ impl Control {
                 YIELD => {
                     control.handover.yields = Some(value.duration().map_or(Yield::Now, Yield::Lost))
                 }
+                KEY_PROOF => control.handover.key_proof = Some(value.array()?),
                 UNSAVED => control.handover.unsaved = true,
                 CONTROL_PROOF => {
                     control.handover.proof =

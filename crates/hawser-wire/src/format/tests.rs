@@ -59,6 +59,7 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
             take: Some(3),
             proof: None,
             yields: None,
+            key_proof: None,
         },
         report: Some(Report {
             clock_offset: Some(-1),

@@ -2,6 +2,7 @@
 
 mod forwarding;
 mod pauses;
+mod rotation;
 
 use std::cell::Cell;
 use std::collections::VecDeque;

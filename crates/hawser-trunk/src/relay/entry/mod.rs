@@ -7,7 +7,7 @@ mod service;
 mod status;
 
 use hawser_wire::pacer::Pacer;
-use hawser_wire::{Console, DEFAULT_KEEP_ALIVE, Outbox, Rate, Role, Time, TimeDelta};
+use hawser_wire::{Console, DEFAULT_KEEP_ALIVE, Outbox, Rate, Role, Time, TimeDelta, TokenClaims};
 
 pub use self::status::Occasion;
 use super::admission::{Admission, Reservation};
@@ -127,10 +127,10 @@ impl ForwardingEntry {
         self.ends.iter().position(uses).map(EndIndex)
     }
 
-    /// The connection's rate, from an initiator's token if there is one.
-    fn rate(&self) -> Rate {
+    /// The token that stands for the connection, which is an initiator's if there is one.
+    fn token(&self) -> Option<TokenClaims> {
         let first = self.attachments().min_by_key(|it| it.claims.role == Role::Responder);
-        first.map_or(Rate(0), |attachment| attachment.claims.rate)
+        first.map(|attachment| attachment.claims)
     }
 
     /// Keeps the connection active, if it is. The responder's data does this, in case the

@@ -81,7 +81,7 @@ impl ForwardingEntry {
             return false;
         }
         if self.reservation.is_none() {
-            self.reservation = admission.reserve(now, self.rate());
+            self.reservation = self.token().and_then(|it| admission.reserve(now, it));
         }
         self.renew_reservation(now);
         self.reservation.is_some()

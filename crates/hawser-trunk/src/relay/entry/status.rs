@@ -79,8 +79,9 @@ impl ForwardingEntry {
         let peers = self.attachments().filter(|it| it.claims.role != role);
         let onward = peers.max_by_key(|it| it.forwarded_at);
         let onward_mtu = onward.and_then(|it| out.server.reduced_mtu(it.trunk));
-        let refusing =
-            admission.draining || is_refused || !(carrying || admission.has_room(self.rate()));
+        let refusing = admission.draining
+            || is_refused
+            || !(carrying || self.token().is_some_and(|it| admission.has_room(it)));
         let (receipts, onward_timeout_ms) = self.receipt_status(now, end);
         if let Some(attachment) = self.attachment(end) {
             // It cannot repair what it never got.

@@ -14,6 +14,7 @@ mod console;
 mod copy;
 mod crane;
 mod file;
+mod forecast;
 mod line;
 mod merge;
 mod numbers;

@@ -1,0 +1,35 @@
+//! A session outlasts a rotation only if the other end has the new key.
+
+use super::*;
+
+impl Ends {
+    /// Gives one end its keys and the other's, each as the byte that stands for it.
+    fn set_keys(&mut self, end: usize, own: &[u8], other: &[u8]) {
+        let key = |&byte| PrivateKey::from_bytes([byte; 32]);
+        let public = |bytes: &[u8]| {
+            Vec::from_iter(bytes.iter().map(|it| PrivateKey::from_bytes([*it; 32]).public().into()))
+        };
+        self.ends[end].set_consoles(self.now, public(&other[..1]), None);
+        let second = SecondKeys { own: own.get(1).map(key), peers: public(&other[1..]) };
+        self.ends[end].rotate_keys(self.now, key(&own[0]), &second);
+    }
+}
+
+#[test]
+fn whoever_has_only_the_old_key_loses_its_session_with_the_last_step() {
+    for (holder, is_thief) in [(0, false), (1, false), (0, true), (1, true)] {
+        let mut ends = Ends::new(2, 1);
+        let (old, new, others) = (1 + holder as u8, 9, [2 - holder as u8]);
+        for step in [&[old, new][..], &[new, old], &[new]] {
+            ends.expect_delivery();
+            ends.set_keys(1 - holder, &others, step);
+            if !is_thief {
+                ends.set_keys(holder, step, &others);
+            }
+        }
+        let before = ends.delivered;
+        _ = ends.ends[0].send(ends.now, ends.streams[0], ends.now, &[7; 100]);
+        ends.run(100, false);
+        assert_eq!(ends.delivered - before, usize::from(!is_thief), "{holder} {is_thief}");
+    }
+}

@@ -1,11 +1,0 @@
-# Z22. A rotation keeps a thief's session
-
-Status: open
-
-**Found by** a review of the manual, the tests and the journal (a model).
-
-**Fix.** Not tried yet.
-
-**Test.** None yet.
-
-[The README](../../../README.md#known-issues) lists it.
