@@ -12,4 +12,4 @@ Found by the outside test of desks (a model).
 
 **Cost.** `take --waiting` logs a line for each crane that does not wait.
 
-**Test.** `a_command_that_is_refused_has_a_line_for_each_of_its_cranes`.
+**Test.** `a_command_that_is_refused_has_a_line_for_each_of_its_cranes`. That fails with the program from before the fix.

@@ -12,4 +12,4 @@ Found by the outside test of desks (a model).
 
 **Cost.** A silent host holds an assignment up for 150 ms. One that answers later than that is not compared.
 
-**Test.** `an_assignment_just_after_a_take_goes_to_the_cranes_new_host`.
+**Test.** `an_assignment_just_after_a_take_goes_to_the_cranes_new_host`. That fails with the program from before the fix.

@@ -12,4 +12,4 @@ Found by the outside test of desks (a model).
 
 **Cost.** None known.
 
-**Test.** `a_reload_does_not_make_an_assignment_that_has_waited_fresh`.
+**Test.** `a_reload_does_not_make_an_assignment_that_has_waited_fresh`. That fails with the program from before the fix.

@@ -12,4 +12,4 @@ Found by the outside test of desks (a model).
 
 **Cost.** None known.
 
-**Test.** `a_release_that_is_given_at_the_end_of_a_long_pause_acts`.
+**Test.** `a_release_that_is_given_at_the_end_of_a_long_pause_acts`. That fails with the program from before the fix.

@@ -12,4 +12,4 @@ Found by the outside test of desks (a model).
 
 **Cost.** A host of c538f867 refuses the new `hawser desk release`.
 
-**Test.** `a_release_that_is_delayed_leaves_a_later_assignment_alone`.
+**Test.** `a_release_that_is_delayed_leaves_a_later_assignment_alone`. That fails with the program from before the fix.

@@ -12,4 +12,4 @@ Found by the outside test of desks (a model).
 
 **Cost.** Six round trips must still fit in 2 s.
 
-**Test.** `the_command_asks_for_both_of_its_lists_before_it_has_either`.
+**Test.** `the_command_asks_for_both_of_its_lists_before_it_has_either`. That fails with the program from before the fix.

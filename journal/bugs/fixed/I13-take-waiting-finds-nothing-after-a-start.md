@@ -12,4 +12,4 @@ Found by the outside test of control (a model).
 
 **Cost.** With a crane off, `take --waiting` lasts a second and exits with 3.
 
-**Test.** `a_crane_that_is_not_heard_is_not_said_to_be_not_waiting`.
+**Test.** `a_crane_that_is_not_heard_is_not_said_to_be_not_waiting`. That fails with the program from before the fix.

@@ -12,4 +12,4 @@ Found by the outside test of control (a model).
 
 **Cost.** A host gets 2.5 s to list its cranes, and not 5.
 
-**Test.** `commands_for_a_paused_console_say_so_and_do_nothing_later`.
+**Test.** `commands_for_a_paused_console_say_so_and_do_nothing_later`. That fails with the program from before the fix.

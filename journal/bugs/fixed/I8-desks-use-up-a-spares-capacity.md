@@ -12,4 +12,4 @@ Found by the outside test of control (a model).
 
 **Cost.** None known.
 
-**Test.** The finder's script held after the fix. There is no test of its own yet.
+**Test.** `a_spares_desk_leaves_it_room_for_a_crane`.

@@ -12,4 +12,4 @@ Found by the outside test of the operator's tools (a model).
 
 **Cost.** None known.
 
-**Test.** `a_desk_whose_centre_is_left_with_no_crane_gets_no_file`.
+**Test.** `a_desk_whose_centre_is_left_with_no_crane_gets_no_file`. That fails with the program from before the fix.

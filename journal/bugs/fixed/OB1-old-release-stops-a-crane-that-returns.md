@@ -12,4 +12,4 @@ Found by the outside test of the operator's tools (a model).
 
 **Cost.** None known.
 
-**Test.** `a_crane_that_returns_to_a_console_in_a_later_generation_gets_no_old_release`.
+**Test.** `a_crane_that_returns_to_a_console_in_a_later_generation_gets_no_old_release`. That fails with the program from before the fix.

@@ -12,4 +12,4 @@ Found by the outside test of the operator's tools (a model).
 
 **Cost.** None known.
 
-**Test.** `a_release_ends_a_take_that_is_under_way`.
+**Test.** `a_release_ends_a_take_that_is_under_way`. That fails with the program from before the fix.

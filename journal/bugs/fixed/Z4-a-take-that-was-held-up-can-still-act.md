@@ -12,4 +12,4 @@ Found by a review of the manual, the tests and the journal (a model).
 
 **Cost.** A take with no date that comes at the end of a pause may be refused though it is the later one. A wait on the network, or one of under 300 ms, shows only by `listed_at`.
 
-**Test.** `a_take_that_has_waited_at_a_paused_console_leaves_a_later_one_alone`, `a_release_that_was_held_up_leaves_a_later_take_alone` and that of I14.
+**Test.** `a_take_that_has_waited_at_a_paused_console_leaves_a_later_one_alone`, `a_release_that_was_held_up_leaves_a_later_take_alone` and that of I14. That fails with the program from before the fix.

@@ -11,7 +11,7 @@ use rustix::process::Signal;
 
 use super::desks::{HOST, Terminal, write_files};
 use super::{as_client, pause};
-use crate::fixture::Program;
+use crate::fixture::{Program, Service};
 
 const DESK: &str = "/v1/desks/desk-0001";
 const TOO_LONG: Duration = Duration::from_millis(2_100);
@@ -72,6 +72,17 @@ fn confirm(terminal: &Terminal, command: &str) {
     eventually(command, || terminal.port.0.command(command).output().unwrap().status.success());
 }
 
+/// A standby that has room for one crane, and is a host of the first desk.
+fn start_spare(terminal: &Terminal) -> Service {
+    let south = "centre.south = { capacity = 1, standby = { south-1 = '7' } }\ncentre.north";
+    terminal.port.0.edit("inventory.toml", "centre.north", south);
+    write_files(&terminal.port);
+    for service in [&terminal.host, &terminal.crane, &terminal.desks[0]] {
+        service.reload().unwrap();
+    }
+    terminal.port.0.start("endpoint fleet/centres/south/south-1.toml")
+}
+
 #[test]
 fn a_reload_does_not_make_an_assignment_that_has_waited_fresh() {
     let Some(terminal) = Terminal::start() else { return };
@@ -127,20 +138,20 @@ fn the_command_asks_for_both_of_its_lists_before_it_has_either() {
 fn an_assignment_just_after_a_take_goes_to_the_cranes_new_host() {
     let Some(terminal) = Terminal::start() else { return };
     let fixture = &terminal.port.0;
-    fixture.edit(
-        "inventory.toml",
-        "centre.north",
-        "centre.south.standby = { south-1 = '7' }\ncentre.north",
-    );
-    write_files(&terminal.port);
-    for service in [&terminal.host, &terminal.crane, &terminal.desks[0]] {
-        service.reload().unwrap();
-    }
-    let south = fixture.start("endpoint fleet/centres/south/south-1.toml");
+    let south = start_spare(&terminal);
     for pid in [south.pid(), terminal.host.pid()].repeat(6) {
         confirm(&terminal, "desk release desk-0001");
         confirm(&terminal, &format!("take crane-0007 --pid {pid}"));
         confirm(&terminal, "desk watch desk-0001 crane-0007");
         assert!(fixture.run(&format!("desk list desk-0001 --pid {pid}")).contains("crane-0007"));
     }
+}
+
+#[test]
+fn a_spares_desk_leaves_it_room_for_a_crane() {
+    let Some(terminal) = Terminal::start() else { return };
+    let south = start_spare(&terminal);
+    let list = format!("desk list desk-0001 --pid {}", south.pid());
+    eventually("its desk is heard", || !terminal.port.0.run(&list).contains("not heard"));
+    terminal.port.0.run(&format!("drain --pid {} --wait 20s", terminal.host.pid()));
 }
