@@ -14,4 +14,4 @@ Status: fixed
 
 **The test** is `a_crane_finds_its_controller_at_any_relay_although_a_spare_is_at_the_first`, and the one after it in `adversity/consoles/spares.rs`.
 
-**Still open.** By the code, a spare that reaches neither of the crane's two relays cannot take it while the controller is present at both.
+**Later.** RB2 is the case of a spare that reaches neither of the crane's two relays.

@@ -353,6 +353,20 @@ fn an_address_that_has_left_its_name_is_no_longer_called() {
 }
 
 #[test]
+fn an_address_that_is_cut_only_outwards_is_left() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let _port = calling_a_name(["10.9.0.1", "10.9.0.2"], "listen = '0.0.0.0:7002'");
+    for (cut, sound) in [("10.9.0.1", "10.9.0.2"), ("10.9.0.2", "10.9.0.1")] {
+        run("ip netns exec router nft flush chain ip t firewall");
+        firewall(&format!("ip daddr {cut} drop"));
+        firewall(&format!("ip saddr {sound} counter"));
+        let rules = || run("ip netns exec router nft list chain ip t firewall");
+        eventually("the other address answers", || !rules().contains("packets 0 "));
+        wait_for_modem(true);
+    }
+}
+
+#[test]
 fn routing_rules_by_port_and_by_dscp_count() {
     let Some(()) = rerun_in_namespaces() else { return };
     let fixture =

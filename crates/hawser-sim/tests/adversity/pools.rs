@@ -228,3 +228,27 @@ fn a_crane_whose_link_is_cut_does_not_call_its_whole_pool_at_every_tick() {
     let sent = rig.overhear(SECOND).iter().filter(|it| it.from == crane).count();
     assert!(sent < 500, "{sent} datagrams in a second");
 }
+
+#[test]
+fn an_upgrade_of_the_relays_costs_no_miss_on_a_narrow_hop() {
+    for (hops, delay) in [[Some(1_280), None], [None, Some(1_280)]]
+        .into_iter()
+        .flat_map(|hops| [(hops, 23.0), (hops, 45.0)])
+    {
+        let mut setup = pool_of(2, 1).streams(1, 1_000).also(Direction::Back, Priority::Normal);
+        setup.traffic.lengths = 1_300..=1_300;
+        let path = &mut setup.scenario.paths[FIBRE];
+        [path.near.real_mtu, path.far.real_mtu] = hops;
+        [path.near.delay_ms, path.far.delay_ms] =
+            hops.map(|it| Some(if it.is_some() { delay } else { 2.0 }));
+        let mut rig = setup.open();
+        for (relay, pause) in [0, 1].into_iter().cycle().zip((1..200).step_by(17)) {
+            drain(&mut rig, relay);
+            rig.change_relay(relay, Change::Kill);
+            rig.run(pause * MS);
+            rig.change_relay(relay, Change::Restart);
+            rig.run(2 * SECOND);
+        }
+        rig.expect_no_miss(OPENED);
+    }
+}

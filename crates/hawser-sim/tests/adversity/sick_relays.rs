@@ -160,3 +160,20 @@ fn when_half_of_a_pool_dies_all_are_back_within_500_ms() {
         rig.expect_one_epoch();
     });
 }
+
+#[test]
+fn a_crane_whose_fibre_is_cut_gets_past_two_relays_that_are_too_slow() {
+    on_seeds([1], |run| {
+        let mut rig = on_radios(run.seed).losing(0.0).streams(1, 200).open();
+        let in_use = |rig: &Rig| relays_used(rig, MAIN, rig.now() - 50 * MS)[0];
+        let (first, sickness) = (in_use(&rig), Sickness { delay: 45 * MS, loss: 0.0 });
+        rig.cut_at_cranes(FIBRE, true);
+        rig.make_sick(first, sickness);
+        rig.run(3 * SECOND);
+        let second = in_use(&rig);
+        rig.make_sick(second, sickness);
+        rig.run(8 * SECOND);
+        let used = relays_used(&rig, MAIN, rig.now() - 5 * SECOND);
+        assert!(used.len() == 1 && ![first, second].contains(&used[0]), "{used:?}");
+    });
+}

@@ -122,6 +122,13 @@ impl FirstHop {
             Side::Client(pool) => pool.reconfigure(now, context, relays, trunks),
             Side::Server(_) => self.side = Side::Client(Pool::new(context, relays, trunks)),
         }
+        self.list_spares();
+    }
+
+    fn list_spares(&mut self) {
+        if let Side::Client(pool) = &mut self.side {
+            pool.spares.list(self.direct.iter().map(|it| it.0));
+        }
     }
 
     /// A new trunk would lose packets until it had found a reduced MTU again.
@@ -241,6 +248,7 @@ impl FirstHop {
         if let Side::Server(listener) = &mut self.side {
             listener.set_clients(direct);
         }
+        self.list_spares();
     }
 
     /// At a responder: what it [sends](Self::send) is for this console from now on.

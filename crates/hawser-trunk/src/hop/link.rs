@@ -31,6 +31,10 @@ const REFRESH_ACK_AFTER: TimeDelta = TimeDelta::from_secs(10);
 /// The least time between two confirmations, each of which costs a system call.
 const CONFIRM_INTERVAL: TimeDelta = TimeDelta::from_millis(400);
 
+/// A server answers from another of its addresses once the client has reached only that for so long. A copied datagram
+/// therefore changes nothing in a trunk that works.
+const FOLLOW_AFTER: TimeDelta = TimeDelta::from_millis(500);
+
 /// What both sides know of a trunk when it is opened.
 pub struct Opening {
     /// The result of the key exchange between the client's key and the pool's.
@@ -66,6 +70,8 @@ pub struct Link {
     /// The bytes on the wire of its probes and Acks, since somebody last took this to count them against a rate.
     pub own_bytes: usize,
     unacked: Unacked,
+    /// When a datagram last came to `local_ip`.
+    called_at: Time,
     marks: EcnReceiver,
     incoming: Tagger,
     replay_window: ReplayWindow<REPLAY_WORDS>,
@@ -156,6 +162,7 @@ impl Link {
             limits: None,
             ecn: EcnSender::default(),
             marks: EcnReceiver::default(),
+            called_at: cookie.issued,
             unacked: Unacked::default(),
             confirmation: Default::default(),
             own_bytes: 0,
@@ -201,6 +208,7 @@ impl Link {
         let Unacked { longest, has_seen_ecn, is_news, ack_at, .. } = self.unacked;
         if !head.kind.has_symbols() && is_news && self.heard >= ack_at && spare >= Ack::LEN {
             let newest = self.counters().next - 1;
+            let has_seen_ecn = self.marks.confirms(self.heard, self.counters()) && has_seen_ecn;
             self.packer.attach(Ack { newest, longest: longest as u16, has_seen_ecn }, outbox);
             self.unacked = Unacked { ack_at: self.heard + ACK_INTERVAL, ..Unacked::default() };
             self.own_bytes += Ack::LEN;
@@ -288,6 +296,12 @@ impl Link {
         if !is_duplicate {
             self.replay_window.record(number);
             self.heard = now;
+            if self.local_ip.is_some()
+                && envelope.from == self.address
+                && (envelope.to == self.local_ip || now - self.called_at >= FOLLOW_AFTER)
+            {
+                (self.local_ip, self.called_at) = (envelope.to, now);
+            }
             self.unacked.longest = self.unacked.longest.max(len);
             self.unacked.is_news |= number > expected
                 || wire_len(self.address, len) > BASE_MTU
@@ -298,7 +312,7 @@ impl Link {
             if content.bytes.is_empty() {
                 self.unacked.ack_at = now;
             }
-            let has_ecn = self.marks.handle_datagram(now, &envelope);
+            let has_ecn = self.marks.handle_datagram(now, &envelope, number > expected);
             self.unacked.has_seen_ecn |= has_ecn;
             content.congested = envelope.congested && has_ecn;
             if let Some(mut joined) = self.handle_own_records(records) {

@@ -44,6 +44,7 @@ mod replays;
 mod scout;
 mod server;
 mod sickness;
+mod spares;
 mod trunk;
 mod trunks;
 

@@ -117,6 +117,11 @@ impl MtuDiscovery {
         if self.is_trusted { usize::MAX } else { self.mtu }
     }
 
+    /// Whether it uses the configured MTU, and the probe of that is still on its way.
+    pub fn is_untested(&self) -> bool {
+        self.is_trusted && self.probe.is_some()
+    }
+
     /// The MTU, if one byte more is proved not to pass.
     pub fn limit(&self) -> Option<u16> {
         let is_proof = |it: Lost| it.size == self.mtu + 1 && it.times >= MAX_LOSSES;

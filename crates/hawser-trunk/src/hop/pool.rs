@@ -9,15 +9,16 @@
 
 use std::net::SocketAddr;
 
-use hawser_wire::format::DatagramType;
 use hawser_wire::format::hop::{HopReport, RelayStatus};
 use hawser_wire::format::trunk::{Record, RecordHead};
-use hawser_wire::{DropReason, Role, TICK, Time, TimeDelta};
+use hawser_wire::format::{DatagramType, Kind};
+use hawser_wire::{Console, DropReason, Role, TICK, Time, TimeDelta};
 
 use super::client::{ClientContext, HopClient};
 use super::order;
 use super::scout::Scout;
 use super::sickness::{Finding, PathReading, Sickness};
+use super::spares::Spares;
 use super::trunks::{TrunkIndex, Trunks, unscoped};
 use crate::{Obstacle, RelayAddress};
 
@@ -91,6 +92,8 @@ pub struct Pool {
     /// Packets were reported when the path was last checked, and when the initiator last migrated.
     is_reported: bool,
     left_a_working_relay: bool,
+    /// When the path last carried traffic both ways, however late.
+    reported_at: Time,
     /// The relay that has been asked to reserve capacity.
     migrating_to: Option<usize>,
     /// When the active relay will be blamed, if the path goes on failing.
@@ -104,7 +107,12 @@ pub struct Pool {
     pub has_pending_packets: bool,
     /// How many ticks in a row the connection has been idle.
     idle_ticks: u32,
-    /// Present while the peer is at none of the relays at which this end waits.
+    /// How many of the first members were needed to find enough usable ones.
+    searched: usize,
+    /// One of those, or the active one, led to the peer at the last tick.
+    had_peer: bool,
+    pub spares: Spares,
+    /// Present while the peer, or a spare, is at none of the relays at which this end waits.
     scout: Option<Scout>,
 }
 
@@ -149,6 +157,7 @@ impl Pool {
             probation_until: Time::default(),
             is_reported: false,
             left_a_working_relay: false,
+            reported_at: Time::default(),
             migrating_to: None,
             blame_at: None,
             sickness: Sickness::default(),
@@ -156,6 +165,9 @@ impl Pool {
             last: 0,
             has_pending_packets: false,
             idle_ticks: 0,
+            searched: 0,
+            had_peer: false,
+            spares: Spares::default(),
             scout: None,
         };
         pool.set_relays(relays, trunks);
@@ -288,6 +300,10 @@ impl Pool {
             self.last =
                 self.members.iter().position(uses_trunk).ok_or(DropReason::UnknownConnection)?;
         }
+        if record.head.kind == Kind::Initiation {
+            let relay = self.members[self.last].relay.address;
+            self.spares.hear(now, record.head.console, relay, self.last < self.searched);
+        }
         let client = self.members[self.last].client.as_mut().filter(|_| !is_duplicate);
         client.map_or(Ok(()), |client| client.handle_record(now, (trunk, opening), record))
     }
@@ -300,8 +316,7 @@ impl Pool {
             if self.context.role == Role::Initiator {
                 self.choose(now, report.hears_peer);
             }
-            let knows_peer = self.context.role == Role::Initiator || report.controller.is_some();
-            self.update_wanted(now, knows_peer, trunks);
+            self.update_wanted(now, report.controller, trunks);
             self.idle_ticks = if report.tick > TICK { self.idle_ticks.wrapping_add(1) } else { 0 };
             let skips_silent = !self.idle_ticks.is_multiple_of(IDLE_RETRY_TICKS);
             for (index, member) in self.members.iter_mut().enumerate() {
@@ -350,13 +365,27 @@ impl Pool {
     /// Connects to relays in order of preference until enough of them are usable. The client keeps
     /// trying the unusable ones before those, so that the connection returns to them when they recover.
     ///
-    /// Unless it `knows_peer`, the console that is present may not be the one that will take it, so it goes on looking.
-    fn update_wanted(&mut self, now: Time, knows_peer: bool, trunks: &mut Trunks) {
+    /// With no `controller`, the console that is present may not be the one that will take a responder, so it goes on looking.
+    fn update_wanted(&mut self, now: Time, controller: Option<Console>, trunks: &mut Trunks) {
+        let knows_peer = self.context.role == Role::Initiator || controller.is_some();
         let (mut good, mut live, mut searched, least) = (0, 0, 0, self.least_called(now));
         // The responder knows nothing of back-offs. It attaches to another standby only once this end has gone.
-        let may_shun = self.members.len() > WANTED_RELAYS
-            && self.members.get(self.active).is_some_and(|it| it.is_trusted(now));
-        let is_shunned = |it: &Member| may_shun && now < it.sick_until;
+        let active = self.members.get(self.active).filter(|_| self.members.len() > WANTED_RELAYS);
+        let is_content = active.is_some_and(|it| it.is_trusted(now));
+        // It is at a blamed relay for want of a better one, and another waits for the responder.
+        let is_trapped = active.is_some_and(|it| it.has_peer(now) && it.back_off_until > now)
+            && now - self.reported_at < REPLACE_AFTER
+            && self
+                .members
+                .iter()
+                .any(|it| it.listed && it.is_open(now) && it.back_off_until <= now);
+        let blamed_until = active.map(|it| it.back_off_until);
+        // One that has been left stays so when the active relay is blamed again, or the responder would have no time to notice.
+        let is_no_better = |it: &Member| {
+            now < it.back_off_until && (!it.wanted || Some(it.back_off_until) > blamed_until)
+        };
+        let is_shunned =
+            |it: &Member| (is_content && now < it.sick_until) || (is_trapped && is_no_better(it));
         for member in self.members.iter_mut().take_while(|member| member.listed) {
             if searched >= least && (good >= WANTED_RELAYS || live >= MAX_SEARCHED_RELAYS) {
                 break;
@@ -370,11 +399,16 @@ impl Pool {
             let usable = member.is_new(now) || (knows_peer && member.has_peer(now));
             good += usize::from(usable && member.back_off_until <= now);
         }
-        let visited = self.visit(now, searched, knows_peer);
+        self.searched = searched;
+        let has_spares = self.spares.relays(now, controller).all(|it| it.is_some());
+        let visited = self.visit(now, knows_peer, has_spares);
+        let leads_to_spare = |it: &Member| {
+            self.spares.relays(now, controller).any(|relay| relay == Some(it.relay.address))
+        };
         for (index, member) in self.members.iter_mut().enumerate() {
             if index < searched && !is_shunned(member) {
                 continue;
-            } else if visited == Some(index) {
+            } else if visited == Some(index) || (member.listed && leads_to_spare(member)) {
                 member.want(now, &self.context, trunks);
                 continue;
             }
@@ -395,17 +429,21 @@ impl Pool {
         CALLED_IN_SILENCE.get(rounds as usize).copied().unwrap_or(0)
     }
 
-    /// The relay to visit, if neither the active one nor any of the first `searched` leads to the peer.
-    fn visit(&mut self, now: Time, searched: usize, knows_peer: bool) -> Option<usize> {
-        let mut held = self.members[..searched].iter().chain(self.members.get(self.active));
+    /// The relay to visit, if neither the active one nor any of the first `searched` leads to the peer, or if a spare is missing.
+    fn visit(&mut self, now: Time, knows_peer: bool, has_spares: bool) -> Option<usize> {
+        let mut held = self.members[..self.searched].iter().chain(self.members.get(self.active));
         let listed = self.members.iter().filter(|member| member.listed).count();
-        if listed <= MAX_SEARCHED_RELAYS || (knows_peer && held.any(|it| it.is_trusted(now))) {
+        let has_peer = knows_peer && held.any(|it| it.is_trusted(now));
+        let first = if has_peer { WANTED_RELAYS } else { MAX_SEARCHED_RELAYS };
+        // The search for the peer begins afresh, since both ends make their first round in step.
+        let has_changed = std::mem::replace(&mut self.had_peer, has_peer) != has_peer;
+        if listed <= first || has_changed || (has_peer && has_spares) {
             self.scout = None;
             return None;
         }
         let scout = self.scout.get_or_insert_with(|| Scout::new(now));
-        let place = scout.tick(now, listed - MAX_SEARCHED_RELAYS, &mut self.context.entropy)?;
-        Some(MAX_SEARCHED_RELAYS + place)
+        let place = scout.tick(now, listed - first, &mut self.context.entropy)?;
+        Some(first + place)
     }
 
     /// Initiator only: chooses the active relay, or starts a migration to a better one.
@@ -526,6 +564,10 @@ impl Pool {
     ) -> Option<SocketAddr> {
         self.nothing_works = health.failing && !health.another_works;
         self.is_reported = !health.unreported;
+        if self.is_reported && health.reading.is_some() && !health.unheard && !health.polluted {
+            self.reported_at = now;
+        }
+        self.adopt_verdicts(now, health.reading.is_none(), trunks);
         let others = self.members.iter().enumerate().filter(|&(index, it)| {
             index != self.active && it.has_peer(now) && it.sick_until <= now
         });
@@ -574,7 +616,21 @@ impl Pool {
         sick.back_off_for = sick.back_off_for.max(SICK_BACK_OFF);
         sick.back_off_until = now + sick.back_off_for;
         sick.sick_until = sick.back_off_until;
+        if let Some(client) = &sick.client {
+            trunks.get_mut(client.trunk).witnesses.sick_until = now + SICK_BACK_OFF;
+        }
         Some(address)
+    }
+
+    /// Takes a relay for sick if another connection of its trunk has proved that, and this one has blamed it too or
+    /// `is_blind`, having no figures of its own.
+    fn adopt_verdicts(&mut self, now: Time, is_blind: bool, trunks: &Trunks) {
+        for member in self.members.iter_mut().filter(|it| is_blind || it.back_off_until > now) {
+            let Some(client) = &member.client else { continue };
+            let until = trunks.get(client.trunk).witnesses.sick_until;
+            member.sick_until = member.sick_until.max(until);
+            member.back_off_until = member.back_off_until.max(until);
+        }
     }
 
     /// Why no relay leads to the other end, if none does.

@@ -404,6 +404,13 @@ impl TrunkServer {
         self.link(id)?.discovery.limit()
     }
 
+    /// Whether the trunk is new, and has yet to learn if its hop passes the configured MTU.
+    pub fn tests_mtu(&self, now: Time, id: TrunkId) -> bool {
+        const AT_MOST: TimeDelta = TimeDelta::from_secs(1);
+        self.link(id)
+            .is_some_and(|link| link.discovery.is_untested() && now - link.issued < AT_MOST)
+    }
+
     pub fn uses_ecn(&self, id: TrunkId) -> bool {
         self.link(id).is_some_and(|link| link.ecn.is_valid())
     }

@@ -4,6 +4,9 @@
 //! crane's own radio, and two things tell those cases apart. While another connection of the trunk is as well as before, the
 //! relay is not suspected. And a relay is called sick only once the path is better through the next one.
 //!
+//! A light connection would need many seconds to measure its loss. It goes by the sum of its trunk's connections, once it has
+//! had heavy loss of its own.
+//!
 //! `journal/decisions/sick-relays.md` has the measurements.
 
 use std::net::SocketAddr;
@@ -37,6 +40,9 @@ const WELL_FOR: TimeDelta = TimeDelta::from_secs(20);
 const FALL: f64 = 1.0 / 50.0;
 const RISE: f64 = 1.0 / 500.0;
 
+/// For so long a bad sum counts, and so does a light connection's own bad sample.
+const COUNTS_FOR: TimeDelta = TimeDelta::from_secs(2);
+
 /// The round trip, the loss towards the peer, and the loss from it.
 const FIGURES: usize = 3;
 
@@ -49,9 +55,35 @@ pub struct PathReading {
     pub counters: [LossCounters; 2],
 }
 
-/// For each figure, the connection of a trunk that has been well for longest.
+/// What the connections of one trunk know of its relay.
 #[derive(Debug, Default)]
-pub struct Witnesses([Testimony; FIGURES]);
+pub struct Witnesses {
+    /// For each figure, the one that has been well for longest.
+    well: [Testimony; FIGURES],
+    /// The loss of all of them, in each direction.
+    sums: [Sum; 2],
+    /// One of them has proved that the relay is sick.
+    pub sick_until: Time,
+}
+
+#[derive(Debug, Default)]
+struct Sum {
+    /// The present window, and by how many margins its loss was above the usual, added up over its packets.
+    from: Time,
+    loss: Loss,
+    excess: f64,
+    suspicion: f64,
+    added_at: Time,
+    is_bad: bool,
+}
+
+/// What one direction's counters have gained.
+#[derive(Clone, Copy, Debug, Default)]
+struct Loss {
+    packets: u64,
+    missing: u64,
+    bursts: u64,
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Testimony {
@@ -78,6 +110,9 @@ pub struct Sickness {
     /// The last reading had a bad round trip.
     is_slow: bool,
     relapsed: Option<SocketAddr>,
+    /// What it has yet to add to the trunk's sums, and until when its last bad sample counts in each direction.
+    sample: Option<Window>,
+    bad_until: [Time; 2],
 }
 
 /// One figure.
@@ -115,6 +150,8 @@ impl Default for Sickness {
             moved_at: Time::default(),
             is_slow: false,
             relapsed: None,
+            sample: None,
+            bad_until: Default::default(),
         }
     }
 }
@@ -132,7 +169,9 @@ impl Sickness {
             reading.zip(self.gauges[0].usual).map(|(it, usual)| in_margins(it.rtt) - usual);
         self.is_slow = excess >= Some(1.0);
         let mut finding = self.relapsed.take().map(Finding::Sick);
-        for (figure, (gauge, witness)) in self.gauges.iter_mut().zip(&mut witnesses.0).enumerate() {
+        for (figure, (gauge, witness)) in
+            self.gauges.iter_mut().zip(&mut witnesses.well).enumerate()
+        {
             let Some((from, value)) = gauge.measure(now, figure, reading) else { continue };
             gauge.add(from, value);
             if gauge.suspicion == 0.0 && (gauge.since <= witness.well_since || now > witness.until)
@@ -155,7 +194,32 @@ impl Sickness {
                 None => {}
             }
         }
-        finding
+        finding.or(self.share_loss(now, reading, &mut witnesses.sums).then_some(Finding::Suspect))
+    }
+
+    /// Adds to the trunk's sums. Returns whether one is bad in a direction in which this connection is light and has lost much.
+    fn share_loss(&mut self, now: Time, reading: Option<PathReading>, sums: &mut [Sum; 2]) -> bool {
+        // While a verdict is awaited, the loss may be this connection's own.
+        let Some(reading) = reading.filter(|_| self.left.is_none()) else {
+            self.sample = None;
+            return false;
+        };
+        let ended = self.sample.take_if(|it| now - it.from >= WINDOW);
+        self.sample.get_or_insert(Window { from: now, reading });
+        let mut is_accused = false;
+        for (way, (sum, gauge)) in sums.iter_mut().zip(&self.gauges[1..]).enumerate() {
+            let loss = ended.map(|it| Loss::between(&it.reading, &reading, way));
+            if let Some((loss, usual)) = loss.filter(|it| it.packets > 0).zip(gauge.usual) {
+                let excess = loss.in_margins() - usual;
+                sum.add(now, loss, excess);
+                if excess >= 1.0 {
+                    self.bad_until[way] = now + COUNTS_FOR;
+                }
+            }
+            let is_light = gauge.window.is_some_and(|it| now - it.from > WINDOW * 2);
+            is_accused |= sum.is_bad && is_light && now < self.bad_until[way];
+        }
+        is_accused
     }
 
     /// The path goes through another relay from now on. The last one is given if it was left for a fault.
@@ -174,12 +238,60 @@ impl Sickness {
         let is_judged = suspicion >= JUDGE_FROM && self.relapsed.is_none();
         let left = blamed.filter(|_| is_judged).map(|relay| (relay, figure));
         self.left = left.or(self.left);
+        (self.sample, self.bad_until) = Default::default();
         self.gauges.iter_mut().for_each(|it| *it = Gauge { usual: it.usual, ..Gauge::default() });
     }
 }
 
 fn in_margins(rtt: TimeDelta) -> f64 {
     rtt.as_secs_f64() / RTT_MARGIN.as_secs_f64()
+}
+
+impl Loss {
+    fn between(first: &PathReading, last: &PathReading, way: usize) -> Self {
+        let added = |count: fn(&LossCounters) -> u64| {
+            count(&last.counters[way]).saturating_sub(count(&first.counters[way]))
+        };
+        let missing = added(|it| it.missing);
+        Self {
+            packets: missing.saturating_add(added(|it| it.arrived)),
+            missing,
+            bursts: added(|it| it.bursts),
+        }
+    }
+
+    fn fills_a_window(self) -> bool {
+        self.packets >= LEAST_PACKETS || (self.packets > 0 && self.bursts >= LEAST_BURSTS)
+    }
+
+    fn in_margins(self) -> f64 {
+        self.missing as f64 / self.packets as f64 / LOSS_MARGIN
+    }
+}
+
+/// The suspicion after a window whose figure was `excess` above the usual.
+fn suspicion_after(suspicion: f64, excess: f64) -> f64 {
+    let step = (excess - 1.0).clamp(-MOST_FOR_A_WINDOW, MOST_FOR_A_WINDOW);
+    (suspicion + step).clamp(0.0, LEAVE_AT)
+}
+
+impl Sum {
+    fn add(&mut self, now: Time, loss: Loss, excess: f64) {
+        if now - self.added_at > COUNTS_FOR {
+            *self = Self { from: now, ..Self::default() };
+        }
+        self.added_at = now;
+        self.loss.packets = self.loss.packets.saturating_add(loss.packets);
+        self.loss.bursts = self.loss.bursts.saturating_add(loss.bursts);
+        self.excess += excess * loss.packets as f64;
+        if now - self.from >= WINDOW && self.loss.fills_a_window() {
+            self.suspicion =
+                suspicion_after(self.suspicion, self.excess / self.loss.packets as f64);
+            // A busy connection leaves at `LEAVE_AT`, and takes most of the evidence with it.
+            self.is_bad = self.suspicion >= LEAVE_AT - 2.0 * MOST_FOR_A_WINDOW;
+            (self.from, self.loss, self.excess) = (now, Loss::default(), 0.0);
+        }
+    }
 }
 
 impl Gauge {
@@ -200,19 +312,10 @@ impl Gauge {
         let Window { from, reading: first } =
             self.window.insert(last.filter(goes_on).unwrap_or(new));
         first.rtt = first.rtt.min(reading.rtt);
-        let added = |way: usize, count: fn(&LossCounters) -> u64| {
-            count(&reading.counters[way]).saturating_sub(count(&first.counters[way]))
-        };
+        let losses = [0, 1].map(|way| Loss::between(first, &reading, way));
         let value = match figure.checked_sub(1) {
-            None => (added(0, |it| it.arrived).min(added(1, |it| it.arrived)) > 0)
-                .then(|| in_margins(first.rtt)),
-            Some(way) => {
-                let missing = added(way, |it| it.missing);
-                let packets = missing + added(way, |it| it.arrived);
-                (packets >= LEAST_PACKETS
-                    || (packets > 0 && added(way, |it| it.bursts) >= LEAST_BURSTS))
-                    .then(|| missing as f64 / packets as f64 / LOSS_MARGIN)
-            }
+            None => losses.iter().all(|it| it.packets > it.missing).then(|| in_margins(first.rtt)),
+            Some(way) => losses[way].fills_a_window().then(|| losses[way].in_margins()),
         };
         let ended = (*from, value.filter(|_| now - *from >= WINDOW)?);
         self.window = Some(new);
@@ -223,8 +326,7 @@ impl Gauge {
         let usual = self.usual.get_or_insert(value);
         let (excess, was_well) = (value - *usual, self.suspicion == 0.0);
         *usual += excess * if excess < 0.0 { FALL } else { RISE };
-        let step = (excess - 1.0).clamp(-MOST_FOR_A_WINDOW, MOST_FOR_A_WINDOW);
-        self.suspicion = (self.suspicion + step).clamp(0.0, LEAVE_AT);
+        self.suspicion = suspicion_after(self.suspicion, excess);
         if self.windows == 0 || was_well != (self.suspicion == 0.0) {
             self.since = from;
         }
@@ -261,5 +363,35 @@ mod tests {
         assert_eq!(suspects_at([15, 15], 0), None);
         assert_eq!(suspects_at([30, 30], 0), Some(3_200));
         assert_eq!(suspects_at([30, 30], 2_300), Some(3_200));
+    }
+
+    /// Connections of one trunk send so many packets a tick, and from 4 s on lose so many of each 50. Returns when the
+    /// first suspects its relay.
+    fn suspects_loss_at(flows: &[(u64, u64)]) -> Option<u64> {
+        let mut ends =
+            Vec::from_iter(flows.iter().map(|_| (Sickness::default(), LossCounters::default())));
+        let (mut witnesses, relay) = (Witnesses::default(), ([192, 0, 2, 1], 1).into());
+        (0..30_000).step_by(20).find(|&ms| {
+            let now = Time::default() + TimeDelta::from_millis(ms);
+            let findings = ends.iter_mut().zip(flows).map(|((end, counters), &(packets, lost))| {
+                for _ in 0..packets {
+                    let (place, lost) = (counters.next % 50, if ms < 4_000 { 0 } else { lost });
+                    counters.next += 1;
+                    counters.arrived += u64::from(place >= lost);
+                    counters.missing += u64::from(place < lost);
+                    counters.bursts += u64::from(place + 1 == lost);
+                }
+                let reading = PathReading { rtt: RTT_MARGIN, counters: [*counters; 2] };
+                end.update(now, Some(reading), (relay, &mut witnesses))
+            });
+            Vec::from_iter(findings)[0].is_some()
+        })
+    }
+
+    #[test]
+    fn a_light_connection_leaves_with_a_busy_neighbour_only_if_both_lose() {
+        assert!(suspects_loss_at(&[(2, 20), (40, 20)]).is_some_and(|at| at < 6_000));
+        assert_eq!(suspects_loss_at(&[(2, 0), (40, 20)]), None);
+        assert_eq!(suspects_loss_at(&[(2, 20), (40, 0)]), None);
     }
 }

@@ -127,3 +127,18 @@ fn a_queue_that_delays_only_the_controller_is_a_reason_for_a_takeover() {
     }
     assert_eq!(port.controllers(CRANE), [Some(A), Some(B)]);
 }
+
+#[test]
+fn a_spare_can_take_a_crane_at_any_relay_of_the_pool() {
+    for relays in [3, 4, 6] {
+        for left in 0..relays {
+            let setup = Setup::one_clean_path(4).via(FIBRE, Via::Relays(relays));
+            let mut port = Port::open(setup, 2, None);
+            let spare = port.consoles[1];
+            crate::meeting::lose_routes(&mut port, spare, |relay| relay != left);
+            port.start(spare);
+            port.run(15 * SECOND);
+            port.take(spare).unwrap();
+        }
+    }
+}

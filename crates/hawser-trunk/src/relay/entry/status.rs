@@ -82,6 +82,10 @@ impl ForwardingEntry {
         let refusing = admission.draining
             || is_refused
             || !(carrying || self.token().is_some_and(|it| admission.has_room(it)));
+        // An end that migrates has a relay that works, so it can wait until no long packet would be lost here.
+        let waits = report.is_some_and(|it| it.migrating)
+            && self.attachments().any(|it| out.server.tests_mtu(now, it.trunk));
+        let carrying = carrying && !waits;
         let (receipts, onward_timeout_ms) = self.receipt_status(now, end);
         if let Some(attachment) = self.attachment(end) {
             // It cannot repair what it never got.
