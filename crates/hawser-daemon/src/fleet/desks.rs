@@ -10,6 +10,7 @@ use hawser_proto::{Rate, Role};
 use serde::Deserialize;
 
 use super::host_keys::KeyVersions;
+use super::files::interface_for;
 use super::inventory::{CentreHost, Inventory, Pool, Side, Stream};
 use super::keys::FleetKey;
 use super::machines::Machine;
@@ -211,7 +212,8 @@ impl<'a> Desk<'a> {
                 (Side::Centre, _) if self.like.may == Mode::Watch => {}
                 (Side::Centre, End::Desk { .. }) | (Side::Crane, End::Host) => {
                     let entry = stream.send_entry(Side::Centre, 0);
-                    peer.send.push(SendEntry { gateway, rtcp_gateway, silent_after, ..entry });
+                    let interface = interface_for(gateway, &stream.interface);
+                    peer.send.push(SendEntry { gateway, interface, rtcp_gateway, silent_after, ..entry });
                 }
                 _ => {
                     let delivery = stream.delivery.filter(|_| end != End::Host);
@@ -220,6 +222,7 @@ impl<'a> Desk<'a> {
                     peer.receive.push(ReceiveEntry {
                         gateway,
                         rtcp_gateway,
+                        interface: interface_for(rtcp_gateway, &stream.interface),
                         silent_after,
                         delivery,
                         frame_id,

@@ -320,6 +320,7 @@ impl Stream {
             budget,
             hop_receipts,
             feedback: self.feedback,
+            interface: interface_for(gateway, &self.interface),
             rtp: self.rtp,
             rtcp_gateway: self.rtcp_gateway(side, crane),
             silent_after: gateway.and(self.silent_after),
@@ -341,6 +342,7 @@ impl Stream {
             framed,
             frame_id,
             delivery,
+            interface: interface_for(self.rtcp_gateway(side, crane), &self.interface),
             rtp: self.rtp,
             rtcp_gateway: self.rtcp_gateway(side, crane),
             silent_after: gateway.and(self.silent_after),
@@ -362,6 +364,11 @@ impl Stream {
     }
 }
 
+/// An inventory's `interface`, if an end that listens at this address needs it.
+pub(super) fn interface_for(address: Option<SocketAddr>, name: &Option<String>) -> Option<String> {
+    name.clone().filter(|_| address.is_some_and(|it| it.ip().to_canonical().is_multicast()))
+}
+
 impl TwoWay {
     fn entry(&self, side: Side, crane: u16) -> TwoWayEntry {
         let &Self { centre_address: centre, deadline, priority, policy, delivery, .. } = self;
@@ -377,6 +384,7 @@ impl TwoWay {
         TwoWayEntry {
             name,
             listen,
+            interface: interface_for(listen, &self.interface),
             forward_to,
             deadline,
             priority,

@@ -190,6 +190,8 @@ pub struct Stream {
     pub rtp: bool,
     #[serde(default, with = "text::optional")]
     pub crane_rtcp_gateway: Option<SocketAddr>,
+    /// For the end that listens at a multicast group.
+    pub interface: Option<String>,
     #[serde(default, with = "text::optional")]
     pub desk_rtcp_gateway: Option<SocketAddr>,
     /// A base like `centre_gateway_base`, with the same step.
@@ -265,6 +267,7 @@ pub struct TwoWay {
     // journal/decisions/library.md.
     #[serde(default, with = "text::optional")]
     pub delivery: Option<Delivery>,
+    pub interface: Option<String>,
     pub max_clients: Option<std::num::NonZeroU16>,
 }
 

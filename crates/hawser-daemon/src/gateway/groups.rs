@@ -1,16 +1,18 @@
 //! Keeps this host a member of the multicast groups at which its gateways listen.
 //!
 //! To join or leave a group waits for a lock of the kernel's that any change of the network can hold, so no worker may
-//! do it. Each membership has a socket of its own here. A gateway's socket hears every group that its host has joined.
+//! do it. Each membership has a socket of its own here. Each gateway hears one interface, or none.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io, thread};
 
-use hawser::config::{PeerSettings, StreamSettings};
-use nix::net::if_::{if_nameindex, if_nametoindex};
+use hawser::config::PeerSettings;
+use hawser_io::GroupInterface;
+use nix::net::if_::if_nametoindex;
 use parking_lot::Mutex;
 use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
 
@@ -26,26 +28,39 @@ pub(super) struct Groups(Option<Arc<Mutex<Memberships>>>);
 
 struct Memberships {
     logger: Logger,
-    /// With no port. An IPv6 group may name its interface.
-    wanted: BTreeSet<SocketAddr>,
+    gateways: BTreeMap<SocketAddr, Listener>,
     /// By group and the index of the interface.
-    joined: BTreeMap<(SocketAddr, u32), Socket>,
-    /// The groups that could not be joined anywhere, and have had their alarm.
-    failing: BTreeSet<SocketAddr>,
+    joined: BTreeMap<(IpAddr, u32), Socket>,
+}
+
+/// A gateway at a group.
+struct Listener {
+    /// The interface that its file names.
+    named: Option<String>,
+    /// The mask and the interface of the longest route that its group has had. A route goes when its interface is set
+    /// down, and a wider one must not then take its place.
+    routed: Option<(u32, String)>,
+    heard: GroupInterface,
+    has_had_alarm: bool,
 }
 
 impl Groups {
     /// Joins the groups of these peers, and leaves all others.
     pub fn set(&mut self, peers: &[PeerSettings], logger: &Logger) -> io::Result<()> {
-        let addresses =
-            peers.iter().flat_map(|it| &it.streams).filter_map(StreamSettings::listens_at);
-        let mut wanted = Vec::from_iter(addresses.filter(|it| it.ip().is_multicast()));
-        wanted.iter_mut().for_each(|it| it.set_port(0));
+        let streams = peers.iter().flat_map(|it| &it.streams);
+        let all = streams.flat_map(|it| it.listening_addresses().map(|at| (at, &it.interface)));
+        let wanted = Vec::from_iter(all.filter(|(address, _)| address.ip().is_multicast()));
         if self.0.is_none() && !wanted.is_empty() {
             self.0 = Some(Memberships::start(logger.clone())?);
         }
         if let Some(mut memberships) = self.0.as_deref().map(Mutex::lock) {
-            memberships.wanted = wanted.into_iter().collect();
+            let mut earlier = std::mem::take(&mut memberships.gateways);
+            for (address, named) in wanted {
+                let (named, heard) = (named.clone(), GroupInterface::of(address));
+                let routed = earlier.remove(&address).and_then(|it| it.routed);
+                let listener = Listener { named, routed, heard, has_had_alarm: false };
+                memberships.gateways.insert(address, listener);
+            }
             memberships.renew();
         }
         Ok(())
@@ -54,8 +69,8 @@ impl Groups {
 
 impl Memberships {
     fn start(logger: Logger) -> io::Result<Arc<Mutex<Self>>> {
-        let (wanted, joined, failing) = Default::default();
-        let memberships = Arc::new(Mutex::new(Self { logger, wanted, joined, failing }));
+        let (gateways, joined) = Default::default();
+        let memberships = Arc::new(Mutex::new(Self { logger, gateways, joined }));
         let weak = Arc::downgrade(&memberships);
         thread::Builder::new().name("groups".into()).spawn(move || {
             while weak.upgrade().map(|it| it.lock().renew()).is_some() {
@@ -66,39 +81,44 @@ impl Memberships {
     }
 
     fn renew(&mut self) {
-        let Ok(all) = if_nameindex() else { return };
-        let all = Vec::from_iter(all.iter().map(|it| it.index()));
         let routes = fs::read_to_string("/proc/thread-self/net/route").unwrap_or_default();
         let mut earlier = std::mem::take(&mut self.joined);
-        for &group in &self.wanted {
-            let chosen = match group {
-                SocketAddr::V4(group) => {
-                    routed_interface(&routes, *group.ip()).and_then(|it| if_nametoindex(it).ok())
+        for (&address, listener) in &mut self.gateways {
+            let index = listener.interface(address, &routes);
+            listener.heard.set(index.as_ref().ok().copied());
+            let outcome = index.and_then(|index| {
+                if let Entry::Vacant(place) = self.joined.entry((address.ip(), index)) {
+                    let socket = earlier.remove(place.key());
+                    place.insert(socket.map_or_else(|| join(address, index), Ok)?);
                 }
-                SocketAddr::V6(group) => Some(group.scope_id()).filter(|&it| it != 0),
-            };
-            let (before, mut failure) = (self.joined.len(), None);
-            for &index in chosen.as_ref().map_or(&all[..], std::slice::from_ref) {
-                match earlier.remove(&(group, index)).map_or_else(|| join(group, index), Ok) {
-                    Ok(socket) => _ = self.joined.insert((group, index), socket),
-                    Err(error) => failure = Some(error),
-                }
-            }
-            match failure.filter(|_| self.joined.len() == before) {
-                Some(error) if self.failing.insert(group) => {
-                    let message = format!(
-                        "cannot join the multicast group {}, so its gateway gets nothing: {error}; check its interface",
-                        group.ip()
-                    );
-                    self.logger.write(
-                        None,
-                        Event::Alarm { alarm: Fault::NoInterface, path: None, message },
-                    );
-                }
-                Some(_) => {}
-                None => _ = self.failing.remove(&group),
+                Ok(())
+            });
+            let has_had_alarm = std::mem::replace(&mut listener.has_had_alarm, outcome.is_err());
+            if let (Err(error), false) = (outcome, has_had_alarm) {
+                let message = format!(
+                    "cannot join the multicast group {address}, so its gateway gets nothing: {error}; check its `interface`"
+                );
+                self.logger.write(None, Event::Alarm { alarm: Fault::NoInterface, path: None, message });
             }
         }
+    }
+}
+
+impl Listener {
+    fn interface(&mut self, group: SocketAddr, routes: &str) -> io::Result<u32> {
+        match group {
+            _ if self.named.is_some() => {}
+            SocketAddr::V6(group) if group.scope_id() != 0 => return Ok(group.scope_id()),
+            SocketAddr::V6(_) => {}
+            SocketAddr::V4(group) => {
+                let least = self.routed.as_ref().map_or(0, |it| it.0);
+                let route = route_to(routes, *group.ip()).filter(|it| it.0 >= least);
+                self.routed = route.map(|(mask, name)| (mask, name.into())).or(self.routed.take());
+            }
+        }
+        let name = self.named.as_ref().or(self.routed.as_ref().map(|it| &it.1));
+        let name = name.ok_or_else(|| io::Error::other("the file names no interface for it"))?;
+        Ok(if_nametoindex(name.as_str())?)
     }
 }
 
@@ -113,9 +133,9 @@ fn join(group: SocketAddr, interface: u32) -> io::Result<Socket> {
     Ok(socket)
 }
 
-/// The interface of the longest route to `group` in the kernel's table, which `proc_net(5)` describes. A default route
+/// The mask and the interface of the longest route to `group` in the kernel's table, which `proc_net(5)` describes. A default route
 /// does not count: on a crane that leads to a modem, and not to the cameras.
-fn routed_interface(table: &str, group: Ipv4Addr) -> Option<&str> {
+fn route_to(table: &str, group: Ipv4Addr) -> Option<(u32, &str)> {
     let matches = table.lines().filter_map(|line| {
         let fields = Vec::from_iter(line.split_whitespace());
         let number =
@@ -126,5 +146,5 @@ fn routed_interface(table: &str, group: Ipv4Addr) -> Option<&str> {
         is_for_group.then(|| (mask, fields[0]))
     });
     // Of equal ones, the table lists the best first.
-    matches.rev().max_by_key(|&(mask, _)| mask).map(|(_, interface)| interface)
+    matches.rev().max_by_key(|&(mask, _)| mask)
 }

@@ -215,6 +215,8 @@ pub struct SendEntry {
     /// Where the gateway takes the application's datagrams in.
     #[serde(default, with = "text::optional")]
     pub gateway: Option<SocketAddr>,
+    /// If that is a multicast group, the network interface on which it is heard.
+    pub interface: Option<String>,
     /// The application attaches to rings in shared memory, in place of a gateway.
     // On, a message costs this end and its application less, and the application gets the library's
     // events. It is off by default, because the application must then link the library, on this host.
@@ -319,6 +321,8 @@ pub struct ReceiveEntry {
     /// Where the player sends RTCP; by default where the camera's comes from.
     #[serde(default, with = "text::optional")]
     pub rtcp_gateway: Option<SocketAddr>,
+    /// If that is a multicast group, the network interface on which it is heard.
+    pub interface: Option<String>,
     /// The gateway raises the alarm `silent` when the peer is heard, but has sent nothing for this long.
     // Off by default: `SendEntry::silent_after` says why, and when to turn it on. See journal/decisions/rtp.md.
     #[serde(default, with = "text::optional")]
@@ -341,6 +345,8 @@ pub struct TwoWayEntry {
     /// Where clients send their requests.
     #[serde(default, with = "text::optional")]
     pub listen: Option<SocketAddr>,
+    /// If that is a multicast group, the network interface on which it is heard.
+    pub interface: Option<String>,
     /// The server that gets them.
     #[serde(default, with = "text::optional")]
     pub forward_to: Option<SocketAddr>,

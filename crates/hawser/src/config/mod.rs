@@ -15,6 +15,7 @@ mod consoles;
 mod endpoint;
 mod error;
 mod file;
+mod groups;
 mod file_hash;
 mod host;
 mod lineage;

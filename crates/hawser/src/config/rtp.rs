@@ -65,6 +65,7 @@ impl StreamSettings {
         Some(Self {
             deadline: self.deadline,
             gateway,
+            interface: self.interface.clone(),
             ring: self.ring.clone(),
             rtp: Some(Rtp::Control),
             ..Self::new(&format!("{}{SUFFIX}", self.name), self.direction.reverse())

@@ -101,7 +101,9 @@ pub struct StreamSettings {
     pub delivery: Delivery,
     /// Where the application is. A program that links the library needs none.
     pub gateway: Option<GatewaySettings>,
-    /// In place of that, who may attach to its rings.
+    /// The network interface that its gateway hears, if that listens at a multicast group.
+    pub interface: Option<String>,
+    /// In place of a gateway, who may attach to its rings.
     pub ring: Option<RingSettings>,
     /// What it carries of an RTP session, if it is part of one.
     pub rtp: Option<Rtp>,
@@ -124,6 +126,7 @@ impl StreamSettings {
             redundancy: Redundancy::default(),
             delivery: Delivery::default(),
             gateway: None,
+            interface: None,
             ring: None,
             rtp: None,
             silent_after: None,

@@ -55,6 +55,7 @@ impl TwoWayEntry {
             ..StreamSettings::new(&format!("{}.{suffix}", self.name), direction)
         };
         let send = StreamSettings {
+            interface: self.interface.clone(),
             priority: self.priority.unwrap_or_default(),
             redundancy: Redundancy { policy: self.policy, ..Default::default() },
             ..stream(sends, Direction::Send)

@@ -6,13 +6,14 @@ use std::time::Duration;
 use hawser_testkit::{TIMEOUT, eventually, reserve_address};
 use socket2::{Domain, Socket, Type};
 
-use super::{Ends, ONE_WAY, TWO_WAY, lay_cable, network, socket_at_plc, switch_plc_on};
+use super::{Ends, Kind, ONE_WAY, TWO_WAY, lay_cable, network, socket_at_plc, switch_plc_on};
 use crate::direct::{peer, sends, write_end};
 use crate::fixture::Fixture;
 use crate::namespace::run;
 use crate::test_network::CRANE;
 
 const GROUPS: [&str; 4] = ["239.1.1.1", "[ff15::1]", "10.9.0.255", "255.255.255.255"];
+const FROM_NEAR: Kind = ["[[peer.send]]\ninterface = 'near'\ngateway", ONE_WAY[1]];
 
 /// A socket of the group's family at the PLC's host, which hears the group and may send to it.
 fn member(group: SocketAddr) -> UdpSocket {
@@ -59,8 +60,9 @@ fn a_gateway_takes_what_is_sent_to_its_group_also_on_an_interface_that_is_made_a
         "ip link add name modem up type veth peer name mast && ip link set dev mast up && ip route add default dev modem",
     );
     for group in GROUPS.map(|it| format!("{it}:7300")) {
+        let kind = if group.contains("255") { ONE_WAY } else { FROM_NEAR };
         let (application, _ends) =
-            (application(), Ends::start(ONE_WAY, &group, "127.0.0.1:7301", "5s"));
+            (application(), Ends::start(kind, &group, "127.0.0.1:7301", "5s"));
         expect_carried(&group, &application);
         run("ip link delete near");
         lay_cable();
@@ -138,8 +140,9 @@ fn a_group_that_is_carried_both_ways_sends_nothing_back_to_the_peer() {
     for group in GROUPS.map(|it| format!("{it}:7300")) {
         for kind in [ONE_WAY, TWO_WAY] {
             let (application, ends) = (application(), Ends::towards(kind, &group, "5s"));
+            let listens = if group.contains("255") { ONE_WAY[0] } else { FROM_NEAR[0] };
             for (end, file, table, address) in [
-                (&ends.crane, "crane.toml", ONE_WAY[0], group.as_str()),
+                (&ends.crane, "crane.toml", listens, group.as_str()),
                 (&ends.console, "console.toml", ONE_WAY[1], "127.0.0.1:7301"),
             ] {
                 let back = format!("{table} = '{address}'\nname = 'back'\ndeadline = '5s'\n");
@@ -224,5 +227,66 @@ fn what_goes_to_a_group_on_a_link_with_no_carrier_is_named() {
             ends.late_and_lost().iter().any(|it| !it.is_empty())
         });
         assert!(ends.fixture.read("log").contains("no carrier"));
+    }
+}
+
+/// Another program has joined the group on the modem's link.
+#[test]
+fn no_gateway_hears_a_link_that_was_not_named_also_once_its_own_is_down() {
+    let Some(()) = network() else { return };
+    run("ip link add name modem up type veth peer name mast netns plc && ip address add 10.8.0.1/24 dev modem
+         ip -n plc link set dev mast up && ip -n plc address add 10.8.0.2/24 dev mast
+         ip -n plc route add default dev mast");
+    let (viewer, stranger) = (UdpSocket::bind("0.0.0.0:7302").unwrap(), socket_at_plc("0.0.0.0:0"));
+    viewer.join_multicast_v4(&[239, 1, 1, 1].into(), &[10, 8, 0, 1].into()).unwrap();
+    viewer.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let routes = "ip route add 239.1.1.1 dev near && ip route add 224.0.0.0/4 dev modem";
+    for (kind, script) in [(ONE_WAY, ":"), (ONE_WAY, routes), (FROM_NEAR, ":")] {
+        run(&format!("ip link set near up && {script}"));
+        let (application, _ends) =
+            (application(), Ends::start(kind, "239.1.1.1:7300", "127.0.0.1:7301", "5s"));
+        run("ip link set near down");
+        for _ in 0..30 {
+            _ = [7300, 7302].map(|port| stranger.send_to(b"stranger", ("239.1.1.1", port)).unwrap());
+            viewer.recv(&mut []).unwrap();
+            assert!(application.recv(&mut []).is_err(), "a stray datagram is carried");
+        }
+    }
+}
+
+#[test]
+fn a_gateway_starts_before_its_interface_is_there() {
+    let Some(()) = network() else { return };
+    for (kind, front, group) in [
+        (ONE_WAY, "[ff15::1%77]:7300", "[ff15::1]:7300"),
+        (ONE_WAY, "[ff02::9%77]:7300", "[ff02::9]:7300"),
+        (FROM_NEAR, "[ff02::9]:7300", "[ff02::9]:7300"),
+    ] {
+        run("ip link delete near");
+        let (application, _ends) = (application(), Ends::start(kind, front, "127.0.0.1:7301", "5s"));
+        run("ip link add name near index 77 up type veth peer name far netns plc && ip -n plc link set far up");
+        switch_plc_on();
+        expect_carried(group, &application);
+    }
+}
+
+#[test]
+fn a_host_with_two_interfaces_on_one_switch_carries_each_datagram_once() {
+    let Some(()) = network() else { return };
+    run("ip link add name second up type veth peer name port netns plc && ip address add 10.9.0.3/24 dev second
+         for of in all near second; do echo 0 >/proc/sys/net/ipv4/conf/$of/rp_filter; done
+         ip -n plc link add lan up type bridge && ip -n plc address add 10.9.0.2/24 dev lan
+         for port in far port; do ip -n plc link set dev $port master lan up; done
+         ip -n plc route add default dev lan && ip route add 239.1.1.1 dev near");
+    let viewer = UdpSocket::bind("0.0.0.0:7302").unwrap();
+    viewer.join_multicast_v4(&[239, 1, 1, 1].into(), &[10, 9, 0, 3].into()).unwrap();
+    for kind in [ONE_WAY, FROM_NEAR] {
+        let (application, _ends) =
+            (application(), Ends::start(kind, "239.1.1.1:7300", "127.0.0.1:7301", "5s"));
+        expect_carried("239.1.1.1:7300", &application);
+        let camera = socket_at_plc("0.0.0.0:0");
+        _ = [&b"one time"[..], b"end"].map(|it| camera.send_to(it, "239.1.1.1:7300").unwrap());
+        eventually("it arrives", || application.recv(&mut [0; 9]).is_ok_and(|len| len == 8));
+        expect_no_stray_before_the_end(&application);
     }
 }
