@@ -8,6 +8,7 @@
 //! the alarm, since it may be about any earlier message. See `journal/decisions/gateway-receipts.md`.
 //!
 //! A datagram goes to a socket of this host only if that has room. Otherwise a message is lost, and a frame of an event waits.
+//! The frame of a loss does not, or a slow reader would get only those. It sees a gap in the numbers.
 
 use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
@@ -54,6 +55,8 @@ pub(super) struct Outlet {
     /// is a message.
     unconfirmed: VecDeque<(Time, SocketAddr, Option<Seq>)>,
     told: Told,
+    /// The length of the last message, if there was no room for it.
+    refused_len: usize,
 }
 
 /// Who knows the controller.
@@ -150,6 +153,7 @@ impl Outlet {
             lanes: FxHashMap::default(),
             unconfirmed: VecDeque::new(),
             told: Told::Nobody,
+            refused_len: 0,
         })
     }
 
@@ -210,7 +214,8 @@ impl Outlet {
             return Some(0);
         }
         let lengths = run.clone().map(|(_, it)| it.bytes.len());
-        let room = reader.room_for(lengths);
+        let room = reader.room_for(lengths.clone());
+        self.refused_len = lengths.clone().next().filter(|_| room == 0).unwrap_or(0);
         if self.told == Told::JustNow {
             self.told = Told::Nobody;
         }
@@ -226,6 +231,10 @@ impl Outlet {
         ledger: &mut Ledger,
     ) -> bool {
         let reader = Reader::of(socket, frame);
+        let is_full = reader.room_for(iter::once(frame.bytes.len().max(self.refused_len))) == 0;
+        if is_full && matches!(record.event, StreamEvent::Lost { .. }) {
+            return true;
+        }
         let queue = reader.queue();
         let run = iter::once((Cargo::Frame(record.clone()), frame));
         // Another thread may have taken the room meanwhile.

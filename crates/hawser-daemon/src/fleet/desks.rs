@@ -9,8 +9,8 @@ use hawser::config::{
 use hawser_proto::{Rate, Role};
 use serde::Deserialize;
 
-use super::host_keys::KeyVersions;
 use super::files::interface_for;
+use super::host_keys::KeyVersions;
 use super::inventory::{CentreHost, Inventory, Pool, Side, Stream};
 use super::keys::FleetKey;
 use super::machines::Machine;
@@ -213,7 +213,13 @@ impl<'a> Desk<'a> {
                 (Side::Centre, End::Desk { .. }) | (Side::Crane, End::Host) => {
                     let entry = stream.send_entry(Side::Centre, 0);
                     let interface = interface_for(gateway, &stream.interface);
-                    peer.send.push(SendEntry { gateway, interface, rtcp_gateway, silent_after, ..entry });
+                    peer.send.push(SendEntry {
+                        gateway,
+                        interface,
+                        rtcp_gateway,
+                        silent_after,
+                        ..entry
+                    });
                 }
                 _ => {
                     let delivery = stream.delivery.filter(|_| end != End::Host);

@@ -98,7 +98,8 @@ impl Memberships {
                 let message = format!(
                     "cannot join the multicast group {address}, so its gateway gets nothing: {error}; check its `interface`"
                 );
-                self.logger.write(None, Event::Alarm { alarm: Fault::NoInterface, path: None, message });
+                self.logger
+                    .write(None, Event::Alarm { alarm: Fault::NoInterface, path: None, message });
             }
         }
     }

@@ -15,7 +15,9 @@ pub(super) fn check_groups(peer: &PeerSettings) -> Result<(), ConfigError> {
             (Some(name), _) if !(1..16).contains(&name.len()) => {
                 ("interface", "no interface's name; use one from `ip link`")
             }
-            (Some(_), _) if peer.streams.iter().filter(is_of_entry).all(|it| it.group().is_none()) => {
+            (Some(_), _)
+                if peer.streams.iter().filter(is_of_entry).all(|it| it.group().is_none()) =>
+            {
                 ("interface", "this is only for listening at a multicast group; remove it")
             }
             (None, Some(SocketAddr::V6(group))) if group.ip().segments()[0] & 0xf <= 2 => (

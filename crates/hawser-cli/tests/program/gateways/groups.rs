@@ -247,7 +247,8 @@ fn no_gateway_hears_a_link_that_was_not_named_also_once_its_own_is_down() {
             (application(), Ends::start(kind, "239.1.1.1:7300", "127.0.0.1:7301", "5s"));
         run("ip link set near down");
         for _ in 0..30 {
-            _ = [7300, 7302].map(|port| stranger.send_to(b"stranger", ("239.1.1.1", port)).unwrap());
+            _ = [7300, 7302]
+                .map(|port| stranger.send_to(b"stranger", ("239.1.1.1", port)).unwrap());
             viewer.recv(&mut []).unwrap();
             assert!(application.recv(&mut []).is_err(), "a stray datagram is carried");
         }
@@ -263,8 +264,11 @@ fn a_gateway_starts_before_its_interface_is_there() {
         (FROM_NEAR, "[ff02::9]:7300", "[ff02::9]:7300"),
     ] {
         run("ip link delete near");
-        let (application, _ends) = (application(), Ends::start(kind, front, "127.0.0.1:7301", "5s"));
-        run("ip link add name near index 77 up type veth peer name far netns plc && ip -n plc link set far up");
+        let (application, _ends) =
+            (application(), Ends::start(kind, front, "127.0.0.1:7301", "5s"));
+        run(
+            "ip link add name near index 77 up type veth peer name far netns plc && ip -n plc link set far up",
+        );
         switch_plc_on();
         expect_carried(group, &application);
     }

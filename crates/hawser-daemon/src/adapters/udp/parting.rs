@@ -27,8 +27,11 @@ impl Parting {
     }
 
     pub(super) fn take_predecessor(&self, egress: &Egress) -> Option<Egress> {
+        let mut all = self.0.lock();
+        all.values_mut().for_each(|(old, _)| old.give_way_to(egress));
+        all.retain(|_, (old, _)| old.output().is_some());
         let output = egress.output()?;
-        self.0.lock().remove(&output).map(|(it, _)| it)
+        all.remove(&output).map(|(it, _)| it)
     }
 
     pub(super) fn maintain(&self) {
