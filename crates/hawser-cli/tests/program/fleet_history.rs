@@ -95,7 +95,15 @@ fn a_rotation_can_go_back_until_its_last_step_and_not_after_it() {
         let [one, two, three] =
             [format!("{second} = 1"), format!("{first} = 1, {second} = 0"), format!("{first} = 1")]
                 .map(|keys| crane.replace(table, &format!("{table}, {keys}")));
-        refuses(&after(&[&crane, &one, &two, &one, &crane]), &one, "has been replaced");
+        let given_up = after(&[&crane, &one, &two, &one, &crane]);
+        refuses(&given_up, &one, "has been replaced");
+        let again = |step: &str| step.replace("version = 1", "version = 2");
+        for step in [&one, &two, &three, &three] {
+            accepts(&given_up, &again(step));
+        }
+        for earlier in [&again(&two), &three, &crane] {
+            refuses(&given_up, earlier, "give at least 2");
+        }
         let fixture = after(&[&crane, &one, &two, &one, &two, &three, &three]);
         for earlier in [&two, &crane] {
             refuses(&fixture, earlier, "give at least 1");

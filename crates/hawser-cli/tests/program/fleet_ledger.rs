@@ -198,3 +198,86 @@ fn what_c538f867_had_left_behind_returns_neither_in_the_first_run_nor_later() {
     fs::remove_file(fixture.path("out/cranes/crane-0003.toml")).unwrap();
     fixture.refuses(RUN, &["crane-0003", "--adopt"]);
 }
+
+#[test]
+fn a_fleet_is_adopted_with_its_old_thefts_and_a_new_one_still_counts() {
+    let host = "revoked_hosts = [{ host = 'a', cranes = '1-2', desks = '1' }]\n";
+    for (name, theft) in
+        [("crane-0002", REVOKED), ("desk-0001", "revoked_desks = ['1']\n"), ("a", host)]
+    {
+        let [stolen, fresh] = [1, 2].map(|it| with(&format!("keys.{name} = '{}'", key(it))));
+        for (before, revoked) in [(INVENTORY, with(theft)), (&stolen, fresh + theft)] {
+            let fixture = after(&[before, &revoked]);
+            sh(&fixture, "rm out/ledger.json");
+            run(&fixture, &revoked, "--adopt");
+            refuses(&fixture, before, "remove no entry");
+        }
+        let fixture = after(&[&stolen]);
+        sh(&fixture, "rm out/ledger.json");
+        fixture.write("inventory.toml", &(stolen + theft));
+        fixture.refuses(&format!("{RUN} --adopt"), &["has been revoked"]);
+    }
+}
+
+#[test]
+fn a_standby_with_its_own_key_is_adopted_beside_a_host_with_a_derived_one() {
+    let own = with(&format!("{TAKEOVER}keys.b = '{}'", key(1)));
+    let fixture = after(&[&own]);
+    sh(&fixture, "mv out lost && mkdir out && mv lost/fleet.key out");
+    run(&fixture, &own, "--adopt");
+    refuses(&fixture, &with(TAKEOVER), "has been replaced");
+}
+
+#[test]
+fn a_ledger_is_made_in_the_middle_of_two_rotations() {
+    let at = |keys| with(&format!("exception = [{{ cranes = '2', {keys} }}]"));
+    let second = at("key_version = 1, also_accept_key_version = 0");
+    let host = format!("{second}keys.a = 'derived {}'\n", key(1));
+    for both in [format!("{host}keys.crane-0002 = 'derived {}'", key(2)), host] {
+        let fixture = after(&[&at("also_accept_key_version = 1"), &second, &both]);
+        sh(
+            &fixture,
+            "rm out/ledger.json && find out -name '*.toml' | xargs sed -i 's/^# Run .*//'",
+        );
+        assert_eq!(run(&fixture, &both, "")[0], "");
+    }
+}
+
+#[test]
+fn a_renamed_host_keeps_its_history_under_both_names() {
+    let moved = |host: &str, own| {
+        let hosts = format!("{host} = '1'\ncentre.north.hosts.b = '2'");
+        INVENTORY.replace("a = '1-2'", &hosts) + &format!("keys.{host} = '{}'\n", key(own))
+    };
+    let first = with(&format!("keys.a = '{}'", key(1)));
+    for name in ["a", "c", "d"] {
+        let fixture = after(&[&first, &moved("a", 1), &moved("c", 1), &moved("d", 1)]);
+        let theft = |own, cranes| {
+            moved("d", own)
+                + &format!(
+                    "revoked_hosts = [{{ host = '{name}', cranes = '{cranes}', desks = '1' }}]"
+                )
+        };
+        refuses(&fixture, &theft(2, "1"), "`cranes = \"2\"`");
+        refuses(&fixture, &theft(1, "1-2"), "keys.d: this key has been revoked");
+        accepts(&fixture, &theft(2, "1-2"));
+    }
+}
+
+#[test]
+fn a_ledger_that_has_missed_runs_names_what_a_stolen_host_may_have_had() {
+    let moved = INVENTORY.replace("a = '1-2'", "a = '1'\ncentre.north.hosts.b = '2-3'")
+        + "exception = [{ cranes = '2', generation = 1 }]\n";
+    let theft = |cranes| {
+        format!("{moved}revoked_hosts = [{{ host = 'a', cranes = '{cranes}', desks = '1' }}]")
+    };
+    let fixture = after(&[INVENTORY, &moved]);
+    sh(&fixture, "rm out/ledger.json");
+    run(&fixture, &moved, "--adopt");
+    fails_at_its_end(&fixture, &theft("1"));
+    let [_, said] = run(&fixture, &theft("1"), "");
+    assert!(said.contains("the moved cranes 2; cranes 3"), "{said}");
+    assert!(run(&fixture, &theft("1-2"), "")[0].contains("crane-0002"));
+    let [_, said] = run(&after(&[&moved]), &theft("1"), "");
+    assert!(!said.contains("does not know"), "{said}");
+}

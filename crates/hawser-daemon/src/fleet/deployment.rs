@@ -31,6 +31,9 @@ pub struct Deployment {
     pub pools: BTreeMap<String, Pool>,
     /// How often the connections of each crane and desk have been revoked.
     pub revocations: Counts,
+    /// How often each machine has been stolen.
+    #[serde(default)]
+    pub thefts: Counts,
 }
 
 /// The keys of one machine.

@@ -4,7 +4,7 @@
 //! that list has been printed, it gets what the hosts will run. So a run is judged against the last one that could be
 //! deployed, however many have failed since. `journal/decisions/fleet-ledger.md` has the reasons.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::time::SystemTime;
 
@@ -16,11 +16,12 @@ use super::deployment::{Deployment, HeldKeys};
 use super::inventory::Inventory;
 use super::keys::FleetKey;
 use super::migration;
+use super::numbers::Numbers;
 use super::output::{Change, Output};
 use super::plan::Plan;
 use super::ports::PortHistory;
 use super::retired::Retired;
-use super::revoked::count;
+use super::revoked::{Owner, count};
 use super::succession::Succession;
 use crate::secrets::{self, Durability};
 
@@ -39,6 +40,9 @@ pub struct Ledger {
     /// With the hash of each run that has changed a file, these give each file's [`Lineage`].
     series: u64,
     runs: Vec<u32>,
+    /// Whether it has seen every run since the fleet's first.
+    #[serde(default)]
+    is_complete: bool,
     /// Also those of the cranes and desks that have left.
     pub(super) files: BTreeMap<String, Written>,
     /// The changes that no run has printed yet. A later run finds those files as they should be.
@@ -125,6 +129,7 @@ impl Ledger {
         if adopt || ledger.origin == Origin::NewFleet {
             ledger.begin_series();
         }
+        ledger.is_complete = ledger.origin == Origin::NewFleet || (ledger.is_complete && !adopt);
         if adopt {
             ledger.origin = Origin::Adopted;
         }
@@ -186,6 +191,9 @@ impl Ledger {
             warnings = Succession { old, new }.check()?;
             warnings.extend(may_mean_a_host(inventory, old, new));
         }
+        if !self.is_complete {
+            warnings.extend(unknown_pasts(inventory, old, new));
+        }
         let is_known = |it: &str| self.origin == Origin::Adopted || self.files.contains_key(it);
         warnings.extend(inventory.check_namesakes(is_known)?);
         self.enter_files(plan.hashes());
@@ -239,6 +247,41 @@ impl Ledger {
             out.write_all(b"\n").and_then(|()| out.flush())
         })
     }
+}
+
+/// For each newly stolen host, names what it may have had in the runs that the ledger has not seen.
+fn unknown_pasts(inventory: &Inventory, old: &Deployment, new: &Deployment) -> Vec<ConfigError> {
+    let warning = |host: &String| {
+        let ids = new.keys.values().flat_map(|it| it.ends.keys());
+        let mut unlisted = BTreeSet::from_iter(ids.map(|&it| Owner::of(it)));
+        inventory.revoked_with(host).for_each(|it| _ = unlisted.remove(&it));
+        let mut kinds = BTreeMap::<&str, BTreeSet<u16>>::new();
+        for owner in unlisted {
+            let (kind, number) = match owner {
+                Owner::Crane(it) if inventory.exception(it, |it| it.generation) > Some(0) => {
+                    ("above all the moved cranes", it)
+                }
+                Owner::Crane(it) => ("cranes", it),
+                Owner::Desk(it) => ("desks", it),
+            };
+            kinds.entry(kind).or_default().insert(number);
+        }
+        let lists =
+            kinds.into_iter().map(|(kind, it)| format!("{kind} {}", Numbers::from_iter(it)));
+        let message = format!(
+            "the ledger does not know what {host} had before an upgrade or an --adopt, and any such secret still \
+             works; add to its entry those of these that it has ever had: {}",
+            lists.reduce(|all, it| format!("{all}; {it}"))?
+        );
+        Some(ConfigError::new("revoked_hosts", message))
+    };
+    let is_new = |it: &&String| count(&old.thefts, it) < count(&new.thefts, it);
+    new.thefts
+        .keys()
+        .filter(is_new)
+        .filter(|it| inventory.is_stolen_host(it))
+        .filter_map(warning)
+        .collect()
 }
 
 /// A warning for an operator who revokes a stolen host's cranes, which leaves that host its own key.

@@ -22,7 +22,7 @@ use super::ledger::{Ledger, REMEDY, Written};
 use super::output::{Change, Output};
 use super::ports::Port;
 use super::retired::{Least, Retired};
-use super::revoked::{self, Owner, count};
+use super::revoked::{self, Counts, Owner, count};
 
 const UNLISTED: &str = "unlisted-changes";
 const PORTS: &str = "retired-ports";
@@ -103,9 +103,19 @@ pub fn read_hosts_files(
     ledger: &mut Ledger,
 ) -> anyhow::Result<()> {
     let Ledger { retired, deployed, .. } = ledger;
-    let (secrets, versions, own_keys_only, flaw) = Default::default();
-    let mut reader =
-        Reader { inventory, key, retired, deployed, secrets, versions, own_keys_only, flaw };
+    let (secrets, versions, revocations, own_keys_only, adopted, flaw) = Default::default();
+    let mut reader = Reader {
+        inventory,
+        key,
+        retired,
+        deployed,
+        secrets,
+        versions,
+        revocations,
+        own_keys_only,
+        adopted,
+        flaw,
+    };
     let (relays, endpoints): (Vec<_>, Vec<_>) =
         output.names().partition(|it| it.starts_with("relays/"));
     for name in relays.into_iter().chain(endpoints) {
@@ -121,7 +131,8 @@ pub fn read_hosts_files(
         reader.check_whole();
     }
     if adopt {
-        reader.add_own_keys_of_inventory()?;
+        reader.add_keys_of_inventory()?;
+        reader.add_thefts_of_inventory();
     }
     if let Some(flaw) = reader.finish(adopt).filter(|_| !adopt) {
         bail!("this output has no ledger yet, and {flaw}; otherwise {REMEDY}");
@@ -142,8 +153,12 @@ struct Reader<'a> {
     secrets: BTreeMap<KeyName, PoolSecret>,
     /// Those of the derived keys that have been found.
     versions: BTreeMap<Owner, BTreeSet<Least>>,
+    /// The most that any relay has.
+    revocations: Counts,
     /// The ends that have no derived key.
     own_keys_only: Vec<End>,
+    /// The file of each derived key of an inventory that is adopted.
+    adopted: BTreeMap<KeyName, String>,
     /// The first reason not to trust these files.
     flaw: Option<String>,
 }
@@ -165,10 +180,13 @@ impl Reader<'_> {
     fn add_relay(&mut self, name: &str, file: &RelayFile, is_early: bool) {
         let pool = machine_name(name).rsplit_once('-').unwrap_or_default().0;
         self.deployed.add_relay(name.to_owned(), pool, file);
-        // A later file also counts the thefts of hosts.
-        for entry in file.revoked.iter().filter(|_| is_early) {
+        for entry in &file.revoked {
             let (owner, count) = (Owner::of(entry.id), entry.below_version.unwrap_or_default());
-            self.retired.note_thefts(&owner.name(), count);
+            revoked::raise(&mut self.revocations, &owner.name(), count);
+            // A later file also counts the thefts of hosts.
+            if is_early {
+                self.retired.note_thefts(&owner.name(), count);
+            }
         }
         let stated = self.inventory.pools.iter().find(|it| it.name == pool).map(|it| it.versions());
         let secrets = Vec::from_iter(file.secrets.iter().filter_map(inline));
@@ -191,8 +209,13 @@ impl Reader<'_> {
             self.find_issuers(peer);
             let (keys, key) = (derived_keys(peer), self.key);
             let is_it = |own: &&PrivateKey, it| end.keys_at(key, it).contains(own);
-            let found = self.find_versions(name, &keys, self.stated_versions(peer.id), is_it);
-            let least = found.iter().copied().min().unwrap_or_default();
+            let stated = self.stated_versions(peer.id);
+            let found = self.find_versions(name, &keys, stated, is_it);
+            let mut least = found.iter().copied().min().unwrap_or_default();
+            // An own key takes the place of the second version, so this end does not show whether that is left behind.
+            if keys.len() == 1 && peer.second_key.is_some() && least.value == stated.first {
+                least.value = Least::from(stated).value;
+            }
             self.versions.entry(Owner::of(peer.id)).or_default().extend(found);
             self.retired.raise(format!("{owner} key_version"), least);
             self.own_keys_only.extend(keys.is_empty().then_some(end));
@@ -267,14 +290,34 @@ impl Reader<'_> {
         });
     }
 
-    fn add_own_keys_of_inventory(&mut self) -> anyhow::Result<()> {
+    fn add_keys_of_inventory(&mut self) -> anyhow::Result<()> {
         let fleet = Fleet::new(self.inventory, self.key, BTreeSet::new())?;
         for machine in self.inventory.machines() {
             let Some((_, file)) = fleet.endpoint_of(machine)? else { continue };
             let ends = file.peers.iter().filter(|it| derived_keys(it).is_empty());
             self.own_keys_only.extend(ends.map(|it| End::of(&machine.file(), it)));
+            let derived = file.peers.iter().flat_map(derived_keys);
+            self.adopted.extend(derived.map(|it| (key_name(it.public()), machine.file())));
         }
         Ok(())
+    }
+
+    /// A theft is not new if the files have its revocations. Their keys are then those from after it.
+    fn add_thefts_of_inventory(&mut self) {
+        for (name, times) in self.inventory.thefts() {
+            let is_in_files = |owner: Owner| {
+                let of_keys = self.versions.get(&owner).and_then(BTreeSet::last);
+                let of_relays = (!self.deployed.pools.is_empty())
+                    .then(|| count(&self.revocations, &owner.name()));
+                let most = of_keys.map(|it| it.revocations).max(of_relays)?;
+                Some(most >= self.inventory.revocations(owner))
+            };
+            let signs = Vec::from_iter(self.inventory.revoked_with(&name).filter_map(is_in_files));
+            if !signs.contains(&false) {
+                revoked::raise(&mut self.retired.thefts, &name, times);
+                self.retired.unchecked.extend(signs.is_empty().then_some(name));
+            }
+        }
     }
 
     /// Returns the flaw.
@@ -288,7 +331,9 @@ impl Reader<'_> {
             let found = self.versions.get(&owner).filter(|it| !it.is_empty() && !adopt);
             for it in found.cloned().unwrap_or([stated].into()) {
                 let keys = end.keys_at(self.key, it);
-                self.retired.replaced.extend(keys.iter().map(|it| key_name(it.public())));
+                let names = keys.iter().map(|it| key_name(it.public()));
+                let is_its = |it: &KeyName| self.adopted.get(it).is_none_or(|it| *it == end.file);
+                self.retired.replaced.extend(names.filter(is_its));
             }
         }
         for (file, held) in &self.deployed.keys {

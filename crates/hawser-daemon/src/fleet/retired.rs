@@ -25,6 +25,12 @@ pub struct Retired {
     pub replaced: BTreeSet<KeyName>,
     pub stolen: BTreeSet<KeyName>,
     pub thefts: Counts,
+    /// The thefts that this run adopts, though no file shows whether its keys are from before or after them.
+    #[serde(skip)]
+    pub unchecked: BTreeSet<String>,
+    /// By a file that has gone, the one that its machine's own key went to.
+    #[serde(default)]
+    renamed: BTreeMap<String, String>,
     /// The least that the revocations of each crane's and desk's connections may be.
     revocations: Counts,
     /// The least that each version and generation may be, by its owner and its key.
@@ -82,14 +88,15 @@ impl Retired {
         for (file, held) in &self.holders {
             let full = centre_and_host(file).map(|(centre, host)| format!("{centre}.{host}"));
             for name in full.into_iter().chain([machine_name(file).to_owned()]) {
-                holders.entry(name).or_default().push(held);
+                let later = self.renamed.get(file).and_then(|it| self.holders.get(it));
+                holders.entry(name).or_default().extend([held].into_iter().chain(later));
             }
         }
         let present = BTreeSet::from_iter(new.keys.keys().map(|it| machine_name(it)));
         let mut exposed = BTreeSet::new();
         for (name, &times) in &thefts {
             let is_new = count(&self.thefts, name) < times;
-            if let Some(held) = holders.get(name) {
+            if let Some(held) = holders.get(name).filter(|_| !self.unchecked.contains(name)) {
                 let held = held.iter().filter(|_| is_new);
                 self.stolen.extend(held.clone().flat_map(|it| it.all()).cloned());
                 exposed.extend(held.flat_map(|it| it.ends.keys()).map(|&it| Owner::of(it)));
@@ -197,8 +204,32 @@ impl Retired {
         Err(ConfigError::new(format!("pool[{name}].secret_version"), message))
     }
 
+    /// A host that takes its own key to another name still has the secrets of all its earlier connections.
+    fn follow_renames(&mut self, new: &Deployment) {
+        let own = new.keys.iter().flat_map(|(file, it)| it.own.iter().map(move |key| (key, file)));
+        let (files, mut moves) = (BTreeMap::from_iter(own), Vec::new());
+        for (from, held) in self.holders.iter().filter(|it| centre_and_host(it.0).is_some()) {
+            for &to in held.own.iter().filter_map(|it| files.get(it)).filter(|&&to| to != from) {
+                moves.push((from.clone(), to, held.clone()));
+            }
+        }
+        for (from, to, HeldKeys { own, ends }) in moves {
+            let holder = self.holders.entry(to.clone()).or_default();
+            for (id, mut keys) in
+                ends.into_iter().filter(|it| !new.keys[to].ends.contains_key(&it.0))
+            {
+                keys.retain(|it| !own.contains(it));
+                holder.ends.entry(id).or_insert(keys);
+            }
+            self.renamed.values_mut().filter(|it| **it == from).for_each(|it| it.clone_from(to));
+            self.renamed.insert(from, to.clone());
+        }
+        self.renamed.retain(|from, _| !new.keys.contains_key(from));
+    }
+
     /// Retires each key that a machine or a pool of `new` has given up.
     pub fn note_keys(&mut self, new: &Deployment) {
+        self.follow_renames(new);
         let live = BTreeSet::from_iter(new.keys.values().flat_map(HeldKeys::all));
         // A key may have gone with its machine to another name.
         for (_, absent) in self.holders.iter_mut().filter(|it| !new.keys.contains_key(it.0)) {

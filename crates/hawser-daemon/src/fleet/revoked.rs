@@ -89,6 +89,13 @@ pub struct HostTheft {
     desks: Option<Numbers>,
 }
 
+impl HostTheft {
+    fn owners(&self) -> impl Iterator<Item = Owner> {
+        let cranes = self.cranes.iter().flat_map(Numbers::iter).map(Owner::Crane);
+        cranes.chain(self.desks.iter().flat_map(Numbers::iter).map(Owner::Desk))
+    }
+}
+
 impl Inventory {
     /// The cranes and desks that have been stolen, once for each theft.
     pub(super) fn stolen(&self) -> impl Iterator<Item = Owner> {
@@ -98,10 +105,14 @@ impl Inventory {
 
     /// Those whose connections have been revoked, once for each revocation.
     fn revoked_owners(&self) -> impl Iterator<Item = Owner> {
-        self.stolen().chain(self.revoked_hosts.iter().flat_map(|theft| {
-            let cranes = theft.cranes.iter().flat_map(Numbers::iter).map(Owner::Crane);
-            cranes.chain(theft.desks.iter().flat_map(Numbers::iter).map(Owner::Desk))
-        }))
+        self.stolen().chain(self.revoked_hosts.iter().flat_map(HostTheft::owners))
+    }
+
+    /// Those whose connections the thefts of this machine revoke.
+    pub(super) fn revoked_with(&self, name: &str) -> impl Iterator<Item = Owner> {
+        let host = self.revoked_hosts.iter().filter(move |it| it.host == name);
+        let itself = self.stolen().find(|it| it.name() == name);
+        host.flat_map(HostTheft::owners).chain(itself)
     }
 
     /// How often each machine has been stolen.
