@@ -95,7 +95,7 @@ impl Spells {
         self.set_holder(Holder::Nobody, false)
     }
 
-    pub fn follow_holder(&self, event: ConnectionEvent, connection: &Connection) -> Option<Spell> {
+    pub fn follow_holder(&self, event: ConnectionEvent, is_releasing: bool) -> Option<Spell> {
         match event {
             ConnectionEvent::Controller(console) => {
                 let holder = console.map_or(Holder::Nobody, Holder::Console);
@@ -104,7 +104,7 @@ impl Spells {
             }
             ConnectionEvent::Alarm(Alarm::PeerTaken) => self.set_holder(Holder::Rival, false),
             // It has control again, and the responder may never have named another.
-            ConnectionEvent::NewEpoch(_) if !connection.is_releasing() => {
+            ConnectionEvent::NewEpoch(_) if !is_releasing => {
                 self.set_holder(self.named.get(), false)
             }
             _ => None,
@@ -146,5 +146,43 @@ impl Spells {
     fn begin(&self, spell: Spell, cause: SpellCause, is_first_word: bool) -> Spell {
         self.present.set(Spell { number: spell.number + 1, cause, is_first_word, ..spell });
         self.present.get()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_proto::Epoch;
+
+    use super::*;
+
+    const NORTH: Console = Console::new(0).unwrap();
+    const NAMED: ConnectionEvent = ConnectionEvent::Controller(Some(NORTH));
+    const EPOCH: ConnectionEvent = ConnectionEvent::NewEpoch(Epoch(1));
+
+    fn next_holder(spells: &Spells, event: ConnectionEvent) -> Option<Holder> {
+        spells.follow_holder(event, false).map(|it| it.holder)
+    }
+
+    #[test]
+    fn a_controller_that_is_named_twice_begins_no_new_spell() {
+        let spells = Spells::new(Role::Initiator);
+        assert_eq!(next_holder(&spells, NAMED), Some(Holder::Console(NORTH)));
+        assert_eq!(next_holder(&spells, NAMED), None);
+        spells.note_release();
+        assert_eq!(next_holder(&spells, NAMED), None, "nor does it undo a release");
+    }
+
+    #[test]
+    fn an_epoch_ends_a_rivals_time_unless_this_console_is_releasing() {
+        let spells = Spells::new(Role::Initiator);
+        for before in [Holder::Unnamed, Holder::Console(NORTH)] {
+            let taken = ConnectionEvent::Alarm(Alarm::PeerTaken);
+            assert_eq!(next_holder(&spells, taken), Some(Holder::Rival));
+            assert_eq!(spells.follow_holder(EPOCH, true), None);
+            let spell = spells.follow_holder(EPOCH, false).unwrap();
+            assert_eq!((spell.holder, spell.is_first_word), (before, false));
+            assert_eq!(next_holder(&spells, EPOCH), None);
+            next_holder(&spells, NAMED);
+        }
     }
 }

@@ -168,7 +168,7 @@ impl<'a> Dispatcher<'a> {
     }
 
     fn follow_spell(&mut self, scope: Scope, change: ConnectionEvent, connection: &Connection) {
-        self.begin_spell(self.spells.follow_holder(change, connection));
+        self.begin_spell(self.spells.follow_holder(change, connection.is_releasing()));
         if let (Scope::Stream(id), ConnectionEvent::NewEpoch(epoch)) = (scope, change) {
             self.begin_spell(self.spells.follow_generation(connection));
             let origin = connection.has_origin(id).then(|| epoch.origin());

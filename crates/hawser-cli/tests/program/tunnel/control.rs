@@ -526,3 +526,24 @@ fn a_udp_flow_that_has_had_answers_ends_with_its_control_unless_its_port_is_list
         converse(hosts, &format!("{host}:502"));
     }
 }
+
+#[test]
+fn a_client_on_the_crane_is_told_when_its_answers_are_refused() {
+    let Some(()) = may_make_devices() else { return };
+    let port = Port::start("");
+    reaches("desk", "10.50.0.1");
+    let [centre, _] = converse(["desk", "plc"], "10.50.0.1:502");
+    let address = format!("{}:4433", centre.local_addr().unwrap().ip().to_canonical());
+    let [client, server] = converse(["plc", "desk"], &address);
+    port.command("release", "north");
+    port.command("take", "north");
+    reaches("desk", "10.50.0.1");
+    for _ in 0..2 {
+        client.send(b"ask").unwrap();
+        server.send_to(b"old", server.recv_from(&mut []).unwrap().1).unwrap();
+        reaches("desk", "10.50.0.1");
+    }
+    assert_eq!(client.recv(&mut []).unwrap_err().kind(), ErrorKind::ConnectionRefused);
+    drop(server);
+    converse(["plc", "desk"], &address);
+}

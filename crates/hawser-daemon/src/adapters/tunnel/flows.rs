@@ -4,6 +4,7 @@
 //! the first packet that is seen. It can be ended once the crane's side has answered it, since only then does its
 //! sender have a session, in which it may repeat what was not acknowledged.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::net::SocketAddr;
 
@@ -27,6 +28,14 @@ pub(super) struct Flows {
     is_ending: bool,
     /// The table is thinned out when it has so many.
     thin_at: usize,
+    clocks: Clocks,
+}
+
+/// Measures silence. A flow that is not TCP is silent only while this end could hear its console.
+struct Clocks {
+    now: Time,
+    /// A clock for each console, which stands still while that console cannot be heard.
+    of_consoles: HashMap<u8, Time>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -44,6 +53,9 @@ struct Flow {
     stage: Stage,
     /// Control has changed since it began.
     has_ended: bool,
+    /// A packet has been refused, and the crane's side has not been told.
+    owes_error: bool,
+    /// By its own one of the [`Clocks`].
     used_at: Time,
 }
 
@@ -61,49 +73,67 @@ const STAGES: [Stage; 4] = [Stage::Opening, Stage::Open, Stage::Closing, Stage::
 
 impl Flows {
     pub fn new(now: Time, mut memory: Memory) -> Self {
-        let all = memory.read().lines().filter_map(|it| Flow::parse(it, now)).collect();
-        Self { all, memory, is_ending: false, thin_at: 0 }
+        let clocks = Clocks { now, of_consoles: HashMap::new() };
+        let all = memory.read().lines().filter_map(|it| Flow::parse(it, &clocks)).collect();
+        Self { all, memory, is_ending: false, thin_at: 0, clocks }
+    }
+
+    /// Call it before a packet of this console is followed.
+    pub fn hear(&mut self, now: Time, console: u8) {
+        self.clocks.hear(now, console);
+    }
+
+    /// Takes note that the console may have been out of reach since its last packet.
+    pub fn note_gap(&mut self, now: Time) {
+        self.clocks.now = self.clocks.now.max(now);
     }
 
     /// Call it at each change of control.
-    pub fn end_all(&mut self, now: Time, has_control: bool) {
-        for (key, flow) in &mut self.all {
-            flow.has_ended = true;
-            // The crane hears nothing from a console that has no control, so that silence does not count.
-            if !key.is_tcp() && flow.stage == Stage::Open {
-                flow.used_at = now;
-            }
-        }
+    pub fn end_all(&mut self, has_control: bool) {
+        self.all.values_mut().for_each(|it| it.has_ended = true);
         self.is_ending = !has_control;
         self.write_memory();
     }
 
     /// Follows a segment towards the crane. Returns whether its connection may write.
-    pub fn follow_segment(&mut self, now: Time, key: FlowKey, header: &TcpHeaderSlice<'_>) -> bool {
+    pub fn follow_segment(&mut self, key: FlowKey, header: &TcpHeaderSlice<'_>) -> bool {
         if header.rst() {
             self.all.remove(&key);
             return false;
         }
         let first = header.sequence_number();
         if header.syn() && self.all.get(&key).is_none_or(|it| it.first != first) {
-            self.begin(now, key, first);
+            self.begin(key, first);
         }
         let stage = match (header.syn(), header.fin()) {
             (true, _) => Stage::Opening,
             (_, false) => Stage::Open,
             (_, true) => Stage::Closing,
         };
-        self.advance(key, Some(now), |_| stage)
+        self.advance(key, Some(self.clocks.read(&key)), |_| stage)
     }
 
     /// The same for a packet of any other protocol.
-    pub fn follow_datagram(&mut self, now: Time, key: FlowKey) -> bool {
-        let is_past =
-            |it: &Flow| it.has_ended && (it.stage == Stage::Opening || now - it.used_at >= LINGER);
+    pub fn follow_datagram(&mut self, key: FlowKey) -> bool {
+        // What is written with no control may be repeated, however long its flow was idle before.
+        let is_given_up = |it: &Flow| !self.is_ending && self.clocks.silence(&key, it) >= LINGER;
+        let is_past = |it: &Flow| it.has_ended && (it.stage == Stage::Opening || is_given_up(it));
         if self.all.get(&key).is_none_or(is_past) {
-            self.begin(now, key, 0);
+            self.begin(key, 0);
         }
-        self.advance(key, Some(now), |it| if it == Stage::Answered { Stage::Open } else { it })
+        self.advance(key, Some(self.clocks.read(&key)), |it| {
+            if it == Stage::Answered { Stage::Open } else { it }
+        })
+    }
+
+    /// Takes note that a packet of this flow has been refused.
+    pub fn note_refusal(&mut self, key: FlowKey) {
+        self.all.entry(key).and_modify(|it| it.owes_error = true);
+    }
+
+    /// Whether one has been since the last call. TCP has had its reset at once.
+    pub fn take_refusal(&mut self, key: FlowKey) -> bool {
+        !key.is_tcp() && self.all.get_mut(&key).is_some_and(|it| std::mem::take(&mut it.owes_error))
     }
 
     /// Follows a packet from the crane's side, with its TCP header if it has one.
@@ -119,9 +149,10 @@ impl Flows {
         self.advance(key, tcp.map(|_| now), |_| stage);
     }
 
-    fn begin(&mut self, now: Time, key: FlowKey, first: u32) {
-        self.thin_out(now);
-        let flow = Flow { first, stage: Stage::Opening, has_ended: false, used_at: now };
+    fn begin(&mut self, key: FlowKey, first: u32) {
+        self.thin_out();
+        let (stage, used_at) = (Stage::Opening, self.clocks.read(&key));
+        let flow = Flow { first, stage, has_ended: false, owes_error: false, used_at };
         if self.all.insert(key, flow).is_some() || key.is_tcp() {
             self.remember(key);
         }
@@ -157,15 +188,18 @@ impl Flows {
         self.memory.append(self.all.iter().filter_map(|(key, it)| it.line(key, self.is_ending)));
     }
 
-    fn thin_out(&mut self, now: Time) {
+    fn thin_out(&mut self) {
         if self.all.len() < self.thin_at {
             return;
         }
         let is_over = |it: &Flow| it.stage != Stage::Open || it.has_ended;
-        self.all.retain(|_, it| !is_over(it) || now - it.used_at < LINGER);
+        let may_wake = |it: &Flow| it.stage == Stage::Open && (self.is_ending || !it.has_ended);
+        self.all.retain(|key, it| may_wake(it) || self.clocks.silence(key, it) < LINGER);
         if self.all.len() > MOST / 2 {
             // Only TCP shows whether a flow that is idle is still open.
-            let worth = |key: &FlowKey, it: &Flow| (key.is_tcp() && !is_over(it), it.used_at);
+            let worth = |key: &FlowKey, it: &Flow| {
+                (key.is_tcp() && !is_over(it), Reverse(self.clocks.silence(key, it)))
+            };
             let mut all = Vec::from_iter(self.all.iter().map(|(key, it)| worth(key, it)));
             let surplus = all.len() - MOST / 2;
             let least = *all.select_nth_unstable(surplus - 1).1;
@@ -177,6 +211,27 @@ impl Flows {
     #[cfg(test)]
     pub fn count(&self) -> usize {
         self.all.len()
+    }
+}
+
+impl Clocks {
+    /// A packet has come from this console.
+    fn hear(&mut self, now: Time, console: u8) {
+        let now = self.now.max(now);
+        *self.of_consoles.entry(console).or_default() += now - self.now;
+        self.now = now;
+    }
+
+    fn read(&self, key: &FlowKey) -> Time {
+        if key.is_tcp() {
+            self.now
+        } else {
+            self.of_consoles.get(&key.console).copied().unwrap_or_default()
+        }
+    }
+
+    fn silence(&self, key: &FlowKey, flow: &Flow) -> TimeDelta {
+        self.read(key) - flow.used_at
     }
 }
 
@@ -199,7 +254,7 @@ impl Flow {
         Some(format!("{start} {} {console} {has_ended}\n", protocol.0))
     }
 
-    fn parse(line: &str, now: Time) -> Option<(FlowKey, Self)> {
+    fn parse(line: &str, clocks: &Clocks) -> Option<(FlowKey, Self)> {
         let words = Vec::from_iter(line.split(' '));
         let ([source, destination, first, stage], rest) = words.split_first_chunk()?;
         let (protocol, console, has_ended) = match rest {
@@ -211,6 +266,7 @@ impl Flow {
         };
         let (first, stage) = (first.parse().ok()?, *STAGES.get(stage.parse::<usize>().ok()?)?);
         let ends = [source.parse().ok()?, destination.parse().ok()?];
-        Some((FlowKey { protocol, ends, console }, Self { first, stage, has_ended, used_at: now }))
+        let key = FlowKey { protocol, ends, console };
+        Some((key, Self { first, stage, has_ended, owes_error: false, used_at: clocks.read(&key) }))
     }
 }

@@ -83,19 +83,21 @@ impl Guard {
 
     /// Ends all flows, unless the spell only confirms what the last process knew.
     pub fn begin_spell(&mut self, now: Time, spell: Spell) {
-        let known = &mut self.flows.memory.generations.controllers;
+        let known = &mut self.flows.memory.generations;
         let is_as_before = match spell.cause {
             SpellCause::Holder => Some(spell.holder) == self.own.map(Holder::Console),
-            SpellCause::Generation => spell.generation == Some(*known),
-            SpellCause::Desk => false,
+            SpellCause::Generation => spell.generation == Some(known.controllers),
+            SpellCause::Desk => spell.desk == known.desk,
         };
-        (self.holder, *known) = (spell.holder, spell.generation.unwrap_or(*known));
+        known.controllers = spell.generation.unwrap_or(known.controllers);
+        (self.holder, known.desk) = (spell.holder, spell.desk.or(known.desk));
         if !(spell.is_first_word && is_as_before) {
             self.end_flows(now);
         }
     }
 
     pub fn note_epoch(&mut self, now: Time) {
+        self.note_gap(now);
         match std::mem::replace(&mut self.has_had_epoch, true) {
             // A packet of no known flow may be from before a hand-over to this host.
             false if self.flows.memory.generations.own > 0 => self.distrust_before(now),
@@ -107,8 +109,16 @@ impl Guard {
 
     fn end_flows(&mut self, now: Time) {
         let has_control = |own| [Holder::Unnamed, Holder::Console(own)].contains(&self.holder);
-        self.flows.end_all(now, self.own.is_none_or(has_control));
+        self.flows.end_all(self.own.is_none_or(has_control));
+        self.note_gap(now);
         self.distrust_before(now);
+    }
+
+    /// A console always hears its own side, but the crane hears only a console that has control and a link.
+    fn note_gap(&mut self, now: Time) {
+        if self.is_at_crane() {
+            self.flows.note_gap(now);
+        }
     }
 
     fn distrust_before(&mut self, now: Time) {
@@ -121,6 +131,7 @@ impl Guard {
         let net = slice(self.layer, packet);
         let has_waited = match net.as_ref().and_then(|net| Segment::parse(net, packet)) {
             Some(it) if !self.admits(sent_at, &it) && !spared.has(&it) => {
+                self.flows.note_refusal(self.key(&it));
                 let is_releasing =
                     !self.is_at_crane() && self.holder == Holder::Nobody && !self.is_dismissed;
                 return if is_releasing { Verdict::Drop } else { Verdict::Reset(it) };
@@ -133,28 +144,35 @@ impl Guard {
         if is_stale { Verdict::Drop } else { Verdict::Pass }
     }
 
-    /// Takes note of a packet from the crane's side.
-    pub fn note_answer(&mut self, now: Time, packet: &[u8]) {
+    /// Takes note of a packet from the crane's side, which always passes. Returns an error for its sender if a packet
+    /// to that sender has been refused, since a client there would wait for ever.
+    pub fn note_answer(&mut self, now: Time, packet: &[u8]) -> Option<Vec<u8>> {
         self.neighbours.iter_mut().for_each(|it| it.note_answer(now, packet));
-        if let Some(it) = slice(self.layer, packet).and_then(|net| Segment::parse(&net, packet)) {
-            let key = FlowKey { ends: [it.ends[1], it.ends[0]], ..self.key(&it) };
-            self.flows.follow_answer(now, key, it.tcp.as_ref().map(|(header, _)| header));
-        }
+        let it = Segment::parse(&slice(self.layer, packet)?, packet)?;
+        let key = FlowKey { ends: [it.ends[1], it.ends[0]], ..self.key(&it) };
+        self.flows.follow_answer(now, key, it.tcp.as_ref().map(|(header, _)| header));
+        self.flows.take_refusal(key).then(|| it.reset_for_source())
     }
 
     fn admits(&mut self, sent_at: Time, segment: &Segment<'_>) -> bool {
+        self.flows.hear(sent_at, self.console());
         let key = self.key(segment);
         let Some((header, len)) = &segment.tcp else {
-            return self.flows.follow_datagram(sent_at, key);
+            return self.flows.follow_datagram(key);
         };
-        let may_write = self.flows.follow_segment(sent_at, key, header) && !self.is_shut_out();
+        let may_write = self.flows.follow_segment(key, header) && !self.is_shut_out();
         may_write || header.rst() || (*len == 0 && !header.syn())
     }
 
     fn key(&self, Segment { protocol, ends, tcp, .. }: &Segment<'_>) -> FlowKey {
+        let console = if tcp.is_some() { 0 } else { self.console() };
+        FlowKey { protocol: *protocol, ends: *ends, console }
+    }
+
+    /// The number of the console whose packets this end sees.
+    fn console(&self) -> u8 {
         let holder = if let Holder::Console(it) = self.holder { Some(it) } else { None };
-        let console = self.own.or(holder).filter(|_| tcp.is_none());
-        FlowKey { protocol: *protocol, ends: *ends, console: console.map_or(0, Console::number) }
+        self.own.or(holder).map_or(0, Console::number)
     }
 }
 
@@ -248,6 +266,67 @@ mod tests {
             let passed =
                 [19, 20, 21, 23].map(|it| lets_by(&mut guard, now + LINGER * it / 2, &write));
             assert_eq!(passed, [false, false, false, true], "{protocol:?}");
+        }
+    }
+
+    /// Opens a UDP flow with so many answered requests. Returns its next request.
+    fn converse(guard: &mut Guard, now: Time, port: u8, requests: usize) -> Vec<u8> {
+        let [write, answer] = exchange(IpNumber::UDP, port);
+        for _ in 0..requests {
+            assert!(lets_by(guard, now, &write));
+            guard.note_answer(now, &answer);
+        }
+        write
+    }
+
+    #[test]
+    fn a_crane_forgets_no_flow_of_a_console_that_it_cannot_hear() {
+        for requests in [1, 2] {
+            let (mut guard, now) = (crane(), hawser::now());
+            let write = converse(&mut guard, now, 1, requests);
+            guard.set_controller(now + LINGER * 2, SOUTH);
+            (2..40).for_each(|port| _ = converse(&mut guard, now + LINGER * 4, port, 1));
+            guard.set_controller(now + LINGER * 5, NORTH);
+            assert!(!lets_by(&mut guard, now + LINGER * 5, &write));
+            guard.note_epoch(now + LINGER * 7);
+            assert!(!lets_by(&mut guard, now + LINGER * 7, &write), "after an outage");
+        }
+    }
+
+    #[test]
+    fn a_change_of_control_shuts_no_port_that_was_given_up_long_before() {
+        for own in [None, NORTH] {
+            let (mut guard, now) =
+                (Guard::new(Layer::Ip, own, 0, Memory::default()), hawser::now());
+            guard.set_controller(now, NORTH);
+            let ([closed, idle], later) =
+                ([1, 2].map(|it| converse(&mut guard, now, it, 2)), now + LINGER);
+            let recent = converse(&mut guard, later, 3, 2);
+            guard.set_controller(later, None);
+            assert!(own.is_none() || !lets_by(&mut guard, later, &idle));
+            guard.set_controller(later, NORTH);
+            assert!(lets_by(&mut guard, later, &closed) && !lets_by(&mut guard, later, &recent));
+            assert!(own.is_none() || !lets_by(&mut guard, later, &idle), "it had no control");
+        }
+    }
+
+    #[test]
+    fn the_first_word_of_a_desk_ends_the_flows_of_any_other_desk() {
+        for (first_word, goes_on) in [(7, true), (8, false)] {
+            let mut guard = Guard::new(Layer::Ip, None, 0, Memory::default());
+            let spell = |desk| Spell {
+                number: 1,
+                cause: SpellCause::Desk,
+                is_first_word: true,
+                role: hawser::Role::Responder,
+                holder: Holder::Unnamed,
+                generation: None,
+                desk: Some(desk),
+            };
+            guard.begin_spell(Time::default(), spell(7));
+            assert!(passes(&mut guard, 1, 100, None));
+            guard.begin_spell(Time::default(), spell(first_word));
+            assert_eq!(passes(&mut guard, 1, 101, Some(b"hoist")), goes_on);
         }
     }
 

@@ -38,16 +38,20 @@ pub(super) struct Memory {
 pub(super) struct Generations {
     pub own: u32,
     pub controllers: u32,
+    /// The far end behind a switchboard, if one has been named.
+    pub desk: Option<u16>,
 }
 
 impl Generations {
     fn line(self) -> String {
-        format!("generations {} {}\n", self.own, self.controllers)
+        let desk = self.desk.map(|it| format!(" {it}")).unwrap_or_default();
+        format!("generations {} {}{desk}\n", self.own, self.controllers)
     }
 
     fn parse(line: &str) -> Option<Self> {
-        let (own, controllers) = line.strip_prefix("generations ")?.split_once(' ')?;
-        Some(Self { own: own.parse().ok()?, controllers: controllers.parse().ok()? })
+        let mut words = line.strip_prefix("generations ")?.split(' ');
+        let (own, controllers) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
+        Some(Self { own, controllers, desk: words.next().and_then(|it| it.parse().ok()) })
     }
 }
 
@@ -117,5 +121,18 @@ impl Memory {
     pub fn clear(&mut self) {
         self.name.iter().for_each(|name| remove_boot_file(name));
         self.lines = 0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_line_keeps_the_desk_if_there_is_one() {
+        for (line, desk) in [("generations 1 2", None), ("generations 1 2 65535", Some(u16::MAX))] {
+            let known = Generations { own: 1, controllers: 2, desk };
+            assert!(known.line().trim() == line && Generations::parse(line) == Some(known));
+        }
     }
 }
