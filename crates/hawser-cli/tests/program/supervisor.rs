@@ -143,6 +143,7 @@ fn under_its_unit_a_service_outlasts_a_pause_but_not_a_stuck_worker() {
         assert!(is_triggered, "{kind}");
     }
     assert!(UNIT.contains("\nWatchdogSec=1h\n"), "systemd's own timer counts a pause");
+    assert!(UNIT.contains("\nNotifyAccess=all\n"), "a child sends the trigger");
 }
 
 /// The system calls that a word of a `SystemCallFilter` stands for.

@@ -274,12 +274,12 @@ impl Line {
     }
 }
 
-/// Sends on every line until each has delivered 100 more, and checks that all is accounted for. Each round waits until
-/// the one before is accounted for, so the load follows what the machine carries.
+/// Sends on every line until each has delivered 100 more, and checks that all is accounted for. Many lines could overload a
+/// thread, so each of their rounds waits until the one before is accounted for.
 pub fn exercise(lines: &mut [Line]) {
     let goals: Vec<_> = lines.iter().map(|line| line.checker.delivered + 100).collect();
     eventually("messages get through", || {
-        if lines.iter().all(|line| line.checker.next == line.sent) {
+        if lines.len() < 20 || lines.iter().all(|line| line.checker.next == line.sent) {
             lines.iter_mut().for_each(|line| line.send(3));
         }
         let arrived = |(line, &goal): (&mut Line, _)| {

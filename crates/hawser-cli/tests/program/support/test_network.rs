@@ -1,7 +1,9 @@
 //! A console, a crane and a pool of relays whose files a test rewrites while they run.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
 use std::net::{SocketAddr, UdpSocket};
+use std::sync::LazyLock;
 
 use hawser::config::text::Text;
 use hawser_daemon::log::{Changes, Event};
@@ -63,8 +65,12 @@ impl Ends {
     }
 }
 
+/// Each test has its own, since all ends of a host that have one key and id share their releases and generations.
 pub fn key(role: Role) -> PrivateKey {
-    PrivateKey::from_bytes([role as u8 + 1; 32])
+    static OF_RUN: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+    let mut random =
+        fastrand::Rng::with_seed(OF_RUN.hash_one((std::thread::current().name(), role as u8)));
+    PrivateKey::from_bytes(std::array::from_fn(|_| random.u8(..)))
 }
 
 pub fn changes(started: usize, stopped: usize, rerouted: usize) -> Changes {
