@@ -175,10 +175,7 @@ const PHASED_LIES: [Lie; 33] = [
     ("the very last send gets no number", 12, |record| {
         record.sources.iter_mut().for_each(|it| it.sends.extend(it.sends.last().copied()))
     }),
-    ("a gap while the client was not reading", 12, |record| {
-        let Sink { frames, unread, .. } = not_reading(record);
-        frames.remove(frames.iter().position(|it| it.kind == LOST && it.at > unread.0).unwrap());
-    }),
+    ("a gap, though the client was reading", 12, |record| not_reading(record).unread = (0, 0)),
     ("a gap after the client has read again", 12, |record| {
         let frames = &mut not_reading(record).frames;
         let mut messages = (0..frames.len()).filter(|it| frames[*it].kind == MESSAGE);

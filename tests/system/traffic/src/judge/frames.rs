@@ -61,12 +61,36 @@ impl<'a> Judge<'a> {
         frames
     }
 
-    /// A client's frames, or those that its log stands for.
+    /// A client's frames, with reports in place of those that it dropped while it did not read.
     pub(super) fn frames_of(&self, sink: &Sink) -> Vec<Frame> {
-        match self.case.is_bare(sink.stream, sink.crane) {
-            true => self.frames_from_log(sink),
-            false => sink.frames.clone(),
+        if self.case.is_bare(sink.stream, sink.crane) {
+            return self.frames_from_log(sink);
         }
+        let (mut frames, mut last, mut next) = (Vec::<Frame>::new(), Frame::default(), 0);
+        for &frame in &sink.frames {
+            if matches!(frame.kind, MESSAGE | LOST) {
+                let was_unread = last.at < sink.unread.1 && sink.unread.0 < frame.at;
+                if was_unread && frame.epoch == last.epoch && frame.number > next {
+                    let heard_last =
+                        frames.iter().find(|it| it.kind == MESSAGE && it.at + MS > last.at);
+                    frames.extend(heard_last.map(|it| Frame {
+                        kind: LATE,
+                        value: next - it.number,
+                        ..*it
+                    }));
+                    frames.push(Frame {
+                        kind: LOST,
+                        number: next,
+                        value: frame.number - next,
+                        ..last
+                    });
+                }
+                (last, next) =
+                    (frame, frame.number + if frame.kind == LOST { frame.value } else { 1 });
+            }
+            frames.push(frame);
+        }
+        frames
     }
 
     fn epochs(&mut self, sink: &Sink, frames: &[Frame]) -> Vec<Epoch> {
