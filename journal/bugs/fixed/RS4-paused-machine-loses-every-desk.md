@@ -8,11 +8,11 @@ Status: fixed
 
 **The cause.** With `WatchdogSec=2s`, systemd's timer had run out before the service could answer.
 
-**The fix.** A child process judges the workers by counting its own waits of 250 ms, so a pause of any length is one wait. After nine with no answer it sends `WATCHDOG=trigger`. All units have `WatchdogSec=1h` as a backstop.
+**The fix.** A child process judges the workers by counting its own waits of 250 ms, so a pause of any length is one wait. After nine with no answer it aborts the service. All units have `WatchdogSec=1h` as a backstop.
 
-**What failed.** At first a thread did that. A process that was stopped as a whole was then restarted only after an hour, and `a_stuck_service_is_restarted` failed.
+**What failed.** At first a thread did that. A process that was stopped as a whole was then restarted only after an hour, and `a_stuck_service_is_restarted` failed. A child that sent `WATCHDOG=trigger` needed `NotifyAccess=all`, which broke the units' limit of exposure.
 
-**The cost.** One more process, and four calls a second through each worker in place of two. The trigger needs systemd 243 and `NotifyAccess=all`.
+**The cost.** One more process, and four calls a second through each worker in place of two.
 
 **The test** is `under_its_unit_a_service_outlasts_a_pause_but_not_a_stuck_worker`, in `program/supervisor.rs`.
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hawser_testkit::{TIMEOUT, eventually, reserve_address};
 use nix::sys::ptrace;
-use nix::sys::wait::{WaitPidFlag, waitpid};
+use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::Pid;
 use rustix::process::Signal;
 
@@ -137,13 +137,12 @@ fn under_its_unit_a_service_outlasts_a_pause_but_not_a_stuck_worker() {
         systemd.is_fed();
 
         let worker = systemd.stop_thread(worker);
-        let mut all = std::iter::from_fn(|| systemd.next(TIMEOUT));
-        let is_triggered = all.any(|text| text == "WATCHDOG=trigger\n");
-        ptrace::detach(worker, None).unwrap();
-        assert!(is_triggered, "{kind}");
+        eventually("it is aborted", || {
+            let status = waitpid(worker, Some(WaitPidFlag::__WALL | WaitPidFlag::WNOHANG)).unwrap();
+            matches!(status, WaitStatus::Signaled(_, nix::sys::signal::Signal::SIGABRT, _))
+        });
     }
     assert!(UNIT.contains("\nWatchdogSec=1h\n"), "systemd's own timer counts a pause");
-    assert!(UNIT.contains("\nNotifyAccess=all\n"), "a child sends the trigger");
 }
 
 /// The system calls that a word of a `SystemCallFilter` stands for.

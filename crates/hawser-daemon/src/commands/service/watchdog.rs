@@ -12,6 +12,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
+use rustix::process::{Signal, getppid, kill_process};
 use sd_notify::NotifyState;
 
 use super::process::{notify, spawn};
@@ -76,6 +77,7 @@ pub fn is_watcher() -> bool {
 pub fn watch() -> io::Result<()> {
     let mut answers = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     answers.set_read_timeout(Some(WAIT))?;
+    let service = getppid().ok_or(ErrorKind::NotFound)?;
     let mut waits = 0;
     loop {
         match answers.read(&mut [0; 64]) {
@@ -85,9 +87,11 @@ pub fn watch() -> io::Result<()> {
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
             Err(error) => return Err(error),
         }
-        // The first may have passed before the ping. systemd ignores a sender that has already ended.
-        if waits == MOST_WAITS + 1 {
-            notify(&[NotifyState::WatchdogTrigger]);
+        // The first may have passed before the ping.
+        if waits > MOST_WAITS {
+            // As systemd would. To ask it, the unit would have to trust all its processes' notifications.
+            kill_process(service, Signal::ABORT)?;
+            return Ok(kill_process(service, Signal::CONT)?);
         }
     }
 }
