@@ -133,13 +133,13 @@ class Site(Rig):
         for number, node in enumerate(self.names):
             for name in (f"{node}{it}" for it in range(4)):
                 clients.append((name, 7630 + number, self.loop.read(udp(), functools.partial(reply, name))))
-        flows = Flows(self, self.names)
+        self.flows = Flows(self, self.names, self.count)
 
         def tick() -> None:
             for name, port, it in clients:
                 send(it, seal(name, next(self.count)), port)
             for node in [*self.names, "crane"]:
-                flows.send(node, seal(node, next(self.count)))
+                self.flows.send(node)
 
         self.loop.every(0.05, tick)
 

@@ -5,9 +5,11 @@ import copy
 import random
 from collections.abc import Callable
 from pathlib import Path
+from socket import IPPROTO_UDP
 
 from cases.consoles import Site, console_of
 from cases.disks import CONSOLES, SLACK
+from cases.swarm_flows import BOTH_WAYS, FRESH, FROM_CRANE, TO_CRANE
 from rig.files import edit
 from rig.record import Note, Record, now, of, sleep
 from rig.verdict import Finding, Judgement
@@ -76,6 +78,7 @@ def play(seed: int, seconds: float) -> Record:
     last = rng.choice(site.names)
     site.note("last")
     site.command("take", last)
+    site.flows.open_fresh("crane")
     sleep(2.2)
     site.note("end")
     return [dict(it, console=console_of(it)) if it["kind"] == "controller" else it for it in site.finish()]
@@ -195,16 +198,45 @@ def judge(record: Record) -> Judgement:
 
     # The tunnel refuses only what was sent, in a flow that had reached the crane before a change of control.
     # A crane that lists its consoles ends its flows when it restarts, and a console when it is told to release.
-    firsts = {it["port"]: it for it in reversed(of(record, "packet", node="crane"))}
     restarts = [it["t"] for kind in ("start", "reload") for it in of(record, kind, node="crane")]
+    packets = of(record, "packet")[::-1]
+    firsts = {(it["writer"], it["protocol"], it["port"]): it["sent"] for it in packets if it["node"] == "crane"}
+    first_answers = {it["node"]: it["t"] for it in packets if it["writer"] == "crane" and it["protocol"] == BOTH_WAYS}
+
+    def may_have_ended(console: str, protocol: int, port: int, until: float) -> bool:
+        since = firsts.get((console, protocol, port), float("inf"))
+        if protocol == BOTH_WAYS and until < since:
+            # A console writes in this flow before it has control, so its own take ends it if an answer comes first.
+            return first_answers.get(console, float("inf")) <= until + SLACK
+        return any(since - SLACK <= t <= until + SLACK for t in times + restarts) or any(
+            c["node"] == console and c["began"] <= until and since <= c["t"] for c in releases
+        )
+
     for it in of(record, "refusal"):
+        owners = CONSOLES if it["node"] == "crane" else [it["node"]]
         if it["port"] is None:
             fail("bytes", it, f"an error quotes bytes that {it['node']} never sent")
-        elif not (first := firsts.get(it["port"])) or not (
-            any(first["sent"] - SLACK <= t <= it["t"] + SLACK for t in times + restarts)
-            or any(c["node"] == first["writer"] and c["began"] <= it["t"] and first["sent"] <= c["t"] for c in releases)
-        ):
-            fail("refusal", it, f"{it['node']} was refused in flow {it['port']}, which no change of control had ended")
+        elif it["protocol"] in (TO_CRANE, FROM_CRANE):
+            fail("refusal", it, f"{it['node']} was refused in a flow that goes only one way")
+        elif not any(may_have_ended(owner, it["protocol"], it["port"], it["t"]) for owner in owners):
+            fail("refusal", it, f"{it['node']} was refused in {it['protocol'], it['port']}, which nothing had ended")
+
+    # If a flow was answered under one control, nothing that is written in it after that control reaches the crane.
+    arrived: dict[tuple[str, int, int], float] = {}
+    ended: dict[tuple[str, int, int], float] = {}
+    for it in record:
+        if it["kind"] in ("exit", "start", "reload") and it["node"] == "crane":
+            arrived.clear()  # It stores only the flows that it has answered.
+        elif it["kind"] == "packet" and it["node"] == "crane":
+            flow = (it["writer"], it["protocol"], it["port"])
+            arrived.setdefault(flow, it["t"])
+            if flow in ended and ended[flow] < it["sent"]:
+                fail("flow-ends", it, f"{flow} reached the crane after a change of control had ended it")
+        elif it["kind"] == "packet":
+            flow, following = (it["node"], it["protocol"], it["port"]), bisect.bisect(times, it["t"])
+            is_answer = flow in arrived and arrived[flow] < it["sent"]
+            if is_answer and following < len(times) and controllers(it["sent"], it["t"]) == {it["node"]}:
+                ended.setdefault(flow, times[following])
 
     # Once all is healed, everyone agrees and everything flows. So it does after one more take.
     calm, last, end = of(record, "calm")[0], of(record, "last")[0], of(record, "end")[0]
@@ -218,12 +250,13 @@ def judge(record: Record) -> Judgement:
             ]
             if told[-1] != console:
                 fail("agree", it, f"{node} was last told {told[-1]}, and the crane names {console}")
+        two_way = [IPPROTO_UDP, FRESH] if it is end else [IPPROTO_UDP]
         for kind, fields in (
             [
                 ("message", dict(writer=console)),
                 ("message", dict(node=console)),
-                ("packet", dict(writer=console)),
-                ("packet", dict(node=console)),
+                *(("packet", dict(writer=console, protocol=p)) for p in (*two_way, TO_CRANE)),
+                *(("packet", dict(node=console, protocol=p)) for p in (*two_way, FROM_CRANE, BOTH_WAYS)),
                 ("reply", dict(client=f"{console}0")),
             ]
             if console
@@ -231,6 +264,14 @@ def judge(record: Record) -> Judgement:
         ):
             if not any(begin < m["t"] < it["t"] for m in of(record, kind, **fields)):
                 fail("recovers", it, f"with no fault, no {kind} with {fields}")
+        if console:
+            outcomes = []
+            if ended.get((console, BOTH_WAYS, 0), it["t"]) > begin:
+                outcomes += of(record, "packet", writer=console, protocol=BOTH_WAYS)
+            if may_have_ended(console, BOTH_WAYS, 0, it["t"]):
+                outcomes += of(record, "refusal", node=console, protocol=BOTH_WAYS)
+            if not any(begin < m["t"] < it["t"] for m in outcomes):
+                fail("recovers", it, f"with no fault, protocol {BOTH_WAYS} of {console} had no due arrival or refusal")
     counts = ", ".join(f"{len(of(record, it))} of kind `{it}`" for it in ("message", "reply", "packet", "refusal"))
     return wrong, f"{len(of(record, 'command', ok=True))} of {len(takes + releases)} commands confirmed, {counts}"
 
@@ -254,9 +295,18 @@ def falsify(record: Record) -> Judgement:
         return take
 
     def needless_refusal(copied: Record) -> None:
-        it = pick(copied, "packet", node="crane")
+        it = pick(copied, "packet", node="crane", protocol=IPPROTO_UDP)
         it["port"] = 1
         copied.append(dict(it, kind="refusal", node=it["writer"]))
+
+    def outliving_flow(copied: Record) -> None:
+        it, t = dict(pick(copied, "packet", node="crane"), port=1), copied[-1]["t"]
+        copied += [
+            dict(it, sent=t + 1, t=t + 1),
+            dict(it, sent=t + 2, t=t + 2, node=it["writer"], writer="crane"),
+            dict(pick(copied, "controller", node="crane", stream=0), t=t + 3, console=None),
+            dict(it, sent=t + 4, t=t + 4),
+        ]
 
     lies: dict[str, Callable[[Record], None]] = {
         "one-controller": lambda r: stranger(pick(r, "message", node="crane"), "writer"),
@@ -266,6 +316,7 @@ def falsify(record: Record) -> Judgement:
         "bytes": lambda r: pick(r, "request").update(writer=None),
         "own-reply": lambda r: stranger(pick(r, "reply"), "client"),
         "refusal": needless_refusal,
+        "flow-ends": outliving_flow,
         "reason": extra_controller,
         "take-done": lambda r: stranger(later(pick(r, "command")), "node"),
         "release-done": lambda r: r.append(later(dict(pick(r, "command"), verb="release"))),
