@@ -47,8 +47,10 @@ pub struct SpellReaders(Arc<Mutex<Readers>>);
 #[derive(Default)]
 struct Readers {
     peers: HashMap<String, OfPeer>,
-    /// The names that no peer has now.
+    /// The names that no peer has now. Each keeps its readers, since it may come back.
     gone: HashSet<String>,
+    /// Those of them whose last spell has not been ended yet.
+    unended: HashSet<String>,
 }
 
 #[derive(Default)]
@@ -130,6 +132,7 @@ impl SpellReaders {
     pub fn add_peer(&self, name: &str) -> PeerReaders {
         let readers = &mut *self.0.lock();
         readers.gone.remove(name);
+        readers.unended.remove(name);
         readers.peers.entry(name.into()).or_default().running += 1;
         PeerReaders { all: self.clone(), name: name.into() }
     }
@@ -137,8 +140,14 @@ impl SpellReaders {
     /// Keeps `word` up to date for the peers of this name, for as long as it exists. It first gets what it has missed.
     pub fn follow(&self, name: &str, word: &Arc<SpellWord>) {
         let readers = &mut *self.0.lock();
-        let Some(peer) = readers.peers.get_mut(name) else { return word.end_all() };
-        word.count(peer.changes);
+        if !readers.peers.contains_key(name) {
+            readers.note_gone(name);
+        }
+        let peer = readers.peers.entry(name.into()).or_default();
+        match peer.running > 0 || readers.unended.contains(name) {
+            true => word.count(peer.changes),
+            false => word.end_all(),
+        }
         if peer.words.len() == peer.words.capacity() {
             peer.words.retain(|it| it.strong_count() > 0);
         }
@@ -149,29 +158,73 @@ impl SpellReaders {
 impl PeerReaders {
     /// Tells each reader that the spell before this one has ended.
     pub fn begin(&self, spell: Spell) {
-        let change = if spell.cause == SpellCause::Desk { DESK } else { CONSOLE };
-        let Readers { peers, gone } = &mut *self.all.0.lock();
+        self.count(if spell.cause == SpellCause::Desk { DESK } else { CONSOLE });
+    }
+
+    fn count(&self, change: u64) {
+        let Readers { peers, unended, .. } = &mut *self.all.0.lock();
         let peer = peers.get_mut(&self.name).expect("it is running");
         peer.changes |= change;
         peer.words.iter().filter_map(Weak::upgrade).for_each(|it| it.count(change));
         // This may be one of those under a new name.
-        let former = gone.drain().filter_map(|name| peers.remove(&name)).flat_map(|it| it.words);
-        former.filter_map(|it| it.upgrade()).for_each(|it| it.end_all());
+        let former = unended.drain().flat_map(|name| &peers[&name].words);
+        former.filter_map(Weak::upgrade).for_each(|it| it.end_all());
     }
 }
 
 impl Drop for PeerReaders {
     fn drop(&mut self) {
-        let Readers { peers, gone } = &mut *self.all.0.lock();
+        let readers = &mut *self.all.0.lock();
+        let peer = readers.peers.get_mut(&self.name).expect("it is running");
+        peer.running -= 1;
+        if peer.running == 0 {
+            readers.note_gone(&self.name);
+            readers.unended.insert(self.name.clone());
+        }
+    }
+}
+
+impl Readers {
+    /// Before the set grows, it forgets the names that have no reader.
+    fn note_gone(&mut self, name: &str) {
+        let Self { peers, gone, unended } = self;
         if gone.len() == gone.capacity() {
             let has_no_reader =
                 |name: &String| peers[name].words.iter().all(|it| it.strong_count() == 0);
-            Vec::from_iter(gone.extract_if(has_no_reader))
-                .iter()
-                .for_each(|it| _ = peers.remove(it));
+            for name in Vec::from_iter(gone.extract_if(has_no_reader)) {
+                peers.remove(&name);
+                unended.remove(&name);
+            }
         }
-        let peer = peers.get_mut(&self.name).expect("it is running");
-        peer.running -= 1;
-        gone.extend((peer.running == 0).then(|| self.name.clone()));
+        gone.insert(name.into());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_word_follows_a_peer_that_was_absent_while_another_began_a_spell() {
+        for follows_at in 0..4 {
+            let (readers, word) = (SpellReaders::default(), Arc::<SpellWord>::default());
+            let step = |at| (at == follows_at).then(|| readers.follow("crane", &word));
+            let stamp = || word.stamp(Bond { to_console: true, to_desk: false });
+            let other = readers.add_peer("other");
+            step(0);
+            let old = readers.add_peer("crane");
+            step(1);
+            drop(old);
+            step(2);
+            let first = stamp();
+            other.count(CONSOLE);
+            step(3);
+            assert!(!first.lasts(word.read()), "it may have been renamed, {follows_at}");
+            let (new, second) = (readers.add_peer("crane"), stamp());
+            other.count(CONSOLE);
+            assert!(second.lasts(word.read()), "{follows_at}");
+            new.count(CONSOLE);
+            assert!(!second.lasts(word.read()), "{follows_at}");
+        }
     }
 }

@@ -149,3 +149,32 @@ fn streams_that_return_together_each_get_their_own_rings() {
         }
     }
 }
+
+/// A child that another thread starts has such a copy of each socket, until its `exec`.
+#[test]
+fn a_reload_waits_for_its_own_port_while_a_copy_of_the_old_socket_lives() {
+    let mut pair = Pair::new(&[("hoist", "")]);
+    let crane = pair.open(CRANE, Kind::Linked);
+    let copy_if_bound_there = |number: i32| {
+        // SAFETY: it only asks for the address, which fails if the descriptor has been closed.
+        #[allow(unsafe_code, reason = "the endpoint does not show its sockets")]
+        let socket = unsafe { std::os::fd::BorrowedFd::borrow_raw(number) };
+        let address = rustix::net::getsockname(socket).ok()?;
+        (address == pair.address.into()).then(|| socket.try_clone_to_owned().unwrap())
+    };
+    let open = fs::read_dir("/proc/self/fd").unwrap().flatten();
+    let copy = open
+        .filter_map(|it| it.file_name().to_str()?.parse().ok())
+        .find_map(copy_if_bound_there)
+        .unwrap();
+    pair.fixture.edit("crane.toml", "name = 'peer'", "name = 'renamed'");
+    thread::spawn(move || {
+        thread::sleep(Duration::from_millis(1200));
+        drop(copy);
+    });
+    crane.reload().unwrap();
+    let (_console, sender, _) = pair.sender("hoist");
+    let mut receiver = crane.peer("renamed").unwrap().receiver("hoist").unwrap();
+    meet(&sender, &mut receiver);
+    carries(&sender, &mut receiver, 0..10);
+}

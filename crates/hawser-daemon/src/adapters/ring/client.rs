@@ -189,6 +189,7 @@ impl Client {
         while let Some(miss) = self.next_miss() {
             visit(Progress::Named(miss));
         }
+        self.misses.release(self.misses.position());
         while self.corrections.pop_front_if(|it| it.0 < released).is_some() {}
         while let Some(listed) = self.pop_before(released) {
             visit(Progress::Released(listed));

@@ -447,6 +447,22 @@ mod tests {
     }
 
     #[test]
+    fn a_program_can_name_any_number_of_separate_misses() {
+        let mut outflow = in_an_epoch();
+        let mut reader = attach(&mut outflow);
+        let memory = &outflow.client.as_ref().unwrap().attachment.memory;
+        let mut misses = hawser::ring::Writer::new(memory.inbound());
+        for first in (0..40_000).step_by(2) {
+            deliver(&mut outflow, first..first + 2);
+            let miss = Miss { epoch: EPOCH, numbers: only(Seq(first)), late: None };
+            assert!(misses.push(&Label::Miss(miss), &[]) && misses.publish(), "{first}");
+            take(&mut outflow, &mut reader);
+            outflow.maintain(now());
+        }
+        assert_eq!(outflow.failures().lost, 20_000);
+    }
+
+    #[test]
     fn a_program_that_reads_a_correction_judges_its_own_messages() {
         let (mut outflow, since) = (in_an_epoch(), now());
         let mut first = attach(&mut outflow);
