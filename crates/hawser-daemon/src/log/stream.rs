@@ -179,9 +179,9 @@ impl StreamLog {
         self.logger.write(Some(&self.queue.name), event);
     }
 
-    /// Logs losses of an earlier epoch. The caller limits their rate.
-    pub fn write_earlier(&self, among: super::Numbers, lost: u64) {
-        self.logger.write(Some(&self.queue.name), super::Event::LostEarlier { among, lost });
+    /// Logs misses of an earlier epoch. The caller limits their rate.
+    pub fn write_earlier(&self, event: super::Event) {
+        self.logger.write(Some(&self.queue.name), event);
     }
 
     /// Writes the held events if the limit now allows that. Call this periodically.

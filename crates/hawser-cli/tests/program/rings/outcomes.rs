@@ -176,3 +176,18 @@ fn what_a_reader_leaves_of_an_earlier_epoch_is_logged() {
     let among = hawser_daemon::log::Numbers { epoch: old, first: 0, count: 30 };
     pair.crane.wait_for(|it| *it == Logged::LostEarlier { among, lost: 30 });
 }
+
+#[test]
+fn a_message_that_proves_late_in_the_next_epoch_is_logged() {
+    let pair = Pair::new(&[("video", "")]);
+    let ((_console, sender, _), (_crane, mut receiver)) =
+        (pair.sender("video"), pair.receiver("video"));
+    let old = meet(&sender, &mut receiver);
+    receiver.stream().start_lending();
+    send(&sender, 0..1, 0);
+    let Event::Message(held) = next(&mut receiver) else { panic!("it is lost") };
+    sender.stream().restart().unwrap().sender().unwrap().wait_for_epoch(TIMEOUT).unwrap();
+    assert!(held.into_loan().0.hand_over(true));
+    let among = hawser_daemon::log::Numbers { epoch: old, first: 0, count: 1 };
+    pair.crane.wait_for(|it| *it == Logged::LateEarlier { among, late: 1 });
+}

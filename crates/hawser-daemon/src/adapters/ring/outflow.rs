@@ -19,9 +19,9 @@ use super::places::Attachment;
 use super::session::Session;
 use super::taken::Taken;
 use crate::adapters::ledger::Ledger;
-use crate::log::Numbers;
+use crate::log::{Event as Logged, Numbers};
 
-/// The losses of earlier epochs get so many lines at once. Beyond that, one line stands for several runs.
+/// The misses of earlier epochs get so many lines at once. Beyond that, one line stands for several runs.
 const EARLIER_LINES: usize = 8;
 
 pub(super) struct Outflow {
@@ -46,9 +46,13 @@ struct Receiving {
     taken: Taken,
     /// The application checks a message once more after it has released it, and may then still name it as lost.
     last_taken: Option<(Epoch, Seq)>,
-    /// The losses of earlier epochs that are not in the log yet: their span, and their count.
-    earlier: Vec<(Epoch, Range<u64>, u64)>,
+    lost_earlier: Earlier,
+    late_earlier: Earlier,
 }
+
+/// The misses of earlier epochs that are not in the log yet: their span, and their count.
+#[derive(Default)]
+struct Earlier(Vec<(Epoch, Range<Seq>, u64)>);
 
 /// What an application that attaches is told first.
 #[derive(Default)]
@@ -83,7 +87,8 @@ impl Outflow {
                 bond: Bond::default(),
                 agreed_deadline: None,
                 last_taken: None,
-                earlier: Vec::new(),
+                lost_earlier: Earlier::default(),
+                late_earlier: Earlier::default(),
                 taken: Taken::default(),
             }),
             ..Self::of_send_stream()
@@ -311,28 +316,19 @@ impl Receiving {
         match (is_open, epoch == self.ledger.epoch()) {
             (false, _) => {}
             (true, true) => self.ledger.lose(seq),
-            (true, false) => self.lose_earlier(epoch, seq.0),
-        }
-    }
-
-    fn lose_earlier(&mut self, epoch: Epoch, number: u64) {
-        self.ledger.failures.lost += 1;
-        let is_full = self.earlier.len() >= EARLIER_LINES;
-        match self.earlier.last_mut().filter(|it| it.0 == epoch && (is_full || it.1.end == number))
-        {
-            Some((_, span, count)) => {
-                (*span, *count) = (span.start.min(number)..span.end.max(number + 1), *count + 1)
+            (true, false) => {
+                self.ledger.failures.lost += 1;
+                self.lost_earlier.add(epoch, only(seq), 1);
             }
-            None => self.earlier.push((epoch, number..number + 1, 1)),
         }
     }
 
     fn log_earlier(&mut self) {
-        for (epoch, Range { start, end }, lost) in self.earlier.drain(..) {
-            self.ledger
-                .log
-                .write_earlier(Numbers { epoch, first: start, count: end - start }, lost);
-        }
+        let lost =
+            self.lost_earlier.drain().map(|(among, lost)| Logged::LostEarlier { among, lost });
+        let late =
+            self.late_earlier.drain().map(|(among, late)| Logged::LateEarlier { among, late });
+        lost.chain(late).for_each(|it| self.ledger.log.write_earlier(it));
     }
 
     fn name_late(&mut self, epoch: Epoch, numbers: Range<Seq>, count: u64) {
@@ -340,7 +336,29 @@ impl Receiving {
         self.ledger.outcomes.miss(epoch, count);
         if epoch == self.ledger.epoch() {
             self.ledger.report(StreamEvent::Late(numbers));
+        } else {
+            self.late_earlier.add(epoch, numbers, count);
         }
+    }
+}
+
+impl Earlier {
+    fn add(&mut self, epoch: Epoch, numbers: Range<Seq>, count: u64) {
+        let is_full = self.0.len() >= EARLIER_LINES;
+        match self.0.last_mut().filter(|it| it.0 == epoch && (is_full || it.1.end == numbers.start))
+        {
+            Some((_, span, sum)) => {
+                (*span, *sum) =
+                    (span.start.min(numbers.start)..span.end.max(numbers.end), *sum + count)
+            }
+            None => self.0.push((epoch, numbers, count)),
+        }
+    }
+
+    fn drain(&mut self) -> impl Iterator<Item = (Numbers, u64)> {
+        self.0.drain(..).map(|(epoch, Range { start, end }, sum)| {
+            (Numbers { epoch, first: start.0, count: end.0 - start.0 }, sum)
+        })
     }
 }
 
