@@ -176,8 +176,8 @@ impl Endpoint {
         let _span = intake.driver.span(handle).entered();
         let connection = &mut self.slots[handle.0].connection;
         let outcome = connection.handle_opening(self.clock, header, received, &mut self.trunks);
+        self.list(handle);
         if let Ok(()) | Err(DropReason::NoRoom) = outcome {
-            self.list(handle);
             self.charge(intake.driver, handle);
         }
         outcome
