@@ -38,8 +38,9 @@ fn all_agree(kind: Kind, seed: u64) {
     let mut pair = Pair::new(&[("video", "deadline = '100ms'")]);
     if !rng.bool() {
         pair.rewrite(CRANE, &[("video", "deadline = '100ms'\ndelivery = 'unordered'")]);
-        pair.restart(CRANE);
+        // In the other order, the crane could begin an epoch with the console that is about to end.
         pair.restart(CONSOLE);
+        pair.restart(CRANE);
     }
     let (mut crane, (_console, sender, _)) = (pair.open(CRANE, kind), pair.sender("video"));
     let open = |crane: &Endpoint| crane.peer("peer").unwrap().receiver("video").unwrap();
