@@ -21,8 +21,6 @@ pub(super) struct Reads {
     unread: Vec<Unread>,
     /// What the connections' packets have taken in this turn.
     spent: TimeDelta,
-    /// What the datagrams that reached no connection have taken.
-    pub wasted: TimeDelta,
     /// When the last turn stopped reading, and how long it then took for its messages.
     ended: Time,
     fed_for: TimeDelta,
@@ -72,7 +70,7 @@ impl Endpoint {
 
 impl Reads {
     pub fn begin_turn(&mut self) {
-        (self.spent, self.wasted) = Default::default();
+        self.spent = TimeDelta::ZERO;
         self.unread.iter_mut().for_each(|it| it.batches = 0);
     }
 

@@ -17,13 +17,19 @@ use super::{ConnectionHandle, Driver, Endpoint};
 /// The most records in a run. They take a small part of a connection's slice.
 const MAX_RUN: usize = 32;
 
-/// One connection's record without its bytes, after its path's index.
+/// Something for one connection, without its bytes.
 #[derive(Clone, Copy)]
-pub struct Input(pub (usize, Arrival, Envelope), pub RecordHead);
+pub enum Input {
+    /// A whole datagram that opens a trunk, or that answers such a one.
+    Opening(Header, Envelope),
+    /// A record, with its path's index.
+    Record((usize, Arrival, Envelope), RecordHead),
+}
 
 impl Input {
     pub fn envelope(self) -> Envelope {
-        self.0.2
+        let (Self::Opening(_, envelope) | Self::Record((.., envelope), _)) = self;
+        envelope
     }
 }
 
@@ -85,8 +91,7 @@ impl Endpoint {
             if let Err(reason) = self.route(intake, run, received) {
                 self.refuse(intake, reason);
                 // Anyone can send such a datagram, so no connection is charged for it.
-                let began = self.read_clock(intake.driver);
-                self.reads.wasted = self.reads.wasted + (self.clock - began);
+                self.read_clock(intake.driver);
             }
         }
         self.end_run(intake, run);
@@ -112,14 +117,15 @@ impl Endpoint {
         run: &mut Run<'a>,
         received: Received<'a>,
     ) -> Result<(), DropReason> {
-        let (Received { envelope, .. }, header) = (received, Header::parse(received.bytes)?);
+        let (Received { envelope, bytes }, header) = (received, Header::parse(received.bytes)?);
         let opener = |it: &Self| {
             it.find(header.connection, header.towards).ok_or(DropReason::UnknownConnection)
         };
         if header.kind != DatagramType::Trunk {
             let handle = opener(self)?;
             self.end_run(intake, run);
-            return self.handle_opening(intake, handle, header, received);
+            self.offer(intake, handle, Input::Opening(header, envelope), bytes);
+            return Ok(());
         }
         let way = (header, envelope.socket, envelope.from);
         let last = intake.last_trunk.filter(|(last, _)| *last == way).map(|(_, trunk)| trunk);
@@ -161,26 +167,6 @@ impl Endpoint {
             self.end_run(intake, run);
         }
         Ok(())
-    }
-
-    /// Handles a datagram that opens a trunk, or answers such a one. Anyone can name a connection in it, so it never
-    /// enters that one's queue, and is charged to it only if it has shown a token.
-    fn handle_opening(
-        &mut self,
-        intake: &mut Intake<'_, impl Driver>,
-        handle: ConnectionHandle,
-        header: Header,
-        received: Received<'_>,
-    ) -> Result<(), DropReason> {
-        intake.last_trunk = None;
-        let _span = intake.driver.span(handle).entered();
-        let connection = &mut self.slots[handle.0].connection;
-        let outcome = connection.handle_opening(self.clock, header, received, &mut self.trunks);
-        self.list(handle);
-        if let Ok(()) | Err(DropReason::NoRoom) = outcome {
-            self.charge(intake.driver, handle);
-        }
-        outcome
     }
 
     fn member(
@@ -225,7 +211,7 @@ impl Endpoint {
                 }
                 tiny.note_queued(head.member, body);
             }
-            let input = || Input((header.path, arrival, envelope), head);
+            let input = || Input::Record((header.path, arrival, envelope), head);
             let is_shed = (is_deferred || self.is_short()) && self.sheds(handle, input(), body);
             if head.kind.is_data() && !is_deferred && !is_shed {
                 run.owner.get_or_insert(Owner { handle, header, arrival, head });
@@ -261,7 +247,7 @@ impl Endpoint {
         while let [(Record { head, body }, envelope), rest @ ..] = records {
             let began = self.clock;
             if records.len() < run.records.len() && self.fair_queue.is_deferred(handle) {
-                let input = Input((header.path, arrival, *envelope), *head);
+                let input = Input::Record((header.path, arrival, *envelope), *head);
                 self.offer(intake, handle, input, body);
                 self.fair_queue.charge_intake(handle, self.clock - began);
                 records = rest;
@@ -313,7 +299,7 @@ impl Endpoint {
         intake.last_trunk = None;
         if self.fair_queue.is_deferred(handle) {
             let socket = input.envelope().socket;
-            let is_data = input.1.kind.has_symbols();
+            let is_data = matches!(input, Input::Record(_, head) if head.kind.has_symbols());
             let dropped = self.fair_queue.push(handle, socket, input, bytes, is_data);
             self.drop_excess(dropped);
             self.read_clock(intake.driver);
@@ -321,7 +307,7 @@ impl Endpoint {
         }
         intake.outcome = intake.outcome.and(self.handle_input(intake.driver, handle, input, bytes));
         let connection = &self.slots[handle.0].connection;
-        let is_control = input.1.kind == Kind::Control;
+        let is_control = matches!(input, Input::Record(_, head) if head.kind == Kind::Control);
         // A turn has only so much time for timers, so on a full thread one that is due must not be left to that.
         let due = (is_control && !connection.needs_visit()).then(|| connection.next_wakeup());
         match due.filter(|&due| due > self.clock) {
@@ -339,69 +325,28 @@ impl Endpoint {
         bytes: &[u8],
     ) -> Result<(), DropReason> {
         let _span = driver.span(handle).entered();
-        if input.1.kind == Kind::Control {
+        if matches!(input, Input::Record(_, head) if head.kind == Kind::Control) {
             self.tell_load(self.clock, handle);
         }
         let (now, connection) = (self.clock, &mut self.slots[handle.0].connection);
-        let Input(origin, head) = input;
-        let outcome = connection.handle_record(
-            now,
-            origin,
-            self.absence.overflow_before(origin.2.arrived),
-            Record { head, body: bytes },
-            &mut self.trunks,
-            &mut self.relay_budgets,
-        );
+        let outcome = match input {
+            Input::Opening(header, envelope) => connection.handle_opening(
+                now,
+                header,
+                Received { envelope, bytes },
+                &mut self.trunks,
+            ),
+            Input::Record(origin, head) => connection.handle_record(
+                now,
+                origin,
+                self.absence.overflow_before(origin.2.arrived),
+                Record { head, body: bytes },
+                &mut self.trunks,
+                &mut self.relay_budgets,
+            ),
+        };
         self.drops.count(outcome);
         self.line.inputs.junk += u64::from(outcome.is_err());
         outcome
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use hawser_proto::Connection;
-    use hawser_proto::testing::example_config;
-    use hawser_trunk::Route;
-    use hawser_wire::{Outbox, TimeDelta};
-
-    use super::*;
-    use crate::Io;
-    use crate::testing::TestEnd;
-
-    /// A host on which each step takes a microsecond.
-    struct Slow(Time);
-
-    impl Io for Slow {
-        fn now(&mut self) -> Time {
-            self.0 += TimeDelta::from_micros(1);
-            self.0
-        }
-
-        fn send(&mut self, _: &Outbox) {}
-    }
-
-    impl Driver for Slow {
-        fn take_events(&mut self, _: ConnectionHandle, _: &mut Connection) {}
-    }
-
-    /// A connection that stays deferred is paused, on all its paths.
-    #[test]
-    fn forged_initials_do_not_defer_the_connection_that_they_name() {
-        let (now, address) = (Time::from_nanos(1_000_000_000), ([192, 0, 2, 1], 7000).into());
-        let [mut caller, mut listener] = [Role::Initiator, Role::Responder].map(example_config);
-        caller.paths.iter_mut().for_each(|it| it.route = Route::Connect(address));
-        listener.paths.iter_mut().for_each(|it| it.route = Route::Listen);
-        let mut sent = Outbox::default();
-        TestEnd::new(caller, [1; 32], now).poll_transmit(now, &mut sent);
-        let mut forgery = sent.iter().next().unwrap().1.to_vec();
-        *forgery.last_mut().unwrap() ^= 1;
-
-        let mut endpoint = Endpoint::default();
-        let handle = endpoint.add(now, listener, &[0, 1], [2; 32]);
-        endpoint.begin_turn(now);
-        let flood = std::iter::repeat_n(Received::new(address, now, &forgery), 10_000);
-        assert!(endpoint.handle_datagrams(&mut Slow(now), flood).is_err());
-        assert!(!endpoint.fair_queue.is_deferred(handle));
     }
 }

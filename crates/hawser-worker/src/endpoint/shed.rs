@@ -48,7 +48,7 @@ impl Endpoint {
 
     /// Whether to drop a record unread. If so, [`count_unread`](Self::count_unread) must follow.
     pub(super) fn sheds(&mut self, handle: ConnectionHandle, input: Input, body: &[u8]) -> bool {
-        let Input((path, _, envelope), head) = input;
+        let Input::Record((path, _, envelope), head) = input else { return false };
         let is_deferred = self.fair_queue.is_deferred(handle);
         if !(is_deferred || self.is_short()) || !head.kind.has_symbols() {
             return false;
@@ -75,8 +75,9 @@ impl Endpoint {
 
     /// Tells a connection of a record that has been shed. It must have had all the earlier ones.
     pub(super) fn count_unread(&mut self, handle: ConnectionHandle, input: Input, body: &[u8]) {
-        let Input((path, arrival, envelope), head) = input;
-        if !arrival.is_duplicate {
+        if let Input::Record((path, arrival, envelope), head) = input
+            && !arrival.is_duplicate
+        {
             let overflowed_at = self.absence.overflow_before(envelope.arrived);
             let connection = &mut self.slots[handle.0].connection;
             connection.count_unread((path, envelope), overflowed_at, Record { head, body });

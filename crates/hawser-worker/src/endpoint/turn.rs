@@ -269,10 +269,7 @@ impl Endpoint {
     fn give_slice(&mut self, driver: &mut impl Driver, handle: ConnectionHandle) {
         let (slice, share) =
             (self.fair_queue.slice(), self.fair_queue.intake_of(handle) / INTAKE_PARTS);
-        // A flood makes the turns long, and with one slice in each an honest connection would never catch up.
-        let beside_flood = self.reads.wasted / self.fair_queue.deferred_count().max(1) as u64;
-        let mut until =
-            self.clock + slice.max(share).max(beside_flood) + self.fair_queue.owed(handle);
+        let mut until = self.clock + slice.max(share) + self.fair_queue.owed(handle);
         if !std::mem::take(&mut self.slots[handle.0].needs_serving) {
             while let Some((input, bytes)) = self.fair_queue.pop(handle) {
                 if self.sheds(handle, input, &bytes) {
