@@ -1,13 +1,17 @@
 # Status
 
-This is 0.3.0. **It is not ready for a port: a crane can obey the wrong console.** [271 bugs are open](bugs/open), some of them twice under different ids. 6 [cannot be mended](bugs/limits), and 168 are fixed, some in part.
-[The README](../README.md#known-issues) lists the open ones, worst first.
+This is 0.3.0. **It is not ready for a port: hidden pauses can leave messages silently late, and two hosts with one crane's key can obey two consoles.** [134 bugs are open](bugs/open), some of them twice under different ids. 6 [cannot be mended](bugs/limits), and 356 are fixed, some in part.
+[The README](../README.md#known-issues) lists the open ones and those rests, worst first.
 
 ## Next
 
-2. Mend the regressions since c538f867: OA7 (stored surveys do not open), DA1, RA1, RA3, OA1, OA2, OA3, OA6, OA8, DA5 and DA11.
-3. Try to break the fixes of the library, the rings and `hawsersrc` from outside. CL2's change of a fixture in `udp/egress.rs` needs a second reader.
-4. Give the Z bugs and S27 their expected failures. H27 and H28 are fixed only in part (DA2, DA6, DA3, DA10).
+1. The regressions since c538f867: VE5 and VC2 (the tunnel refuses sound flows), VB10, VD3, VD6, VD7, VE3 and OA3. Then GD5, whose fix was taken back.
+2. Not begun: the clock's check, monitoring and the survey, moves between threads, one rule for reloads, the 99.9% at desks, overload, and the swarm's seeds.
+3. Causes that remain: the switchboard has only patches, and the console still has `has_waited`. VB5 has only a warning.
+4. Random tests: that of control runs only in virtual time, and that of outcomes has no gateways, reloads or moves.
+5. Tests that are [still loose](decisions/seeds.md#closing-the-gaps). Also, the test of 48 lines paces its load, and the system swarm lacks a portless flow that a console opens.
+6. Most Z bugs, S27 and the rests have no expected failure. A9's test passes without its fix. About 25 other new tests were not seen to fail first.
+7. No outside test has tried the fixes of VB, VC, VD, VE, RA1, RA3 or G18. `desks-whole-port` and `--timed` have not passed on this code.
 
 What the fixes since c538f867 cost in processor time and misses is not measured. The figures below are of 9c558a2c.
 

@@ -245,7 +245,8 @@ while getattr(next_event(receiver), "data", None) != b"stop":
         consoles = [hawser.Console("north", hawser.public_key(CONSOLE_KEY))]
         settings = dict(role="responder", id=7, key=hawser.generate_key(), consoles=consoles)
         settings |= dict(paths=[Path("direct", listen=ADDRESS)], streams=[Receive("commands")])
-        settings["state_directory"] = self.enterContext(tempfile.TemporaryDirectory())
+        # A close does not wait for the disk, so a write can meet the directory's removal.
+        settings["state_directory"] = self.enterContext(tempfile.TemporaryDirectory(ignore_cleanup_errors=True))
         with hawser.Endpoint() as crane:
             crane.add_peer("centre", **settings)
             if (child := os.fork()) == 0:
