@@ -19,7 +19,8 @@ use zeroize::Zeroizing;
 /// What a service shows its clients, and whom it lets in.
 pub(super) struct Credentials {
     pub(super) config: Arc<ServerConfig>,
-    verifier: Arc<dyn ClientCertVerifier>,
+    /// One for each list of revoked certificates, since a verifier reads only the first list of an authority.
+    verifiers: Vec<Arc<dyn ClientCertVerifier>>,
     clients: Vec<ApiClient>,
     certificate: CertificateDer<'static>,
 }
@@ -36,11 +37,12 @@ impl Credentials {
         let certificate = own.cert[0].clone();
         let roots = authorities(&api.client_ca).map_err(of("api.client_ca"))?;
         let provider = Arc::new(default_provider());
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+        let builder = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
         let lists = revocation_lists(&api.client_ca).map_err(of("api.client_ca"))?;
         // An authority that has no list here has revoked nobody.
-        let verifier = verifier
-            .with_crls(lists)
+        let verifier_with = |lists: &[CertificateRevocationListDer<'static>]| {
+            builder.clone()
+            .with_crls(lists.iter().cloned())
             .allow_unknown_revocation_status()
             .build()
             .map_err(|error| {
@@ -49,7 +51,13 @@ impl Credentials {
                 of("api.client_ca")(format!(
                     "a list of revoked certificates in {name} cannot be used ({error}); {remedy}"
                 ))
-            })?;
+            })
+        };
+        let verifier = verifier_with(&lists)?;
+        let mut verifiers = vec![verifier.clone()];
+        for list in lists.chunks(1).skip(1) {
+            verifiers.push(verifier_with(list)?);
+        }
         let mut config = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
             .expect("the provider has them")
@@ -58,7 +66,7 @@ impl Credentials {
         // A client proves its key at each request.
         (config.session_storage, config.send_tls13_tickets) =
             (Arc::new(NoServerSessionStorage {}), 0);
-        Ok(Self { config: config.into(), verifier, clients: api.clients.clone(), certificate })
+        Ok(Self { config: config.into(), verifiers, clients: api.clients.clone(), certificate })
     }
 
     /// Why clients will refuse its certificate now.
@@ -69,7 +77,9 @@ impl Credentials {
     /// The first client that is named in a chain from a handshake. That may have been under earlier credentials.
     pub(super) fn client(&self, chain: &[CertificateDer<'_>]) -> Result<&ApiClient, String> {
         let (own, rest) = chain.split_first().ok_or("it has shown no certificate")?;
-        self.verifier.verify_client_cert(own, rest, UnixTime::now()).map_err(|it| explain(&it))?;
+        for verifier in &self.verifiers {
+            verifier.verify_client_cert(own, rest, UnixTime::now()).map_err(|it| explain(&it))?;
+        }
         let own = webpki::EndEntityCert::try_from(own).map_err(|it| it.to_string())?;
         let names = Vec::from_iter(own.valid_dns_names());
         let is_named =

@@ -146,3 +146,20 @@ fn a_client_is_refused_once_a_list_beside_its_authority_revokes_it() {
     port.0.refuses(&format!("status {}", as_client("tos", RELAY)), &["Revoked"]);
     port.0.run(&format!("status {}", as_client("prometheus", RELAY)));
 }
+
+#[test]
+fn a_client_is_refused_whichever_list_of_its_authority_revokes_it() {
+    let Some(port) = Port::new() else { return };
+    let relay = port.0.start("relay relay.toml");
+    port.shell(
+        "printf '[ca]\ndefault_ca=ca\ndatabase=index\ncrlnumber=number\ndefault_md=sha256' >ca.cnf
+        : >index; echo 01 >number; ca='openssl ca -config ca.cnf -cert ca.crt -keyfile ca.key'
+        cp ca.crt bare; $ca -gencrl -crldays 1 >old; $ca -revoke tos.crt; $ca -gencrl -crldays 1 >new",
+    );
+    for lists in ["old new", "new old", "old new old"] {
+        port.shell(&format!("cat bare {lists} >ca.crt"));
+        relay.reload().unwrap();
+        port.0.refuses(&format!("status {}", as_client("tos", RELAY)), &["Revoked"]);
+        port.0.run(&format!("status {}", as_client("prometheus", RELAY)));
+    }
+}
