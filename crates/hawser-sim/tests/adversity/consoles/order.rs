@@ -89,3 +89,17 @@ fn a_crane_that_is_being_taken_may_be_this_consoles() {
     port.start_take(B).unwrap();
     assert!(port.connection(B).may_control());
 }
+
+#[test]
+fn a_release_that_fails_still_ends_the_earlier_takes_of_its_console_and_no_later_one() {
+    let mut port = Port::open(lossless(1), 2, None);
+    port.run(SECOND);
+    let before = port.now();
+    port.run(300 * MS);
+    assert_eq!(port.release(B), Err(HandoverError::NotInControl));
+    let after = port.now();
+    port.run(300 * MS);
+    assert_eq!(take_given_at(&mut port, B, before), Err(HandoverError::Overtaken));
+    assert_eq!(port.controller_at(CRANE), Some(A));
+    assert_eq!(take_given_at(&mut port, B, after), Ok(()));
+}
