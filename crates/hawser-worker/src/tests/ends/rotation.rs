@@ -33,3 +33,26 @@ fn whoever_has_only_the_old_key_loses_its_session_with_the_last_step() {
         assert_eq!(ends.delivered - before, usize::from(!is_thief), "{holder} {is_thief}");
     }
 }
+
+#[test]
+fn a_rotation_that_is_one_step_behind_the_other_ends_loses_no_message() {
+    for (leader, first) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+        let mut ends = Ends::new(2, 1);
+        ends.expect_delivery();
+        for edit in 1..=4 {
+            let keys = [0, 1].map(|end| {
+                let (old, new) = (1 + end as u8, 8 + end as u8);
+                let steps = [&[old][..], &[old, new], &[new, old], &[new], &[new]];
+                steps[edit - usize::from(end != leader)].to_vec()
+            });
+            for end in [first, 1 - first] {
+                ends.set_keys(end, &keys[end], &keys[1 - end]);
+                let before = ends.delivered;
+                ends.run(1, true);
+                ends.run(100, false);
+                assert_eq!(ends.delivered - before, 1, "{leader} {first} {edit} {end}");
+                ends.expect_delivery();
+            }
+        }
+    }
+}
