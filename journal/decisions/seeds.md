@@ -130,6 +130,3 @@ The fix of [GD5](../bugs/open/GD5-junk-at-one-path-stops-the-others.md) broke fo
 S8's ECN case was first tightened from only one of its four figures. Another was 48 all along, so it keeps a worst run of 50, and is broken on its own seed.
 
 Still loose: the edge files at full size, the swarm's excuse for threads (Z7), the relay's warm-up, the formula of `random_pauses.rs`, the ceilings of N20, O9 and `k9-network-901043`, three ceilings of zero, and the ignored bars of the survey and of incidents.
-
-**The system tests** now count their safety rules also in cases with restarts. `every-fault-long` then failed once in CI, with four epochs that their sender had not logged. Its log ended at 71.965 s, 100 ms after its start, and the receiver
-began them at 72.132 s, before the next sender started. The proxies were up to 79 ms late, and the judge allows 100 ms after a kill. So such an epoch, which begins while an end is dead, stays a timed rule, as all of them were at c538f867.

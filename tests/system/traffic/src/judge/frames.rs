@@ -398,16 +398,10 @@ impl<'a> Judge<'a> {
         // A sender hears of its epoch after the receiver, and may have ended by then.
         let unused = epoch.frames.is_empty()
             && outages::overlap(&restarts, (epoch.began, epoch.began + RESUME)) > 0;
-        let is_known = sender.is_some() || unused || unsaid();
-        // A busy machine can hold a dead sender's last packets for longer than `unsaid` allows.
-        let is_end_dead = self.outages[sink.crane].planned.iter().any(|it| {
-            it.cause == outages::Cause::Restart && (it.from..it.until).contains(&epoch.began)
-        });
-        self.check_unless_slow(
-            !is_known && is_end_dead,
+        self.check(
             24,
             "epochs were unknown to their sender",
-            is_known,
+            sender.is_some() || unused || unsaid(),
             place,
         );
         // In a phased case the phase decides this.
