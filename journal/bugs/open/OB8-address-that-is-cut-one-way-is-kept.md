@@ -1,6 +1,6 @@
 # OB8. An address that was cut only outwards was kept
 
-Status: fixed
+Status: open
 
 Found by the outside test of the operator's tools (a model).
 
@@ -15,3 +15,6 @@ Found by the outside test of the operator's tools (a model).
 **Cost.** Such a flow sends each datagram twice.
 
 **Test.** `an_address_that_is_cut_only_outwards_is_left`, in `program/modems.rs`. It failed without the server's part.
+
+**Fixed only in part,** as CI found. Each try, 2 s apart, works only by chance: in 11 of 24 runs under load, the test's two moves took over 20 s.
+To let a one-way trial last for its whole patience changed nothing (11 of 24). The cause is not known. The test is played only on request, since timing decides it.
