@@ -1,6 +1,6 @@
 # Status
 
-This is 0.3.0. **It is not ready for a port: hidden pauses can leave messages silently late, and two hosts with one crane's key can obey two consoles.** [135 bugs are open](bugs/open), some of them twice under different ids. 6 [cannot be mended](bugs/limits), and 355 are fixed, some in part.
+This is 0.3.0. **It is not ready for a port: hidden pauses can leave messages silently late, and two hosts with one crane's key can obey two consoles.** [136 bugs are open](bugs/open), some of them twice under different ids. 6 [cannot be mended](bugs/limits), and 355 are fixed, some in part.
 [The README](../README.md#known-issues) lists the open ones and those rests, worst first.
 
 ## Next

@@ -398,9 +398,15 @@ impl<'a> Judge<'a> {
         // A sender hears of its epoch after the receiver, and may have ended by then.
         let unused = epoch.frames.is_empty()
             && outages::overlap(&restarts, (epoch.began, epoch.began + RESUME)) > 0;
-        self.check(
+        // With no number in it, all that is demanded is that the sender hears of it within `RESUME`.
+        let is_timed = epoch.frames.is_empty() && !restarts.is_empty();
+        self.check_unless_slow(
+            is_timed,
             24,
-            "epochs were unknown to their sender",
+            match is_timed {
+                true => "empty epochs were unknown to their sender",
+                false => "epochs were unknown to their sender",
+            },
             sender.is_some() || unused || unsaid(),
             place,
         );
