@@ -59,3 +59,21 @@ An encrypted repeat looks like a new write, so only the end of its flow stops it
 The sender gets "port unreachable". The flow stays ended until it has been silent for 150 s, which outlasts the repeats of TCP inside a VPN. The crane keeps each console's flows apart, since all hosts of a fleet have one address.
 
 **It costs** a poller that keeps one UDP socket: it must open another after a change, or have its port in `keep_udp`. A VPN with fixed ports must pause for 150 s.
+
+## A flow must be able to begin again
+
+That rule shut out sound traffic: new sockets that got an ended flow's port ([VC2](../bugs/fixed/VC2-new-udp-sockets-are-refused.md)), and for ever all protocols with no ports ([VE5](../bugs/fixed/VE5-flow-without-ports-never-returns.md)).
+It had ended flows with no way to see their successors. These options were weighed on paper, and the bold ones built.
+
+| to know a new UDP socket by | outcome |
+| --- | --- |
+| the IP id, or the flow label | each system counts in its own way, so a jump proves nothing |
+| a probe to the port | an open socket would get bytes that nobody sent |
+| a look at all ports at the change | thousands of questions stall a worker, and the crane sees changes that the console does not |
+| **the kernel's cookie of the socket, at each datagram** | one `sock_diag` question, as at a gateway. It goes to the crane after the end of the IP packet, where it cannot be lost by itself |
+
+| for a protocol with no ports | outcome |
+| --- | --- |
+| refuse it for some seconds | TCP inside it repeats for minutes, so that costs traffic and stops nothing |
+| a list in the file | the default would stay wrong |
+| **judge the flow inside it, or its session's number; with neither, pass it** | whatever is refused can be opened again |

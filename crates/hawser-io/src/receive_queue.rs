@@ -1,23 +1,15 @@
 //! How full the socket of another process on this host is. See sock_diag(7).
 
-use std::cell::RefCell;
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, UdpSocket};
 use std::sync::OnceLock;
 
-use crate::netlink::{Body, Netlink, SOCK_DIAG_BY_FAMILY, u32_at};
+use crate::netlink::{Body, u32_at};
+use crate::udp_sockets::{HostSocket, INET_DIAG_SKMEMINFO, find};
 use crate::{Outgoing, Socket};
 
-const INET_DIAG_SKMEMINFO: u16 = 7;
-/// The size of `inet_diag_msg`, and where its cookie is.
+/// The size of `inet_diag_msg`.
 const FIXED_PART: usize = 72;
-const COOKIE_AT: usize = 44;
-const LOOPBACK_INDEX: u32 = 1;
-
-thread_local! {
-    /// To open and close one costs several times as much as a question. These questions wait for no driver's lock.
-    static NETLINK: RefCell<Option<Netlink>> = const { RefCell::new(None) };
-}
 
 /// A socket's receive buffer, in bytes as the kernel counts them.
 #[derive(Clone, Copy, Debug)]
@@ -31,11 +23,11 @@ pub struct ReceiveQueue {
 }
 
 impl ReceiveQueue {
-    fn parse(socket: Body<&[u8]>) -> Option<Self> {
+    fn parse(socket: &Body<&[u8]>) -> Option<Self> {
         let memory = socket.attribute_after(FIXED_PART, INET_DIAG_SKMEMINFO)?;
         let field = |index: libc::c_int| u32_at(memory, 4 * index as usize);
         Some(Self {
-            cookie: u32_at(socket.0, COOKIE_AT)?,
+            cookie: HostSocket::parse(socket)?.cookie,
             drops: field(libc::SK_MEMINFO_DROPS)?,
             used: field(libc::SK_MEMINFO_RMEM_ALLOC)? as usize,
             size: field(libc::SK_MEMINFO_RCVBUF)? as usize,
@@ -69,7 +61,7 @@ impl Socket {
             ip if ip.is_ipv4() == to.is_ipv4() => ip,
             _ => return Err(io::ErrorKind::InvalidInput.into()),
         };
-        match find((source, own.port()).into(), to) {
+        match find((source, own.port()).into(), to, ReceiveQueue::parse) {
             Err(error) if error.kind() == io::ErrorKind::NotFound && finds_sockets() => Ok(None),
             outcome => outcome.map(Some),
         }
@@ -82,42 +74,9 @@ fn finds_sockets() -> bool {
     let try_it = || {
         let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).ok()?;
         let address = socket.local_addr().ok()?;
-        let error = find(address, address).err().map(|it| it.kind());
+        let error = HostSocket::receiving(address, address).err().map(|it| it.kind());
         let is_answer = error.is_none_or(|it| it == io::ErrorKind::NotFound);
         is_answer.then(|| FINDS.get_or_init(|| error.is_none()))
     };
     FINDS.get().or_else(try_it) == Some(&true)
-}
-
-fn find(from: SocketAddr, to: SocketAddr) -> io::Result<ReceiveQueue> {
-    // `inet_diag_req_v2`: the family, the protocol, what to show, the states, and the socket's id.
-    let family = if to.is_ipv4() { libc::AF_INET } else { libc::AF_INET6 };
-    let show = 1 << (INET_DIAG_SKMEMINFO - 1);
-    let mut request = Body(vec![family as u8, libc::IPPROTO_UDP as u8, show, 0]);
-    request.0.extend(u32::MAX.to_ne_bytes());
-    let ends = [from, to];
-    request.0.extend(ends.map(|it| it.port().to_be_bytes()).concat());
-    for end in ends {
-        match end.ip() {
-            IpAddr::V4(ip) => request.0.extend(ip.octets().into_iter().chain([0; 12])),
-            IpAddr::V6(ip) => request.0.extend(ip.octets()),
-        }
-    }
-    let interface = match to {
-        _ if to.ip().is_loopback() => LOOPBACK_INDEX,
-        SocketAddr::V6(to) => to.scope_id(),
-        SocketAddr::V4(_) => 0,
-    };
-    // No cookie.
-    request.0.extend([interface, u32::MAX, u32::MAX].map(u32::to_ne_bytes).concat());
-    let mut queue = None;
-    let kept = NETLINK.take();
-    let mut netlink = kept.map_or_else(|| Netlink::open_for(libc::NETLINK_SOCK_DIAG), Ok)?;
-    let outcome =
-        netlink.ask(SOCK_DIAG_BY_FAMILY, 0, &request, |it| queue = ReceiveQueue::parse(it));
-    // After any other error it is closed, since it may still hold an answer.
-    if outcome.as_ref().err().is_none_or(|it| it.kind() == io::ErrorKind::NotFound) {
-        NETLINK.set(Some(netlink));
-    }
-    outcome.and_then(|()| queue.ok_or(io::ErrorKind::InvalidData.into()))
 }

@@ -9,7 +9,7 @@ from socket import IPPROTO_UDP
 
 from cases.consoles import Site, console_of
 from cases.disks import CONSOLES, SLACK
-from cases.swarm_flows import BOTH_WAYS, FRESH, FROM_CRANE, TO_CRANE
+from cases.swarm_flows import BOTH_WAYS, FROM_CRANE, OF_CONSOLE, OF_CRANE, TO_CRANE
 from rig.files import edit
 from rig.record import Note, Record, now, of, sleep
 from rig.verdict import Finding, Judgement
@@ -78,7 +78,8 @@ def play(seed: int, seconds: float) -> Record:
     last = rng.choice(site.names)
     site.note("last")
     site.command("take", last)
-    site.flows.open_fresh("crane")
+    site.flows.join("crane", OF_CRANE)
+    site.flows.join(last, OF_CONSOLE)
     sleep(2.2)
     site.note("end")
     return [dict(it, console=console_of(it)) if it["kind"] == "controller" else it for it in site.finish()]
@@ -196,18 +197,14 @@ def judge(record: Record) -> Judgement:
         if it["t"] - it["began"] > 10.5:
             fail("command-ends", it, f"a {it['verb']} took {it['t'] - it['began']:.1f} s")
 
-    # The tunnel refuses only what was sent, in a flow that had reached the crane before a change of control.
+    # The tunnel refuses only what was sent, in a UDP flow that had reached the crane before a change of control.
     # A crane that lists its consoles ends its flows when it restarts, and a console when it is told to release.
     restarts = [it["t"] for kind in ("start", "reload") for it in of(record, kind, node="crane")]
     packets = of(record, "packet")[::-1]
     firsts = {(it["writer"], it["protocol"], it["port"]): it["sent"] for it in packets if it["node"] == "crane"}
-    first_answers = {it["node"]: it["t"] for it in packets if it["writer"] == "crane" and it["protocol"] == BOTH_WAYS}
 
-    def may_have_ended(console: str, protocol: int, port: int, until: float) -> bool:
-        since = firsts.get((console, protocol, port), float("inf"))
-        if protocol == BOTH_WAYS and until < since:
-            # A console writes in this flow before it has control, so its own take ends it if an answer comes first.
-            return first_answers.get(console, float("inf")) <= until + SLACK
+    def has_outlived_control(console: str, port: int, until: float) -> bool:
+        since = firsts.get((console, IPPROTO_UDP, port), float("inf"))
         return any(since - SLACK <= t <= until + SLACK for t in times + restarts) or any(
             c["node"] == console and c["began"] <= until and since <= c["t"] for c in releases
         )
@@ -216,18 +213,20 @@ def judge(record: Record) -> Judgement:
         owners = CONSOLES if it["node"] == "crane" else [it["node"]]
         if it["port"] is None:
             fail("bytes", it, f"an error quotes bytes that {it['node']} never sent")
-        elif it["protocol"] in (TO_CRANE, FROM_CRANE):
-            fail("refusal", it, f"{it['node']} was refused in a flow that goes only one way")
-        elif not any(may_have_ended(owner, it["protocol"], it["port"], it["t"]) for owner in owners):
+        elif it["protocol"] != IPPROTO_UDP:
+            fail(
+                "refusal", it, f"{it['node']} was refused in protocol {it['protocol']}, which has no other flow to open"
+            )
+        elif not any(has_outlived_control(owner, it["port"], it["t"]) for owner in owners):
             fail("refusal", it, f"{it['node']} was refused in {it['protocol'], it['port']}, which nothing had ended")
 
-    # If a flow was answered under one control, nothing that is written in it after that control reaches the crane.
+    # If a UDP flow was answered under one control, nothing that is written in it after that control reaches the crane.
     arrived: dict[tuple[str, int, int], float] = {}
     ended: dict[tuple[str, int, int], float] = {}
     for it in record:
         if it["kind"] in ("exit", "start", "reload") and it["node"] == "crane":
             arrived.clear()  # It stores only the flows that it has answered.
-        elif it["kind"] == "packet" and it["node"] == "crane":
+        elif it["kind"] == "packet" and it["node"] == "crane" and it["protocol"] == IPPROTO_UDP:
             flow = (it["writer"], it["protocol"], it["port"])
             arrived.setdefault(flow, it["t"])
             if flow in ended and ended[flow] < it["sent"]:
@@ -250,13 +249,13 @@ def judge(record: Record) -> Judgement:
             ]
             if told[-1] != console:
                 fail("agree", it, f"{node} was last told {told[-1]}, and the crane names {console}")
-        two_way = [IPPROTO_UDP, FRESH] if it is end else [IPPROTO_UDP]
+        two_way = [IPPROTO_UDP, BOTH_WAYS] + ([OF_CRANE, OF_CONSOLE] if it is end else [])
         for kind, fields in (
             [
                 ("message", dict(writer=console)),
                 ("message", dict(node=console)),
                 *(("packet", dict(writer=console, protocol=p)) for p in (*two_way, TO_CRANE)),
-                *(("packet", dict(node=console, protocol=p)) for p in (*two_way, FROM_CRANE, BOTH_WAYS)),
+                *(("packet", dict(node=console, protocol=p)) for p in (*two_way, FROM_CRANE)),
                 ("reply", dict(client=f"{console}0")),
             ]
             if console
@@ -264,14 +263,6 @@ def judge(record: Record) -> Judgement:
         ):
             if not any(begin < m["t"] < it["t"] for m in of(record, kind, **fields)):
                 fail("recovers", it, f"with no fault, no {kind} with {fields}")
-        if console:
-            outcomes = []
-            if ended.get((console, BOTH_WAYS, 0), it["t"]) > begin:
-                outcomes += of(record, "packet", writer=console, protocol=BOTH_WAYS)
-            if may_have_ended(console, BOTH_WAYS, 0, it["t"]):
-                outcomes += of(record, "refusal", node=console, protocol=BOTH_WAYS)
-            if not any(begin < m["t"] < it["t"] for m in outcomes):
-                fail("recovers", it, f"with no fault, protocol {BOTH_WAYS} of {console} had no due arrival or refusal")
     counts = ", ".join(f"{len(of(record, it))} of kind `{it}`" for it in ("message", "reply", "packet", "refusal"))
     return wrong, f"{len(of(record, 'command', ok=True))} of {len(takes + releases)} commands confirmed, {counts}"
 
@@ -300,7 +291,7 @@ def falsify(record: Record) -> Judgement:
         copied.append(dict(it, kind="refusal", node=it["writer"]))
 
     def outliving_flow(copied: Record) -> None:
-        it, t = dict(pick(copied, "packet", node="crane"), port=1), copied[-1]["t"]
+        it, t = dict(pick(copied, "packet", node="crane", protocol=IPPROTO_UDP), port=1), copied[-1]["t"]
         copied += [
             dict(it, sent=t + 1, t=t + 1),
             dict(it, sent=t + 2, t=t + 2, node=it["writer"], writer="crane"),

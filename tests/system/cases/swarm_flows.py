@@ -12,10 +12,10 @@ from rig.processes import Rig
 CENTRE, CRANE, CRANES_PORT = "10.88.0.1", "10.88.0.17", 502
 UDP = struct.Struct(">HHHH")
 PORT_UNREACHABLE = bytes([3, 3])
-# IP protocols with no ports. A change of control ends only the first, since the others are never answered.
+# IP protocols with no ports.
 BOTH_WAYS, TO_CRANE, FROM_CRANE = 253, 254, 252
-# The crane opens this flow after the last take, and a console joins in once it has heard it.
-FRESH = 251
+# The crane and the console each open one more after the last take. The other joins in once it has heard that.
+OF_CRANE, OF_CONSOLE = 251, 250
 
 
 class Flows:
@@ -33,9 +33,9 @@ class Flows:
         self.sent: dict[tuple[str, bytes], tuple[int, int]] = {}
         rig.loop.read(self.raw, self.receive)
 
-    def open_fresh(self, node: str) -> None:
-        if FRESH not in self.protocols[node]:
-            self.protocols[node].append(FRESH)
+    def join(self, node: str, protocol: int) -> None:
+        if protocol not in self.protocols[node]:
+            self.protocols[node].append(protocol)
 
     def send(self, node: str) -> None:
         ends = [(CENTRE, self.ports[node]), (CRANE, CRANES_PORT)]
@@ -66,5 +66,5 @@ class Flows:
                 self.ports[node] = port
         else:
             self.rig.note("packet", t=at, node=node, protocol=data[9], port=0, **unseal(data[20:]))
-            if data[9] == FRESH:
-                self.open_fresh(node)
+            if data[9] in (OF_CRANE, OF_CONSOLE):
+                self.join(node, data[9])

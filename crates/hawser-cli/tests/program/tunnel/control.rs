@@ -547,3 +547,51 @@ fn a_client_on_the_crane_is_told_when_its_answers_are_refused() {
     drop(server);
     converse(["plc", "desk"], &address);
 }
+
+/// The port is fixed, as BACnet's is. The second socket that shares it gets the answers, but the first could still write.
+#[test]
+fn a_new_socket_of_the_console_may_have_the_port_of_an_ended_flow_once_the_old_one_is_closed() {
+    let Some(()) = may_make_devices() else { return };
+    let mut port = Port::start("");
+    for (own, plc, restarts) in
+        [("10.88.0.1:600", "10.88.0.2:502", false), ("[fd88::1]:600", "[fd88::2]:502", true)]
+    {
+        reaches("north", "10.88.0.2");
+        let own: std::net::SocketAddr = own.parse().unwrap();
+        let open = || {
+            let domain = socket2::Domain::for_address(own);
+            let it = within("north", || socket2::Socket::new(domain, socket2::Type::DGRAM, None));
+            let it = it.unwrap();
+            it.set_reuse_address(true).and_then(|()| it.bind(&own.into())).unwrap();
+            let it = UdpSocket::from(it);
+            it.connect(plc).and_then(|()| it.set_read_timeout(Some(TIMEOUT))).unwrap();
+            it
+        };
+        let server = within("crane", || UdpSocket::bind("[::]:502").unwrap());
+        server.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+        let ask = |client: &UdpSocket| {
+            let mut request = [0; 20];
+            eventually("a request arrives", || {
+                client.send(b"fresh").unwrap();
+                let Ok((len, from)) = server.recv_from(&mut request) else { return false };
+                assert_eq!(&request[..len], b"fresh");
+                server.send_to(b"done", from).is_ok()
+            });
+            client.recv(&mut []).unwrap();
+        };
+        let old = open();
+        ask(&old);
+        port.command("release", "north");
+        if restarts {
+            port.restart();
+        }
+        port.command("take", "north");
+        reaches("north", "10.88.0.2");
+        let new = open();
+        old.send(b"stale").unwrap();
+        reaches("north", "10.88.0.2");
+        assert!([&old, &new].map(|it| it.take_error().unwrap().is_some()).contains(&true));
+        drop(old);
+        ask(&new);
+    }
+}

@@ -2,16 +2,20 @@
 //!
 //! A TCP connection shows its start, so one that is not known may not write. A flow of any other protocol starts with
 //! the first packet that is seen. It can be ended once the crane's side has answered it, since only then does its
-//! sender have a session, in which it may repeat what was not acknowledged.
+//! sender have a session, in which it may repeat what was not acknowledged. Another [`Sender`] at the ports of
+//! an ended flow begins a new one.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 
 use etherparse::{IpNumber, TcpHeaderSlice};
 use hawser_proto::{Time, TimeDelta};
 
 use super::memory::Memory;
+use super::segment::is_negotiated;
+use super::sender::Sender;
 
 /// The most flows that are remembered for one peer. A TCP connection that is forgotten is reset.
 pub(super) const MOST: usize = 16_384;
@@ -45,16 +49,20 @@ pub(super) struct FlowKey {
     pub ends: [SocketAddr; 2],
     /// Consoles may have the same address and ports. It is zero for TCP, whose SYN tells them apart.
     pub console: u8,
+    /// The sender of an ended flow whose ports another has taken. It may be on another host, and come back.
+    pub displaced: Option<Sender>,
 }
 
+#[derive(Clone)]
 struct Flow {
-    /// TCP's first sequence number, by which a repeated SYN is known.
+    /// TCP's first sequence number, by which a repeated SYN is known. For UDP it is the last [`Sender`], or zero.
     first: u32,
     stage: Stage,
     /// Control has changed since it began.
     has_ended: bool,
     /// A packet has been refused, and the crane's side has not been told.
     owes_error: bool,
+    refused_at: Option<Time>,
     /// By its own one of the [`Clocks`].
     used_at: Time,
 }
@@ -113,25 +121,60 @@ impl Flows {
         self.advance(key, Some(self.clocks.read(&key)), |_| stage)
     }
 
-    /// The same for a packet of any other protocol.
-    pub fn follow_datagram(&mut self, key: FlowKey) -> bool {
-        // What is written with no control may be repeated, however long its flow was idle before.
-        let is_given_up = |it: &Flow| !self.is_ending && self.clocks.silence(&key, it) >= LINGER;
-        let is_past = |it: &Flow| it.has_ended && (it.stage == Stage::Opening || is_given_up(it));
-        if self.all.get(&key).is_none_or(is_past) {
-            self.begin(key, 0);
+    /// The same for a packet of any other protocol, with its sender if that is known.
+    pub fn follow_datagram(&mut self, mut key: FlowKey, sender: Option<Sender>) -> bool {
+        let of =
+            |sender: Option<Sender>| FlowKey { displaced: sender.map(Sender::identity), ..key };
+        let (own, last) = (of(sender), of(self.sender(key)));
+        let first = sender.map_or(0, |it| it.0.get());
+        if self.is_shut(own) {
+            key = own;
+        } else if self.is_shut(key) {
+            if last != key && last != own {
+                self.all.insert(last, self.all[&key].clone());
+                self.remember(last);
+                self.begin(key, first);
+            }
+        } else if self.all.get(&key).is_none_or(|it| it.has_ended) {
+            self.begin(key, first);
+        }
+        if let Some(flow) = self.all.get_mut(&key).filter(|it| first != 0 && it.first != first) {
+            flow.first = first;
+            self.remember(key);
         }
         self.advance(key, Some(self.clocks.read(&key)), |it| {
             if it == Stage::Answered { Stage::Open } else { it }
         })
     }
 
-    /// Takes note that a packet of this flow has been refused.
-    pub fn note_refusal(&mut self, key: FlowKey) {
-        self.all.entry(key).and_modify(|it| it.owes_error = true);
+    /// Whether it is a session that has ended, and may still repeat what it has written.
+    fn is_shut(&self, key: FlowKey) -> bool {
+        self.all.get(&key).is_some_and(|it| {
+            // What is written with no control may be repeated, however long its flow was idle before.
+            let is_given_up =
+                !self.is_ending && !it.lasts(&key) && self.clocks.silence(&key, it) >= LINGER;
+            it.has_ended && it.stage != Stage::Opening && !is_given_up
+        })
     }
 
-    /// Whether one has been since the last call. TCP has had its reset at once.
+    /// Takes note that a packet of this flow has been refused.
+    pub fn note_refusal(&mut self, now: Time, key: FlowKey) {
+        self.all.entry(key).and_modify(|it| (it.owes_error, it.refused_at) = (true, Some(now)));
+    }
+
+    pub fn refused_at(&self, key: FlowKey) -> Option<Time> {
+        self.all.get(&key)?.refused_at
+    }
+
+    pub fn sender(&self, key: FlowKey) -> Option<Sender> {
+        self.all.get(&key)?.sender(&key)
+    }
+
+    pub fn has_ended(&self, key: FlowKey) -> bool {
+        self.all.get(&key).is_some_and(|it| it.has_ended)
+    }
+
+    /// Whether a packet has been refused since the last call. TCP has had its reset at once.
     pub fn take_refusal(&mut self, key: FlowKey) -> bool {
         !key.is_tcp() && self.all.get_mut(&key).is_some_and(|it| std::mem::take(&mut it.owes_error))
     }
@@ -151,9 +194,9 @@ impl Flows {
 
     fn begin(&mut self, key: FlowKey, first: u32) {
         self.thin_out();
-        let (stage, used_at) = (Stage::Opening, self.clocks.read(&key));
-        let flow = Flow { first, stage, has_ended: false, owes_error: false, used_at };
-        if self.all.insert(key, flow).is_some() || key.is_tcp() {
+        let stage = if is_negotiated(key.protocol) { Stage::Open } else { Stage::Opening };
+        let flow = Flow::new(first, stage, self.clocks.read(&key));
+        if self.all.insert(key, flow).is_some() || key.is_tcp() || stage == Stage::Open {
             self.remember(key);
         }
     }
@@ -193,8 +236,10 @@ impl Flows {
             return;
         }
         let is_over = |it: &Flow| it.stage != Stage::Open || it.has_ended;
-        let may_wake = |it: &Flow| it.stage == Stage::Open && (self.is_ending || !it.has_ended);
-        self.all.retain(|key, it| may_wake(it) || self.clocks.silence(key, it) < LINGER);
+        let may_wake = |key: &FlowKey, it: &Flow| {
+            (it.stage == Stage::Open && (self.is_ending || !it.has_ended)) || it.lasts(key)
+        };
+        self.all.retain(|key, it| may_wake(key, it) || self.clocks.silence(key, it) < LINGER);
         if self.all.len() > MOST / 2 {
             // Only TCP shows whether a flow that is idle is still open.
             let worth = |key: &FlowKey, it: &Flow| {
@@ -242,31 +287,47 @@ impl FlowKey {
 }
 
 impl Flow {
+    fn new(first: u32, stage: Stage, used_at: Time) -> Self {
+        Self { first, stage, has_ended: false, owes_error: false, refused_at: None, used_at }
+    }
+
+    fn sender(&self, key: &FlowKey) -> Option<Sender> {
+        NonZeroU32::new(self.first).filter(|_| !key.is_tcp()).map(Sender)
+    }
+
+    /// Whether it is a session that no silence ends, since its socket serves no other.
+    fn lasts(&self, key: &FlowKey) -> bool {
+        self.stage != Stage::Opening && self.sender(key).is_some_and(Sender::is_connected)
+    }
+
     /// A TCP connection that has ended needs none.
     fn line(&self, key: &FlowKey, is_ending: bool) -> Option<String> {
-        let FlowKey { protocol, ends: [source, destination], console } = key;
+        let FlowKey { protocol, ends: [source, destination], console, displaced } = key;
         let stage = STAGES.iter().position(|&it| it == self.stage)?;
         let (start, has_ended) =
             (format!("{source} {destination} {} {stage}", self.first), self.has_ended || is_ending);
         if key.is_tcp() {
             return (!has_ended).then(|| start + "\n");
         }
-        Some(format!("{start} {} {console} {has_ended}\n", protocol.0))
+        Some(format!("{start} {} {console} {has_ended} {}\n", protocol.0, displaced.is_some()))
     }
 
     fn parse(line: &str, clocks: &Clocks) -> Option<(FlowKey, Self)> {
         let words = Vec::from_iter(line.split(' '));
         let ([source, destination, first, stage], rest) = words.split_first_chunk()?;
-        let (protocol, console, has_ended) = match rest {
-            [] => (IpNumber::TCP, 0, false),
-            [protocol, console, has_ended] => {
-                (IpNumber(protocol.parse().ok()?), console.parse().ok()?, has_ended.parse().ok()?)
-            }
-            _ => return None,
+        let [protocol, console, has_ended, is_displaced] = match rest {
+            [] => ["6", "0", "false", "false"],
+            _ => rest.try_into().ok()?,
         };
         let (first, stage) = (first.parse().ok()?, *STAGES.get(stage.parse::<usize>().ok()?)?);
-        let ends = [source.parse().ok()?, destination.parse().ok()?];
-        let key = FlowKey { protocol, ends, console };
-        Some((key, Self { first, stage, has_ended, owes_error: false, used_at: clocks.read(&key) }))
+        let sender = NonZeroU32::new(first).map(|it| Sender(it).identity());
+        let key = FlowKey {
+            protocol: IpNumber(protocol.parse().ok()?),
+            ends: [source.parse().ok()?, destination.parse().ok()?],
+            console: console.parse().ok()?,
+            displaced: if is_displaced.parse().ok()? { sender } else { None },
+        };
+        let flow = Self::new(first, stage, clocks.read(&key));
+        Some((key, Self { has_ended: has_ended.parse().ok()?, ..flow }))
     }
 }

@@ -7,6 +7,9 @@
 //! Both ends apply this to the packets that go towards the crane. The crane knows of every change, also while a console
 //! is cut off. The console can tell the application at once. See `journal/decisions/writes-without-control.md`.
 
+use std::borrow::Cow;
+use std::net::IpAddr;
+
 use etherparse::IpNumber;
 use hawser::runtime::{Holder, Spell, SpellCause};
 use hawser_io::Layer;
@@ -16,6 +19,7 @@ use super::flows::{FlowKey, Flows};
 use super::memory::Memory;
 use super::neighbours::Neighbours;
 use super::segment::{Segment, slice};
+use super::sender::{MARK_LEN, Sender};
 
 /// Guards one peer.
 pub(super) struct Guard {
@@ -33,15 +37,20 @@ pub(super) struct Guard {
     neighbours: Option<Neighbours>,
 }
 
-/// The flows that the file lets write across a change of control.
+/// What a guard needs of the tunnel's settings.
 #[derive(Default)]
-pub(super) struct Spared {
-    pub all: bool,
-    pub udp_ports: Vec<u16>,
+pub(super) struct Rules {
+    /// The flows that may write across a change of control.
+    pub keep_all: bool,
+    pub keep_udp: Vec<u16>,
+    /// The device's own.
+    pub addresses: Vec<IpAddr>,
+    pub mtu: u16,
 }
 
 pub(super) enum Verdict<'a> {
-    Pass,
+    /// With these bytes: the console adds a datagram's [mark](super::sender), and the crane removes it.
+    Pass(Cow<'a, [u8]>),
     Drop,
     Reset(Segment<'a>),
 }
@@ -127,21 +136,45 @@ impl Guard {
     }
 
     /// Judges a packet that goes towards the crane. The host has sent it after `sent_at`.
-    pub fn judge<'a>(&mut self, sent_at: Time, packet: &'a [u8], spared: &Spared) -> Verdict<'a> {
+    pub fn judge<'a>(&mut self, sent_at: Time, packet: &'a [u8], rules: &Rules) -> Verdict<'a> {
         let net = slice(self.layer, packet);
-        let has_waited = match net.as_ref().and_then(|net| Segment::parse(net, packet)) {
-            Some(it) if !self.admits(sent_at, &it) && !spared.has(&it) => {
-                self.flows.note_refusal(self.key(&it));
+        let marked = net.as_ref().filter(|_| self.is_at_crane());
+        let (bare, mut sender) = marked.and_then(|net| Sender::unmark(net, packet)).unzip();
+        let packet = bare.unwrap_or(packet);
+        let segment = net.as_ref().and_then(|net| Segment::parse(net, packet));
+        let mut passed = Cow::from(packet);
+        if let Some(it) = &segment {
+            let (key, is_spared) = (self.key(it), rules.spares(it));
+            if !self.is_at_crane() && !is_spared && it.is_udp_from(&rules.addresses) {
+                sender = self.find_sender(key);
+                let is_new = sender != self.flows.sender(key);
+                // A refusal makes an application open a new socket, while more of the old one's datagrams wait to be read.
+                if is_new && sender.is_some() && self.flows.refused_at(key) >= Some(sent_at) {
+                    return Verdict::Drop;
+                }
+                // A longer packet would be split.
+                let is_worth_it = is_new || it.ip_len() + MARK_LEN <= rules.mtu.into();
+                passed = sender.filter(|_| is_worth_it).map_or(passed, |it| it.mark(packet).into());
+            }
+            if !self.admits(sent_at, it, sender) && !is_spared {
+                self.flows.note_refusal(hawser::now(), key);
                 let is_releasing =
                     !self.is_at_crane() && self.holder == Holder::Nobody && !self.is_dismissed;
-                return if is_releasing { Verdict::Drop } else { Verdict::Reset(it) };
+                return segment.filter(|_| !is_releasing).map_or(Verdict::Drop, Verdict::Reset);
             }
-            Some(Segment { tcp: Some(_), .. }) => false,
-            _ => (self.neighbours.as_mut().zip(net))
-                .is_some_and(|(it, net)| it.may_have_waited(sent_at, &net, packet)),
-        };
+        }
+        let has_waited = segment.is_none_or(|it| it.tcp.is_none())
+            && (self.neighbours.as_mut().zip(net))
+                .is_some_and(|(it, net)| it.may_have_waited(sent_at, &net, packet));
         let is_stale = !self.is_at_crane() && (sent_at < self.changed_at || has_waited);
-        if is_stale { Verdict::Drop } else { Verdict::Pass }
+        if is_stale { Verdict::Drop } else { Verdict::Pass(passed) }
+    }
+
+    /// The kernel names only one of the sockets that share a port, so an ended flow's counts until it is closed.
+    fn find_sender(&self, key: FlowKey) -> Option<Sender> {
+        let found = Sender::find(key.ends)?;
+        let ended = self.flows.sender(key).filter(|&it| it != found && self.flows.has_ended(key));
+        ended.filter(|it| it.may_be_at(key.ends[0].port())).or(Some(found))
     }
 
     /// Takes note of a packet from the crane's side, which always passes. Returns an error for its sender if a packet
@@ -154,11 +187,11 @@ impl Guard {
         self.flows.take_refusal(key).then(|| it.reset_for_source())
     }
 
-    fn admits(&mut self, sent_at: Time, segment: &Segment<'_>) -> bool {
+    fn admits(&mut self, sent_at: Time, segment: &Segment<'_>, sender: Option<Sender>) -> bool {
         self.flows.hear(sent_at, self.console());
         let key = self.key(segment);
         let Some((header, len)) = &segment.tcp else {
-            return self.flows.follow_datagram(key);
+            return self.flows.follow_datagram(key, sender);
         };
         let may_write = self.flows.follow_segment(key, header) && !self.is_shut_out();
         may_write || header.rst() || (*len == 0 && !header.syn())
@@ -166,7 +199,7 @@ impl Guard {
 
     fn key(&self, Segment { protocol, ends, tcp, .. }: &Segment<'_>) -> FlowKey {
         let console = if tcp.is_some() { 0 } else { self.console() };
-        FlowKey { protocol: *protocol, ends: *ends, console }
+        FlowKey { protocol: *protocol, ends: *ends, console, displaced: None }
     }
 
     /// The number of the console whose packets this end sees.
@@ -176,10 +209,10 @@ impl Guard {
     }
 }
 
-impl Spared {
-    fn has(&self, Segment { protocol, ends, .. }: &Segment<'_>) -> bool {
-        let is_listed = || ends.iter().any(|it| self.udp_ports.contains(&it.port()));
-        self.all || (*protocol == IpNumber::UDP && is_listed())
+impl Rules {
+    fn spares(&self, Segment { protocol, ends, .. }: &Segment<'_>) -> bool {
+        let is_listed = || ends.iter().any(|it| self.keep_udp.contains(&it.port()));
+        self.keep_all || (*protocol == IpNumber::UDP && is_listed())
     }
 }
 
@@ -220,7 +253,7 @@ mod tests {
         tcp.write(&mut packet, data.unwrap_or_default()).unwrap();
         // A link may add padding, which is no data.
         packet.extend([0; 6]);
-        matches!(guard.judge(hawser::now(), &packet, &Spared::default()), Verdict::Pass)
+        matches!(guard.judge(hawser::now(), &packet, &Rules::default()), Verdict::Pass(_))
     }
 
     /// A segment from the crane's side.
@@ -241,7 +274,7 @@ mod tests {
     }
 
     fn lets_by(guard: &mut Guard, now: Time, packet: &[u8]) -> bool {
-        matches!(guard.judge(now, packet, &Spared::default()), Verdict::Pass)
+        matches!(guard.judge(now, packet, &Rules::default()), Verdict::Pass(_))
     }
 
     fn crane() -> Guard {
@@ -252,7 +285,7 @@ mod tests {
 
     #[test]
     fn a_flow_of_any_protocol_stays_ended_while_it_repeats_and_only_for_its_console() {
-        for protocol in [IpNumber::UDP, IpNumber::SCTP, IpNumber::GRE, IpNumber(50)] {
+        for protocol in [IpNumber::UDP, IpNumber::SCTP, IpNumber(115), IpNumber(50)] {
             let (mut guard, now) = (crane(), hawser::now());
             let [write, answer] = exchange(protocol, 1);
             for console in [NORTH, SOUTH] {
@@ -267,6 +300,80 @@ mod tests {
                 [19, 20, 21, 23].map(|it| lets_by(&mut guard, now + LINGER * it / 2, &write));
             assert_eq!(passed, [false, false, false, true], "{protocol:?}");
         }
+    }
+
+    #[test]
+    fn packets_that_name_no_flow_go_on_after_a_change_of_control() {
+        for protocol in [IpNumber(253), IpNumber(89), IpNumber::GRE, IpNumber::IPV4] {
+            let (mut guard, now) = (crane(), hawser::now());
+            let [write, answer] = exchange(protocol, 1);
+            for _ in 0..2 {
+                assert!(lets_by(&mut guard, now, &write), "{protocol:?}");
+                guard.note_answer(now, &answer);
+                [None, NORTH].into_iter().for_each(|it| guard.set_controller(now, it));
+            }
+        }
+    }
+
+    #[test]
+    fn a_connection_inside_another_tunnel_is_reset_in_that_tunnel_and_the_next_one_passes() {
+        let ethernet = [&[2; 6][..], &[4; 6], &[8, 0]].concat();
+        let vxlan = [0, 9, 0x12, 0xb5, 0, 0, 0, 0, 8, 0, 0, 0, 0, 0, 7, 0];
+        for (protocol, header) in [
+            (IpNumber::IPV4, vec![]),
+            (IpNumber::GRE, vec![0, 0, 8, 0]),
+            (IpNumber::GRE, [&[0xa0, 0, 0x65, 0x58, 0, 0, 0, 0, 0, 0, 0, 7], &*ethernet].concat()),
+            (IpNumber::ETHER_IP, [&[0x30, 0], &*ethernet].concat()),
+            (IpNumber::UDP, [&vxlan, &*ethernet].concat()),
+        ] {
+            let carried = |port, data: &[u8]| {
+                let (mut inner, mut outer) = (header.clone(), Vec::new());
+                let tcp = PacketBuilder::ipv4([5; 4], [6; 4], 64).tcp(port, 502, 0, 1_000);
+                if data.is_empty() { tcp.syn() } else { tcp }.write(&mut inner, data).unwrap();
+                PacketBuilder::ipv4([1; 4], [2; 4], 64)
+                    .write(&mut outer, protocol, &inner)
+                    .unwrap();
+                outer
+            };
+            let (mut guard, now) = (crane(), hawser::now());
+            for port in [1, 2] {
+                let write = carried(port, b"hoist");
+                assert!(lets_by(&mut guard, now, &carried(port, b"")));
+                assert!(lets_by(&mut guard, now, &write));
+                [None, NORTH].into_iter().for_each(|it| guard.set_controller(now, it));
+                let Verdict::Reset(it) = guard.judge(now, &write, &Rules::default()) else {
+                    panic!("the old write has passed in {protocol:?}");
+                };
+                let resets = [it.reset_for_source(), it.reset_for_destination().unwrap()];
+                for (reset, (host, to)) in resets.iter().zip([(1, port), (2, 502)]) {
+                    let it = Segment::parse(&slice(Layer::Ip, reset).unwrap(), reset).unwrap();
+                    assert!(it.tcp.unwrap().0.rst() && it.ends[1].port() == to);
+                    assert_eq!((reset[9], &reset[16..20]), (protocol.0, &[host; 4][..]));
+                    let sum = etherparse::checksum::Sum16BitWords::new().add_slice(&reset[20..]);
+                    assert!(header.first() != Some(&0xa0) || sum.ones_complement() == 0);
+                }
+            }
+        }
+    }
+
+    /// Two desks have the same address, and their panels the same port.
+    #[test]
+    fn a_socket_stays_shut_out_whoever_has_had_its_port_since_and_however_long_it_was_silent() {
+        let (mut guard, now) = (crane(), hawser::now());
+        let [write, answer] = exchange(IpNumber::UDP, 1);
+        let [first, second, third] =
+            [3, 5, 7].map(|it| Sender(it.try_into().unwrap()).mark(&write));
+        for marked in [&first, &second] {
+            let verdict = guard.judge(now, marked, &Rules::default());
+            assert!(matches!(verdict, Verdict::Pass(it) if it == write));
+            guard.note_answer(now, &answer);
+            [None, NORTH].into_iter().for_each(|it| guard.set_controller(now, it));
+        }
+        for later in [now, now + LINGER * 9] {
+            (2..40).for_each(|port| _ = converse(&mut guard, later, port, 1));
+            assert!([&first, &second, &write].iter().all(|it| !lets_by(&mut guard, later, it)));
+        }
+        assert!(lets_by(&mut guard, now + LINGER * 9, &third));
     }
 
     /// Opens a UDP flow with so many answered requests. Returns its next request.

@@ -7,6 +7,7 @@
 //! This file has the device and what all workers share. [`adapter`] is one worker's part.
 
 mod adapter;
+mod carrier;
 mod flows;
 mod guard;
 mod memory;
@@ -15,6 +16,7 @@ mod packet;
 mod refusals;
 mod routes;
 mod segment;
+mod sender;
 
 use std::collections::{BTreeSet, HashMap};
 use std::io;
@@ -31,7 +33,7 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::adapter::TunnelAdapter;
-use self::guard::Spared;
+use self::guard::Rules;
 use self::memory::Memories;
 use self::packet::Headers;
 use self::refusals::DeviceDrops;
@@ -72,8 +74,7 @@ struct Table {
     classes: Vec<ClassEntry>,
     /// One for each of `classes`.
     class_ids: Vec<ClassId>,
-    mtu: u16,
-    spared: Spared,
+    rules: Rules,
     /// The broadcast addresses of the device's networks.
     broadcasts: Vec<Ipv4Addr>,
 }
@@ -212,8 +213,12 @@ impl Table {
             peers,
             classes: classes.clone(),
             class_ids: classes.iter().map(|class| ClassId::of(&class.name)).collect(),
-            mtu: *mtu,
-            spared: Spared { all: *keep_tcp, udp_ports: keep_udp.clone() },
+            rules: Rules {
+                keep_all: *keep_tcp,
+                keep_udp: keep_udp.clone(),
+                addresses: addresses.iter().filter_map(|it| it.ip()).collect(),
+                mtu: *mtu,
+            },
             broadcasts: broadcasts.chain([Ipv4Addr::BROADCAST]).collect(),
         }
     }
@@ -267,7 +272,7 @@ impl Table {
     fn is_of_transfer(&self, class: ClassId, headers: &Headers) -> bool {
         let mut classes = self.class_ids.iter().zip(&self.classes);
         let is_urgent = classes.any(|(&id, it)| id == class && it.priority == Some(Priority::High));
-        !is_urgent && headers.is_of_transfer(self.mtu)
+        !is_urgent && headers.is_of_transfer(self.rules.mtu)
     }
 }
 

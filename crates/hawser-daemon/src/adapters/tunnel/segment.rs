@@ -8,20 +8,35 @@ use etherparse::{
 };
 use hawser_io::Layer;
 
+use super::carrier::{Carried, carry};
+
+const ESP: IpNumber = IpNumber(50);
+const L2TP: IpNumber = IpNumber(115);
 const HOP_LIMIT: u8 = 64;
 /// The bytes of a packet that an ICMP error quotes. See RFC 1812, section 4.3.2.3.
 const QUOTED: usize = 548;
+/// The most carriers around one packet that are opened.
+const DEEPEST: usize = 4;
 
 /// A TCP segment, or a packet of another protocol that can have sessions.
 pub(super) struct Segment<'a> {
     pub protocol: IpNumber,
-    /// Its source and its destination. A protocol with no ports has zero for them.
+    /// Its source and its destination. The number of an IPsec, L2TP or PPTP session stands for both ports.
     pub ends: [SocketAddr; 2],
     /// TCP's header, and how many bytes of data follow it.
     pub tcp: Option<(TcpHeaderSlice<'a>, usize)>,
     /// What comes before the IP header.
     link_header: &'a [u8],
     ip_packet: &'a [u8],
+    /// The packet that [carries](super::carrier) this one, and that tunnel's own header.
+    carrier: Option<(Box<Self>, &'a [u8])>,
+}
+
+/// Back to a segment's source, or on to its destination.
+#[derive(Clone, Copy, PartialEq)]
+enum Way {
+    Back,
+    On,
 }
 
 pub(super) fn slice(layer: Layer, packet: &[u8]) -> Option<LaxNetSlice<'_>> {
@@ -32,8 +47,26 @@ pub(super) fn slice(layer: Layer, packet: &[u8]) -> Option<LaxNetSlice<'_>> {
 }
 
 impl<'a> Segment<'a> {
-    /// `net` is the [`slice()`] of `packet`. Of a segment in fragments, the first stands for all.
+    /// `net` is the [`slice()`] of `packet`. Of a segment in fragments, the first stands for all. There is none
+    /// unless the packet names its flow, so that its sender can begin another.
     pub fn parse(net: &LaxNetSlice<'a>, packet: &'a [u8]) -> Option<Self> {
+        let (mut segment, mut bytes) = Self::parse_outermost(net, packet)?;
+        for _ in 0..DEEPEST {
+            let Some(Carried { header, layer, packet }) =
+                Carried::parse(segment.protocol, segment.ends[1].port(), bytes)
+            else {
+                break;
+            };
+            let Some(net) = slice(layer, packet) else { break };
+            let carrier = Some((Box::new(segment), header));
+            (segment, bytes) = Self::parse_outermost(&net, packet)?;
+            segment.carrier = carrier;
+        }
+        ports(segment.protocol, bytes).map(|_| segment)
+    }
+
+    /// Also returns what follows the IP header.
+    fn parse_outermost(net: &LaxNetSlice<'a>, packet: &'a [u8]) -> Option<(Self, &'a [u8])> {
         let (addresses, ip_header, is_first) = match net {
             LaxNetSlice::Ipv4(ip) => {
                 let header = ip.header();
@@ -50,38 +83,42 @@ impl<'a> Segment<'a> {
         };
         let payload = net.ip_payload_ref().filter(|_| is_first)?;
         let (protocol, bytes) = (payload.ip_number, payload.payload);
-        let [a, b, c, d] = match protocol {
-            IpNumber::ICMP | IpNumber::IPV6_ICMP | IpNumber::IGMP => return None,
-            IpNumber::TCP
-            | IpNumber::UDP
-            | IpNumber::UDP_LITE
-            | IpNumber::SCTP
-            | IpNumber::DCCP => *bytes.first_chunk()?,
-            _ => [0; 4],
-        };
+        let [a, b, c, d] = ports(protocol, bytes).unwrap_or_default();
         let tcp = (protocol == IpNumber::TCP).then(|| TcpHeaderSlice::from_slice(bytes));
         let (link_header, ip_packet) =
             packet.split_at(ip_header.as_ptr().addr() - packet.as_ptr().addr());
-        Some(Self {
+        let segment = Self {
             protocol,
             ends: [(addresses[0], [a, b]), (addresses[1], [c, d])]
                 .map(|(ip, port)| SocketAddr::new(ip, u16::from_be_bytes(port))),
             tcp: tcp.transpose().ok()?.map(|it| (it.clone(), bytes.len() - it.slice().len())),
             link_header,
             ip_packet,
-        })
+            carrier: None,
+        };
+        Some((segment, bytes))
+    }
+
+    pub fn ip_len(&self) -> usize {
+        self.ip_packet.len()
+    }
+
+    /// Whether it is plain UDP, from one of these addresses.
+    pub fn is_udp_from(&self, addresses: &[IpAddr]) -> bool {
+        self.protocol == IpNumber::UDP
+            && self.carrier.is_none()
+            && addresses.contains(&self.ends[0].ip())
     }
 
     /// A packet that ends the flow at this segment's source: a reset as in RFC 9293, section 3.10.7.1, or else
     /// the ICMP error of a host that has no such socket.
     pub fn reset_for_source(&self) -> Vec<u8> {
-        let (mut packet, [source, destination]) = (self.link_header.to_vec(), self.ends);
-        packet.get_mut(..12).into_iter().for_each(|mac_addresses| mac_addresses.rotate_left(6));
+        let (mut packet, [destination, source]) = self.start(Way::Back);
         if let Some((header, len)) = &self.tcp {
             let len = *len as u32 + u32::from(header.syn()) + u32::from(header.fin());
             let numbers =
                 [header.acknowledgment_number(), header.sequence_number().wrapping_add(len)];
-            return append_reset(packet, [destination, source], numbers);
+            return self.wrap(append_reset(packet, [destination, source], numbers), Way::Back);
         }
         let ip = ip_header([destination, source]);
         // "Port unreachable", but "protocol unreachable" where that is what IPv4 heeds.
@@ -91,19 +128,66 @@ impl<'a> Segment<'a> {
             _ => ip.icmpv4_raw(3, 3, [0; 4]).write(&mut packet, self.quote()),
         };
         error.expect("a vector takes any bytes");
-        packet
+        self.wrap(packet, Way::Back)
     }
 
     /// The same for its destination, if it is TCP. It goes in the segment's place.
     pub fn reset_for_destination(&self) -> Option<Vec<u8>> {
         let (header, _) = self.tcp.as_ref()?;
         let numbers = [header.sequence_number(), header.acknowledgment_number()];
-        Some(append_reset(self.link_header.to_vec(), self.ends, numbers))
+        let (packet, ends) = self.start(Way::On);
+        Some(self.wrap(append_reset(packet, ends, numbers), Way::On))
+    }
+
+    /// The link's header, the source and the destination of a packet that goes this way.
+    fn start(&self, way: Way) -> (Vec<u8>, [SocketAddr; 2]) {
+        let (mut packet, mut ends) = (self.link_header.to_vec(), self.ends);
+        if way == Way::Back {
+            packet.get_mut(..12).into_iter().for_each(|mac_addresses| mac_addresses.rotate_left(6));
+            ends.reverse();
+        }
+        (packet, ends)
+    }
+
+    /// Puts a packet into this segment's carriers.
+    fn wrap(&self, inner: Vec<u8>, way: Way) -> Vec<u8> {
+        let Some((outer, header)) = &self.carrier else { return inner };
+        let (mut packet, ends) = outer.start(way);
+        let (ip, bytes) = (ip_header(ends), carry(outer.protocol, header, &inner));
+        let written = match outer.protocol {
+            // VXLAN has the same destination port both ways.
+            IpNumber::UDP => {
+                ip.udp(outer.ends[0].port(), outer.ends[1].port()).write(&mut packet, &bytes)
+            }
+            protocol => ip.write(&mut packet, protocol, &bytes),
+        };
+        written.expect("a vector takes any bytes");
+        outer.wrap(packet, way)
     }
 
     fn quote(&self) -> &[u8] {
         &self.ip_packet[..self.ip_packet.len().min(QUOTED)]
     }
+}
+
+/// What tells a packet's flow from the others between its addresses, if anything does.
+fn ports(protocol: IpNumber, bytes: &[u8]) -> Option<[u8; 4]> {
+    match (protocol, bytes) {
+        (IpNumber::GRE, &[_, _, 0x88, 0x0b, _, _, high, low, ..]) => Some([0, 0, high, low]),
+        // The packets that set its sessions up.
+        (L2TP, [0, 0, 0, 0, ..]) => None,
+        (
+            IpNumber::TCP | IpNumber::UDP | IpNumber::UDP_LITE | IpNumber::SCTP | IpNumber::DCCP,
+            _,
+        )
+        | (ESP | L2TP, _) => bytes.first_chunk().copied(),
+        _ => None,
+    }
+}
+
+/// Whether both ends agree on each flow of this protocol before its first packet. Its answers have another number.
+pub(super) fn is_negotiated(protocol: IpNumber) -> bool {
+    [ESP, L2TP, IpNumber::GRE].contains(&protocol)
 }
 
 fn ip_header([from, to]: [SocketAddr; 2]) -> PacketBuilderStep<IpHeaders> {

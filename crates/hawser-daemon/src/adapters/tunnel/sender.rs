@@ -1,0 +1,61 @@
+//! Which socket of a console's host has sent a UDP datagram.
+//!
+//! UDP shows neither an open nor a close, and the kernel gives a closed socket's port to the next. So the console asks
+//! its kernel, and tells the crane in a *mark*: eight bytes after the end of the IP packet. A crane that does not know
+//! marks passes them to its host, which ignores them as a link's padding.
+
+use std::net::SocketAddr;
+use std::num::NonZeroU32;
+use std::sync::LazyLock;
+
+use etherparse::LaxNetSlice;
+use hawser_io::{HostSocket, boot_id};
+
+/// A mark has these bytes, and then the sender.
+const MAGIC: [u8; 4] = *b"sock";
+pub(super) const MARK_LEN: usize = 8;
+
+/// A socket. Its lowest bit says that it is connected.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct Sender(pub NonZeroU32);
+
+impl Sender {
+    /// The socket that would get the answers to a datagram with this source and destination. The source must be this host.
+    pub fn find([source, destination]: [SocketAddr; 2]) -> Option<Self> {
+        Self::of(HostSocket::receiving(destination, source).ok()?)
+    }
+
+    fn of(HostSocket { cookie, is_connected }: HostSocket) -> Option<Self> {
+        // Each host counts its cookies from one after each boot.
+        static BOOT: LazyLock<u32> = LazyLock::new(|| boot_id().unwrap_or_default() as u32);
+        NonZeroU32::new((cookie ^ *BOOT) << 1 | u32::from(is_connected)).map(Self)
+    }
+
+    /// Whether it serves one flow only, which then lasts as long as it does.
+    pub fn is_connected(self) -> bool {
+        self.0.get() & 1 != 0
+    }
+
+    /// What stays the same when it connects.
+    pub fn identity(self) -> Self {
+        Self(self.0 | 1)
+    }
+
+    /// Whether it may still have this port, which it may share with others.
+    pub fn may_be_at(self, port: u16) -> bool {
+        let is_same = |it| Self::of(it).map(Self::identity) == Some(self.identity());
+        HostSocket::all_at(port).map_or(true, |all| all.into_iter().any(is_same))
+    }
+
+    pub fn mark(self, packet: &[u8]) -> Vec<u8> {
+        [packet, &MAGIC, &self.0.get().to_be_bytes()].concat()
+    }
+
+    /// Parts a packet from its mark, if it has one. `net` is its [slice](super::segment::slice).
+    pub fn unmark<'a>(net: &LaxNetSlice<'a>, packet: &'a [u8]) -> Option<(&'a [u8], Self)> {
+        let (rest, &sender) = packet.split_last_chunk()?;
+        let bare = rest.strip_suffix(&MAGIC)?;
+        let is_after = net.ip_payload_ref()?.payload.as_ptr_range().end == bare.as_ptr_range().end;
+        is_after.then_some((bare, Self(NonZeroU32::new(u32::from_be_bytes(sender))?)))
+    }
+}
