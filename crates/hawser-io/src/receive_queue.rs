@@ -39,6 +39,11 @@ impl ReceiveQueue {
         self.used > self.size / 2
     }
 
+    /// The same buffer once all has been read.
+    pub fn emptied(self) -> Self {
+        Self { used: 0, ..self }
+    }
+
     /// Counts a datagram of this length in, if it is sure to fit. Returns whether it is.
     pub fn admit(&mut self, len: usize) -> bool {
         // The kernel rounds a buffer of up to 16 KiB up to a power of two, with its headers and bookkeeping.

@@ -8,7 +8,8 @@
 //! the alarm, since it may be about any earlier message. See `journal/decisions/gateway-receipts.md`.
 //!
 //! A datagram goes to a socket of this host only if that has room. Otherwise a message is lost, and a frame of an event waits.
-//! The frame of a loss does not, or a slow reader would get only those. It sees a gap in the numbers.
+//! That of a loss waits until a message fits behind it, or a slow reader would get only those. It is dropped for a socket
+//! that is too small for both.
 
 use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
@@ -56,7 +57,7 @@ pub(super) struct Outlet {
     unconfirmed: VecDeque<(Time, SocketAddr, Option<Seq>)>,
     told: Told,
     /// The length of the last message, if there was no room for it.
-    refused_len: usize,
+    refused_len: Option<usize>,
 }
 
 /// Who knows the controller.
@@ -153,7 +154,7 @@ impl Outlet {
             lanes: FxHashMap::default(),
             unconfirmed: VecDeque::new(),
             told: Told::Nobody,
-            refused_len: 0,
+            refused_len: None,
         })
     }
 
@@ -215,7 +216,7 @@ impl Outlet {
         }
         let lengths = run.clone().map(|(_, it)| it.bytes.len());
         let room = reader.room_for(lengths.clone());
-        self.refused_len = lengths.clone().next().filter(|_| room == 0).unwrap_or(0);
+        self.refused_len = lengths.clone().next().filter(|_| room == 0);
         if self.told == Told::JustNow {
             self.told = Told::Nobody;
         }
@@ -231,9 +232,14 @@ impl Outlet {
         ledger: &mut Ledger,
     ) -> bool {
         let reader = Reader::of(socket, frame);
-        let is_full = reader.room_for(iter::once(frame.bytes.len().max(self.refused_len))) == 0;
-        if is_full && matches!(record.event, StreamEvent::Lost { .. }) {
-            return true;
+        if let (StreamEvent::Lost { .. }, Some(len)) = (&record.event, self.refused_len) {
+            let takes_both = |it: Reader| it.room_for([frame.bytes.len(), len].into_iter()) > 1;
+            if !takes_both(reader) && takes_both(reader.emptied()) {
+                return false;
+            }
+            if reader.room_for(iter::once(len)) == 0 {
+                return true;
+            }
         }
         let queue = reader.queue();
         let run = iter::once((Cargo::Frame(record.clone()), frame));

@@ -52,6 +52,11 @@ impl Reader {
         if let Self::Found(queue) = self { Some(queue) } else { None }
     }
 
+    /// The same once its application has read all.
+    pub fn emptied(self) -> Self {
+        self.queue().map_or(self, |it| Self::Found(it.emptied()))
+    }
+
     /// Whether these datagrams leave so little room that another sender may take it first.
     pub fn is_crowded_by(self, lengths: impl Iterator<Item = usize>) -> bool {
         let Some(mut queue) = self.queue() else { return false };

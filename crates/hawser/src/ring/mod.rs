@@ -98,6 +98,8 @@ pub enum Word {
     Deadline = 72,
     /// From the application: it has read the messages before this position in time, and will settle them itself.
     LentTo = 136,
+    /// From the application: those are lost so many nanoseconds after their deadline.
+    LentFor = 144,
     /// From the application: its sends that have failed.
     Refused = 152,
 }

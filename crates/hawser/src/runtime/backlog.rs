@@ -89,6 +89,9 @@ impl Backlog {
 
     /// Adds a record. It merges with the previous one if that loses no detail.
     pub fn push(&mut self, record: Record) {
+        if self.fill_gap(&record) {
+            return;
+        }
         if let Some(last) = self.records.back_mut()
             && last.epoch == record.epoch
             && last.event.adjoins(&record.event)
@@ -114,6 +117,29 @@ impl Backlog {
     /// Removes and returns the oldest record.
     pub fn pop(&mut self) -> Option<Record> {
         self.records.pop_front()
+    }
+
+    /// Puts an unordered stream's loss in its place among the losses at the end, where it joins its neighbours. So those
+    /// stay few, however long the reader is away. Returns false if it has no place there, or no room.
+    fn fill_gap(&mut self, record: &Record) -> bool {
+        let numbers = |it: &Record| it.event.all_lost().filter(|_| it.epoch == record.epoch);
+        let Some(mut new) = numbers(record) else { return false };
+        let losses = self.records.iter().rev().map_while(numbers);
+        let place = self.records.len() - losses.take_while(|it| it.start >= new.end).count();
+        let at = |index: usize| numbers(self.records.get(index)?);
+        let (Some(after), mut joined) = (at(place), place..place) else { return false };
+        if after.start == new.end {
+            (new.end, joined.end) = (after.end, place + 1);
+        }
+        if let Some(before) = place.checked_sub(1).and_then(at).filter(|it| it.end == new.start) {
+            (new.start, joined.start) = (before.start, place - 1);
+        }
+        let has_room = !joined.is_empty() || self.records.len() < self.detailed;
+        if has_room {
+            self.records.drain(joined.clone());
+            self.records.insert(joined.start, Record { event: StreamEvent::lost(new), ..*record });
+        }
+        has_room
     }
 
     /// Adds a record beyond the detailed ones, and returns how many others were dropped.
@@ -164,6 +190,12 @@ impl StreamEvent {
     /// The shedding of `count` messages from `first` on.
     pub fn shed(first: Seq, count: u64) -> Self {
         Self::Shed { among: first..Seq(first.0 + count), count }
+    }
+
+    /// The numbers of a loss with no gaps.
+    fn all_lost(&self) -> Option<Range<Seq>> {
+        let Self::Lost { among, count } = self else { return None };
+        (among.end.0 - among.start.0 == *count).then(|| among.clone())
     }
 
     /// Whether `next` can be merged into this with no loss of detail.

@@ -184,11 +184,32 @@ fn a_message_that_proves_late_in_the_next_epoch_is_logged() {
     let ((_console, sender, _), (_crane, mut receiver)) =
         (pair.sender("video"), pair.receiver("video"));
     let old = meet(&sender, &mut receiver);
-    receiver.stream().start_lending();
+    receiver.stream().lend_for(TIMEOUT);
     send(&sender, 0..1, 0);
     let Event::Message(held) = next(&mut receiver) else { panic!("it is lost") };
     sender.stream().restart().unwrap().sender().unwrap().wait_for_epoch(TIMEOUT).unwrap();
     assert!(held.into_loan().0.hand_over(true));
     let among = hawser_daemon::log::Numbers { epoch: old, first: 0, count: 1 };
     pair.crane.wait_for(|it| *it == Logged::LateEarlier { among, late: 1 });
+}
+
+#[test]
+fn a_loan_that_is_kept_too_long_is_lost_once_and_hides_no_later_loss() {
+    for kind in [Kind::Attached, Kind::Linked] {
+        let mut pair = Pair::new(&[("video", "deadline = '2s'")]);
+        let (crane, (_console, sender, _)) = (pair.open(CRANE, kind), pair.sender("video"));
+        let mut receiver = crane.peer("peer").unwrap().receiver("video").unwrap();
+        meet(&sender, &mut receiver);
+        receiver.stream().lend_for(Duration::from_millis(100));
+        send(&sender, 0..20, 0);
+        let Event::Message(held) = next(&mut receiver) else { panic!("it is lost") };
+        assert_eq!(outcomes_at_sender(&pair, 20), [0, 20], "{kind:?}");
+
+        assert!(!held.into_loan().0.hand_over(false));
+        assert!(matches!(next(&mut receiver), Event::Lost(it) if it == (1..20)));
+        send(&sender, 20..21, 0);
+        let Event::Message(fresh) = next(&mut receiver) else { panic!("it is lost") };
+        assert!(fresh.into_loan().0.hand_over(false));
+        assert_eq!(outcomes_at_sender(&pair, 21), [1, 20], "{kind:?}");
+    }
 }

@@ -30,6 +30,8 @@ pub(super) struct Client {
     records: VecDeque<(u64, Record)>,
     /// So many of the first messages have run out, or have been lent.
     checked: usize,
+    /// So many of those have run out even if they were lent.
+    overdue: usize,
     /// That of the last message.
     spell: Stamp,
     /// The corrections that have found no room, as one.
@@ -75,6 +77,7 @@ impl Client {
             messages,
             records,
             checked,
+            overdue: 0,
             spell,
             correction,
             corrections,
@@ -185,6 +188,7 @@ impl Client {
     pub fn follow(&mut self, now: Time, mut visit: impl FnMut(Progress)) {
         let (word, released) = (self.attachment.spell.read(), self.writer.released());
         let lent_to = self.attachment.memory.word(Word::LentTo).load(SeqCst);
+        let lent_for = self.attachment.memory.word(Word::LentFor).load(SeqCst);
         self.misses.look().ok();
         while let Some(miss) = self.next_miss() {
             visit(Progress::Named(miss));
@@ -201,6 +205,13 @@ impl Client {
             self.checked += 1;
             if position >= lent_to {
                 visit(Progress::RanOut(id.0, id.1));
+            }
+        }
+        let is_overdue = |it: &&Waiting| (now - it.valid_until).as_nanos() > lent_for;
+        for it in self.messages.range(self.overdue..self.checked).take_while(is_overdue) {
+            self.overdue += 1;
+            if it.position < lent_to {
+                visit(Progress::RanOut(it.id.0, it.id.1));
             }
         }
     }
@@ -224,6 +235,7 @@ impl Client {
             return self.records.pop_front_if(|it| it.0 < position).map(|it| Listed::Record(it.1));
         };
         self.checked = self.checked.saturating_sub(1);
+        self.overdue = self.overdue.saturating_sub(1);
         Some(Listed::Message(id.0, id.1))
     }
 }

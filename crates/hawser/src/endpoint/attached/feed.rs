@@ -129,7 +129,7 @@ impl Feed {
                     let valid_until = if position < void { Time::default() } else { valid_until };
                     let (spell, ring) = (self.spell, unread.ring);
                     let header =
-                        Header { epoch, seq, sent_at, valid_until, spell, ring, is_lent: false };
+                        Header { epoch, seq, sent_at, valid_until, spell, ring, lent_for: None };
                     let mut bytes = Vec::new();
                     if !is_too_late(now, valid_until) {
                         self.reader.read_payload(&mut bytes);
@@ -158,10 +158,10 @@ impl Feed {
     pub fn confirm(&mut self, unread: &mut Unread) {
         let is_all_told = unread.account.tell(|it| self.misses.push(&Label::Miss(it.clone()), &[]));
         self.misses.publish();
-        unread
-            .lent_to()
-            .into_iter()
-            .for_each(|it| self.memory.word(Word::LentTo).store(it, SeqCst));
+        if let Some((position, time)) = unread.loans() {
+            self.memory.word(Word::LentFor).store(time.as_nanos(), SeqCst);
+            self.memory.word(Word::LentTo).store(position, SeqCst);
+        }
         // A message from an earlier ring has no position in this one.
         let position = unread.handed_over_to(self.reader.position()).min(self.reader.position());
         if is_all_told && position > self.released {

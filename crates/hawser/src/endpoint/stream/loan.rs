@@ -19,10 +19,11 @@ pub struct Loan {
 }
 
 impl Stream {
-    /// From now on, the reader must settle each message through its [`Loan`].
+    /// From now on, the reader must settle each message through its [`Loan`]. That is lost if it lasts for `time` beyond
+    /// the deadline. A later call can only lengthen the time.
     #[doc(hidden)]
-    pub fn start_lending(&self) {
-        self.lock().unread.start_lending();
+    pub fn lend_for(&self, time: Duration) {
+        self.lock().unread.lend_for(time.into());
     }
 
     /// Makes losses of the messages that are still lent. Returns whether that is left to a service, which logs them and
@@ -66,15 +67,19 @@ impl Loan {
         ((now - sent_at).into(), now > valid_until)
     }
 
-    /// Settles it as taken, in time or not. Returns false if it is a loss instead, since control may have changed.
+    /// Settles it as taken, in time or not. Returns false if it is a loss instead, since it has run out or
+    /// control may have changed.
     pub fn hand_over(self, is_late: bool) -> bool {
         let (Self { stream, header }, peer) = (&self, self.stream.peer());
-        stream.settle(|unread| unread.settle(*header));
+        if !stream.settle(|unread| unread.end_loan(*header)) {
+            return false;
+        }
         let is_known =
             !header.spell.can_end() || peer.service().is_none_or(|it| it.spells.are_known(stream));
-        let lasts = is_known && header.spell.lasts(peer.spell().read());
+        let lasts =
+            is_known && header.spell.lasts(peer.spell().read()) && !header.is_overdue(now());
         match (lasts, is_late) {
-            (false, _) => self.lose(),
+            (false, _) => stream.lose(*header),
             (true, true) => stream.settle(|unread| unread.count_late(*header)),
             (true, false) => {}
         }
@@ -82,6 +87,6 @@ impl Loan {
     }
 
     pub fn lose(self) {
-        self.stream.lose(self.header);
+        self.stream.settle(|it| it.end_loan(self.header).then(|| it.lose(self.header)));
     }
 }

@@ -273,11 +273,12 @@ impl Stream {
         }
     }
 
-    fn settle(&self, change: impl FnOnce(&mut Unread)) {
+    fn settle<T>(&self, change: impl FnOnce(&mut Unread) -> T) -> T {
         let mut state = self.lock();
-        change(&mut state.unread);
+        let outcome = change(&mut state.unread);
         self.confirm(&mut state);
         self.list(&mut state);
+        outcome
     }
 
     fn set_queue(&self, state: &mut State, queue: Option<Arc<Queue>>) {
