@@ -13,3 +13,5 @@ Found by the outside test of clients (a model).
 **Cost.** None.
 
 **Test.** `the_restart_of_a_stream_that_a_reload_has_replaced_leaves_its_successor_alone`. It failed before the fix.
+
+The first script asks for version 1 of the rings, and so cannot be played. It holds with version 2.

@@ -13,3 +13,5 @@ Found by the outside test of operations (a model).
 **Cost.** A second run waits, and says so.
 
 **Test.** `a_run_waits_for_another_and_then_reads_the_inventory`.
+
+The first script also compares each file's line about its run, which differs by design since [the ledger](../../decisions/fleet-ledger.md). So it says that the bug shows. With that line left out, 0 of 8 overlaps fail.

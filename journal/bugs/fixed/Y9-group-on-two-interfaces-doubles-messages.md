@@ -13,3 +13,5 @@ Status: fixed
 **Cost.** That of G18. The finder's file names no interface, so it now carries nothing until it has one.
 
 **Test.** `a_host_with_two_interfaces_on_one_switch_carries_each_datagram_once`.
+
+The first script names no `interface`, so its gateway hears nothing. It holds with one.

@@ -112,3 +112,34 @@ fn neither_idle_connections_nor_streams_of_events_keep_out_a_take() {
         curl.args(["--max-time", "1"]).output().unwrap().stdout.starts_with(b":")
     });
 }
+
+/// The service is paused while they connect, so that they all wait ahead of the client.
+#[test]
+fn a_client_does_not_wait_for_the_handshakes_of_another_address() {
+    const FLOOD: usize = 800;
+    let Some(port) = Port::new() else { return };
+    let services = port.start();
+    let listener = std::net::TcpListener::bind("127.0.0.1:9750").unwrap();
+    let curl = super::Program(port.curl("stranger", 9750, "/").spawn().unwrap());
+    let mut hello = [0; 4_096];
+    let len = listener.accept().unwrap().0.read(&mut hello).unwrap();
+    drop(curl);
+
+    hawser_io::raise_file_limit().unwrap();
+    super::pause(&services[1]);
+    let flood = [(); FLOOD].map(|()| {
+        let address = |host, port| std::net::SocketAddr::from(([127, 0, 0, host], port)).into();
+        let socket =
+            socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+        socket.bind(&address(2, 0)).and_then(|()| socket.connect(&address(1, NORTH))).unwrap();
+        socket.send(&hello[..len]).and_then(|_| socket.set_nonblocking(true)).unwrap();
+        TcpStream::from(socket)
+    });
+    let mut client = TcpStream::connect(("127.0.0.1", NORTH)).unwrap();
+    client.write_all(&hello[..len]).unwrap();
+    client.set_read_timeout(Some(TIMEOUT)).unwrap();
+    services[1].signal(super::Signal::CONT);
+    assert_eq!(client.read(&mut [0]).unwrap(), 1);
+    let answered = flood.iter().filter(|it| it.peek(&mut [0]).is_ok_and(|len| len > 0)).count();
+    assert!(answered < FLOOD * 3 / 4, "it has waited for {answered}");
+}

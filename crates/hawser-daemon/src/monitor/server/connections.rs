@@ -1,7 +1,8 @@
 //! A bounded table of HTTP connections that idle clients cannot fill.
 //!
 //! A new connection to a full table evicts one that is waiting for its client: the oldest of the
-//! client that has the most. So a client that holds many connections only evicts its own.
+//! client that has the most. So a client that holds many connections only evicts its own. They also take turns
+//! for their handshakes, so those use only a part of the thread.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -15,6 +16,8 @@ use tokio::time::{Instant, timeout_at};
 
 /// The time for a request to come, and again for its answer to be taken.
 pub const CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time between two handshakes of one client.
+const HANDSHAKE_EVERY: Duration = Duration::from_millis(2);
 
 /// Who is at the other end of a connection.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -26,10 +29,13 @@ pub enum Client {
 /// Until when a connection waits for its client. There is none while it is *busy*, which is when the client waits.
 type Deadline = watch::Sender<Option<Instant>>;
 
+/// All of a client's connections share one.
+type Turn = Arc<tokio::sync::Mutex<()>>;
+
 /// Open connections, oldest first. Half of them may be busy.
 #[derive(Clone)]
 pub struct Connections {
-    entries: Arc<Mutex<Vec<(Client, Deadline)>>>,
+    entries: Arc<Mutex<Vec<(Client, Deadline, Turn)>>>,
     capacity: usize,
 }
 
@@ -37,6 +43,7 @@ pub struct Connections {
 pub struct Connection {
     table: Connections,
     deadline: Deadline,
+    turn: Turn,
 }
 
 impl Connections {
@@ -48,7 +55,7 @@ impl Connections {
         let mut entries = self.entries.lock();
         if entries.len() >= self.capacity {
             let mut held = HashMap::<_, usize>::new();
-            entries.iter().for_each(|&(client, _)| *held.entry(client).or_default() += 1);
+            entries.iter().for_each(|&(client, ..)| *held.entry(client).or_default() += 1);
             let waiting = (0..entries.len()).filter(|&index| entries[index].1.borrow().is_some());
             let evicted = waiting.min_by_key(|&index| Reverse(held[&entries[index].0]));
             entries
@@ -57,18 +64,29 @@ impl Connections {
                 .send_replace(Some(Instant::now()));
         }
         let deadline = Deadline::new(Some(Instant::now() + CLIENT_TIMEOUT));
-        entries.push((client, deadline.clone()));
-        Connection { table: self.clone(), deadline }
+        let turn =
+            entries.iter().rfind(|it| it.0 == client).map(|it| it.2.clone()).unwrap_or_default();
+        entries.push((client, deadline.clone(), turn.clone()));
+        Connection { table: self.clone(), deadline, turn }
     }
 }
 
 impl Connection {
+    /// Waits until its handshake may begin.
+    pub async fn take_turn(&self) {
+        let turn = self.turn.clone().lock_owned().await;
+        tokio::spawn(async move {
+            tokio::time::sleep(HANDSHAKE_EVERY).await;
+            drop(turn);
+        });
+    }
+
     /// Keeps it from expiring. Returns false if it has been evicted, or too many are busy.
     pub fn set_busy(&self) -> bool {
         let entries = self.table.entries.lock();
-        let busy = entries.iter().filter(|(_, deadline)| deadline.borrow().is_none()).count();
+        let busy = entries.iter().filter(|(_, deadline, _)| deadline.borrow().is_none()).count();
         let may = busy < self.table.capacity / 2
-            && entries.iter().any(|(_, it)| it.same_channel(&self.deadline));
+            && entries.iter().any(|(_, it, _)| it.same_channel(&self.deadline));
         may && self.deadline.send_replace(None).is_some()
     }
 
@@ -96,7 +114,7 @@ impl Connection {
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        self.table.entries.lock().retain(|(_, it)| !it.same_channel(&self.deadline));
+        self.table.entries.lock().retain(|(_, it, _)| !it.same_channel(&self.deadline));
     }
 }
 

@@ -198,6 +198,7 @@ impl Service {
             let problem = Problem::new(Code::BadRequest, "this port speaks only TLS; use https://");
             return refuse(&mut socket, &connection, problem).await;
         }
+        let Some(()) = connection.run(connection.take_turn()).await else { return };
         match connection.run(acceptor.accept(socket).into_fallible()).await {
             Some(Ok(socket)) => {
                 let chain = socket.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
