@@ -353,11 +353,12 @@ fn an_address_that_has_left_its_name_is_no_longer_called() {
 }
 
 #[test]
-#[ignore = "the open bug OB8 fails it in some runs"]
 fn an_address_that_is_cut_only_outwards_is_left() {
     let Some(()) = rerun_in_namespaces() else { return };
     let _port = calling_a_name(["10.9.0.1", "10.9.0.2"], "listen = '0.0.0.0:7002'");
     for (cut, sound) in [("10.9.0.1", "10.9.0.2"), ("10.9.0.2", "10.9.0.1")] {
+        // Such a NAT gives each destination another port.
+        run(&format!("{} fully-random", NAT.replace(" add ", " insert ")));
         run("ip netns exec router nft flush chain ip t firewall");
         firewall(&format!("ip daddr {cut} drop"));
         firewall(&format!("ip saddr {sound} counter"));

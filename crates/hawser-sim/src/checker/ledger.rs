@@ -9,6 +9,7 @@ use super::outage::{Outages, Resumption};
 use super::stall::{Stalls, TAKEOVER};
 use super::verdict::{Example, Offence, Verdict};
 use crate::histogram::slot;
+use crate::scenario::RESUME_MS;
 use crate::scenario::{Scenario, StreamRef};
 use crate::time::{MILLI, Nanos, SECOND, as_millis, as_seconds, millis};
 
@@ -16,8 +17,6 @@ use crate::time::{MILLI, Nanos, SECOND, as_millis, as_seconds, millis};
 const LOSS_GRACE: Nanos = 100 * MILLI;
 /// A loss reported this long after its deadline must have been in a blackout.
 const BLACKOUT: Nanos = SECOND;
-/// Promise 6: the time in which delivery must resume, unless the scenario gives another.
-const RESUME_MS: f64 = 500.0;
 /// How long an entry stays after its deadline, in case a driver tells of a kill a little late.
 const KILL_GRACE: Nanos = 250 * MILLI;
 /// How long an entry waits to be reported as late; the process may be paused meanwhile.
@@ -291,6 +290,8 @@ impl Ledger {
         if let Some(back) = self.outages.waiting_since().filter(|&back| back < self.last_send) {
             self.verdict.resume = self.verdict.resume.max(at.saturating_sub(back));
         }
+        self.verdict.unresumed = self.outages.is_open().into();
+        self.verdict.overdue = self.outages.is_overdue(self.last_send).into();
         if let Healing::FirstSentAt(first) = self.healing {
             self.verdict.heal = at.saturating_sub(first);
         }

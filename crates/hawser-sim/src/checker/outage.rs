@@ -115,6 +115,16 @@ impl Outages {
         self.recent.back().filter(|outage| outage.resumed.is_none())?.back
     }
 
+    /// Whether delivery has not resumed since the last fault.
+    pub(super) fn is_open(&self) -> bool {
+        self.recent.back().is_some_and(|outage| outage.resumed.is_none())
+    }
+
+    /// Whether it had not, although its time to do so was over by `at`.
+    pub(super) fn is_overdue(&self, at: Nanos) -> bool {
+        self.waiting_since().is_some_and(|back| back.saturating_add(self.resume_limit) < at)
+    }
+
     /// Whether any outage touches `times`.
     pub(super) fn overlap(&self, times: Range<Nanos>) -> bool {
         self.unresumed_at(times.start).any(|outage| outage.began <= times.end)

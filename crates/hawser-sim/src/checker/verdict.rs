@@ -121,6 +121,12 @@ pub struct Verdict {
     pub longest_gap: Nanos,
     /// The longest from an end's restart or wake-up to the next delivery.
     pub resume: Nanos,
+    /// The streams that delivered nothing after the last kill or pause of an end.
+    #[serde(default)]
+    pub unresumed: u64,
+    /// Those of them that had the time to, with both ends running and messages being sent.
+    #[serde(default)]
+    pub overdue: u64,
     /// The longest from the first send after the last fault to a delivery of it or a later one.
     pub heal: Nanos,
     /// The longest time in which nothing was delivered although both ends and some path worked.
@@ -171,6 +177,8 @@ impl Verdict {
         self.delays.merge(&other.delays);
         self.longest_gap = self.longest_gap.max(other.longest_gap);
         self.resume = self.resume.max(other.resume);
+        self.unresumed += other.unresumed;
+        self.overdue += other.overdue;
         self.heal = self.heal.max(other.heal);
         self.stall = self.stall.max(other.stall);
         self.take_repeated_at = self.take_repeated_at.max(other.take_repeated_at);

@@ -95,8 +95,14 @@ pub struct Report {
     pub p999_ms: f64,
     /// The longest wait for a delivery, of a stream that was sending.
     pub longest_gap_ms: f64,
-    /// The longest from an end's restart or wake-up to the next delivery; zero if there was none.
+    /// The longest from an end's restart or wake-up to the next delivery; zero if there was none. For a stream that
+    /// never resumed, it is the wait until the run's end.
     pub resume_ms: f64,
+    /// The streams that delivered nothing after the last kill or pause of an end.
+    pub unresumed: u64,
+    /// Those of them that had the time to.
+    #[serde(skip)]
+    overdue: u64,
     /// The longest from the first send after the last fault to a delivery of it or a later one.
     pub heal_ms: f64,
     /// The longest time in which nothing was delivered although both ends and some path worked.
@@ -217,6 +223,8 @@ impl Report {
             p999_ms: as_millis(verdict.delays.quantile(0.999)),
             longest_gap_ms: as_millis(verdict.longest_gap),
             resume_ms: as_millis(verdict.resume),
+            unresumed: verdict.unresumed,
+            overdue: verdict.overdue,
             heal_ms: as_millis(verdict.heal),
             stall_ms: as_millis(verdict.stall),
             also: AlsoReport::by_name(scenario, verdict),
@@ -226,6 +234,7 @@ impl Report {
         report.check_promises(verdict);
         report.check_expectations(scenario, verdict);
         report.check_also(scenario, verdict);
+        report.check_cuts_and_restarts(scenario);
         report
     }
 
@@ -403,7 +412,9 @@ impl Report {
         let Self { p50_ms, p99_ms, p999_ms, longest_gap_ms, resume_ms, left_out, .. } = self;
         writeln!(f, "  delay         p50 {p50_ms:.1}, p99 {p99_ms:.1}, p99.9 {p999_ms:.1} ms")?;
         writeln!(f, "  longest gap   {longest_gap_ms:.1} ms")?;
-        if *resume_ms > 0.0 {
+        if self.unresumed > 0 {
+            writeln!(f, "  never resumed {} of {streams} streams", self.unresumed)?;
+        } else if *resume_ms > 0.0 {
             writeln!(f, "  resumed in    {resume_ms:.1} ms")?;
         }
         if *left_out > 0 {

@@ -84,9 +84,10 @@ impl Page<'_> {
             let class = match status {
                 PromiseStatus::Kept => "kept",
                 PromiseStatus::Broken => "broken",
-                PromiseStatus::Untested => "untested",
+                PromiseStatus::Untested | PromiseStatus::Waived => "untested",
             };
-            write!(f, r#"<li><b class="badge {class}">{class}</b>"#)?;
+            let word = status.to_string().to_lowercase();
+            write!(f, r#"<li><b class="badge {class}">{word}</b>"#)?;
             writeln!(
                 f,
                 "<span>{}</span><small>{}</small></li>",

@@ -2,10 +2,10 @@
 
 use std::fmt;
 
-use super::Report;
 use super::text::Grouped;
+use super::{Limit, Report};
 use crate::checker::Offence::{self, *};
-use crate::scenario::{Action, Fault, Hop, Scenario};
+use crate::scenario::{Action, Fault, Hop, RESUME_MS, Scenario};
 use crate::time::{self, MILLI, Nanos};
 
 /// The share that must meet the deadline with one path cut.
@@ -31,10 +31,12 @@ pub struct Promise {
 pub enum PromiseStatus {
     /// It was.
     Kept,
-    /// It was not.
+    /// It was not, and that fails the run.
     Broken,
     /// Nothing in the run put it to the test.
     Untested,
+    /// It was not kept, but the scenario's `[expect]` asks for less.
+    Waived,
 }
 
 impl PromiseStatus {
@@ -45,7 +47,7 @@ impl PromiseStatus {
 
 impl fmt::Display for PromiseStatus {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(["kept", "BROKEN", "untested"][*self as usize])
+        f.pad(["kept", "BROKEN", "untested", "waived"][*self as usize])
     }
 }
 
@@ -56,10 +58,11 @@ impl Report {
             "A packet is delivered within {} ms, or its loss is reported by number.",
             scenario.deadline_ms
         );
+        let (one_cut, evidence, _) = self.one_cut(scenario);
         [
             ("Packets arrive exactly as sent, in order, once.", self.intact()),
             (&timely, self.timely()),
-            ("With one path cut, at least 99.9% meet the deadline.", self.one_cut(scenario)),
+            ("With one path cut, at least 99.9% meet the deadline.", (one_cut, evidence)),
             (
                 "A relay's crash or pause costs redundancy, and never causes wrong data.",
                 self.relay_down(scenario),
@@ -74,6 +77,25 @@ impl Report {
             status,
             evidence,
         })
+    }
+
+    /// Fails the run for the two promises that can break with no offence.
+    pub(super) fn check_cuts_and_restarts(&mut self, scenario: &Scenario) {
+        let (status, evidence, on_time) = self.one_cut(scenario);
+        if matches!(status, PromiseStatus::Kept | PromiseStatus::Broken) && owes_cuts(scenario) {
+            let reason = format!("with one path cut, under 99.9% met the deadline ({evidence})");
+            self.demand(None, ("cut_on_time", on_time, Limit::Least(ON_TIME)), reason);
+        }
+        if scenario.expect.resume_ms.is_none() {
+            let reason = format!("a stream did not resume within {RESUME_MS} ms");
+            let figure = ("owed_resume_ms", self.owed_resume_ms(), Limit::Most(RESUME_MS));
+            self.demand(None, figure, reason);
+        }
+    }
+
+    /// The time to resume, apart from any in which no path worked or nothing was sent. Never to resume has no excuse.
+    fn owed_resume_ms(&self) -> f64 {
+        if self.overdue > 0 { self.resume_ms } else { self.resume_ms.min(self.stall_ms) }
     }
 
     fn intact(&self) -> (PromiseStatus, String) {
@@ -95,8 +117,11 @@ impl Report {
         (PromiseStatus::of(late + silent == 0), evidence)
     }
 
-    /// Judges the times when one path was cut and nothing else was amiss.
-    fn one_cut(&self, scenario: &Scenario) -> (PromiseStatus, String) {
+    /// Judges the times when one path was cut and nothing else was amiss. Also returns their share on time.
+    fn one_cut(&self, scenario: &Scenario) -> (PromiseStatus, String, f64) {
+        if scenario.paths.len() == 1 {
+            return (PromiseStatus::Untested, "There is only one path.".into(), 1.0);
+        }
         let (mut sent, mut missed, mut within_terms) = (0, 0, true);
         for path in &scenario.paths {
             let elsewhere = |f: &Fault| f.action.path() != Some(&path.name);
@@ -111,7 +136,11 @@ impl Report {
             (sent, missed) = (sent + during.0, missed + during.1);
         }
         if sent == 0 {
-            return (PromiseStatus::Untested, "At no time was a cut path the only fault.".into());
+            return (
+                PromiseStatus::Untested,
+                "At no time was a cut path the only fault.".into(),
+                1.0,
+            );
         }
         let on_time = 1.0 - missed as f64 / sent as f64;
         let evidence = format!(
@@ -120,10 +149,15 @@ impl Report {
             Grouped(missed),
             Grouped(sent)
         );
-        if on_time < ON_TIME && !within_terms {
-            return (PromiseStatus::Untested, evidence + " Another path was set to lose over 5%.");
-        }
-        (PromiseStatus::of(on_time >= ON_TIME), evidence)
+        let (status, remark) = match on_time >= ON_TIME {
+            true => (PromiseStatus::Kept, ""),
+            _ if !within_terms => {
+                (PromiseStatus::Untested, " Another path was set to lose over 5%.")
+            }
+            _ if !owes_cuts(scenario) => (PromiseStatus::Waived, " The scenario asks for less."),
+            _ => (PromiseStatus::Broken, ""),
+        };
+        (status, evidence + remark, on_time)
     }
 
     fn relay_down(&self, scenario: &Scenario) -> (PromiseStatus, String) {
@@ -146,14 +180,20 @@ impl Report {
         let (mixed, resume) = (self.count(&[MixedEpochs, FalseEpochEnd]), self.resume_ms);
         let kills =
             |f: &Fault| matches!(f.action, Action::KillSender { .. } | Action::KillReceiver { .. });
-        if mixed == 0 && self.during(scenario, kills, |_| false).0 == 0 {
+        let in_time = match scenario.expect.resume_ms {
+            Some(most) => resume <= most,
+            None => self.owed_resume_ms() <= RESUME_MS,
+        };
+        let is_kept = mixed == 0 && in_time;
+        if self.unresumed > 0 {
+            let status = if is_kept { PromiseStatus::Untested } else { PromiseStatus::Broken };
+            let Self { unresumed, streams, .. } = self;
+            return (status, format!("{unresumed} of {streams} streams never did; {mixed} mixed."));
+        }
+        if is_kept && self.during(scenario, kills, |_| false).0 == 0 {
             return (PromiseStatus::Untested, "Neither end was restarted.".into());
         }
-        let in_time = scenario.expect.resume_ms.is_none_or(|most| resume <= most);
-        (
-            PromiseStatus::of(mixed == 0 && in_time),
-            format!("It resumed in {resume:.0} ms; {mixed} mixed."),
-        )
+        (PromiseStatus::of(is_kept), format!("It resumed in {resume:.0} ms; {mixed} mixed."))
     }
 
     fn count(&self, offences: &[Offence]) -> u64 {
@@ -174,11 +214,18 @@ impl Report {
             let wider = start.saturating_sub(AFTERMATH)..end + scenario.deadline();
             let faults =
                 || scenario.faults.iter().map(|fault| (fault, scenario.active_times(fault)));
-            faults().any(|(fault, active_times)| wanted(fault) && active_times.overlaps(start..end))
+            start >= scenario.measured_from()
+                && faults()
+                    .any(|(fault, active_times)| wanted(fault) && active_times.overlaps(start..end))
                 && !faults().any(|(fault, active_times)| {
                     spoiling(fault) && active_times.overlaps(wider.clone())
                 })
         });
         moments.fold((0, 0), |(sent, missed), m| (sent + m.sent, missed + m.missed))
     }
+}
+
+/// Whether the scenario sets no lower share than the promise has.
+fn owes_cuts(scenario: &Scenario) -> bool {
+    scenario.expect.on_time.is_none_or(|least| least >= ON_TIME)
 }

@@ -33,6 +33,9 @@ pub use self::thread::{Preempted, ThreadKeys};
 pub use self::trace::TraceFile;
 use crate::time::{self, MILLI, Nanos, SECOND};
 
+/// Promise 6: the time in which delivery must resume, unless the scenario gives another.
+pub(crate) const RESUME_MS: f64 = 500.0;
+
 /// The longest that a driver waits for every stream to come up, and again for the last losses to be
 /// numbered.
 pub const DRIVER_TIMEOUT: Nanos = 10 * SECOND;

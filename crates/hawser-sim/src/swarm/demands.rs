@@ -6,11 +6,9 @@ use super::dice::round;
 use super::mix::{BULK, LOG};
 use super::threads::demand_only_safety;
 use crate::scenario::{AlsoExpect, DRIVER_TIMEOUT, Expect, Hop, HopKeys, Priority};
-use crate::scenario::{Room, Scenario, TrafficKeys};
+use crate::scenario::{RESUME_MS, Room, Scenario, TrafficKeys};
 use crate::time;
 
-/// Promise 6. It applies to every outage, whatever caused it.
-const RESUME_MS: f64 = 500.0;
 /// A command to take a crane may meet an outage, and then take this long to fail and be given again. The run must show the rest.
 const FAILED_TAKE_S: f64 = 3.0;
 /// Promise 4. A stream of high priority keeps it beside any others, if it keeps it alone.
@@ -48,6 +46,8 @@ pub(super) fn set_demands(scenario: &mut Scenario, least_seconds: f64) {
     let AlsoExpect { stall_ms, heal_ms, healed_on_time, .. } =
         demands(traffic, scenario.deadline_ms);
     scenario.expect = Expect {
+        // Its paths need not bear a cut.
+        on_time: Some(0.0),
         stall_ms,
         resume_ms: (is_busy(traffic) && has_a_whole_path(scenario)).then_some(RESUME_MS),
         heal_ms,

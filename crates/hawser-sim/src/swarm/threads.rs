@@ -36,7 +36,7 @@ pub(super) fn has_threads(scenario: &Scenario) -> bool {
 /// A thread that is short of time owes no share and no time of resuming.
 pub(super) fn demand_only_safety(scenario: &mut Scenario) {
     if has_threads(scenario) {
-        scenario.expect = Expect::default();
+        scenario.expect = Expect { on_time: Some(0.0), resume_ms: Some(1e6), ..Expect::default() };
         scenario.streams[0].also.iter_mut().for_each(|also| also.expect = AlsoExpect::default());
     }
 }

@@ -280,6 +280,7 @@ impl fmt::Display for Summary {
         for (label, ms) in
             [("centre back", self.centre_restart_ms), ("handed over", self.handover_ms)]
         {
+            let ms = ms.filter(|_| self.report.unresumed == 0);
             ms.iter().try_for_each(|ms| writeln!(f, "  {label:<17} in {ms:.0} ms"))?;
         }
         for (path, loads) in self.relay_load.iter().filter(|(_, loads)| loads.len() > 1) {
