@@ -33,7 +33,7 @@ then run for 25 s with each path cut, on fresh losses. Nothing was tuned on thes
 | before the last three fixes below: 558315 and 549401 | 5.0% | 15 of 20 |
 | the same: 603184 and 214722 | 3.5% | 16 of 20 |
 
-**The aim was that every verdict agrees. It is missed, and that test fails on most draws.** In the first row, the verdict warned that it was close at 8 sites, and the four that differ are among those.
+**The aim was that every verdict agrees. It is missed, and that test failed on most draws while there were only two verdicts.** In the first row, the verdict warned that it was close at 8 sites, and the four that differ are among those.
 They were foretold 0.068, 0.084, 0.106 and 0.107%, and had 0.204, 0.162, 0 and 0.052%, where the limit is 0.1%. Of the 11 that differ in the other rows, eight had that warning.
 Sites 851133 and 214722 were foretold no miss, and had 0.18% and 0.12%.
 
@@ -53,6 +53,26 @@ The trial is `tests/sites/exp.rs` in f0de1945, "Record a survey's fades in its b
 
 In virtual time (`HAWSER_SEEDS=200 cargo test -p hawser-survey random`), on harsher sites and with 30 s each, 4 of about 1,200 rates were off by 10% or more.
 Three were 10% too high, on links of 4 or 5 Mbit/s that lose 10%, and one was 16% too low. No MTU was wrong, and no `min_delay` too high. An hour of three links with 2 Mbit/s of video is judged in 40 s on seven cores.
+
+## A verdict that can say "cannot tell"
+
+The results above show that no verdict of two kinds can always be right. So there is a third, and each trial has a range.
+
+- Misses come in events, so the variance of their share is taken as the sum of the squares of each slot's share. The range ends two standard errors above the share, and is lower by the same factor.
+- A recording in which no fades met would have a range of zero. So it is also played up to five times with its paths shifted. The runs are pooled, unless the shifted ones miss too little to explain the recorded one.
+- I first took the worse of the two, with no pooling. One missed command in 20 s then made a good site untold.
+
+Twelve sites were surveyed for 60 s in virtual time, and played for 600 s on their true links. Eight got a verdict, and each was right.
+
+| the other four | one replay | range | long run |
+| --- | --- | --- | --- |
+| 106442 | 0.135% | 0.033 to 0.135% | 0.052% |
+| 106446 | 0.180% | 0.060 to 0.183% | 0.142% |
+| 106447 | 0.003% | 0.041 to 0.110% | 0.067% |
+| 851133 | 0.040% | 0.034 to 0.120% | 0.062% |
+
+The long run was above the range at two sites: 0.050% for up to 0.041%, and 0.004% for none. So the range is an estimate, and is printed as "likely".
+This test is in CI. Its twin on real processes is not: it needs ten idle cores, and twenty sites at once showed what a busy machine does to it.
 
 ## What went wrong
 

@@ -10,6 +10,7 @@ mod clocks;
 pub mod commands;
 mod floor;
 mod listener;
+mod losses;
 mod measure;
 mod prober;
 mod probes;
@@ -20,8 +21,9 @@ pub mod verdict;
 mod wire;
 
 pub use self::listener::Listener;
+pub use self::measure::Findings;
 pub use self::prober::{Plan, Prober};
-pub use self::recording::{Direction, Path, Recording, Runs, SharedFades};
+pub use self::recording::{Dip, Direction, Path, Recording, Runs, SharedFades};
 pub use self::wire::Key;
 
 /// Microseconds since the start of a survey, on one host's clock.
@@ -40,4 +42,9 @@ fn quantile(values: impl IntoIterator<Item = f64>, share: f64) -> f64 {
     let mut values = Vec::from_iter(values);
     let Some(last) = values.len().checked_sub(1) else { return 0.0 };
     *values.select_nth_unstable_by((last as f64 * share).round() as usize, f64::total_cmp).1
+}
+
+/// Rounds down to a tenth.
+fn tenths(value: f64) -> f64 {
+    (value * 10.0).floor() / 10.0
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use crate::arrivals::Arrivals;
-use crate::probes::Probes;
+use crate::probes::{Probes, poll_in_turn};
 use crate::wire::{Arrival, Datagram, Key, Message, PAGE, Sender, Status, VERSION, header_bytes};
 use crate::{MILLI, MOST_PATHS, Micros, SECOND, SILENCE};
 
@@ -65,7 +65,8 @@ impl<Local: Copy + PartialEq> Listener<Local> {
     }
 
     fn answer(&mut self, now: u64, route: (Local, SocketAddr), it: Datagram) -> Option<Message> {
-        let Message::Order { cookie, now: theirs, fetched, burst, is_over } = it.message else {
+        let Message::Order { cookie, now: theirs, fetched, burst, is_over, lead } = it.message
+        else {
             return self.survey.as_mut().filter(|own| own.id == it.survey)?.take(now, route, it);
         };
         let other = self.survey.as_ref().filter(|own| own.id != it.survey);
@@ -105,7 +106,7 @@ impl<Local: Copy + PartialEq> Listener<Local> {
         let fresh = || Path { route, probes: Probes::default(), arrivals: Arrivals::default() };
         let path = survey.paths.get_mut(usize::from(it.path))?.get_or_insert_with(fresh);
         path.route = route;
-        path.probes.order(burst?);
+        path.probes.order(burst?, lead);
         None
     }
 
@@ -117,22 +118,23 @@ impl<Local: Copy + PartialEq> Listener<Local> {
         let mut outbox = std::mem::take(&mut self.outbox);
         let Some(survey) = &mut self.survey else { return outbox };
         let (now, pages) = (survey.time(now), survey.pages());
-        let tells = now >= survey.next_status;
-        if tells {
+        let paths = survey.paths.iter_mut().enumerate();
+        let probes = paths.filter_map(|(index, it)| Some((index, &mut it.as_mut()?.probes)));
+        let due = poll_in_turn(now, probes);
+        let mut send = |index: usize, message, bytes: u16| {
+            let Some(Path { route: (local, to), .. }) = survey.paths[index] else { return };
+            let datagram = Datagram { survey: survey.id, path: index as u8, message };
+            let len = usize::from(bytes).saturating_sub(header_bytes(to));
+            outbox.push((local, to, self.key.seal(Sender::Listener, &datagram, len)));
+        };
+        due.into_iter().for_each(|(index, it, bytes)| send(index, Message::Probe(it), bytes));
+        if now >= survey.next_status {
             survey.next_status = now + STATUS_EVERY;
-        }
-        for (index, path) in (0..).zip(&mut survey.paths) {
-            let Some(Path { route: (local, to), probes, arrivals }) = path else { continue };
-            let mut send = |message, bytes: u16| {
-                let datagram = Datagram { survey: survey.id, path: index, message };
-                let len = usize::from(bytes).saturating_sub(header_bytes(*to));
-                outbox.push((*local, *to, self.key.seal(Sender::Listener, &datagram, len)));
-            };
-            probes.poll(now, |probe, bytes| send(Message::Probe(probe), bytes));
-            if tells {
-                let (wall, mtu, burst) =
-                    (wall / 1_000 - i64::from(now), arrivals.mtu, arrivals.burst);
-                send(Message::Status(Status { now, wall, pages, mtu, burst }), 0);
+            let wall = wall / 1_000 - i64::from(now);
+            for (index, path) in survey.paths.iter().enumerate() {
+                if let Some(Path { arrivals: Arrivals { mtu, burst, .. }, .. }) = *path {
+                    send(index, Message::Status(Status { now, wall, pages, mtu, burst }), 0);
+                }
             }
         }
         outbox

@@ -6,9 +6,8 @@ use std::net::SocketAddr;
 use anyhow::{Result, bail, ensure};
 
 use crate::arrivals::Arrivals;
-use crate::measure::{DOWN, Observations, UP};
-use crate::probes::{PAIR_EVERY, Probes, STEADY_FROM, burst_start};
-use crate::recording::Recording;
+use crate::measure::{DOWN, Findings, Observations, UP};
+use crate::probes::{PAIR_EVERY, Probes, STEADY_FROM, burst_lead, burst_start, poll_in_turn};
 use crate::wire::{Burst, Datagram, Key, Message, Sender, VERSION, header_bytes};
 use crate::{MILLI, Micros, SECOND, SILENCE};
 
@@ -54,7 +53,6 @@ pub struct Prober {
     /// This host's wall clock minus the survey's time, in microseconds.
     wall: i64,
     seen: Observations,
-    failure: Option<String>,
 }
 
 #[derive(Default)]
@@ -105,7 +103,6 @@ impl Prober {
             fetches: Fetches::default(),
             wall: 0,
             seen: Observations::new(plan.paths.len()),
-            failure: None,
             plan,
         }
     }
@@ -180,12 +177,11 @@ impl Prober {
             return Ok(outbox);
         }
         self.plan_bursts(now);
-        let mut messages = Vec::new();
-        for (index, path) in self.paths.iter_mut().enumerate() {
-            path.probes.poll(now, |it, bytes| messages.push((index, Message::Probe(it), bytes)));
+        let probes = self.paths.iter_mut().map(|it| &mut it.probes).enumerate();
+        for (path, probe, bytes) in poll_in_turn(now, probes) {
+            outbox.push(self.seal(path, Message::Probe(probe), bytes));
         }
-        messages.extend(self.fetch(now).map(|(path, page)| (path, Message::Fetch(page), 0)));
-        outbox.extend(messages.into_iter().map(|(path, it, bytes)| self.seal(path, it, bytes)));
+        outbox.extend(self.fetch(now).map(|(path, page)| self.seal(path, Message::Fetch(page), 0)));
         Ok(outbox)
     }
 
@@ -200,11 +196,11 @@ impl Prober {
         self.until >= STEADY_FROM + SECOND
     }
 
-    /// After an error, ends the survey with what has been fetched. Returns false if that is too little to keep.
-    pub fn salvage(&mut self, error: &anyhow::Error) -> bool {
-        self.failure = Some(error.to_string());
-        self.until = self.until.min(self.fetches.whole_until.saturating_sub(LINGER));
-        self.until >= STEADY_FROM + SECOND
+    /// What has been fetched, if the survey ends now for this `failure`, and that is enough to keep. It is quick.
+    pub fn salvage(&self, failure: &str) -> Option<Findings> {
+        let until = self.until.min(self.fetches.whole_until.saturating_sub(LINGER));
+        let findings = Findings { until, failure: Some(failure.into()), ..self.findings() };
+        (until >= STEADY_FROM + SECOND).then_some(findings)
     }
 
     /// Whether all has been fetched.
@@ -217,9 +213,10 @@ impl Prober {
         self.orders(0, true).collect()
     }
 
-    /// Works out the recording.
-    pub fn finish(self) -> Result<Recording> {
-        Ok(Recording { failure: self.failure, ..self.seen.measure(&self.plan, self.until)? })
+    /// What both ends have seen, once it is done.
+    pub fn findings(&self) -> Findings {
+        let (seen, plan) = (self.seen.clone(), self.plan.clone());
+        Findings { seen, plan, until: self.until, failure: None }
     }
 
     fn check(&self, now: Micros) -> Result<()> {
@@ -257,7 +254,7 @@ impl Prober {
             let mbit = seen[direction].bursts.next_mbit().min(self.plan.ceiling_mbit) as f32;
             let burst = Burst { id, mbit, bytes: seen[direction].mtu.min(BURST_BYTES) };
             match direction {
-                UP => path.probes.order(burst),
+                UP => path.probes.order(burst, burst_lead(id)),
                 _ => path.burst = Some(burst),
             }
         }
@@ -294,8 +291,9 @@ impl Prober {
             // The listener must not begin before every path has answered.
             let cookie = path.cookie.filter(|_| self.has_begun).unwrap_or(u64::MAX);
             let (fetched, burst) = (self.fetched(), path.burst);
+            let lead = burst.map_or(0, |it| burst_lead(it.id));
             // It is padded, so that a challenge is no longer than what draws it.
-            self.seal(index, Message::Order { cookie, now, fetched, burst, is_over }, 96)
+            self.seal(index, Message::Order { cookie, now, fetched, burst, is_over, lead }, 96)
         })
     }
 

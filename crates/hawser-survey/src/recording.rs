@@ -1,11 +1,16 @@
 //! What a survey has measured, as a folder and as text.
 
+use std::io::Write;
 use std::net::SocketAddr;
 use std::{fmt, fs};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use hawser::config::text::check_name;
+use hawser_daemon::secrets::sync_name;
 use serde::{Deserialize, Serialize};
+
+use crate::SECOND;
+use crate::probes::BURST_EVERY;
 
 /// The file with the figures. The folder also has each path's `NAME.up` and `NAME.down`.
 const FIGURES: &str = "survey.toml";
@@ -21,7 +26,7 @@ pub struct Recording {
     pub seconds: f64,
     /// How long the hosts were watched for stalls, if the traces leave out the time of the bursts.
     pub watched_seconds: Option<f64>,
-    /// The error that ended the survey early. The traces end before it, so they may lack the links' worst time.
+    /// Why the survey ended early, or lacks a path. The traces may then lack the links' worst time.
     pub failure: Option<String>,
     /// The probes contradicted the operator's claim about the wall clocks, so it was not used.
     pub is_clock_claim_false: bool,
@@ -65,7 +70,7 @@ pub struct Path {
 }
 
 /// One direction of a path.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Direction {
     /// Its capacity, with IP and UDP headers.
@@ -74,6 +79,8 @@ pub struct Direction {
     pub is_rate_least: bool,
     /// The share by which its capacity varies above and below that.
     pub swing: f64,
+    /// The times in which it was lower still. A recording by an older version does not know them.
+    pub dips: Option<Vec<Dip>>,
     /// Its queue holds at least this.
     pub queue_ms: f64,
     /// The longest datagram that arrived, of up to 1,500 bytes.
@@ -98,6 +105,18 @@ pub struct Direction {
     /// The text of its trace of delays and fades. A recording that was loaded leaves that in its file.
     #[serde(skip)]
     pub(crate) delays: String,
+}
+
+/// A time in which a direction was slower than usual.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Dip {
+    /// Its first millisecond in the traces.
+    pub from_ms: u32,
+    /// The one after its last.
+    pub until_ms: u32,
+    /// The rate of the burst that met it.
+    pub mbit: f64,
 }
 
 /// Losses of so many datagrams in a row.
@@ -140,11 +159,21 @@ impl Recording {
             .with_context(|| format!("cannot write to {name}"))
     }
 
-    /// Writes it to an existing `folder`.
+    /// Writes it to an existing `folder`. Each file is replaced whole, and the figures last, so a crash leaves a
+    /// recording that opens.
     pub fn save(&self, folder: &std::path::Path) -> Result<()> {
         let write = |name: &str, text: &str| {
-            let file = folder.join(name);
-            fs::write(&file, text).with_context(|| format!("cannot write {}", file.display()))
+            let (file, draft) = (folder.join(name), folder.join(".draft"));
+            let replace = || {
+                let mut out = fs::File::create(&draft)?;
+                out.write_all(text.as_bytes())?;
+                out.sync_all()?;
+                fs::rename(&draft, &file)?;
+                sync_name(&file)
+            };
+            replace()
+                .inspect_err(|_| _ = fs::remove_file(&draft))
+                .with_context(|| format!("cannot write {}", file.display()))
         };
         for path in &self.paths {
             for (way, it) in path.directions() {
@@ -228,6 +257,18 @@ impl fmt::Display for Recording {
             let lacking = watched - self.seconds;
             write!(f, "\nThis recording lacks the {lacking:.1} s of its bursts, and their fades.")?;
         }
+        if self.paths.iter().any(|it| it.up.dips.is_none()) {
+            f.write_str(
+                "\nAn older version recorded this, and kept neither its lowest rates nor the fades among \
+                 its runs. The verdict may be too kind; survey again.",
+            )?;
+        } else {
+            let every = BURST_EVERY / SECOND;
+            write!(
+                f,
+                "\nRates were measured every {every} s, so a briefer dip may have gone unseen."
+            )?;
+        }
         for (host, stalls) in [("crane", &self.crane_stalls_ms), ("centre", &self.centre_stalls_ms)]
         {
             write!(f, "\nStalls of the {host}'s host in {watched:.0} s: {}", stalls.len())?;
@@ -265,6 +306,11 @@ impl fmt::Display for Direction {
         }
         if self.swing > 0.0 {
             write!(f, "  its rate varies by {:.0}%", self.swing * 100.0)?;
+        }
+        let dips = || self.dips.iter().flatten();
+        if let Some(mbit) = dips().map(|it| it.mbit).reduce(f64::min) {
+            let ms: f64 = dips().map(|it| f64::from(it.until_ms) - f64::from(it.from_ms)).sum();
+            write!(f, "  its rate falls to {mbit:.1}, and is low for about {:.0} s", ms / 1e3)?;
         }
         Ok(())
     }

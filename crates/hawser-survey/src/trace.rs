@@ -1,38 +1,52 @@
 //! From the steady probes of one direction of a path to a delay for each millisecond.
 
-use std::collections::BTreeMap;
 use std::fmt::Write;
-use std::ops::Range;
+use std::sync::Arc;
 
+use crate::losses::Loss;
 use crate::probes::{BURST_DISTURBS, BURST_LASTS, PAIR_EVERY, STEADY_FROM, later_bursts};
-use crate::recording::Runs;
 use crate::wire::{Arrival, STAND_IN};
 use crate::{MILLI, Micros, quantile};
 
 /// A sender that is this much too late has stalled.
 const STALL: Micros = 5 * MILLI;
-/// Losses that go by datagrams begin or end within a pair half of the time, and fades hardly ever.
-const SPLIT_SHARE: f64 = 0.25;
-/// Fewer can be chance.
-const LEAST_SPLITS: usize = 4;
-/// A run of losses that is so many times longer than the median is a fade in any case.
-const FADE_TIMES: f64 = 8.0;
 /// A link that is only full still delivers some probes in so many milliseconds.
 const SILENT_MS: usize = 20;
 
 /// When each probe was sent, and its lag.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Samples {
-    /// By number. A lost one is `MISSING`.
-    steady: Vec<(Micros, i32)>,
+    /// By number.
+    steady: Table,
     /// Those of bursts that stand in for steady ones, by the millisecond.
-    stand_ins: BTreeMap<usize, (Micros, i32)>,
+    stand_ins: Table,
 }
 
-const MISSING: (Micros, i32) = (Micros::MAX, 0);
+/// A probe's time and lag in each place. A copy shares its pages, so that making one holds up no probe.
+#[derive(Clone, Default)]
+struct Table(Vec<Option<Arc<[Sample; PAGE]>>>);
+
+type Sample = (Micros, i32);
+const PAGE: usize = 1_024;
+const MISSING: Sample = (Micros::MAX, 0);
 
 /// The delay in each millisecond, in milliseconds. It is NaN for a loss.
 pub struct Trace(Vec<f32>);
+
+impl Table {
+    fn set(&mut self, place: usize, sample: Sample) {
+        self.0.resize(self.0.len().max(place / PAGE + 1), None);
+        let page = self.0[place / PAGE].get_or_insert_with(|| Arc::new([MISSING; PAGE]));
+        Arc::make_mut(page)[place % PAGE] = sample;
+    }
+
+    /// Each place that has a probe, with its time and lag.
+    fn iter(&self) -> impl Iterator<Item = (usize, Micros, i32)> {
+        let pages = self.0.iter().enumerate().filter_map(|(at, it)| Some((at, it.as_ref()?)));
+        let all = pages.flat_map(|(at, page)| (at * PAGE..).zip(page.iter()));
+        all.filter(|(_, it)| **it != MISSING).map(|(place, &(sent, lag))| (place, sent, lag))
+    }
+}
 
 impl Samples {
     /// An arrival that cannot have been sent by `now` is ignored.
@@ -42,18 +56,21 @@ impl Samples {
         if place > (now / MILLI + 10_000) as usize {
             return;
         }
-        if is_steady {
-            self.steady.resize(self.steady.len().max(place + 1), MISSING);
-            self.steady[place] = (sent, lag);
-        } else {
-            self.stand_ins.insert(place, (sent, lag));
-        }
+        let table = if is_steady { &mut self.steady } else { &mut self.stand_ins };
+        table.set(place, (sent, lag));
+    }
+
+    /// When each probe was sent that has arrived, stand-ins included, in order.
+    pub fn times(&self) -> Vec<Micros> {
+        let mut times =
+            Vec::from_iter(self.steady.iter().chain(self.stand_ins.iter()).map(|it| it.1));
+        times.sort();
+        times
     }
 
     /// The number, time and lag of each probe that was sent before `until` and has arrived.
     pub fn arrived(&self, until: Micros) -> impl Iterator<Item = (usize, Micros, i32)> {
-        let all = self.steady.iter().enumerate().map(|(number, &(sent, lag))| (number, sent, lag));
-        all.filter(move |&(_, sent, _)| sent < until)
+        self.steady.iter().filter(move |&(_, sent, _)| sent < until)
     }
 
     /// The lengths of the sender's stalls, also during the later bursts, in milliseconds.
@@ -76,23 +93,23 @@ impl Samples {
             delays.push(delay(sent, lag) as f32 / 1e3);
             next = number + 1;
         }
-        let goes_on = self.steady.get(next).is_some_and(|&it| it != MISSING);
+        let goes_on = self.steady.iter().any(|it| it.0 == next);
         let rest = delays.last().copied().filter(|_| goes_on).unwrap_or(f32::NAN);
         delays.resize((until / PAIR_EVERY) as usize * 2, rest);
-        for (&ms, &(sent, lag)) in self.stand_ins.range(..delays.len()) {
+        let len = delays.len();
+        for (ms, sent, lag) in self.stand_ins.iter().take_while(|it| it.0 < len) {
             delays[ms] = delay(sent, lag) as f32 / 1e3;
         }
         delays.drain(..delays.len().min((STEADY_FROM / MILLI) as usize));
-        let mut trace = Trace(delays);
-        trace.take_out_bursts();
-        trace
+        Trace(delays)
     }
 }
 
 impl Trace {
     /// Takes out the queue and the drops of each burst. A silence is the link's own, so what that has lost or held
-    /// back stays.
-    fn take_out_bursts(&mut self) {
+    /// back stays. Returns the milliseconds in which a briefer loss would have gone unseen.
+    pub fn take_out_bursts(&mut self) -> usize {
+        let mut unseen_ms = 0;
         let (len, losses, overall) = (self.len(), self.losses(), self.delay_ms(0.5) as f32);
         let starts = later_bursts().map(|it| ((it - STEADY_FROM) / MILLI) as usize);
         for start in starts.take_while(|&it| it < len) {
@@ -115,8 +132,10 @@ impl Trace {
                     }
                 }
                 self.0[ms] = usual + held;
+                unseen_ms += 1;
             }
         }
+        unseen_ms
     }
 
     pub fn len(&self) -> usize {
@@ -143,7 +162,7 @@ impl Trace {
         both.count() as f64 / self.len() as f64
     }
 
-    pub fn losses(&self) -> Vec<Range<usize>> {
+    pub fn losses(&self) -> Vec<Loss> {
         let mut end = 0;
         let runs = self.0.chunk_by(|a, b| a.is_nan() == b.is_nan()).filter_map(|run| {
             end += run.len();
@@ -152,28 +171,13 @@ impl Trace {
         runs.collect()
     }
 
-    /// Takes out the losses that go by datagrams and not by time. To replay those by time would make each far longer
-    /// for traffic that is faster than the probes.
-    pub fn take_runs(&mut self) -> Option<Runs> {
-        let mut runs = self.losses();
-        let longest = FADE_TIMES * quantile(runs.iter().map(|it| it.len() as f64), 0.5);
-        runs.retain(|it| it.len() as f64 <= longest && it.len() < 1_000);
-        let splits: usize = runs.iter().map(|it| it.start % 2 + it.end % 2).sum();
-        if splits < LEAST_SPLITS || splits as f64 <= SPLIT_SHARE * 2.0 * runs.len() as f64 {
-            return None;
-        }
+    /// Gives each of `losses` the delay that came before it.
+    pub fn take_out(&mut self, losses: &[Loss]) {
         let usual = self.delay_ms(0.5) as f32;
-        for run in &runs {
-            let before = run.start.checked_sub(1).map_or(usual, |it| self.0[it]);
-            self.0[run.clone()].fill(before);
+        for loss in losses {
+            let before = loss.start.checked_sub(1).map_or(usual, |it| self.0[it]);
+            self.0[loss.clone()].fill(before);
         }
-        let lengths = || runs.iter().map(|it| it.len() as f64);
-        let (lost, median) = (lengths().sum::<f64>(), quantile(lengths(), 0.5));
-        Some(Runs {
-            loss: lost / self.len() as f64,
-            datagrams: lost / runs.len() as f64,
-            are_alike: quantile(lengths(), 0.75) - quantile(lengths(), 0.25) < 0.4 * median,
-        })
     }
 
     /// The text of a scenario's `delays` file, to the half millisecond. `least_ms` is the hop's own delay.

@@ -8,8 +8,8 @@ use crate::Micros;
 const TAG_BYTES: usize = 16;
 /// So many arrivals make a page, which then fits the least MTU.
 pub const PAGE: usize = 24;
-/// Raise it whenever a prober needs something new of the listener. Version 0 keeps no arrival of a burst.
-pub const VERSION: u8 = 1;
+/// Raise it whenever a prober needs something new of the listener.
+pub const VERSION: u8 = 2;
 /// The number of an arrival that belongs to a burst, and stands for the steady probes that the burst has crowded out.
 pub const STAND_IN: u32 = u32::MAX;
 
@@ -42,6 +42,9 @@ pub enum Message {
         fetched: u32,
         burst: Option<Burst>,
         is_over: bool,
+        /// The burst begins so much before its slot.
+        #[serde(deserialize_with = "zero_if_absent")]
+        lead: Micros,
     },
     /// The answer to a wrong cookie. `instance` changes whenever the listener forgets a survey.
     Challenge {
@@ -135,8 +138,10 @@ impl Key {
     }
 }
 
-fn zero_if_absent<'a, D: serde::Deserializer<'a>>(rest: D) -> Result<u8, D::Error> {
-    Ok(u8::deserialize(rest).unwrap_or(0))
+fn zero_if_absent<'a, D: serde::Deserializer<'a>, T: Deserialize<'a> + Default>(
+    rest: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 /// The bytes of IP and UDP header on a datagram for `address`.

@@ -11,7 +11,9 @@ Found by the outside test of watching (a model).
 **Fix.** A direction gets a claim only if it shows that it had room. Its least delay must return in most seconds, and also under the 2 Mbit/s of the probes for the MTU. A burst that overfills it must lengthen its queue.
 Steadiness alone is not enough: in the test, an upload with a fixed window held the delay between 82.6 and 83.9 ms.
 
-**Still open.** A queue that stays within about a millisecond under that load is not seen, as on a link of over about 100 Mbit/s. The `rate` of a busy link is still only its share, and the survey now says so. None of this was tried on real radios.
+On a link of 300 Mbit/s that load was too small, and a queue of 27 ms counted as distance. So the least delay must also hold in a burst of at least a quarter of the measured rate.
+
+**Still open.** A queue that stays within about a millisecond under those loads is not seen, as on a link that is far faster than `--up-to`. The `rate` of a busy link is still only its share, and the survey now says so. None of this was tried on real radios.
 
 **Cost.** A link with a policer, or whose route changes, may get no claim. Of 238 directions of 40 random idle sites, none lost its claim.
 

@@ -264,6 +264,7 @@ fn check_radio(table: &Table, radio: &Radio) -> Checked {
         ("capacity", radio.capacity.is_some()),
         ("swing", radio.swing.is_some()),
         ("stalls", radio.stalls.is_some()),
+        ("dips", !radio.dips.is_empty()),
         ("buffer_ms", radio.buffer_ms.is_some()),
         ("discard_ms", radio.discard_ms.is_some()),
         ("sharers", radio.sharers() > 1),
@@ -281,6 +282,10 @@ fn check_radio(table: &Table, radio: &Radio) -> Checked {
     if let Some(swing) = radio.swing {
         table.within("swing.by", swing.by, SHARE)?;
         table.within("swing.every_ms", swing.every_ms as f64, 1.0..=1e7)?;
+    }
+    for dip in &radio.dips {
+        table.within("dips.mbit", dip.mbit, MBIT)?;
+        table.require("dips.until_ms", dip.from_ms < dip.until_ms, "must be after `from_ms`")?;
     }
     if let Some(stalls) = radio.stalls {
         table.within("stalls.every_ms", stalls.every_ms as f64, 2.0..=1e7)?;

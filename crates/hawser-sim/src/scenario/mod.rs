@@ -25,7 +25,7 @@ pub use self::options::Options;
 pub use self::path::Path;
 pub(crate) use self::physics::{PORT_BURST, Room};
 pub(crate) use self::radio::{BYTES_PER_MBIT_MS, Playback};
-pub use self::radio::{Radio, Stalls, Swing};
+pub use self::radio::{Dip, Radio, Stalls, Swing};
 pub use self::schedule::ActiveTimes;
 pub use self::stream::{Also, AlsoExpect, Group, MAIN_NAME, Priority, Shape};
 pub use self::stream::{StreamRef, StreamSpec, TrafficKeys};

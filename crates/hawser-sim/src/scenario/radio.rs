@@ -30,6 +30,9 @@ pub struct Radio {
     pub swing: Option<Swing>,
     /// Random times without capacity.
     pub stalls: Option<Stalls>,
+    /// Times in which the capacity is lower.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub dips: Vec<Dip>,
     /// Size of each queue, as a time at the path's rate, or at `mean_mbit` with `fifo`.
     pub buffer_ms: Option<f64>,
     /// A datagram is dropped when it has queued for this long, as by the PDCP discard timer.
@@ -62,6 +65,18 @@ pub struct Stalls {
     pub mean_ms: u64,
     /// Length of a period.
     pub every_ms: u64,
+}
+
+/// A time in which a bottleneck has no more than a given capacity.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Dip {
+    /// When it begins.
+    pub from_ms: u64,
+    /// When it is over.
+    pub until_ms: u64,
+    /// The capacity.
+    pub mbit: f64,
 }
 
 impl Radio {
@@ -106,6 +121,7 @@ pub(crate) struct Playback {
     offset: u64,
     swing: Option<Swing>,
     stalls: Option<Stalls>,
+    dips: Vec<Dip>,
     seed: Seed,
 }
 
@@ -131,6 +147,7 @@ impl Playback {
             offset: offset as u64,
             swing: radio.swing,
             stalls: radio.stalls,
+            dips: radio.dips.clone(),
             seed: scenario.seed_for("radio", bottleneck).child(path as u64),
         })
     }
@@ -145,7 +162,10 @@ impl Playback {
         let recorded = self.capacity.as_ref().map_or(1.0, |trace| self.sample(trace, ms));
         let swing = self.swing.map_or(1.0, |swing| swing.level(self.seed.child(0), ms));
         let stalls = self.stalls.map_or(1.0, |stalls| stalls.level(self.seed.child(1), ms));
-        recorded * swing * stalls
+        let dips = self.dips.iter().filter(|it| (it.from_ms..it.until_ms).contains(&ms));
+        let dips =
+            dips.filter_map(|it| Some(it.mbit * BYTES_PER_MBIT_MS / self.mean_bytes_per_ms?));
+        dips.fold(recorded * swing * stalls, f64::min)
     }
 
     /// The extra delay of a datagram that leaves in millisecond `ms`, or `None` if it is lost.

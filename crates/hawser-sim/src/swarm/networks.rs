@@ -124,6 +124,7 @@ fn radio(dice: &mut Dice, hop: Hop, rate_mbit: f64, streams: usize) -> Radio {
         mean_mbit: Some(round(rate_mbit * flows as f64 * dice.scale(0.4, 1.5))),
         capacity: None,
         delays: None,
+        dips: Vec::new(),
         swing: dice.maybe(0.5, |dice| Swing {
             by: dice.uniform(0.1, 0.9),
             every_ms: dice.scale(5.0, 2_000.0) as u64,

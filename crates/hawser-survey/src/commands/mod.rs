@@ -4,6 +4,7 @@
 mod judge;
 mod listen;
 mod probe;
+mod saver;
 
 use std::path::PathBuf;
 use std::process::ExitCode;

@@ -12,17 +12,18 @@ use hawser_daemon::{outln, secrets};
 use hawser_io::{Inbox, Options, Poller, Socket};
 use hawser_proto::{Rate, TimeDelta};
 use indicatif::{ProgressBar, ProgressFinish};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
+use super::saver::Saver;
 use super::{MILLISECOND, Secret, clocks, socket_options};
-use crate::{MOST_PATHS, MOST_SECONDS, Plan, Prober, Recording};
+use crate::{Findings, MOST_PATHS, MOST_SECONDS, Plan, Prober, Recording};
 
 const LEAST_SECONDS: u32 = 12;
 
 /// Probe all of a site's links together, and record them
 ///
 /// It prints each link's figures, and the `path` lines for both ends' files. It fills every link for a fifth of a
-/// second now and then, so do not run it beside traffic that matters. If it is interrupted, it keeps what it has.
+/// second now and then, so do not run it beside traffic that matters. If it is interrupted or killed, it keeps what it has.
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder to write the recording to
@@ -66,37 +67,53 @@ pub fn run(Args { folder, links, seconds, up_to, clock_error, secret }: Args) ->
     let (key, [a, b, c, d, ..]) = (secret.key()?, secrets::random()?);
     Recording::prepare(&folder)?;
     let mut prober = Prober::new(key, plan, [a, b, c, d], hawser_io::now());
-    let outcome = drive(&mut prober, &links, &mut sockets, seconds);
-    (0..3).for_each(|_| send(&links, &sockets, prober.farewells()));
-
-    let failure = match outcome {
-        Ok(false) => bail!("interrupted; nothing was recorded"),
-        Err(error) if !prober.salvage(&error) => return Err(error),
-        outcome => outcome.err(),
+    let measure = |findings: Findings| {
+        let mut recording = findings.measure()?;
+        for path in &mut recording.paths {
+            let link = links.iter().find(|it| it.name == path.name);
+            path.interface = link.and_then(|it| it.interface.clone());
+        }
+        anyhow::Ok(recording)
     };
-    let mut recording = prober.finish()?;
-    recording.paths.iter_mut().zip(links).for_each(|(path, link)| path.interface = link.interface);
+    let outcome = std::thread::scope(|scope| {
+        // The last save reports whatever is wrong.
+        let saver = Saver::start(scope, |it| _ = measure(it).and_then(|it| it.save(&folder)));
+        let outcome = drive(&mut prober, &links, &mut sockets, seconds, saver);
+        (0..3).for_each(|_| send(&links, &sockets, prober.farewells()));
+        outcome
+    });
+    let recording = measure(match outcome {
+        Ok(()) => prober.findings(),
+        Err(error) => prober.salvage(&error.to_string()).ok_or(error)?,
+    })?;
     let saved = recording.save(&folder);
     outln!("{recording}")?;
     saved?;
-    let kept =
-        format!("{} has only the {:.0} s before a failure", folder.display(), recording.seconds);
-    failure.map_or(Ok(ExitCode::SUCCESS), |it| Err(it.context(kept)))
+    match recording.failure {
+        Some(it) => bail!(
+            "{} has {:.0} s of a survey that failed: {it}",
+            folder.display(),
+            recording.seconds
+        ),
+        None => Ok(ExitCode::SUCCESS),
+    }
 }
 
-/// Returns false if it was interrupted twice, or too early.
 fn drive(
     prober: &mut Prober,
     links: &[Link],
     sockets: &mut [Socket],
     seconds: u32,
-) -> Result<bool> {
+    mut saver: Saver,
+) -> Result<()> {
     let (mut poller, mut inbox) = (Poller::new()?, Inbox::new()?);
     (0..).zip(&*sockets).try_for_each(|(token, socket)| poller.add(socket, token))?;
     let (signalled, mut was_signalled) = (Arc::new(AtomicBool::new(false)), false);
     for signal in [SIGINT, SIGTERM] {
         signal_hook::flag::register(signal, signalled.clone()).context("cannot catch signals")?;
     }
+    // A blackout may end the operator's own session. The survey goes on without it.
+    signal_hook::flag::register(SIGHUP, Arc::default()).context("cannot catch signals")?;
     let progress = ProgressBar::new(seconds.into()).with_finish(ProgressFinish::AndClear);
     // Its own thread draws it, so that a slow terminal does not count as a stall.
     progress.enable_steady_tick(std::time::Duration::from_millis(250));
@@ -104,10 +121,10 @@ fn drive(
         let (now, wall) = clocks();
         send(links, sockets, prober.poll(now, wall)?);
         progress.set_position(prober.seconds(now).into());
+        saver.poll(prober, prober.seconds(now));
         if signalled.swap(false, Relaxed) {
-            if was_signalled || !prober.cut_short(now) {
-                return Ok(false);
-            }
+            ensure!(!was_signalled, "it was interrupted twice");
+            ensure!(prober.cut_short(now), "interrupted; nothing was recorded");
             was_signalled = true;
         }
         for &token in poller.wait(Some(now + MILLISECOND / 2))? {
@@ -115,7 +132,7 @@ fn drive(
             inbox.iter().for_each(|it| prober.handle(it.arrived_by, it.bytes));
         }
     }
-    Ok(true)
+    Ok(())
 }
 
 /// One at a time, since a run might be queued or lost as a whole.

@@ -1,6 +1,10 @@
 //! Surveys of emulated sites, held against what those sites really are.
 
+mod drawn;
+mod line;
+mod long_run;
 mod network;
+mod worst_samples;
 
 use fastrand::Rng;
 use hawser_sim::scenario::{Direction, Scenario};
@@ -8,6 +12,7 @@ use hawser_sim::time::{MILLI, SECOND, as_millis};
 use hawser_survey::verdict::{Site, Traffic, Verdict};
 use hawser_survey::{Key, Listener, Prober, Recording};
 
+use self::line::Line;
 use self::network::{Hosts, Upload, address, key, plan, site, survey};
 
 const FIBRE: &str = "rate_mbit = 45, far.delay_ms = 8";
@@ -105,6 +110,8 @@ fn a_queue_that_other_traffic_keeps_is_not_claimed_as_a_least_delay() {
         (10, 3, Upload::Window(45)),
         (40, 0, Upload::Window(250)),
         (10, 0, Upload::Window(160)),
+        (300, 0, Upload::Window(1_500)),
+        (1_000, 0, Upload::Window(4_500)),
         (10, 0, Upload::Rate(1)),
         (10, 1, Upload::Rate(2)),
     ] {
@@ -114,12 +121,14 @@ fn a_queue_that_other_traffic_keeps_is_not_claimed_as_a_least_delay() {
             [None, Some(upload)].map(|upload| survey(&site, Hosts { upload, ..Hosts::default() }));
         let idle = idle.unwrap();
         assert!(idle.paths[1].up.min_delay_ms > 18.0, "{idle}");
-        match busy {
-            Ok(busy) => assert!(busy.paths[1].up.min_delay_ms <= 30.0, "{upload:?}\n{busy}"),
+        let busy = busy.unwrap();
+        match &busy.failure {
+            None => assert!(busy.paths[1].up.min_delay_ms <= 30.0, "{upload:?}\n{busy}"),
             // A flood may leave no room for any long probe. Nothing is claimed then.
-            Err(error) => assert!(
+            Some(failure) => assert!(
                 matches!(upload, Upload::Rate(_))
-                    && error.to_string().contains("carried too little")
+                    && failure.contains("carried too little")
+                    && busy.paths.len() == 1
             ),
         }
     }
@@ -354,4 +363,49 @@ fn replays_keep_no_dead_survey_going_and_end_no_silent_one() {
     assert_eq!(listener.prober(), Some(address(2)));
     replay(&mut listener, 10);
     assert_eq!(listener.prober(), Some(address(2)));
+}
+
+#[test]
+fn clean_paths_behind_one_queue_lose_nothing_and_show_like_shares() {
+    let mut wrong = Vec::new();
+    for (paths, mbit, datagrams) in [
+        (2, 6, 20),
+        (2, 40, 100),
+        (3, 8, 50),
+        (3, 20, 50),
+        (3, 20, 15),
+        (4, 12, 30),
+        (4, 60, 200),
+        (8, 30, 50),
+    ] {
+        let line = Line { mbit, datagrams };
+        let site = site(1, 35, &vec!["rate_mbit = 1000, far.delay_ms = 5"; paths]);
+        let recording =
+            survey(&site, Hosts { shared_line: Some(line), ..Hosts::default() }).unwrap();
+        for (way, it) in recording.paths.iter().flat_map(|it| it.directions()) {
+            let of_share = it.rate_mbit * paths as f64 / mbit as f64;
+            if it.loss > 0.0 || !(0.6..1.4).contains(&of_share) {
+                wrong.push(format!("{paths} paths on {line:?}, {way}: {it}"));
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+#[test]
+fn a_link_that_cannot_be_measured_costs_only_its_own_recording() {
+    let mut site = site(1, 14, &[FIBRE, FIBRE, FIBRE]);
+    site.faults.push(toml::from_str("do = 'cut'\npath = 'p1'\nat_s = 1").unwrap());
+    let recording = survey(&site, Hosts::default()).unwrap();
+    assert_eq!(Vec::from_iter(recording.paths.iter().map(|it| &*it.name)), ["p0", "p2"]);
+    let verdict = judge(&recording, TRAFFIC);
+    assert!(!verdict.fits && verdict.to_string().contains("p1 carried too little"), "{verdict}");
+}
+
+#[test]
+fn a_clock_that_jumps_costs_only_the_time_after_that() {
+    let hosts = Hosts { clock_jumps_at_s: Some(25), ..Hosts::default() };
+    let recording = survey(&site(1, 40, &[FIBRE]), hosts).unwrap();
+    assert!((13.0..=15.0).contains(&recording.seconds), "{}", recording.seconds);
+    assert!(recording.failure.is_some_and(|it| it.contains("clocks")));
 }

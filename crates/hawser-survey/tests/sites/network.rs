@@ -7,9 +7,12 @@ use hawser_sim::scenario::{Direction, Hop, Scenario};
 use hawser_sim::time::{MILLI, Nanos, SECOND};
 use hawser_survey::{Key, Listener, Plan, Prober, Recording};
 
+use crate::line::{Line, Queue};
+
 /// What the hosts do, and what the operator says.
 #[derive(Clone, Copy, Default)]
 pub struct Hosts {
+    pub shared_line: Option<Line>,
     /// Of the listener's clock.
     pub drift_ppm: i64,
     pub wall_ahead_ms: i64,
@@ -17,6 +20,8 @@ pub struct Hosts {
     /// The prober stands still for so long at 15 s, which is just after a burst.
     pub stall_ms: u64,
     pub listener_restarts_at_s: Option<u64>,
+    /// The listener's clock gains 100 ms then, as if the prober's host had been suspended.
+    pub clock_jumps_at_s: Option<u64>,
     /// A NAT gives the prober other ports at 11 s.
     pub ports_change: bool,
     /// Other traffic on the last path's way up.
@@ -77,11 +82,14 @@ pub fn survey(site: &Scenario, hosts: Hosts) -> anyhow::Result<Recording> {
             link
         })
     }));
+    let (mut line_up, mut line_down) = (Queue::default(), Queue::default());
     let plan = Plan { clock_error_ms: hosts.clock_error_ms, ..plan(site) };
     let (mut prober, mut listener) =
         (Prober::new(key(), plan, [1; 4], 0), Listener::new(key(), [2; 32]));
-    let at_listener =
-        |it: Nanos| (777 * SECOND + it).strict_add_signed(it as i64 * hosts.drift_ppm / 1_000_000);
+    let at_listener = |it: Nanos| {
+        let jump = hosts.clock_jumps_at_s.filter(|at| it >= at * SECOND).map_or(0, |_| 100 * MILLI);
+        (777 * SECOND + it + jump).strict_add_signed(it as i64 * hosts.drift_ppm / 1_000_000)
+    };
     let (mut uploaded, mut arrived) = (0u64, 0);
     for now in (0..).step_by(MILLI as usize / 2) {
         if hosts.listener_restarts_at_s.is_some_and(|it| now == it * SECOND) {
@@ -109,21 +117,25 @@ pub fn survey(site: &Scenario, hosts: Hosts) -> anyhow::Result<Recording> {
             links.last_mut().unwrap()[0].offer(now, address(UPLOADER), &bytes);
         }
         let wall = now as i64 + hosts.wall_ahead_ms * MILLI as i64;
-        for (path, to, bytes) in listener.poll(at_listener(now), wall) {
+        let datagrams = listener.poll(at_listener(now), wall);
+        for (path, to, bytes) in line_down.pass(hosts.shared_line, now, datagrams) {
             links[path][1].offer(now, to, &bytes);
         }
         if !(15 * SECOND..15 * SECOND + hosts.stall_ms * MILLI).contains(&now) {
             let datagrams = prober.poll(now, now as i64);
-            if datagrams.as_ref().is_err_and(|it| prober.salvage(it)) {
-                break;
+            if let Some(kept) =
+                datagrams.as_ref().err().and_then(|it| prober.salvage(&it.to_string()))
+            {
+                return kept.measure();
             }
-            for (path, bytes) in datagrams? {
-                links[path][0].offer(now, source(path), &bytes);
+            let sent = datagrams?.into_iter().map(|(path, bytes)| (path, source(path), bytes));
+            for (path, from, bytes) in line_up.pass(hosts.shared_line, now, sent.collect()) {
+                links[path][0].offer(now, from, &bytes);
             }
         }
         if prober.is_done() {
             break;
         }
     }
-    prober.finish()
+    prober.findings().measure()
 }

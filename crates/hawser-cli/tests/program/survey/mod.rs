@@ -1,11 +1,16 @@
 //! `hawser survey` on real sockets. The tests of `hawser-survey` check its figures, in virtual time.
 
+#[path = "../../../../hawser-survey/tests/sites/drawn.rs"]
+mod drawn;
 mod real_sites;
 
 use std::net::{SocketAddr, UdpSocket};
 use std::process::Stdio;
+use std::time::Duration;
 
 use hawser_testkit::{eventually, reserve_address};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 
 use crate::fixture::{Fixture, Program, Service};
 
@@ -75,6 +80,24 @@ fn a_survey_gives_path_lines_that_work_and_a_verdict_with_a_page() {
     assert_eq!(output.status.code(), Some(1));
     assert!(String::from_utf8_lossy(&output.stdout).contains("DOES NOT FIT: over"), "{output:?}");
     assert!(fixture.read("page.html").contains(">FAIL<"));
+}
+
+#[test]
+fn a_survey_outlasts_its_terminal_and_one_that_is_killed_leaves_a_recording() {
+    let (fixture, address) = (Fixture::new(), reserve_address());
+    let _listener = listen(&fixture, &[address]);
+    let probe = format!("survey probe site --path a={address} --for 2min --up-to 2Mbit/s");
+    let mut prober = Program(fixture.command(&probe).spawn().unwrap());
+    eventually("it has begun", || fixture.read("listener.log").lines().count() > 1);
+    kill(Pid::from_raw(prober.0.id() as i32), Signal::SIGHUP).unwrap();
+    while !fixture.path("site/survey.toml").exists() {
+        assert!(prober.0.try_wait().unwrap().is_none(), "it has ended");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    prober.0.kill().unwrap();
+    let output = fixture.command("survey judge site --video 1Mbit/s").output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stdout).contains("was killed"), "{output:?}");
 }
 
 #[test]
