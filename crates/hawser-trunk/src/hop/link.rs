@@ -283,6 +283,10 @@ impl Link {
         let datagram = TrunkDatagram::parse(datagram)?;
         let number = datagram.expand_number(expected);
         let is_duplicate = !self.replay_window.is_fresh(number);
+        // Whoever races copies to another address cannot keep the originals from this one.
+        if (envelope.from, envelope.to) == (self.address, self.local_ip) {
+            self.called_at = now;
+        }
         if is_duplicate && !(self.is_client && self.replay_window.covers(number)) {
             return Err(DropReason::Replayed);
         }
@@ -297,7 +301,6 @@ impl Link {
             self.replay_window.record(number);
             self.heard = now;
             if self.local_ip.is_some()
-                && envelope.from == self.address
                 && (envelope.to == self.local_ip || now - self.called_at >= FOLLOW_AFTER)
             {
                 (self.local_ip, self.called_at) = (envelope.to, now);
