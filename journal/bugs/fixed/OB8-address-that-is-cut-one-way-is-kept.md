@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** Such a flow sends each datagram twice.
 
-**Test.** `an_address_that_is_cut_only_outwards_is_left`, in `program/modems.rs`.
+**Test.** `an_address_that_is_cut_only_outwards_is_left`, in `program/modems.rs`, which failed before only in some runs. `a_server_answers_from_the_only_address_that_is_reached_whatever_port_a_nat_gives` has the rule itself.

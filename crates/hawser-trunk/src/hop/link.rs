@@ -375,27 +375,42 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn keys_that_have_had_the_most_guesses_open_nothing() {
+    const CLIENT: ([u8; 4], u16) = ([192, 0, 2, 1], 1);
+
+    /// With the first datagram of its client.
+    fn opening() -> (Opening, Vec<u8>) {
         let claims = TokenClaims::new(ConnectionId(1), Role::Initiator, Rate(1), 1);
         let (shared, cookie) = (Secret::new([1; 32]), Cookie::default());
         let opening = Opening { shared, claims, client_key: [2; 32], cookie, path: 0 };
-        let (address, mut outbox) = (([192, 0, 2, 1], 1).into(), Outbox::default());
-        let mut client = Link::of_client(&opening, address);
+        let (mut client, mut outbox) =
+            (Link::of_client(&opening, CLIENT.into()), Outbox::default());
         let head = RecordHead::new(Kind::Status, Console::FIRST, 1);
         client.send(head, HopLimits { rate: Rate(1), mtu: 1_400 }, &mut outbox, |out| out.push(1));
         client.seal(0, false, &mut outbox);
-        let (_, datagram) = outbox.iter().next().unwrap();
+        (opening, outbox.iter().next().unwrap().1.to_vec())
+    }
+
+    #[test]
+    fn keys_that_have_had_the_most_guesses_open_nothing() {
+        let ((opening, datagram), address, now) = (opening(), CLIENT.into(), Time::default());
         let opens = [MAX_GUESSES - 1, MAX_GUESSES].map(|wrong_tags| {
             let mut server = Link { wrong_tags, ..Link::of_server(&opening, address, None) };
-            server
-                .open(
-                    Time::default(),
-                    Received::new(address, Time::default(), datagram),
-                    &mut Vec::new(),
-                )
-                .is_ok()
+            server.open(now, Received::new(address, now, &datagram), &mut Vec::new()).is_ok()
         });
         assert_eq!(opens, [true, false]);
+    }
+
+    #[test]
+    fn a_server_answers_from_the_only_address_that_is_reached_whatever_port_a_nat_gives() {
+        let (opening, datagram) = opening();
+        let [cut, sound] = [1, 2].map(|it| Some(IpAddr::from([198, 51, 100, it])));
+        for (silence, expected) in [(FOLLOW_AFTER / 2, cut), (FOLLOW_AFTER, sound)] {
+            let (mut server, now) =
+                (Link::of_server(&opening, CLIENT.into(), cut), Time::default() + silence);
+            let mut copy = Received::new((CLIENT.0, 2).into(), now, &datagram);
+            copy.envelope.to = sound;
+            server.open(now, copy, &mut Vec::new()).unwrap();
+            assert_eq!((server.local_ip, server.address), (expected, CLIENT.into()));
+        }
     }
 }
