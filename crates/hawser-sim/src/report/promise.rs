@@ -5,7 +5,7 @@ use std::fmt;
 use super::text::Grouped;
 use super::{Limit, Report};
 use crate::checker::Offence::{self, *};
-use crate::scenario::{Action, Fault, Hop, RESUME_MS, Scenario};
+use crate::scenario::{Action, Expect, Fault, Hop, RESUME_MS, Scenario};
 use crate::time::{self, MILLI, Nanos};
 
 /// The share that must meet the deadline with one path cut.
@@ -81,12 +81,17 @@ impl Report {
 
     /// Fails the run for the two promises that can break with no offence.
     pub(super) fn check_cuts_and_restarts(&mut self, scenario: &Scenario) {
-        let (status, evidence, on_time) = self.one_cut(scenario);
-        if matches!(status, PromiseStatus::Kept | PromiseStatus::Broken) && owes_cuts(scenario) {
+        let (status, evidence, (sent, missed)) = self.one_cut(scenario);
+        // If every message that counts was sent in a cut, `on_time` is the same figure.
+        let is_on_time = scenario.expect.on_time.is_some() && sent == self.sent - self.left_out;
+        if status != PromiseStatus::Untested && owes_cuts(scenario) && !is_on_time {
+            let on_time = 1.0 - missed as f64 / sent as f64;
             let reason = format!("with one path cut, under 99.9% met the deadline ({evidence})");
             self.demand(None, ("cut_on_time", on_time, Limit::Least(ON_TIME)), reason);
         }
-        if scenario.expect.resume_ms.is_none() {
+        // A scenario's own limits cover the rest.
+        let Expect { resume_ms, stall_ms, .. } = scenario.expect;
+        if resume_ms.is_none() && (stall_ms.is_none() || self.overdue > 0) {
             let reason = format!("a stream did not resume within {RESUME_MS} ms");
             let figure = ("owed_resume_ms", self.owed_resume_ms(), Limit::Most(RESUME_MS));
             self.demand(None, figure, reason);
@@ -117,10 +122,10 @@ impl Report {
         (PromiseStatus::of(late + silent == 0), evidence)
     }
 
-    /// Judges the times when one path was cut and nothing else was amiss. Also returns their share on time.
-    fn one_cut(&self, scenario: &Scenario) -> (PromiseStatus, String, f64) {
+    /// Judges the times when one path was cut and nothing else was amiss. Also returns what was sent and missed then.
+    fn one_cut(&self, scenario: &Scenario) -> (PromiseStatus, String, (u64, u64)) {
         if scenario.paths.len() == 1 {
-            return (PromiseStatus::Untested, "There is only one path.".into(), 1.0);
+            return (PromiseStatus::Untested, "There is only one path.".into(), (0, 0));
         }
         let (mut sent, mut missed, mut within_terms) = (0, 0, true);
         for path in &scenario.paths {
@@ -139,7 +144,7 @@ impl Report {
             return (
                 PromiseStatus::Untested,
                 "At no time was a cut path the only fault.".into(),
-                1.0,
+                (0, 0),
             );
         }
         let on_time = 1.0 - missed as f64 / sent as f64;
@@ -157,7 +162,7 @@ impl Report {
             _ if !owes_cuts(scenario) => (PromiseStatus::Waived, " The scenario asks for less."),
             _ => (PromiseStatus::Broken, ""),
         };
-        (status, evidence + remark, on_time)
+        (status, evidence + remark, (sent, missed))
     }
 
     fn relay_down(&self, scenario: &Scenario) -> (PromiseStatus, String) {
@@ -182,7 +187,8 @@ impl Report {
             |f: &Fault| matches!(f.action, Action::KillSender { .. } | Action::KillReceiver { .. });
         let in_time = match scenario.expect.resume_ms {
             Some(most) => resume <= most,
-            None => self.owed_resume_ms() <= RESUME_MS,
+            None if self.overdue > 0 => false,
+            None => self.owed_resume_ms() <= scenario.expect.stall_ms.unwrap_or(RESUME_MS),
         };
         let is_kept = mixed == 0 && in_time;
         if self.unresumed > 0 {

@@ -4,7 +4,7 @@ use hawser_sim::report::{Demand, Limit, Report};
 use hawser_testkit::seeds::{Figure, Run};
 
 /// The keys that are judged over all seeds. Every other limit must hold in every run.
-const SHARES: [&str; 2] = ["on_time", "worst_stream_on_time"];
+const SHARES: [&str; 3] = ["on_time", "cut_on_time", "worst_stream_on_time"];
 
 /// Asserts safety, and states each other demand as a figure, to which `mark` may give a ceiling.
 pub fn state(run: &mut Run, report: &Report, mut mark: impl FnMut(&str, &mut Figure)) {
