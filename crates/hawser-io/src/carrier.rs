@@ -18,14 +18,15 @@ pub struct Carrier {
 }
 
 impl Carrier {
-    /// Whether the interface is known to have none. The kernel shows that up to a second late.
-    pub fn is_missing(&mut self, socket: &Socket, group: SocketAddr) -> bool {
+    /// Whether the interface is known to have none. The kernel shows that up to a second late. With no `index`, the routes
+    /// choose it.
+    pub fn is_missing(&mut self, socket: &Socket, group: SocketAddr, index: Option<u32>) -> bool {
         if let Some(answer) = self.question.take_answer() {
             self.interface = answer;
         }
         if !self.question.is_open() && clock::quick_now() >= self.ask_at {
             self.ask_at = clock::quick_now() + REFRESH_EVERY;
-            self.question.ask(move || interface_to(group));
+            self.question.ask(move || interface_to(group, index));
         }
         let Some(Ok(mut request)) = self.interface.as_deref().map(sys::interface_request) else {
             return false;
@@ -38,11 +39,9 @@ impl Carrier {
     }
 }
 
-fn interface_to(group: SocketAddr) -> Option<String> {
-    if let SocketAddr::V6(group) = group
-        && group.scope_id() != 0
-    {
-        return nix::net::if_::if_indextoname(group.scope_id()).ok()?.into_string().ok();
+fn interface_to(group: SocketAddr, index: Option<u32>) -> Option<String> {
+    if let Some(index) = index {
+        return nix::net::if_::if_indextoname(index).ok()?.into_string().ok();
     }
     let any = (Ipv4Addr::UNSPECIFIED, 0).into();
     HostNetwork::read().ok()?.uplink(None, any, None, Some(group)).interface

@@ -1,30 +1,50 @@
-//! Which interface each socket at a multicast group hears.
+//! Which interface each socket at a multicast group hears, or sends through.
 //!
 //! The kernel gives such a socket the datagrams of every interface that any program has joined. To bind it to an
 //! interface a second time needs a privilege, and an interface that is made again has another index. So each read checks.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::io;
+use std::net::{Ipv6Addr, SocketAddr, SocketAddrV6, UdpSocket};
+use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 
+use nix::net::if_::if_nametoindex;
+
 use crate::socket::lock;
 
-static ALL: Mutex<BTreeMap<SocketAddr, Weak<AtomicU32>>> = Mutex::new(BTreeMap::new());
+static ALL: Mutex<BTreeMap<GroupUse, Weak<AtomicU32>>> = Mutex::new(BTreeMap::new());
 
-/// The one interface that this process hears at a group and port. There is none until it is set.
-#[derive(Debug)]
+/// What a gateway does at a group and port.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum GroupUse {
+    /// It listens there.
+    Listens(SocketAddr),
+    /// It sends there, and its file may name the interface.
+    Sends(SocketAddr, Option<String>),
+}
+
+/// The one interface of such a gateway. Until it is set, a listener has none, and a sender the one that is named.
+#[derive(Clone, Debug, Default)]
 pub struct GroupInterface(Arc<AtomicU32>);
 
 impl GroupInterface {
-    /// That of the sockets at this address, also of those that are opened later.
-    pub fn of(address: SocketAddr) -> Self {
+    /// An index that no interface has, so that the kernel refuses each send.
+    pub const MISSING: u32 = i32::MAX as u32;
+
+    /// That of all the sockets with this use, also of those that are opened later.
+    pub fn of(key: GroupUse) -> Self {
         let mut all = lock(&ALL);
-        let index = all.get(&address).and_then(Weak::upgrade).unwrap_or_else(|| {
+        let index = all.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
             all.retain(|_, it| it.strong_count() > 0);
-            Arc::default()
+            Arc::new(AtomicU32::new(match &key {
+                GroupUse::Sends(_, Some(name)) => if_nametoindex(&**name).unwrap_or(Self::MISSING),
+                GroupUse::Sends(SocketAddr::V6(group), None) => group.scope_id(),
+                _ => 0,
+            }))
         });
-        all.insert(address, Arc::downgrade(&index));
+        all.insert(key, Arc::downgrade(&index));
         Self(index)
     }
 
@@ -33,7 +53,25 @@ impl GroupInterface {
         self.0.store(index.unwrap_or(0), Relaxed);
     }
 
-    pub(crate) fn is(&self, index: u32) -> bool {
-        index != 0 && self.0.load(Relaxed) == index
+    /// The index that was chosen.
+    pub fn get(&self) -> Option<u32> {
+        Some(self.0.load(Relaxed)).filter(|&it| it != 0)
     }
+}
+
+/// To bind to a link's own group ties a socket to an interface, which may not be there yet. So this binds it on loopback,
+/// and then dissolves that tie, as connect(2) describes. The group stays, and so does a port that is not zero.
+pub(crate) fn bind_on_every_link(
+    socket: &socket2::Socket,
+    mut group: SocketAddrV6,
+) -> io::Result<()> {
+    group.set_scope_id(crate::udp_sockets::LOOPBACK_INDEX);
+    if group.port() == 0 {
+        group.set_port(UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0))?.local_addr()?.port());
+    }
+    socket.bind(&group.into())?;
+    let nowhere = libc::sockaddr { sa_family: libc::AF_UNSPEC as _, sa_data: [0; 14] };
+    // SAFETY: the address is valid for its length.
+    let result = unsafe { libc::connect(socket.as_raw_fd(), &nowhere, size_of_val(&nowhere) as _) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }

@@ -11,7 +11,7 @@ pub(crate) const INET_DIAG_SKMEMINFO: u16 = 7;
 const STATE_AT: usize = 1;
 const COOKIE_AT: usize = 44;
 const ESTABLISHED: u8 = 1;
-const LOOPBACK_INDEX: u32 = 1;
+pub(crate) const LOOPBACK_INDEX: u32 = 1;
 
 thread_local! {
     /// To open and close one costs several times as much as a question. These questions wait for no driver's lock.

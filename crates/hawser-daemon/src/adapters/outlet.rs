@@ -12,16 +12,17 @@
 //! that is too small for both.
 
 use std::collections::VecDeque;
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::{io, iter};
 
 use hawser::now;
 use hawser::runtime::backlog::{Record, StreamEvent};
-use hawser_io::{IcmpError, Notice, Outgoing, Socket};
+use hawser_io::{GroupInterface, GroupUse, IcmpError, Notice, Outgoing, Socket};
 use hawser_proto::{ConnectionEvent, DELIVERY_MARGIN, Seq, Time, TimeDelta};
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
+use rustix::net::sockopt;
 
 use super::echoes::GroupPort;
 use super::fate::{Fate, Inquiry, Receipt};
@@ -45,6 +46,7 @@ const OWN_ERROR_WITHIN: TimeDelta = TimeDelta::from_millis(500);
 /// Goes with one socket, which each call must be given.
 pub(super) struct Outlet {
     way: Way,
+    interface: Option<GroupInterface>,
     /// It has one from its first send to a group.
     group_port: Option<GroupPort>,
     /// The number that the next send's receipt will have.
@@ -127,8 +129,10 @@ enum Waiting {
 }
 
 impl Outlet {
-    /// `address` is where the socket sends, or where it listens if it answers clients.
-    pub fn new(socket: &Socket, address: SocketAddr) -> io::Result<Self> {
+    /// `address` is where the socket sends, or where it listens if it answers clients. `interface` is for a multicast group.
+    pub fn new(socket: &Socket, address: SocketAddr, interface: Option<&str>) -> io::Result<Self> {
+        let sends = || GroupInterface::of(GroupUse::Sends(address, interface.map(Into::into)));
+        let interface = address.ip().is_multicast().then(sends);
         socket.queue_errors()?;
         let way = if socket.local_addr().ip().to_canonical().is_loopback() {
             Way::Loopback
@@ -144,10 +148,11 @@ impl Outlet {
         };
         if way == Way::Group {
             // So that the answer is there for the first message.
-            is_cut_off(socket, address);
+            is_cut_off(socket, address, interface.as_ref().and_then(GroupInterface::get));
         }
         Ok(Self {
             way,
+            interface,
             group_port: None,
             next_receipt: 0,
             fragments: Fragments::Unknown,
@@ -389,10 +394,12 @@ impl Outlet {
             self.take_notices(socket, ledger);
         }
         // For each send, since the interface may come later than the gateway.
-        if let (Way::Group, SocketAddr::V6(group)) = (self.way, first.to)
-            && group.scope_id() != 0
-        {
-            rustix::net::sockopt::set_ipv6_multicast_if(socket, group.scope_id())?;
+        let (index, any) =
+            (self.interface.as_ref().and_then(GroupInterface::get), &Ipv4Addr::UNSPECIFIED);
+        match index {
+            Some(it) if first.to.is_ipv6() => sockopt::set_ipv6_multicast_if(socket, it)?,
+            Some(it) => sockopt::set_ip_multicast_if_with_ifindex(socket, any, any, it)?,
+            None => {}
         }
         // An error that comes later must stand for one datagram.
         let is_unseen = matches!(reader, Reader::Unseen);
@@ -427,7 +434,7 @@ impl Outlet {
         {
             self.fragments = Fragments::Receipted(host(first.to), first.bytes.len());
         }
-        let is_cut_off = self.is_to_group() && is_cut_off(socket, first.to);
+        let is_cut_off = self.is_to_group() && is_cut_off(socket, first.to, index);
         if is_cut_off {
             ledger.note_error(IcmpError::NoCarrier);
         }
@@ -657,7 +664,7 @@ mod tests {
         }
         application.set_discarding(true).unwrap();
         let message = Message { seq: Seq(0), valid_until: now() + TimeDelta::from_secs(100) };
-        let mut outlet = Outlet::new(&socket, datagram.to).unwrap();
+        let mut outlet = Outlet::new(&socket, datagram.to, None).unwrap();
         outlet.send(&socket, iter::once((message, datagram)), &mut ledger);
         assert_eq!((ledger.failures.late, ledger.undelivered().lost), (1, 1));
     }

@@ -18,8 +18,8 @@ const ADDRESSES_LAST: TimeDelta = TimeDelta::from_secs(1);
 thread_local! {
     /// Whether each recent destination is this host, and until when that is believed.
     static IS_OWN: RefCell<(HashMap<IpAddr, bool>, Time)> = RefCell::default();
-    /// One for each group that a file has named.
-    static CARRIERS: RefCell<HashMap<SocketAddr, Carrier>> = RefCell::default();
+    /// One for each group that a file has named, and each interface that it has had.
+    static CARRIERS: RefCell<HashMap<(SocketAddr, Option<u32>), Carrier>> = RefCell::default();
 }
 
 #[derive(Clone, Copy)]
@@ -77,9 +77,11 @@ impl Reader {
 }
 
 /// Whether what is sent to this group is known not to leave the host.
-pub(super) fn is_cut_off(socket: &Socket, mut group: SocketAddr) -> bool {
+pub(super) fn is_cut_off(socket: &Socket, mut group: SocketAddr, index: Option<u32>) -> bool {
     group.set_port(0);
-    CARRIERS.with_borrow_mut(|all| all.entry(group).or_default().is_missing(socket, group))
+    CARRIERS.with_borrow_mut(|all| {
+        all.entry((group, index)).or_default().is_missing(socket, group, index)
+    })
 }
 
 fn was_own(address: SocketAddr) -> bool {

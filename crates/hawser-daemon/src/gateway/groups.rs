@@ -1,4 +1,4 @@
-//! Keeps this host a member of the multicast groups at which its gateways listen.
+//! Keeps this host a member of the multicast groups at which its gateways listen, and chooses each group's interface.
 //!
 //! To join or leave a group waits for a lock of the kernel's that any change of the network can hold, so no worker may
 //! do it. Each membership has a socket of its own here. Each gateway hears one interface, or none.
@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io, thread};
 
-use hawser::config::PeerSettings;
-use hawser_io::GroupInterface;
+use hawser::config::{PeerSettings, StreamSettings};
+use hawser_io::{GroupInterface, GroupUse};
 use nix::net::if_::if_nametoindex;
 use parking_lot::Mutex;
 use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
@@ -28,19 +28,19 @@ pub(super) struct Groups(Option<Arc<Mutex<Memberships>>>);
 
 struct Memberships {
     logger: Logger,
-    gateways: BTreeMap<SocketAddr, Listener>,
+    gateways: BTreeMap<GroupUse, Gateway>,
     /// By group and the index of the interface.
     joined: BTreeMap<(IpAddr, u32), Socket>,
 }
 
 /// A gateway at a group.
-struct Listener {
+struct Gateway {
     /// The interface that its file names.
     named: Option<String>,
     /// The mask and the interface of the longest route that its group has had. A route goes when its interface is set
     /// down, and a wider one must not then take its place.
     routed: Option<(u32, String)>,
-    heard: GroupInterface,
+    chosen: GroupInterface,
     has_had_alarm: bool,
 }
 
@@ -48,18 +48,18 @@ impl Groups {
     /// Joins the groups of these peers, and leaves all others.
     pub fn set(&mut self, peers: &[PeerSettings], logger: &Logger) -> io::Result<()> {
         let streams = peers.iter().flat_map(|it| &it.streams);
-        let all = streams.flat_map(|it| it.listening_addresses().map(|at| (at, &it.interface)));
-        let wanted = Vec::from_iter(all.filter(|(address, _)| address.ip().is_multicast()));
+        let wanted = Vec::from_iter(streams.flat_map(|it| uses(it).map(|at| (at, &it.interface))));
         if self.0.is_none() && !wanted.is_empty() {
             self.0 = Some(Memberships::start(logger.clone())?);
         }
         if let Some(mut memberships) = self.0.as_deref().map(Mutex::lock) {
-            let mut earlier = std::mem::take(&mut memberships.gateways);
-            for (address, named) in wanted {
-                let (named, heard) = (named.clone(), GroupInterface::of(address));
-                let routed = earlier.remove(&address).and_then(|it| it.routed);
-                let listener = Listener { named, routed, heard, has_had_alarm: false };
-                memberships.gateways.insert(address, listener);
+            let earlier = std::mem::take(&mut memberships.gateways);
+            for (key, named) in wanted {
+                let (named, chosen) = (named.clone(), GroupInterface::of(key.clone()));
+                let routed = earlier.get(&key).and_then(|it| it.routed.clone());
+                memberships
+                    .gateways
+                    .insert(key, Gateway { named, routed, chosen, has_had_alarm: false });
             }
             memberships.renew();
         }
@@ -83,9 +83,17 @@ impl Memberships {
     fn renew(&mut self) {
         let routes = fs::read_to_string("/proc/thread-self/net/route").unwrap_or_default();
         let mut earlier = std::mem::take(&mut self.joined);
-        for (&address, listener) in &mut self.gateways {
-            let index = listener.interface(address, &routes);
-            listener.heard.set(index.as_ref().ok().copied());
+        for (key, gateway) in &mut self.gateways {
+            let (&GroupUse::Listens(address) | &GroupUse::Sends(address, _)) = key;
+            let index = gateway.interface(address, &routes);
+            gateway
+                .chosen
+                .set(index.as_ref().map(|it| *it.as_ref().unwrap_or(&GroupInterface::MISSING)));
+            if let GroupUse::Sends(..) = key {
+                continue;
+            }
+            let index = index
+                .unwrap_or_else(|| Err(io::Error::other("the file names no interface for it")));
             let outcome = index.and_then(|index| {
                 if let Entry::Vacant(place) = self.joined.entry((address.ip(), index)) {
                     let socket = earlier.remove(place.key());
@@ -93,7 +101,7 @@ impl Memberships {
                 }
                 Ok(())
             });
-            let has_had_alarm = std::mem::replace(&mut listener.has_had_alarm, outcome.is_err());
+            let has_had_alarm = std::mem::replace(&mut gateway.has_had_alarm, outcome.is_err());
             if let (Err(error), false) = (outcome, has_had_alarm) {
                 let message = format!(
                     "cannot join the multicast group {address}, so its gateway gets nothing: {error}; check its `interface`"
@@ -105,11 +113,12 @@ impl Memberships {
     }
 }
 
-impl Listener {
-    fn interface(&mut self, group: SocketAddr, routes: &str) -> io::Result<u32> {
+impl Gateway {
+    /// There is none if neither its file nor a route names one.
+    fn interface(&mut self, group: SocketAddr, routes: &str) -> Option<io::Result<u32>> {
         match group {
             _ if self.named.is_some() => {}
-            SocketAddr::V6(group) if group.scope_id() != 0 => return Ok(group.scope_id()),
+            SocketAddr::V6(group) if group.scope_id() != 0 => return Some(Ok(group.scope_id())),
             SocketAddr::V6(_) => {}
             SocketAddr::V4(group) => {
                 let least = self.routed.as_ref().map_or(0, |it| it.0);
@@ -117,10 +126,16 @@ impl Listener {
                 self.routed = route.map(|(mask, name)| (mask, name.into())).or(self.routed.take());
             }
         }
-        let name = self.named.as_ref().or(self.routed.as_ref().map(|it| &it.1));
-        let name = name.ok_or_else(|| io::Error::other("the file names no interface for it"))?;
-        Ok(if_nametoindex(name.as_str())?)
+        let name = self.named.as_ref().or(self.routed.as_ref().map(|it| &it.1))?;
+        Some(if_nametoindex(name.as_str()).map_err(Into::into))
     }
+}
+
+fn uses(stream: &StreamSettings) -> impl Iterator<Item = GroupUse> {
+    let is_group = |it: &SocketAddr| it.ip().is_multicast();
+    let sends_to = stream.gateway.map(|it| it.address).filter(|_| stream.listens_at().is_none());
+    let sends = sends_to.filter(is_group).map(|it| GroupUse::Sends(it, stream.interface.clone()));
+    stream.listening_addresses().filter(is_group).map(GroupUse::Listens).chain(sends)
 }
 
 fn join(group: SocketAddr, interface: u32) -> io::Result<Socket> {

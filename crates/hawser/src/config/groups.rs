@@ -15,10 +15,8 @@ pub(super) fn check_groups(peer: &PeerSettings) -> Result<(), ConfigError> {
             (Some(name), _) if !(1..16).contains(&name.len()) => {
                 ("interface", "no interface's name; use one from `ip link`")
             }
-            (Some(_), _)
-                if peer.streams.iter().filter(is_of_entry).all(|it| it.group().is_none()) =>
-            {
-                ("interface", "this is only for listening at a multicast group; remove it")
+            (Some(_), _) if peer.streams.iter().filter(is_of_entry).all(|it| !it.has_group()) => {
+                ("interface", "this is only for a gateway at a multicast group; remove it")
             }
             (None, Some(SocketAddr::V6(group))) if group.ip().segments()[0] & 0xf <= 2 => (
                 stream.address_key(),
@@ -36,6 +34,10 @@ impl StreamSettings {
         let message = "missing, so this multicast group is heard nowhere unless an IPv4 route for it names an \
             interface; give the name of the application's link";
         self.unnamed_group().map(|_| table.error("interface", message))
+    }
+
+    fn has_group(&self) -> bool {
+        self.gateway.is_some_and(|it| it.address.ip().is_multicast())
     }
 
     fn group(&self) -> Option<SocketAddr> {

@@ -49,7 +49,7 @@ impl StreamSettings {
     }
 
     /// Where it [listens](Self::listens_at), with the second port of an RTP gateway.
-    pub fn listening_addresses(&self) -> impl Iterator<Item = SocketAddr> + use<> {
+    pub fn listening_addresses(&self) -> impl Iterator<Item = SocketAddr> + Clone + use<> {
         let first = self.listens_at();
         first.into_iter().chain(first.and(self.rtcp_address()))
     }

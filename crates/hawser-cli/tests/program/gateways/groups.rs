@@ -294,3 +294,45 @@ fn a_host_with_two_interfaces_on_one_switch_carries_each_datagram_once() {
         expect_no_stray_before_the_end(&application);
     }
 }
+
+#[test]
+fn no_message_for_a_group_leaves_by_the_default_route_once_its_own_link_is_down() {
+    const TO_NEAR: Kind = [ONE_WAY[0], "[[peer.receive]]\ninterface = 'near'\ngateway"];
+    const VIA_NEAR: Kind = [TWO_WAY[0], "[[peer.two_way]]\ninterface = 'near'\nforward_to"];
+    let Some(()) = network() else { return };
+    switch_plc_on();
+    run("ip link add name modem up type veth peer name mast && ip link set dev mast up
+         ip route add default dev modem");
+    let (group, route) = ("239.1.1.1:7301", "ip route add 239.1.1.1 dev near");
+    for (kind, script) in [(ONE_WAY, route), (TO_NEAR, ":"), (VIA_NEAR, ":")] {
+        run(&format!("ip link set near up && {script}"));
+        eventually("the link is ready", || run("ip link show near").contains("state UP"));
+        let (plc, ends) = (member(group.parse().unwrap()), Ends::towards(kind, group, "5s"));
+        ends.send(0, 8);
+        plc.recv(&mut []).unwrap();
+        run("ip link set near down");
+        (1..4).for_each(|number| ends.send(number, 8));
+        eventually("they are lost", || ends.late_and_lost()[1] == [1, 2, 3].into());
+    }
+}
+
+#[test]
+fn a_gateway_at_a_links_own_group_takes_no_datagram_of_a_server_at_its_port() {
+    let Some(()) = network() else { return };
+    let server = Socket::new(Domain::IPV6, Type::DGRAM, None).unwrap();
+    server.set_reuse_address(true).and_then(|()| server.set_read_timeout(Some(TIMEOUT))).unwrap();
+    server.bind(&"[::]:7300".parse::<SocketAddr>().unwrap().into()).unwrap();
+    let _ends = Ends::start(FROM_NEAR, "[ff02::9]:7300", "127.0.0.1:7301", "5s");
+    UdpSocket::bind("[::1]:0").unwrap().send_to(b"request", "[::1]:7300").unwrap();
+    assert_eq!(UdpSocket::from(server).recv(&mut [0; 8]).unwrap(), 7);
+}
+
+#[test]
+fn a_reload_is_not_refused_for_a_gateway_whose_address_is_absent_as_before() {
+    let Some(()) = network() else { return };
+    let ends = Ends::start(ONE_WAY, "10.5.0.1:7300", "127.0.0.1:7301", "5s");
+    ends.fixture.edit("console.toml", "'5s'", "'4s'");
+    ends.console.reload().unwrap();
+    ends.fixture.edit("console.toml", "10.5.0.1", "10.5.0.2");
+    assert!(ends.console.reload().is_err(), "a new address may be misspelt");
+}

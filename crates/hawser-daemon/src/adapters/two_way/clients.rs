@@ -48,7 +48,7 @@ impl Listener {
         let last_id = u64::from_be_bytes(*entropy()?.first_chunk().expect("it is longer"));
         let ((by_id, ids), most) = (Default::default(), most.unwrap_or(DEFAULT_CLIENTS));
         let clients = Clients { by_id, ids, last_id, most };
-        Ok(Self { outlet: Outlet::new(&socket, address)?, socket, clients })
+        Ok(Self { outlet: Outlet::new(&socket, address, None)?, socket, clients })
     }
 
     pub fn deliver(&mut self, id: u64, message: Message, reply: &[u8], ledger: &mut Ledger) {

@@ -25,6 +25,7 @@ const REPLY_BUFFER: usize = 256 << 10;
 
 pub(super) struct Forwarder {
     pub server: SocketAddr,
+    interface: Option<String>,
     /// Under the keys that their sockets have in the poller.
     pub flows: FxHashMap<u64, Flow>,
     /// The key of each id of this epoch. The peer chooses the ids, so the hash must withstand that.
@@ -44,9 +45,14 @@ pub(super) struct Flow {
 }
 
 impl Forwarder {
-    pub fn new(server: SocketAddr, most: Option<usize>, ports: Arc<Ports>) -> Self {
+    pub fn new(
+        server: SocketAddr,
+        interface: Option<String>,
+        most: Option<usize>,
+        ports: Arc<Ports>,
+    ) -> Self {
         let (flows, keys, last_key) = Default::default();
-        Self { server, flows, keys, last_key, most, ports, share: PortShare::new(most) }
+        Self { server, interface, flows, keys, last_key, most, ports, share: PortShare::new(most) }
     }
 
     /// Returns false if the request is a new client's, for which there is no room.
@@ -89,7 +95,7 @@ impl Forwarder {
     fn open(&mut self, id: u64, poller: &Poller) -> io::Result<Flow> {
         let options = Options { buffer: REPLY_BUFFER, ..Intake::socket_options() };
         let port = self.ports.bind(source_for(self.server), &options)?;
-        let outlet = Outlet::new(&port.socket, self.server)?;
+        let outlet = Outlet::new(&port.socket, self.server, self.interface.as_deref())?;
         self.last_key += 1;
         poller.add(&port.socket, self.last_key)?;
         Ok(Flow { id: Some(id), port, outlet, used_at: now() })
@@ -162,7 +168,7 @@ mod tests {
             let (state, logger) =
                 (tempfile::tempdir().unwrap(), crate::log::Log::new().0.logger.clone());
             let ports = Ports::open(Some(state.path()), logger).unwrap().into();
-            let forwarder = Forwarder::new(server.local_addr().unwrap(), Some(150), ports);
+            let forwarder = Forwarder::new(server.local_addr().unwrap(), None, Some(150), ports);
             let (poller, ledger) = (Poller::new().unwrap(), Ledger::for_test());
             Self { server, forwarder, poller, ledger, _state: state }
         }
