@@ -333,3 +333,27 @@ tests:
       - { eval_time: 4m, alertname: HawserOverloaded }
       - { eval_time: 6m, alertname: HawserOverloaded }
       - { eval_time: 7m, alertname: HawserOverloaded }
+
+  - name: A fault that keeps coming back fires, though it never lasts
+    interval: 15s
+    input_series:
+      - series: 'up{job="hawser", instance="fibre-1"}'
+        values: 1 0 1 0 0 1 0 1 0 0 1 0 1 0 0 1 1
+      - series: 'hawser_info{job="hawser", instance="fibre-1"}'
+        values: "1"
+      - series: 'hawser_troubled_streams{instance="north", trouble="exposed"}'
+        values: 0 2 0 2 2 0 2 0 2 2 0 2 0 2 2 0 0
+      - series: 'hawser_troubled_streams{instance="north", trouble="over_target"}'
+        values: 0 2 0 2 2 0 2 0 2 2 0 2 0 2 2 0 0
+      - series: 'hawser_path_peers{instance="north", path="5g", direction="send", state="down"}'
+        values: 0 1 0 1 0 1 0 1 0 1 0 1 0 1 0 1
+      - series: 'hawser_path_peers{instance="north", path="5g", direction="send", state="active"}'
+        values: 1 0 1 0 1 0 1 0 1 0 1 0 1 0 1 0
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - { labels: '{alertname="HawserNotAnswering"}', value: 1 }
+          - { labels: '{alertname="HawserOneCutFromFailure"}', value: 1 }
+          - { labels: '{alertname="HawserRemainingPathsTooSlow"}', value: 1 }
+          - { labels: '{alertname="HawserPathDown"}', value: 1 }

@@ -4,6 +4,9 @@
 # alerts. The `streams` annotation names the worst, as PEER/STREAM.
 #
 # They work under any job name, and with scrapes up to a minute apart. So every range spans at least four minutes.
+#
+# `for` starts again whenever a fault lets up. So a rule that has it also fires for a fault that keeps coming back, unless
+# that misses messages or time, which HawserDeadlineMissed reports.
 
 groups:
   - name: hawser
@@ -40,7 +43,11 @@ groups:
           streams: 'Among them:{{ range printf `hawser_stream_trouble{instance="%s",trouble="%s"}` $labels.instance $labels.trouble | query | sortByLabel "stream" | sortByLabel "peer" }} {{ .Labels.peer }}/{{ .Labels.stream }}{{ end }}'
 
       - alert: HawserRemainingPathsTooSlow
-        expr: hawser_troubled_streams{trouble="over_target"} > 0
+        expr: |
+          hawser_troubled_streams{trouble="over_target"} > 0
+            or max_over_time(hawser_troubled_streams{trouble="over_target"}[5m])
+              and avg_over_time((hawser_troubled_streams{trouble="over_target"} > bool 0)[5m:15s]) > 0.25
+              and changes((hawser_troubled_streams{trouble="over_target"} > bool 0)[5m:15s]) > 4
         for: 30s
         labels: { severity: warning }
         annotations:
@@ -48,7 +55,11 @@ groups:
           streams: 'Among them:{{ range printf `hawser_stream_trouble{instance="%s",trouble="over_target"}` $labels.instance | query | sortByLabel "stream" | sortByLabel "peer" }} {{ .Labels.peer }}/{{ .Labels.stream }}{{ end }}'
 
       - alert: HawserOneCutFromFailure
-        expr: hawser_troubled_streams{trouble="exposed"} > 0
+        expr: |
+          hawser_troubled_streams{trouble="exposed"} > 0
+            or max_over_time(hawser_troubled_streams{trouble="exposed"}[5m])
+              and avg_over_time((hawser_troubled_streams{trouble="exposed"} > bool 0)[5m:15s]) > 0.25
+              and changes((hawser_troubled_streams{trouble="exposed"} > bool 0)[5m:15s]) > 4
         for: 30s
         labels: { severity: warning }
         annotations:
@@ -74,6 +85,9 @@ groups:
         expr: |
           sum without (state) (hawser_path_peers{state=~"suspect|down|probing"})
             / sum without (state) (hawser_path_peers) > 0.1
+          or sum without (state) (avg_over_time(hawser_path_peers{state=~"down|probing"}[5m]))
+            / sum without (state) (avg_over_time(hawser_path_peers[5m])) > 0.25
+            and sum without (state) (changes((hawser_path_peers{state="down"} > bool 0)[5m:15s])) > 4
         for: 1m
         labels: { severity: warning }
         annotations:
@@ -132,7 +146,7 @@ groups:
 
       # In a job that others share, a target is Hawser's if it has said so within a week.
       - alert: HawserNotAnswering
-        expr: up{job="hawser"} == 0 or (up == 0 and on (job, instance) count_over_time(hawser_info[7d]))
+        expr: up{job="hawser"} == 0 or ((up == 0 or changes(up[5m]) > 4) and on (job, instance) count_over_time(hawser_info[7d]))
         for: 30s
         labels: { severity: critical }
         annotations:

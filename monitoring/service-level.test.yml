@@ -42,3 +42,36 @@ tests:
         eval_time: 1000m
         exp_samples:
           - { labels: "{}", value: 2 }
+
+  # Scrapes a minute apart, half a minute before each evaluation. Each fault takes 24 s, between minutes 7.5 and 8.5.
+  - interval: 30s
+    input_series:
+      - { series: 'up{job="hawser",instance="north"}', values: 1+0x40 }
+      - { series: 'up{job="hawser",instance="crane-1"}', values: 1+0x40 }
+      - { series: 'up{job="hawser",instance="crane-2"}', values: 1+0x40 }
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="north",role="initiator",id="3",peer="cut",quality="good"}'
+        values: _ 30 _ 90 _ 150 _ 210 _ 270 _ 330 _ 390 _ 450 _ 486 _ 546 _ 606 _ 666 _ 726 _ 786 _ 846 _ 906
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="north",role="initiator",id="3",peer="cut",quality="unavailable"}'
+        values: _ 0 _ 0 _ 0 _ 0 _ 0 _ 0 _ 0 _ 0 _ 24 _ 24 _ 24 _ 24 _ 24 _ 24 _ 24 _ 24
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="north",role="initiator",id="4",peer="restarted",quality="good"}'
+        values: _ 30 _ 90 _ 150 _ 210 _ 270 _ 330 _ 390 _ 450 _ 36 _ 96 _ 156 _ 216 _ 276 _ 336 _ 396 _ 456
+      # These two cranes are the initiators, and are scraped too. The second is cut off.
+      - { series: 'hawser_crane_seconds_total{job="hawser",instance="north",role="responder",id="1",peer="crane-1",quality="good"}', values: 0+30x40 }
+      - { series: 'hawser_crane_seconds_total{job="hawser",instance="north",role="responder",id="2",peer="crane-2",quality="good"}', values: 0+0x40 }
+      - { series: 'hawser_crane_seconds_total{job="hawser",instance="north",role="responder",id="2",peer="crane-2",quality="unavailable"}', values: 0+30x40 }
+      - { series: 'hawser_crane_seconds_total{job="hawser",instance="crane-1",role="initiator",id="1",peer="centre",quality="good"}', values: 0+30x40 }
+      - { series: 'hawser_crane_seconds_total{job="hawser",instance="crane-2",role="initiator",id="2",peer="centre",quality="good"}', values: 0+0x40 }
+      - { series: 'hawser_crane_seconds_total{job="hawser",instance="crane-2",role="initiator",id="2",peer="centre",quality="unavailable"}', values: 0+30x40 }
+    promql_expr_test:
+      - expr: round(1000 * peer:hawser_crane_available:ratio4m)
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{peer="cut"}', value: 900 }
+          - { labels: '{peer="restarted"}', value: 875 }
+          - { labels: '{peer="crane-1"}', value: 1000 }
+          - { labels: '{peer="crane-2"}', value: 0 }
+          - { labels: '{peer="centre"}', value: 0 }
+      - expr: count(peer:hawser_crane_available:ratio4m == 1)
+        eval_time: 16m
+        exp_samples:
+          - { labels: "{}", value: 3 }

@@ -35,7 +35,10 @@ mod vectors;
 
 pub use clock::{Correction, Deliveries, MAX_DRIFT_PPM};
 pub use config::*;
-pub use connection::{Connection, Contact, DELIVERY_MARGIN, Flow, PathVitals, Silences, Vitals};
+pub use connection::{
+    Connection, Contact, Counters, DELIVERY_MARGIN, Flow, PathVitals, Silences, StreamVitals,
+    Vitals,
+};
 pub use delays::Delays;
 pub use event::*;
 pub use handover::{ControlRecord, CraneControl, Desk, HandoverError, Standing, TAKE_ENDS_WITHIN};

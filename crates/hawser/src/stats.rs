@@ -11,7 +11,7 @@ pub use hawser_proto::{
 };
 
 use crate::config::{Direction, PeerSettings, Prefix, StreamSettings};
-pub use crate::recorder::ServiceSeconds;
+pub use crate::recorder::{Period, ServiceSeconds};
 
 /// An endpoint, whether library or gateway.
 #[derive(Clone, Debug, Default)]
@@ -110,8 +110,10 @@ pub struct StreamSnapshot {
     pub name: String,
     /// When it was started, and its counters with it.
     pub opened: Time,
-    /// For how long since then it could carry messages.
-    pub uptime: Uptime,
+    /// What has become of its time and its messages since then.
+    pub life: Period,
+    /// Whether a message could get through now.
+    pub can_carry: bool,
     /// A send stream's priority. A receive stream has the default.
     pub priority: Priority,
     /// Its deadline, and its connection's claims about clocks.
@@ -130,17 +132,6 @@ impl StreamSnapshot {
             ProtocolStats::Receiver(_) => Direction::Receive,
         }
     }
-}
-
-/// A stream's time since it was opened, in three parts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Uptime {
-    /// Before its first epoch.
-    pub starting: TimeDelta,
-    /// With an epoch, while the peer was heard.
-    pub up: TimeDelta,
-    /// The rest.
-    pub down: TimeDelta,
 }
 
 /// The settings that a stream's delays are to be judged by.
@@ -198,6 +189,10 @@ pub struct Failures {
     pub transfer_packets_shed: u64,
     /// Why a receiver's latest messages have not reached the application, if ICMP says so.
     pub icmp_error: Option<hawser_io::IcmpError>,
+    /// While that lasts: when the last error came that did not show which message it was about.
+    pub icmp_error_at: Option<Time>,
+    /// It is a desk's, and leads to no crane, so it is meant to refuse its messages.
+    pub is_unassigned: bool,
     /// A gateway has had no message for its stream's `silent_after`.
     pub is_silent: bool,
 }

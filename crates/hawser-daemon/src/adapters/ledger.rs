@@ -176,6 +176,7 @@ impl Ledger {
     /// Raises the alarm for an error that does not show which message it is about.
     pub fn note_error(&mut self, error: IcmpError) {
         (self.failures.icmp_error, self.tried_at) = (Some(error), None);
+        self.failures.icmp_error_at = Some(now());
         if !self.announced.contains(&error) {
             self.announced.push(error);
             self.log.write_alarm(icmp_cause(error));
@@ -227,7 +228,7 @@ impl Ledger {
         let is_of_port = self.failures.icmp_error == Some(IcmpError::PortClosed);
         let lasts = if is_of_port { PORT_ALARM_LASTS } else { ALARM_LASTS };
         if self.tried_at.is_some_and(|at| now() - at > lasts) {
-            self.failures.icmp_error = None;
+            (self.failures.icmp_error, self.failures.icmp_error_at) = (None, None);
             self.announced.clear();
         }
     }

@@ -76,7 +76,7 @@ fn find(peer: &str, directories: Vec<PathBuf>) -> anyhow::Result<Vec<Found>> {
     if all.is_empty() {
         let stores = Vec::from_iter(stores.iter().map(Store::to_string)).join(" or ");
         bail!(
-            "there is no incident of `{peer}` in {stores}; a gap is stored a second after its end, \
+            "there is no incident of `{peer}` in {stores}; a short gap is stored a second after its end, \
              and a desk stores its own under `CENTRE.HOST`"
         );
     }

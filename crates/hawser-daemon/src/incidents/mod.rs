@@ -1,12 +1,12 @@
 //! What becomes of the [recorders'](hawser::recorder) news: a line in the log, and for an incident also a record on the
 //! disk, which `hawser explain` draws.
 
+mod keeper;
+mod lasting;
 mod page;
 mod store;
 
-use std::io;
-use std::path::Path;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 
 use hawser::config::{PeerSettings, StreamSettings};
 use hawser::recorder::{self, News, PathChange, Trace};
@@ -17,15 +17,18 @@ use hawser_proto::TimeDelta;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+pub use self::keeper::Keeper;
+use self::keeper::Queue;
 pub use self::page::Page;
 pub use self::store::Store;
-use crate::errln;
 use crate::log::{Event, Incident, Logger, RateLimit, wall_time};
 use crate::switchboard::Switchboard;
 
-/// The lines about paths, and as many about incidents: how many at once, and the interval after those. It is enough for
-/// a fault that hits every crane of a centre.
-const LINES: (u64, TimeDelta) = (3_000, TimeDelta::from_millis(20));
+/// The lines about paths, and as many about short gaps and about long ones: how many at once, and the interval after
+/// those. It is enough for a fault that hits every crane of a centre.
+const LINES: (u64, TimeDelta) = (4_000, TimeDelta::from_millis(20));
+/// Shorter gaps, however many, never take the room of such a one.
+const LONG_GAP_MS: u64 = 100;
 
 /// An incident, as it is stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,29 +44,37 @@ pub struct Record {
     pub trace: Trace,
 }
 
+impl Record {
+    /// There is none in a line that a crash has torn.
+    fn parse(line: &[u8]) -> Option<Self> {
+        let is_whole =
+            |Self { trace, .. }: &Self| trace.paths.iter().all(|it| it.len() == trace.steps.len());
+        serde_json::from_slice(line).ok().filter(is_whole)
+    }
+
+    fn is_long(&self) -> bool {
+        self.incident.gap_ms >= LONG_GAP_MS
+    }
+}
+
 /// An adapter that carries no stream, and only listens.
 #[derive(Clone)]
 pub struct Reporter {
     logger: Logger,
     switchboard: Switchboard,
-    /// Of paths, and of incidents.
-    limits: Arc<[Mutex<RateLimit>; 2]>,
-    /// The thread that writes to the disk. While that is stuck, the newest records are dropped.
-    records: Option<mpsc::SyncSender<Box<Record>>>,
+    /// Of paths, of short gaps and of long ones.
+    limits: Arc<[Mutex<RateLimit>; 3]>,
+    records: Option<Queue>,
 }
 
 impl Reporter {
-    pub fn start(
-        logger: &Logger,
-        switchboard: Switchboard,
-        state_directory: Option<&Path>,
-    ) -> io::Result<Self> {
-        let limits = [(); 2].map(|()| RateLimit::new(LINES.0, LINES.1).into()).into();
-        let records = state_directory.map(Store::in_state_directory).map(keep).transpose()?;
-        Ok(Self { logger: logger.clone(), switchboard, limits, records })
+    pub fn new(logger: &Logger, switchboard: Switchboard, keeper: Option<&Keeper>) -> Self {
+        let limits = [(); 3].map(|()| RateLimit::new(LINES.0, LINES.1).into()).into();
+        Self { logger: logger.clone(), switchboard, limits, records: keeper.map(|it| it.0.clone()) }
     }
 
-    fn incident(&self, names: PeerNames<'_>, seen: &recorder::Incident) -> Event {
+    /// Stores an incident, and gives it as the log has it.
+    fn store(&self, names: PeerNames<'_>, seen: &recorder::Incident, is_over: bool) -> Incident {
         let &recorder::Incident { gap_ms, cause, lost, sent_lost, deadline_ms, .. } = seen;
         let since_start = |time: hawser_proto::Time| (time - seen.times.start).as_micros() / 1_000;
         let at_desk = self.switchboard.controller_at(seen.times.start, names.peer);
@@ -88,38 +99,32 @@ impl Reporter {
                 traced_ms: since_start(seen.traced_until),
                 trace: seen.trace.clone(),
             };
-            records.try_send(record.into()).ok();
+            records.add((record.peer.clone(), seen.times.start), record, is_over);
         }
-        Event::Incident(incident.into())
+        incident
     }
-}
-
-/// Starts the thread that stores records. It ends with the last sender.
-fn keep(store: Store) -> io::Result<mpsc::SyncSender<Box<Record>>> {
-    let (sender, records) = mpsc::sync_channel::<Box<Record>>(LINES.0 as usize);
-    std::thread::Builder::new().name("incidents".into()).spawn(move || {
-        let mut failures = records.into_iter().filter_map(|record| store.add(&record).err());
-        if let Some(error) = failures.next() {
-            errln!("warning: `hawser explain` will lack incidents: {store}: {error}");
-        }
-        failures.for_each(drop);
-    })?;
-    Ok(sender)
 }
 
 impl Adapter for Reporter {
     fn handle_news(&mut self, names: PeerNames<'_>, news: &News) {
-        if !self.limits[usize::from(matches!(news, News::Incident(_)))].lock().allows(now()) {
-            return self.logger.count_dropped_line();
-        }
         let event = match *news {
-            News::Incident(ref incident) => self.incident(names, incident),
+            News::Lasting(ref incident) => return drop(self.store(names, incident, false)),
+            News::Incident(ref incident) => {
+                Event::Incident(self.store(names, incident, true).into())
+            }
             News::Path(index, change) => match (names.paths[index].clone(), change) {
                 (path, PathChange::Down) => Event::PathDown { path },
                 (path, PathChange::Up) => Event::PathUp { path },
                 (path, PathChange::Relay { from, to }) => Event::RelayChanged { path, from, to },
             },
         };
+        let kind = match &event {
+            Event::Incident(incident) => 1 + usize::from(incident.gap_ms >= LONG_GAP_MS),
+            _ => 0,
+        };
+        if !self.limits[kind].lock().allows(now()) {
+            return self.logger.count_dropped_line();
+        }
         self.logger.write_of_peer(names.peer, event);
     }
 

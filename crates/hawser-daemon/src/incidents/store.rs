@@ -9,10 +9,14 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 
 use super::Record;
+use super::lasting::{self, GapId, Lasting};
 
-/// A file is full at this size, which is about 2,000 incidents with three paths.
+/// A file is full at this size.
 const FILE_BYTES: u64 = 16 << 20;
-const LONG_GAP_MS: u64 = 100;
+/// So a full file has at least 2,000 incidents. A longer record gets a coarser trace.
+const LINE_BYTES: usize = FILE_BYTES as usize / 2_001;
+/// The directory of the gaps that are not over.
+const LASTING: &str = "lasting";
 /// It leaves so much of the disk, because a crane that cannot save its state there obeys nobody.
 const SPARE_BYTES: u64 = 64 << 20;
 /// For short gaps and for long ones: the full file, and the one that is being written.
@@ -29,7 +33,38 @@ impl Store {
         Self { directory: directory.join("incidents"), file_bytes: FILE_BYTES }
     }
 
-    pub fn add(&self, record: &Record) -> io::Result<()> {
+    pub(super) fn add(&self, record: Record) -> io::Result<()> {
+        let _lock = self.lock()?;
+        self.append(record)
+    }
+
+    /// Adds a gap that is not over to `own`, which it creates if need be.
+    pub(super) fn add_lasting(
+        &self,
+        own: &mut Option<Lasting>,
+        id: GapId,
+        record: Record,
+    ) -> io::Result<()> {
+        let _lock = self.lock()?;
+        let lasting =
+            own.take().map_or_else(|| Lasting::create(&self.directory.join(LASTING)), Ok)?;
+        own.insert(lasting).add(id, &line(record)?)
+    }
+
+    /// Stores the gaps in which processes have died.
+    pub(super) fn recover(&self) -> io::Result<()> {
+        for directory in lasting::entries(&self.directory.join(LASTING)) {
+            let _lock = self.lock()?;
+            if File::open(&directory).is_ok_and(|it| it.try_lock().is_ok()) {
+                lasting::read(&directory).try_for_each(|record| self.append(record))?;
+                fs::remove_dir_all(directory).ok();
+            }
+        }
+        Ok(())
+    }
+
+    /// It fails if the disk has no room.
+    fn lock(&self) -> io::Result<File> {
         fs::create_dir_all(&self.directory)?;
         let lock = File::open(&self.directory)?;
         lock.lock()?;
@@ -37,10 +72,13 @@ impl Store {
         if disk.f_bavail.saturating_mul(disk.f_frsize) < SPARE_BYTES {
             return Err(io::Error::other("its disk has under 64 MiB left"));
         }
-        let names = FILES[usize::from(record.incident.gap_ms >= LONG_GAP_MS)];
+        Ok(lock)
+    }
+
+    fn append(&self, record: Record) -> io::Result<()> {
+        let names = FILES[usize::from(record.is_long())];
         let [full, current] = names.map(|name| self.directory.join(name));
-        // The first newline ends a torn line.
-        let line = format!("\n{}\n", serde_json::to_string(record)?);
+        let line = line(record)?;
         if fs::metadata(&current).is_ok_and(|it| it.len() + line.len() as u64 > self.file_bytes) {
             fs::rename(&current, full)?;
         }
@@ -58,16 +96,25 @@ impl Store {
             };
             for line in BufReader::new(file).split(b'\n') {
                 let line = Some(line?).filter(|it| it.starts_with(start.as_bytes()));
-                let record = line.and_then(|it| serde_json::from_slice::<Record>(&it).ok());
-                records.extend(record.filter(is_whole));
+                records.extend(line.and_then(|it| Record::parse(&it)));
             }
         }
+        let lasting = lasting::entries(&self.directory.join(LASTING));
+        records.extend(lasting.flat_map(|it| lasting::read(&it)).filter(|it| it.peer == peer));
         Ok(records)
     }
 }
 
-fn is_whole(Record { trace, .. }: &Record) -> bool {
-    trace.paths.iter().all(|path| path.len() == trace.steps.len())
+fn line(mut record: Record) -> io::Result<String> {
+    loop {
+        // The first newline ends a torn line.
+        let (line, steps) =
+            (format!("\n{}\n", serde_json::to_string(&record)?), record.trace.steps.len());
+        if line.len() <= LINE_BYTES || steps <= 1 {
+            return Ok(line);
+        }
+        record.trace.shorten(steps * LINE_BYTES / line.len());
+    }
 }
 
 impl fmt::Display for Store {
@@ -78,6 +125,8 @@ impl fmt::Display for Store {
 
 #[cfg(test)]
 mod tests {
+    use hawser::recorder::{Packets, Step, Trace};
+
     use super::*;
 
     fn record(peer: &str, gap_ms: u64) -> Record {
@@ -90,12 +139,43 @@ mod tests {
     }
 
     #[test]
+    fn it_holds_the_last_2000_long_gaps_with_any_number_of_paths() {
+        let (directory, mut record) = (tempfile::tempdir().unwrap(), record("a", 300));
+        let step = Step { ms: 50, received: 100, lost: 100, sent: 100, ..Step::default() };
+        let packets = Packets { arrived: 1_000, missing: 1_000, delay_ms: 1_000 };
+        record.trace = Trace { steps: vec![step; 64], paths: vec![vec![[packets; 2]; 64]; 8] };
+        let store = Store::in_state_directory(directory.path());
+        while !store.directory.join("long.old.jsonl").exists() {
+            store.add(record.clone()).unwrap();
+        }
+        let held = store.of_peer("a").unwrap();
+        assert!(held.len() > 2_000, "{}", held.len());
+        assert_eq!(held[0].trace.steps.iter().map(|it| it.lost).sum::<u16>(), 6_400);
+    }
+
+    #[test]
+    fn a_lasting_gap_is_stored_once_and_only_when_its_process_has_gone() {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, mut own) = (Store::in_state_directory(directory.path()), None);
+        let began = hawser::now() - hawser_proto::TimeDelta::from_secs(9);
+        store.add_lasting(&mut own, ("a".into(), began), record("a", 300)).unwrap();
+        own.as_ref().unwrap().note_alive().unwrap();
+        for is_stored in [false, true, true] {
+            store.recover().unwrap();
+            let [held] = &store.of_peer("a").unwrap()[..] else { panic!("not one gap") };
+            assert!(held.incident.gap_ms >= 9_000);
+            assert_eq!(store.directory.join("long.jsonl").exists(), is_stored);
+            drop(own.take());
+        }
+    }
+
+    #[test]
     fn it_stays_bounded_and_keeps_a_long_gap_through_a_flood_of_short_ones_and_a_torn_line() {
         let directory = tempfile::tempdir().unwrap();
         let store = Store { directory: directory.path().into(), file_bytes: 2_000 };
         fs::write(directory.path().join("long.jsonl"), b"{\"peer\":\"a\",\"inci\xff").unwrap();
-        store.add(&record("a", 500)).unwrap();
-        (0..500).for_each(|index| store.add(&record("ab", index % 100)).unwrap());
+        store.add(record("a", 500)).unwrap();
+        (0..500).for_each(|index| store.add(record("ab", index % 100)).unwrap());
         assert_eq!(store.of_peer("a").unwrap(), [record("a", 500)]);
         assert_eq!(store.of_peer("ab").unwrap().pop(), Some(record("ab", 99)));
         let sizes =

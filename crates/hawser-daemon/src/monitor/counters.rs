@@ -203,9 +203,4 @@ impl Messages {
     pub(super) fn numbered(&self) -> u64 {
         self.sent + self.received + self.lost
     }
-
-    /// The messages that this end knows to have missed their deadline.
-    pub(super) fn missed(&self) -> u64 {
-        self.shed + self.lost + self.undelivered + self.late + self.unreachable
-    }
 }

@@ -5,10 +5,11 @@
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use hawser::Direction;
 use hawser::config::text;
-use hawser::stats::ServiceSeconds;
+use hawser::stats::{Period, ServiceSeconds};
 use hawser_proto::{Delays, Role};
 use serde::{Deserialize, Serialize};
 
@@ -156,7 +157,7 @@ pub struct PeerStatus {
     /// The peer's messages that missed their deadline, with those of streams since removed.
     #[serde(default)]
     pub lost: u64,
-    /// The same for this end's, with those that were never confirmed.
+    /// The same for this end's, with those that were refused or never confirmed.
     #[serde(default)]
     pub sent_lost: u64,
     /// The counters of the whole connection.
@@ -203,15 +204,21 @@ pub struct StreamStatus {
 /// The time of one stream or of several, in seconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StreamSeconds {
-    /// With an epoch, while the peer was heard.
+    /// With an epoch, and a path that worked.
     pub up: f64,
     /// Neither up nor standing by.
     pub down: f64,
-    /// At a console that was not in control, and that the crane answered.
+    /// At a console that was not in control as far as it knew, or at a crane that nobody controlled.
     pub standby: f64,
 }
 
 impl StreamSeconds {
+    pub(super) fn of(period: &Period) -> Self {
+        let [up, down, standby] =
+            [period.up, period.down, period.standby].map(|it| Duration::from(it).as_secs_f64());
+        Self { up, down, standby }
+    }
+
     pub(super) fn add(&mut self, more: &Self) {
         self.up += more.up;
         self.down += more.down;

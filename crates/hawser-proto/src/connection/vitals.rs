@@ -10,8 +10,9 @@ use hawser_wire::replay::LossCounters;
 use hawser_wire::{Console, Priority, Role, StreamId, TICK, Time, TimeDelta};
 
 use super::Connection;
+use crate::{RecvStats, SendStats};
 
-/// A connection at one moment. Its counts of messages fall when a stream is removed.
+/// A connection at one moment.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Vitals {
     /// Whether it can carry messages.
@@ -22,8 +23,12 @@ pub struct Vitals {
     pub last_session_ended: Time,
     /// The longest time to its next tick.
     pub tick: TimeDelta,
-    /// The shortest deadline of the counted streams.
-    pub deadline: Option<TimeDelta>,
+    /// Whether this console has released the crane, and no other has had it since.
+    pub has_released: bool,
+    /// Whether any path towards the peer delivers in time.
+    pub has_path: bool,
+    /// The shortest round trip of the session.
+    pub rtt: TimeDelta,
     /// The session's pauses in the peer's control packets.
     pub silences: Silences,
     /// By how much the peer's report of this end's newest packets is overdue.
@@ -34,22 +39,26 @@ pub struct Vitals {
     pub is_switched: bool,
     /// Whether that, at either end, does not hear the desk or the crane on its other side.
     pub is_upstream_down: bool,
-    /// See [`SendStats::lost_upstream`](crate::SendStats::lost_upstream).
-    pub lost_upstream: u64,
-    /// The peer's messages that were delivered.
-    pub received: u64,
-    /// Those that were lost.
-    pub lost: u64,
-    /// See [`RecvStats::given_up`](crate::RecvStats::given_up).
-    pub given_up: u64,
-    /// This end's messages.
-    pub sent: u64,
-    /// Those that it has shed.
-    pub shed: u64,
-    /// Those that the peer has confirmed as lost, or has never confirmed.
-    pub sent_lost: u64,
-    /// Those of both directions that were given up because this end was overloaded.
-    pub paused: u64,
+}
+
+/// One stream at one moment.
+#[derive(Clone, Copy, Debug)]
+pub struct StreamVitals<'a> {
+    /// Its sender's priority.
+    pub priority: Priority,
+    /// Its deadline at this end.
+    pub deadline: TimeDelta,
+    /// Its counts. The other fields of those are not set.
+    pub counters: Counters<'a>,
+}
+
+/// The counts of one end of a stream.
+#[derive(Clone, Copy, Debug)]
+pub enum Counters<'a> {
+    /// It sends.
+    Sender(&'a SendStats),
+    /// It receives.
+    Receiver(&'a RecvStats),
 }
 
 /// Whether a connection can carry messages.
@@ -112,8 +121,8 @@ pub struct Flow {
 }
 
 impl Connection {
-    /// Its figures, with the messages of each stream that `counts`.
-    pub fn vitals(&self, now: Time, counts: impl Fn(StreamId, Priority) -> bool) -> Vitals {
+    /// The figures of the whole connection.
+    pub fn vitals(&self, now: Time) -> Vitals {
         let upstream = self.receivers.is_upstream_down();
         let mut vitals = Vitals {
             is_switched: upstream.is_some(),
@@ -122,36 +131,29 @@ impl Connection {
             controller: self.controller.flatten(),
             last_session_ended: self.searching_since,
             tick: self.activity.announced_interval(now),
+            has_released: self.is_releasing(),
             ..Vitals::default()
         };
-        let shorter = |one: Option<TimeDelta>, other| Some(one.unwrap_or(other).min(other));
-        for (_, deadline, stats) in self.senders.counters().filter(|it| counts(it.2.stream, it.0)) {
-            vitals.deadline = shorter(vitals.deadline, deadline);
-            vitals.sent = vitals.sent.saturating_add(stats.sent);
-            vitals.shed = vitals.shed.saturating_add(stats.shed);
-            vitals.sent_lost = vitals
-                .sent_lost
-                .saturating_add(stats.lost)
-                .saturating_add(stats.unconfirmed - stats.abandoned);
-            vitals.lost_upstream = vitals.lost_upstream.saturating_add(stats.lost_upstream);
-            vitals.paused = vitals.paused.saturating_add(stats.paused);
-        }
-        let receivers = self.receivers.counters();
-        for (_, deadline, stats) in receivers.filter(|it| counts(it.2.stream, it.0)) {
-            vitals.deadline = shorter(vitals.deadline, deadline);
-            vitals.received = vitals.received.saturating_add(stats.received);
-            vitals.lost = vitals.lost.saturating_add(stats.lost);
-            vitals.given_up = vitals.given_up.saturating_add(stats.given_up);
-            vitals.paused = vitals.paused.saturating_add(stats.paused);
-        }
         if let Some(session) = self.confirmed_session() {
             vitals.silences = session.liveness.silences;
             vitals.peer_is_full = session.peer_load == ThreadLoad::Full;
             let rtt = session.paths.iter().filter_map(|path| path.estimator.min_rtt()).min();
-            let usual = rtt.unwrap_or_default() + vitals.tick + session.liveness.peer_interval();
+            (vitals.rtt, vitals.has_path) = (rtt.unwrap_or_default(), session.has_active_path());
+            let usual = vitals.rtt + vitals.tick + session.liveness.peer_interval();
             vitals.unanswered = now - session.answered.unwrap_or(now) - usual;
         }
         vitals
+    }
+
+    /// The figures of one stream. There are none once it has gone.
+    pub fn stream_vitals(&self, stream: StreamId) -> Option<StreamVitals<'_>> {
+        let sender = self.senders.counters().find(|it| it.2.stream == stream);
+        let sender = sender.map(|it| (it.0, it.1, Counters::Sender(it.2)));
+        let (priority, deadline, counters) = sender.or_else(|| {
+            let receiver = self.receivers.counters().find(|it| it.2.stream == stream);
+            receiver.map(|it| (it.0, it.1, Counters::Receiver(it.2)))
+        })?;
+        Some(StreamVitals { priority, deadline, counters })
     }
 
     /// The figures of each path, in the order of the configuration. There are none while it has no session.

@@ -46,6 +46,8 @@ pub enum Cause {
     PeerRestarted,
     Handover,
     Upstream,
+    Undelivered,
+    NoEpoch,
     #[serde(other)]
     Unknown,
 }
@@ -67,6 +69,10 @@ impl Cause {
             Self::Upstream => {
                 "They were lost on the other side of the switchboard: see that peer at the host."
             }
+            Self::Undelivered => {
+                "Messages arrived in time, but the application here did not take them."
+            }
+            Self::NoEpoch => "The peer was heard, but a stream was not open at both ends.",
             Self::Unknown => "What this end saw fits no one cause.",
         }
     }
@@ -81,6 +87,10 @@ pub(super) struct Evidence<'a> {
     pub is_switched: bool,
     /// This end's messages that it never got from its other side, as a switchboard.
     pub lost_upstream: u64,
+    /// The longest time for which one stream missed most of its messages.
+    pub blocked_ms: u64,
+    /// Nine in ten of the missed messages had arrived here in time.
+    pub is_undelivered: bool,
 }
 
 /// The longest time in which one direction was silent.
@@ -104,6 +114,8 @@ impl<'a> Evidence<'a> {
             deadline_ms,
             is_switched: false,
             lost_upstream: 0,
+            blocked_ms: 0,
+            is_undelivered: false,
         }
     }
 
@@ -125,6 +137,7 @@ impl<'a> Evidence<'a> {
             self.longest_run(|it| it.down_ms).max(self.silence(Direction::Send).ms),
             inwards.max(outwards).min(losing),
             self.upstream_outage_ms(),
+            self.blocked_ms,
         ];
         measures.into_iter().fold(0, |gap, next| if next > gap * 2 { next } else { gap }).max(1)
     }
@@ -221,6 +234,10 @@ impl<'a> Evidence<'a> {
             Cause::Overloaded
         } else if self.total(|it| it.stalled_ms) >= self.deadline_ms.max(self.gap_ms() / 2) {
             Cause::Stalled
+        } else if self.is_undelivered {
+            // A message is also late if this end is held up while it hands that over.
+            let has_stalled = self.total(|it| it.stalled_ms) * 2 > self.gap_ms();
+            if has_stalled || all_at_once(&is_late) { Cause::Unknown } else { Cause::Undelivered }
         } else if all_at_once(&is_late) {
             Cause::PathsSlow
         } else if missing >= lost && all_at_once(&|it| is_late(it) || is_lossy(it)) {

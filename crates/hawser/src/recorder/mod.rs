@@ -4,7 +4,9 @@
 //! connection costs next to nothing, and a call that comes late shows a stall of the thread.
 
 mod cause;
+mod meter;
 mod paths;
+mod period;
 mod seconds;
 mod step;
 mod tape;
@@ -14,19 +16,22 @@ mod tests;
 use std::ops::Range;
 
 use hawser_proto::{
-    Connection, Console, Contact, MAX_PATHS, PathVitals, Priority, StreamId, Time, TimeDelta,
-    Vitals,
+    Console, Contact, Counters, MAX_PATHS, PathVitals, StreamVitals, Time, TimeDelta, Vitals,
 };
 
 pub use self::cause::Cause;
 use self::cause::Evidence;
+pub(crate) use self::meter::StreamMeter;
+use self::meter::{Look, Outage, Seen, USUAL_START};
 pub use self::paths::PathChange;
 use self::paths::PathWatch;
-use self::seconds::Meter;
+pub use self::period::Period;
+use self::seconds::Seconds;
 pub use self::seconds::ServiceSeconds;
 pub use self::step::{Packets, PathStep, Step, Trace};
 use self::step::{increase, millis};
 use self::tape::Tape;
+use crate::stats::Failures;
 
 /// A step ends at the first visit after this time.
 const STEP: TimeDelta = TimeDelta::from_millis(50);
@@ -34,14 +39,16 @@ const STEP: TimeDelta = TimeDelta::from_millis(50);
 const STALL: TimeDelta = TimeDelta::from_millis(15);
 /// Packets that go unanswered for so long begin an incident, although their losses are not known yet.
 const UNANSWERED: TimeDelta = TimeDelta::from_millis(50);
-/// From this time on that is an outage of one direction.
-const ONE_WAY: TimeDelta = TimeDelta::from_millis(200);
+/// A sender may hear of the last losses of a gap so long after its end.
+const LATE_NEWS: TimeDelta = TimeDelta::from_millis(300);
 /// An incident ends after so long with no trouble.
 const QUIET: TimeDelta = TimeDelta::from_millis(700);
 /// Losses that go on while the peer is heard are reported this often.
 const LONGEST: TimeDelta = TimeDelta::from_secs(10);
 /// A connection whose streams are all left out is judged as if they had this deadline.
 const NO_DEADLINE: TimeDelta = TimeDelta::from_millis(200);
+/// An incident is told of once it has lasted so long, in case this process does not live to see its end.
+const LASTING: TimeDelta = TimeDelta::from_millis(300);
 /// However long an incident is, so much of the time before it is kept.
 const LEAD_IN: TimeDelta = TimeDelta::from_secs(1);
 
@@ -50,7 +57,9 @@ const LEAD_IN: TimeDelta = TimeDelta::from_secs(1);
 pub enum News {
     /// The path with this index has changed.
     Path(usize, PathChange),
-    /// A gap is over.
+    /// A gap goes on. Its `Incident` follows, with the same start.
+    Lasting(Box<Incident>),
+    /// A gap is over, or its connection is.
     Incident(Box<Incident>),
 }
 
@@ -63,9 +72,9 @@ pub struct Incident {
     pub gap_ms: u64,
     /// Why.
     pub cause: Cause,
-    /// The peer's messages that were lost.
+    /// The peer's messages that the application did not get in time.
     pub lost: u64,
-    /// This end's messages that were lost, or never confirmed.
+    /// This end's messages that were lost, refused or never confirmed.
     pub sent_lost: u64,
     /// Who was in control when it began.
     pub controller: Option<Console>,
@@ -81,98 +90,241 @@ pub struct Incident {
 
 /// One connection's recorder.
 pub(crate) struct Recorder {
+    opened: Time,
     visited: Time,
     /// When the last step ended, and the figures of that time.
     stepped: Time,
     last: Vitals,
+    /// The peer has answered at some time.
+    has_met: bool,
+    /// A standby that loses its own links knows nothing of the crane, and stays one.
+    stands_by: bool,
     paths: Box<[PathWatch]>,
+    /// What the streams that have gone add to the next step.
+    parted: Option<Box<Streams>>,
     tape: Tape,
     open: Option<Box<Open>>,
-    meter: Meter,
+    /// The end of the last incident.
+    told_until: Time,
+    seconds: Seconds,
     /// How many it has told of.
     pub incidents: u64,
-    /// The tunnel's streams. A TCP transfer makes its own losses, so only those of high priority count.
-    pub elastic: Vec<StreamId>,
+}
+
+/// One stream, as a step finds it.
+pub(crate) struct Reading<'a> {
+    pub meter: &'a mut StreamMeter,
+    pub vitals: StreamVitals<'a>,
+    pub failures: Failures,
+    pub is_closing: bool,
+}
+
+/// One step of all the streams that count.
+#[derive(Default)]
+struct Streams {
+    /// Indexed by [`Direction`](crate::Direction).
+    sums: [Period; 2],
+    deadline: Option<TimeDelta>,
+    outage: Option<Outage>,
+    down_since: Option<Time>,
+    losing_since: Option<Time>,
 }
 
 /// An incident that is not over yet.
 struct Open {
     times: Range<Time>,
     before: Vitals,
+    deadline: TimeDelta,
     already_down: Vec<usize>,
+    sums: [Period; 2],
     was_down: bool,
+    longest_loss: TimeDelta,
+    /// Its last sign other than a stream with no epoch. That can last for days, and must not hide the other streams' gaps.
+    last_fault: Option<Time>,
     /// Since when messages have got through, perhaps with further gaps.
     flows_since: Option<Time>,
+    is_told: bool,
 }
 
 impl Recorder {
     pub fn new(now: Time, paths: usize) -> Self {
         Self {
+            opened: now,
             visited: now,
             stepped: now,
             last: Vitals::default(),
+            has_met: false,
+            stands_by: false,
             paths: vec![PathWatch::default(); paths].into(),
+            parted: None,
             tape: Tape::default(),
             open: None,
-            meter: Meter::default(),
+            told_until: now,
+            seconds: Seconds::default(),
             incidents: 0,
-            elastic: Vec::new(),
         }
     }
 
     pub fn seconds(&self) -> ServiceSeconds {
-        self.meter.seconds
+        self.seconds.total
     }
 
+    pub fn visited(&self) -> Time {
+        self.visited
+    }
+
+    /// If a [`step`](Self::step) is due, this gives the time since the visit before.
     #[inline]
-    pub fn visit(&mut self, now: Time, connection: &Connection, tell: impl FnMut(News)) {
+    pub fn visit(&mut self, now: Time) -> Option<TimeDelta> {
         let now = now.max(self.visited);
         let away = now - std::mem::replace(&mut self.visited, now);
-        if now - self.stepped >= STEP || away >= self.last.tick + STALL {
-            self.look((now, away), connection, tell);
+        (now - self.stepped >= STEP || away >= self.last.tick + STALL).then_some(away)
+    }
+
+    /// Takes in the last counters of a stream that has gone.
+    pub fn part(&mut self, meter: &mut StreamMeter, counters: Counters<'_>, failures: &Failures) {
+        let (now, vitals, stands_by) = (self.visited, &self.last, self.stands_by);
+        let look = Look { now, vitals, stands_by, stalled: TimeDelta::ZERO };
+        if let Some(seen) = meter.finish(&look, counters, failures) {
+            self.parted.get_or_insert_default().add(&seen);
         }
+        self.seconds.add_stream(meter.end_second());
     }
 
-    #[inline(never)]
-    fn look(
-        &mut self,
-        (now, away): (Time, TimeDelta),
-        connection: &Connection,
-        tell: impl FnMut(News),
-    ) {
-        let vitals = connection.vitals(now, |stream, priority| match priority {
-            Priority::High => true,
-            Priority::Normal => !self.elastic.contains(&stream),
-            Priority::Low => false,
-        });
-        self.step((now, away), vitals, connection.path_vitals(now), tell);
+    /// Ends the incident that is open, since the connection ends. Call it after a last step.
+    pub fn finish(&mut self, mut tell: impl FnMut(News)) {
+        self.close(&mut tell);
     }
 
-    /// Ends a step. The visit before this one was `away` ago.
-    fn step(
+    /// Ends a step at the time of the last visit. The one before that was `away` ago.
+    pub fn step<'a>(
         &mut self,
-        (now, away): (Time, TimeDelta),
+        away: TimeDelta,
         vitals: Vitals,
         paths: impl Iterator<Item = PathVitals>,
+        streams: impl Iterator<Item = Reading<'a>>,
         mut tell: impl FnMut(News),
     ) {
-        let began = std::mem::replace(&mut self.stepped, now);
-        let last = std::mem::replace(&mut self.last, vitals);
+        let (began, now, last) = (self.stepped, self.visited, self.last);
+        let is_stall = away >= last.tick.max(vitals.tick) + STALL;
+        let stalled = if is_stall { away } else { TimeDelta::ZERO };
+        let streams = self.measure(&vitals, stalled, streams);
+
         let is_new_session = vitals.last_session_ended != last.last_session_ended;
         let was_in_use = matches!(last.contact, Contact::Up | Contact::Silent);
+        self.has_met |= vitals.contact != Contact::Searching;
         let is_down = match vitals.contact {
             Contact::Silent => true,
+            Contact::Searching if !self.has_met => now - self.opened >= USUAL_START,
             Contact::Searching => {
                 was_in_use || self.open.as_ref().is_some_and(|it| it.times.end == began)
             }
-            Contact::Up | Contact::Waiting | Contact::Standby => false,
+            Contact::Up => streams.outage == Some(Outage::NoPath),
+            Contact::Waiting | Contact::Standby => false,
         };
-        let mut step = Step::between(&last, &vitals, now - began);
+        let lacks_epoch = vitals.contact == Contact::Up && streams.outage.is_some();
+        let mut step = Step::between(&last, &vitals, &streams.sums, now - began);
         step.down_ms = if is_down { step.ms } else { 0 };
-        if away >= last.tick.max(vitals.tick) + STALL {
-            step.stalled_ms = millis(away);
+        step.stalled_ms = millis(stalled);
+
+        let is_unanswered =
+            step.sent > 0 && step.unanswered_ms > 0 && vitals.unanswered >= UNANSWERED;
+        // A restart can be over before the link counts as down.
+        let has_restarted = was_in_use
+            && is_new_session
+            && vitals.contact != Contact::Standby
+            && vitals.controller == last.controller;
+        let is_fault = step.has_losses() || is_down || is_unanswered || has_restarted;
+        let is_other = |it: &Open| it.last_fault.is_none() && now - it.times.start >= QUIET;
+        if is_fault && self.open.as_deref().is_some_and(is_other) {
+            self.close(&mut tell);
         }
 
+        (self.stepped, self.last) = (now, vitals);
+        let packets = self.follow_paths(now - began, is_new_session, paths, &mut tell);
+        if is_fault || lacks_epoch || streams.sums.iter().any(|it| it.refused > 0) {
+            let down = (0..self.paths.len()).filter(|&index| self.paths[index].is_down());
+            let open = self.open.get_or_insert_with(|| {
+                // An outage counts only once it has lasted, but then from its start.
+                let start = if self.has_met { streams.down_since } else { Some(self.opened) };
+                let start = start.map_or(began, |it| it.max(self.told_until).min(began));
+                Open::new(start, last, streams.deadline, down.collect()).into()
+            });
+            open.add(now, &streams);
+            open.was_down |= is_down || lacks_epoch || has_restarted;
+            open.last_fault = if is_fault { Some(now) } else { open.last_fault };
+        }
+        if vitals.contact != Contact::Up && self.open.is_none() {
+            self.tape = Tape::default();
+            return;
+        }
+        if self.tape.is_empty() && !self.has_met {
+            (step.ms, step.down_ms) = (millis(now - self.opened), millis(now - self.opened));
+        }
+        let kept = self.open.as_ref().map(|open| now - open.times.start + LEAD_IN);
+        self.tape.push(step, &packets[..self.paths.len()], kept.map_or(0, millis).into());
+
+        let Some(open) = &mut self.open else { return };
+        let flows = vitals.contact == Contact::Up && !is_down && vitals.unanswered < UNANSWERED;
+        let flows = flows && (open.last_fault.is_some() || !lacks_epoch);
+        if now - open.last_fault.unwrap_or(open.times.end) >= QUIET
+            || (flows && now - *open.flows_since.get_or_insert(now) >= LONGEST)
+        {
+            self.close(&mut tell);
+        } else if open.times.end - open.times.start >= LASTING
+            && open.is_gap()
+            && !std::mem::replace(&mut open.is_told, true)
+        {
+            self.open.iter().for_each(|open| tell(News::Lasting(self.explain(open).into())));
+        }
+    }
+
+    /// Gives each stream its part of a step, and counts the seconds.
+    fn measure<'a>(
+        &mut self,
+        vitals: &Vitals,
+        stalled: TimeDelta,
+        readings: impl Iterator<Item = Reading<'a>>,
+    ) -> Streams {
+        let (now, contact) = (self.visited, vitals.contact);
+        self.stands_by =
+            contact == Contact::Standby || (self.stands_by && contact == Contact::Searching);
+        let mut link = Period::default();
+        match contact {
+            _ if self.stands_by => link.standby = now - self.stepped,
+            Contact::Up => (link.up, link.stalled) = (now - self.stepped, stalled),
+            _ => link.down = now - self.stepped,
+        }
+        let ends_second = self.seconds.add(&link);
+
+        let changes_hands = self.last.contact == Contact::Up
+            && self.last.controller.is_some_and(|it| vitals.controller != Some(it));
+        let is_releasing = vitals.has_released && contact == Contact::Up;
+        let stands_by = self.stands_by || changes_hands || is_releasing;
+        let look = Look { now, vitals, stands_by, stalled };
+        let mut streams = self.parted.take().map_or_else(Streams::default, |it| *it);
+        for Reading { meter, vitals, failures, is_closing } in readings {
+            if let Some(seen) = meter.step(&look, &vitals, &failures, is_closing) {
+                streams.add(&seen);
+                streams.deadline = streams.deadline.into_iter().chain([vitals.deadline]).min();
+            }
+            if ends_second {
+                self.seconds.add_stream(meter.end_second());
+            }
+        }
+        if ends_second {
+            self.seconds.end();
+        }
+        streams
+    }
+
+    fn follow_paths(
+        &mut self,
+        length: TimeDelta,
+        is_new_session: bool,
+        paths: impl Iterator<Item = PathVitals>,
+        tell: &mut impl FnMut(News),
+    ) -> [PathStep; MAX_PATHS] {
         let mut packets = [PathStep::default(); MAX_PATHS];
         let paths = paths.chain(std::iter::repeat_with(PathVitals::default));
         for (index, (watch, path)) in self.paths.iter_mut().zip(paths).enumerate() {
@@ -182,104 +334,117 @@ impl Recorder {
                 Packets::between(earlier.send, path.send),
                 Packets::between(earlier.receive, path.receive),
             ];
-            let is_heard = vitals.contact == Contact::Up;
-            watch.look(now - began, is_heard, |change| tell(News::Path(index, change)));
+            let is_heard = self.last.contact == Contact::Up;
+            watch.look(length, is_heard, |change| tell(News::Path(index, change)));
         }
+        packets
+    }
 
-        let is_unanswered = step.unanswered_ms > 0 && vitals.unanswered >= UNANSWERED;
-        let is_cut_off =
-            is_unanswered && vitals.contact == Contact::Up && vitals.unanswered >= ONE_WAY;
-        self.meter.add(
-            step,
-            now - began,
-            if is_cut_off { Contact::Silent } else { vitals.contact },
-        );
-        // A restart can be over before the link counts as down.
-        let has_restarted = was_in_use
-            && is_new_session
-            && vitals.contact != Contact::Standby
-            && vitals.controller == last.controller;
-        if step.has_losses() || is_down || is_unanswered || has_restarted {
-            let down = (0..self.paths.len()).filter(|&index| self.paths[index].is_down());
-            let open = self.open.get_or_insert_with(|| {
-                let (times, already_down) = (began..now, down.collect());
-                Open { times, before: last, already_down, was_down: false, flows_since: None }
-                    .into()
-            });
-            open.times.end = now;
-            open.was_down |= is_down || has_restarted;
-        }
-        if vitals.contact != Contact::Up && self.open.is_none() {
-            self.tape = Tape::default();
-            return;
-        }
-        let kept = self.open.as_ref().map(|open| now - open.times.start + LEAD_IN);
-        self.tape.push(step, &packets[..self.paths.len()], kept.map_or(0, millis).into());
-
-        let is_over = |open: &mut Box<Open>| {
-            let flows = vitals.contact == Contact::Up && vitals.unanswered < UNANSWERED;
-            now - open.times.end >= QUIET
-                || (flows && now - *open.flows_since.get_or_insert(now) >= LONGEST)
-        };
-        if let Some(incident) = self.open.take_if(is_over).and_then(|open| self.close(*open)) {
-            self.incidents += 1;
-            tell(News::Incident(incident.into()));
+    fn close(&mut self, tell: &mut impl FnMut(News)) {
+        if let Some(open) = self.open.take().filter(|it| it.is_gap()) {
+            (self.incidents, self.told_until) = (self.incidents + 1, open.times.end);
+            tell(News::Incident(self.explain(&open).into()));
         }
     }
 
-    /// There is no incident if the link stayed up and every message got through.
-    fn close(&self, Open { times, before, already_down, was_down, .. }: Open) -> Option<Incident> {
+    fn explain(&self, open: &Open) -> Incident {
+        let Open { times, before, sums: [sent, received], .. } = open;
         let (now, after) = (self.stepped, &self.last);
-        let more = |count: fn(&Vitals) -> u64| count(after).saturating_sub(count(&before));
-        let (lost, sent_lost) = (more(|it| it.lost), more(|it| it.sent_lost));
-        if !was_down && lost == 0 && sent_lost == 0 {
-            return None;
-        }
-        let (trace, deadline) = (self.tape.trace(), before.deadline.unwrap_or(NO_DEADLINE));
-        let deadline_ms = millis(deadline).into();
+        let (trace, deadline_ms) = (self.tape.trace(), millis(open.deadline).into());
         let ages = [times.start, times.end].map(|time| millis(now - time).into());
         let mut evidence = Evidence::new(&trace, ages, deadline_ms);
         evidence.is_switched = before.is_switched || after.is_switched;
-        evidence.lost_upstream = more(|it| it.lost_upstream);
+        evidence.lost_upstream = sent.lost_upstream;
+        evidence.is_undelivered = received.undelivered / 9
+            >= received.lost.saturating_add(sent.missed())
+            && received.undelivered > 0;
+        let whole = times.end - times.start;
+        let blocked =
+            if open.last_fault.is_none() && open.was_down { whole } else { open.longest_loss };
+        evidence.blocked_ms = millis(blocked).into();
+        let is_same_session = after.last_session_ended == before.last_session_ended;
+        // Only what comes after a silence shows its cause.
+        let is_still_down = trace.steps.last().is_some_and(|it| it.down_ms > 0);
         let cause = match after.contact {
-            _ if after.last_session_ended == before.last_session_ended => evidence.cause(),
+            _ if before.contact == Contact::Searching => Cause::Unknown,
+            _ if is_same_session && open.last_fault.is_none() && open.was_down => Cause::NoEpoch,
+            _ if is_same_session && (open.last_fault.is_none() || is_still_down) => Cause::Unknown,
+            _ if is_same_session => evidence.cause(),
             Contact::Waiting => Cause::PeerRestarted,
             Contact::Up if after.controller == before.controller => Cause::PeerRestarted,
             _ if after.controller != before.controller => Cause::Handover,
             _ => Cause::Unknown,
         };
-        Some(Incident {
-            times,
+        Incident {
+            times: times.clone(),
             gap_ms: evidence.gap_ms(),
             cause,
-            lost,
-            sent_lost,
+            lost: received.missed(),
+            sent_lost: sent.missed(),
             controller: before.controller,
-            already_down,
+            already_down: open.already_down.clone(),
             deadline_ms,
             trace,
             traced_until: now,
-        })
+        }
+    }
+}
+
+impl Streams {
+    fn add(&mut self, seen: &Seen) {
+        self.sums[seen.direction as usize].add(&seen.period);
+        let (why, since) = seen.outage.unzip();
+        self.outage = self.outage.max(why);
+        self.down_since = self.down_since.into_iter().chain(since).min();
+        self.losing_since = self.losing_since.into_iter().chain(seen.losing_since).min();
+    }
+}
+
+impl Open {
+    fn new(start: Time, before: Vitals, deadline: Option<TimeDelta>, down: Vec<usize>) -> Self {
+        Self {
+            times: start..start,
+            before,
+            deadline: deadline.unwrap_or(NO_DEADLINE),
+            already_down: down,
+            sums: Default::default(),
+            was_down: false,
+            longest_loss: TimeDelta::ZERO,
+            last_fault: None,
+            flows_since: None,
+            is_told: false,
+        }
+    }
+
+    fn add(&mut self, now: Time, streams: &Streams) {
+        self.times.end = now;
+        self.sums.iter_mut().zip(&streams.sums).for_each(|(sum, more)| sum.add(more));
+        let losing_for = streams.losing_since.map(|since| now - since.max(self.times.start));
+        self.longest_loss = self.longest_loss.max(losing_for.unwrap_or_default() - LATE_NEWS);
+    }
+
+    /// There is no incident if the link stayed up and every message got through.
+    fn is_gap(&self) -> bool {
+        self.was_down || self.sums.iter().any(|it| it.missed() > 0)
     }
 }
 
 impl Step {
-    fn between(last: &Vitals, now: &Vitals, length: TimeDelta) -> Self {
-        let more = |count: fn(&Vitals) -> u64| increase(count(last), count(now));
-        let (lost, sent) = (more(|it| it.lost), more(|it| it.sent));
+    fn between(last: &Vitals, now: &Vitals, sums: &[Period; 2], length: TimeDelta) -> Self {
+        let ([sent, received], count) = (sums, |count| increase(0, count));
         let unanswered = (now.unanswered - last.unanswered).min(length);
         Self {
             ms: millis(length),
             unheard_ms: millis(now.silences.unheard - last.silences.unheard),
             absent_ms: millis(now.silences.absent - last.silences.absent),
-            unanswered_ms: if sent > 0 { millis(unanswered) } else { 0 },
-            received: more(|it| it.received),
-            lost,
-            peer_shed: lost.saturating_sub(more(|it| it.given_up)),
-            sent,
-            shed: more(|it| it.shed),
-            sent_lost: more(|it| it.sent_lost),
-            paused: more(|it| it.paused),
+            unanswered_ms: if sent.sent > 0 || !now.has_path { millis(unanswered) } else { 0 },
+            received: count(received.taken()),
+            lost: count(received.missed()),
+            peer_shed: count(received.lost.saturating_sub(received.given_up)),
+            sent: count(sent.sent),
+            shed: count(sent.shed),
+            sent_lost: count(sent.lost),
+            paused: count(sent.paused.saturating_add(received.paused)),
             upstream_down: now.is_upstream_down.into(),
             peer_full: now.peer_is_full.into(),
             ..Self::default()

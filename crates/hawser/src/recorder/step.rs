@@ -41,11 +41,11 @@ step! {
     absent_ms: u32,
     /// By how much the peer's answer to this end's packets became more overdue, while this end sent messages.
     unanswered_ms: u32,
-    /// Its length, if the link was down at its end.
+    /// Its length, if the link was down, or a stream had no path, at its end.
     down_ms: u32,
     /// The peer's messages that were delivered.
     received: u16,
-    /// Those that were reported as lost.
+    /// Those that were reported as lost, or that the application did not get in time.
     lost: u16,
     /// Those of them that the peer seems to have shed.
     peer_shed: u16,

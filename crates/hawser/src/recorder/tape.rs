@@ -33,8 +33,7 @@ impl Tape {
             } else {
                 self.merge_two(paths.len())
             };
-            self.steps.remove(gone);
-            self.paths.drain(gone * paths.len()..(gone + 1) * paths.len());
+            self.remove(gone, paths.len());
         }
         self.steps.push_back(step);
         self.paths.extend(paths);
@@ -47,7 +46,7 @@ impl Tape {
             let [one, next] = [self.steps[index - 1], self.steps[index]];
             (one.down_ms < one.ms || next.down_ms < next.ms, one.ms.saturating_add(next.ms))
         };
-        let index = (1..STEPS).min_by_key(worth).expect("it has several steps");
+        let index = (1..self.steps.len()).min_by_key(worth).expect("it has several steps");
         let next = self.steps[index];
         self.steps[index - 1].merge(next);
         for place in index * paths..(index + 1) * paths {
@@ -60,9 +59,32 @@ impl Tape {
         index
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.steps.is_empty()
+    }
+
+    fn remove(&mut self, index: usize, paths: usize) {
+        self.steps.remove(index);
+        self.paths.drain(index * paths..(index + 1) * paths);
+    }
+
     pub fn trace(&self) -> Trace {
         let count = self.paths.len() / self.steps.len().max(1);
         let path = |index| self.paths.iter().copied().skip(index).step_by(count).collect();
         Trace { steps: self.steps.clone().into(), paths: (0..count).map(path).collect() }
+    }
+}
+
+impl Trace {
+    /// Merges steps until so many are left, or one.
+    pub fn shorten(&mut self, steps: usize) {
+        let of_step = |step| self.paths.iter().map(move |path| path[step]);
+        let paths = (0..self.steps.len()).flat_map(of_step).collect();
+        let mut tape = Tape { steps: self.steps.clone().into(), paths, ms: 0 };
+        while tape.steps.len() > steps.max(1) {
+            let gone = tape.merge_two(self.paths.len());
+            tape.remove(gone, self.paths.len());
+        }
+        *self = tape.trace();
     }
 }

@@ -1,6 +1,7 @@
-use hawser_proto::Flow;
+use hawser_proto::{ConnectionEvent, Epoch, Flow, Priority, RecvStats, SendStats, Seq};
 
 use super::*;
+use crate::config::{Direction, Rtp, StreamSettings};
 
 const TICK: TimeDelta = TimeDelta::from_millis(20);
 
@@ -9,37 +10,100 @@ struct Bench {
     recorder: Recorder,
     now: Time,
     vitals: Vitals,
+    commands: SendStats,
+    confirms: bool,
+    video: RecvStats,
+    /// Of the commands and of the video.
+    meters: [StreamMeter; 2],
+    failures: [Failures; 2],
     paths: [PathVitals; 2],
     news: Vec<News>,
 }
 
 impl Bench {
     fn new() -> Self {
-        let (now, deadline) = (Time::from_nanos(1 << 40), Some(TimeDelta::from_millis(60)));
-        let flow = Flow { delay: TimeDelta::from_millis(10), ..Flow::default() };
-        let mut bench = Self {
-            recorder: Recorder::new(now, 2),
-            now,
-            vitals: Vitals { contact: Contact::Up, tick: TICK, deadline, ..Vitals::default() },
-            paths: [PathVitals { works: true, relay: relay(1), receive: flow, send: flow }; 2],
-            news: Vec::new(),
-        };
+        let mut bench = Self::starting(None);
+        bench.begin_epochs();
         bench.flow(100, |_| ());
         bench
+    }
+
+    /// Its streams have no epochs yet.
+    fn starting(rtp_of_commands: Option<Rtp>) -> Self {
+        let now = Time::from_nanos(1 << 40);
+        let commands = StreamSettings {
+            rtp: rtp_of_commands,
+            ..StreamSettings::new("commands", Direction::Send)
+        };
+        let streams = [commands, StreamSettings::new("video", Direction::Receive)];
+        let flow = Flow { delay: TimeDelta::from_millis(10), ..Flow::default() };
+        Self {
+            recorder: Recorder::new(now, 2),
+            now,
+            vitals: Vitals {
+                contact: Contact::Up,
+                tick: TICK,
+                has_path: true,
+                ..Vitals::default()
+            },
+            commands: SendStats::default(),
+            confirms: true,
+            video: RecvStats::default(),
+            meters: streams.map(|it| StreamMeter::new(now, &it)),
+            failures: Default::default(),
+            paths: [PathVitals { works: true, relay: relay(1), receive: flow, send: flow }; 2],
+            news: Vec::new(),
+        }
+    }
+
+    fn begin_epochs(&self) {
+        self.meters.iter().for_each(|it| it.note(ConnectionEvent::NewEpoch(Epoch(1))));
+    }
+
+    fn end_commands(&self) {
+        let (epoch, next) = (Epoch(1), Seq(0));
+        self.meters[0].note(ConnectionEvent::EpochEnded {
+            epoch,
+            next,
+            confirmed: next,
+            clean: true,
+        });
+    }
+
+    /// Of ten seconds with this change in each step: the good, bad and unavailable ones, and which streams have a trouble.
+    fn judge(&mut self, change: impl Fn(&mut Self)) -> ([u32; 3], [bool; 2]) {
+        let (before, lives) = (self.recorder.seconds(), self.meters.each_ref().map(|it| it.total));
+        self.flow(200, change);
+        let ServiceSeconds { good, bad, unavailable, .. } = self.recorder.seconds();
+        let seconds = [good - before.good, bad - before.bad, unavailable - before.unavailable];
+        let troubles =
+            [0, 1].map(|it| self.meters[it].total.since(&lives[it]).breaks_the_promise());
+        (seconds.map(|it| it.round() as u32), troubles)
     }
 
     /// A step in which the thread was away for so long before its last visit.
     fn step(&mut self, away: TimeDelta) {
         self.now += away.max(STEP);
         let (paths, tell) = (self.paths.into_iter(), |it| self.news.push(it));
-        self.recorder.step((self.now, away), self.vitals, paths, tell);
+        let counters = [Counters::Sender(&self.commands), Counters::Receiver(&self.video)];
+        let (priority, deadline) = (Priority::Normal, TimeDelta::from_millis(60));
+        let streams = self.meters.iter_mut().zip(counters).zip(self.failures);
+        let streams = streams.map(|((meter, counters), failures)| Reading {
+            meter,
+            vitals: StreamVitals { priority, deadline, counters },
+            failures,
+            is_closing: false,
+        });
+        self.recorder.visit(self.now);
+        self.recorder.step(away, self.vitals, paths, streams, tell);
     }
 
     /// Ordinary steps, each with this change.
     fn flow(&mut self, steps: usize, change: impl Fn(&mut Self)) {
         for _ in 0..steps {
-            (self.vitals.received, self.vitals.sent) =
-                (self.vitals.received + 50, self.vitals.sent + 50);
+            (self.video.received, self.commands.sent) =
+                (self.video.received + 50, self.commands.sent + 50);
+            self.commands.received += if self.confirms { 50 } else { 0 };
             for path in self.paths.iter_mut().filter(|it| it.works) {
                 (path.receive.arrived, path.send.arrived) =
                     (path.receive.arrived + 50, path.send.arrived + 50);
@@ -53,8 +117,8 @@ impl Bench {
     fn silence(&mut self, steps: u64, missing: u64) {
         self.vitals.contact = Contact::Silent;
         (0..steps).for_each(|_| self.step(TICK));
-        let Vitals { contact, silences, lost, .. } = &mut self.vitals;
-        (*contact, *lost) = (Contact::Up, *lost + 50 * steps);
+        let Vitals { contact, silences, .. } = &mut self.vitals;
+        (*contact, self.video.lost) = (Contact::Up, self.video.lost + 50 * steps);
         (silences.unheard, silences.absent) =
             (silences.unheard + STEP * steps, silences.absent + STEP * steps);
         self.paths.iter_mut().for_each(|it| it.receive.missing += missing);
@@ -86,7 +150,7 @@ fn the_same_silence_has_four_causes() {
     bench.silence(4, 0);
     bench.vitals.silences.absent = absent;
     assert_eq!(bench.verdicts(), [(Cause::PathsSlow, 200)]);
-    bench.vitals.lost += 150;
+    bench.video.lost += 150;
     bench.step(STEP * 4);
     assert_eq!(bench.verdicts(), [(Cause::Stalled, 200)]);
 }
@@ -106,7 +170,7 @@ fn a_cut_is_one_hole_heavy_loss_is_many_and_a_short_pause_amid_those_is_unknown(
     {
         let mut bench = Bench::new();
         bench.flow(holes, |it| {
-            it.vitals.lost += 1;
+            it.video.lost += 1;
             it.paths.iter_mut().for_each(|it| it.receive.missing += 50);
         });
         bench.step(away);
@@ -119,18 +183,18 @@ fn a_loss_that_a_switchboard_passes_on_is_not_blamed_on_these_paths() {
     let mut bench = Bench::new();
     bench.vitals.is_switched = true;
     bench.flow(12, |it| it.vitals.is_upstream_down = true);
-    (bench.vitals.is_upstream_down, bench.vitals.lost) = (false, 700);
+    (bench.vitals.is_upstream_down, bench.video.lost) = (false, 700);
     assert_eq!(bench.verdicts(), [(Cause::Upstream, 720)]);
-    bench.vitals.lost += 2;
+    bench.video.lost += 2;
     assert_eq!(bench.verdicts()[0].0, Cause::Unknown);
-    (bench.vitals.shed, bench.vitals.lost_upstream, bench.vitals.sent_lost) = (9, 9, 9);
+    (bench.commands.shed, bench.commands.lost_upstream, bench.commands.lost) = (9, 9, 9);
     assert_eq!(bench.verdicts()[0].0, Cause::Upstream);
 }
 
 #[test]
 fn a_loss_with_no_evidence_has_an_unknown_cause_and_a_stall_with_no_loss_is_no_incident() {
     let mut bench = Bench::new();
-    (bench.vitals.lost, bench.vitals.given_up) = (2, 2);
+    (bench.video.lost, bench.video.given_up) = (2, 2);
     assert_eq!(bench.verdicts(), [(Cause::Unknown, 1)]);
     bench.step(STEP);
     assert_eq!(bench.verdicts(), []);
@@ -166,9 +230,9 @@ fn an_hours_outage_is_one_incident_whose_trace_keeps_both_its_ends() {
 fn an_overload_is_reported_while_it_lasts_and_each_loss_once() {
     let mut bench = Bench::new();
     bench.flow(500, |it| {
-        (it.vitals.lost, it.vitals.paused) = (it.vitals.lost + 9, it.vitals.paused + 9)
+        (it.video.lost, it.video.paused) = (it.video.lost + 9, it.video.paused + 9)
     });
-    assert_eq!(bench.news.len(), 2);
+    assert_eq!(bench.recorder.incidents, 2);
     let incidents = bench.incidents();
     assert!(incidents.iter().all(|it| it.cause == Cause::Overloaded));
     assert_eq!(incidents.iter().map(|it| it.lost).sum::<u64>(), 4_500);
@@ -189,18 +253,21 @@ fn only_a_lasting_change_of_a_path_is_news() {
 #[test]
 fn each_second_is_good_bad_unavailable_or_on_standby() {
     let mut bench = Bench::new();
+    // The first second had the wait for the epochs.
+    bench.recorder.seconds.total = ServiceSeconds { good: 5.0, ..Default::default() };
     let seconds = |bench: &Bench| {
         let ServiceSeconds { good, bad, unavailable, standby } = bench.recorder.seconds();
         [good, bad, unavailable, standby].map(|it| it.round() as u32)
     };
-    bench.vitals.sent_lost += 1;
+    bench.commands.lost += 1;
     bench.flow(20, |_| ());
-    bench.vitals.sent_lost += 2;
+    bench.commands.lost += 2;
     bench.flow(20, |_| ());
     assert_eq!(seconds(&bench), [6, 1, 0, 0]);
     bench.silence(600, 0);
     assert_eq!(seconds(&bench), [6, 1, 30, 0]);
     // The peer is heard, but nothing reaches it.
+    (bench.vitals.has_path, bench.confirms) = (false, false);
     bench.flow(60, |it| it.vitals.unanswered = it.vitals.unanswered + STEP);
     assert_eq!(seconds(&bench), [6, 1, 33, 0]);
     // A standby that loses its own links knows nothing of the crane.
@@ -208,4 +275,123 @@ fn each_second_is_good_bad_unavailable_or_on_standby() {
         bench.flow(40, |it| it.vitals.contact = contact);
     }
     assert_eq!(seconds(&bench), [6, 1, 35, 4]);
+}
+
+#[test]
+fn each_kind_of_miss_counts_in_the_seconds_the_status_and_the_incidents() {
+    let kinds: [(usize, fn(&mut Bench)); 7] = [
+        (0, |it| it.commands.lost += 1),
+        (0, |it| it.commands.unconfirmed += 1),
+        (0, |it| it.failures[0].refused += 1),
+        (1, |it| it.video.lost += 1),
+        (1, |it| it.failures[1].lost += 1),
+        (1, |it| it.failures[1].late += 1),
+        (1, |it| it.failures[1].unreachable += 1),
+    ];
+    for (stream, miss) in kinds {
+        let mut bench = Bench::new();
+        assert_eq!(bench.judge(miss), ([0, 10, 0], [stream == 0, stream == 1]));
+        let told = bench.incidents().iter().map(|it| [it.sent_lost, it.lost][stream]).sum::<u64>();
+        assert_eq!((told, bench.meters[stream].total.missed()), (200, 200));
+    }
+}
+
+#[test]
+fn a_message_that_the_application_got_late_is_a_miss_too() {
+    let mut bench = Bench::new();
+    bench.failures[1] = Failures { lost: 15, late: 10, ..Failures::default() };
+    bench.step(TICK);
+    assert_eq!(bench.meters[1].total.miss_ratio(), 0.005);
+}
+
+#[test]
+fn an_application_that_takes_nothing_is_an_outage_as_long_as_it_is_away() {
+    let kinds: [fn(&mut Bench); 2] =
+        [|it| it.failures[1].unreachable += 50, |it| it.failures[1].icmp_error_at = Some(it.now)];
+    for away in kinds {
+        let mut bench = Bench::new();
+        assert_eq!(bench.judge(away), ([0, 0, 10], [false, true]));
+        let verdict = bench.verdicts()[0];
+        assert!(matches!(verdict, (Cause::Undelivered, 9_000..10_100)), "{verdict:?}");
+    }
+}
+
+#[test]
+fn a_stream_with_no_path_is_an_outage_although_nothing_is_sent() {
+    let mut bench = Bench::new();
+    (bench.vitals.has_path, bench.confirms) = (false, false);
+    assert_eq!(bench.judge(|it| it.commands.sent -= 50), ([0, 0, 10], [true, false]));
+    bench.vitals.has_path = true;
+    assert!(matches!(bench.verdicts()[..], [(_, 9_500..=10_000)]));
+}
+
+#[test]
+fn a_stream_with_no_epoch_is_an_outage_that_hides_no_other() {
+    let mut bench = Bench::new();
+    bench.end_commands();
+    assert_eq!(bench.judge(|it| it.failures[0].refused += 5), ([0, 0, 10], [true, false]));
+    bench.flow(400, |_| ());
+    bench.silence(4, 200);
+    assert_eq!(bench.verdicts(), [(Cause::NoEpoch, 30_000), (Cause::PathsDown, 200)]);
+}
+
+#[test]
+fn rtcp_a_desk_with_no_crane_and_a_renewed_epoch_are_no_outage() {
+    let mut bench = Bench::starting(Some(Rtp::Control));
+    bench.begin_epochs();
+    bench.flow(20, |_| ());
+    assert_eq!(
+        (bench.judge(|it| it.commands.lost += 50).0, bench.verdicts()),
+        ([10, 0, 0], vec![])
+    );
+
+    let mut bench = Bench::new();
+    bench.failures[0].is_unassigned = true;
+    assert_eq!(bench.judge(|it| it.failures[0].refused += 5), ([10, 0, 0], [false; 2]));
+    let renew = |it: &mut Bench| match it.commands.sent % 1_000 {
+        ..100 => it.end_commands(),
+        _ => it.begin_epochs(),
+    };
+    assert_eq!((bench.judge(renew), bench.verdicts()), (([10, 0, 0], [false; 2]), vec![]));
+}
+
+#[test]
+fn to_stand_by_is_no_outage_from_the_start_to_the_take() {
+    let mut bench = Bench::starting(None);
+    for (steps, contact) in [(4, Contact::Searching), (200, Contact::Standby), (10, Contact::Up)] {
+        bench.vitals.contact = contact;
+        bench.flow(steps, |it| it.failures[0].refused += 5);
+    }
+    bench.begin_epochs();
+    assert_eq!(bench.verdicts(), []);
+    assert_eq!(bench.meters.each_ref().map(|it| it.total.miss_ratio()), [0.0; 2]);
+}
+
+#[test]
+fn the_wait_after_a_start_counts_while_it_lasts_and_afterwards_if_it_was_long() {
+    for (steps, verdicts) in [(40, vec![]), (200, vec![(Cause::Unknown, 10_000)])] {
+        let mut bench = Bench::starting(None);
+        bench.vitals.contact = Contact::Searching;
+        (0..steps).for_each(|_| bench.step(TICK));
+        assert_eq!(bench.meters[1].total.miss_ratio(), 1.0);
+        bench.vitals.contact = Contact::Up;
+        bench.begin_epochs();
+        assert_eq!(bench.verdicts(), verdicts);
+        assert_eq!(bench.meters[1].total.breaks_the_promise(), !verdicts.is_empty());
+    }
+}
+
+#[test]
+fn an_outage_is_told_while_it_lasts_and_when_its_connection_ends() {
+    let mut bench = Bench::new();
+    bench.vitals.contact = Contact::Silent;
+    (0..120).for_each(|_| bench.step(TICK));
+    bench.recorder.finish(|it| bench.news.push(it));
+    let [News::Lasting(first), News::Incident(last)] = &bench.news[..] else {
+        panic!("{:?}", bench.news)
+    };
+    assert_eq!(
+        (last.times.start, last.gap_ms, last.cause),
+        (first.times.start, 6_000, Cause::Unknown)
+    );
 }

@@ -34,7 +34,6 @@ mod spell;
 mod state;
 mod stream;
 mod uplinks;
-mod uptime;
 mod worker;
 
 pub use adapter::{Adapter, Luggage, PeerKey, PeerNames, SendStream, Sink, StreamKey, Watcher};

@@ -4,7 +4,8 @@ use std::cell::Cell;
 
 use hawser_io::{Inbox, Poller};
 use hawser_proto::{
-    Connection, ConnectionEvent, ConnectionStats, Event, Priority, Scope, StreamId, Time, TimeDelta,
+    Connection, ConnectionEvent, ConnectionStats, Event, Priority, Scope, StreamId, Time,
+    TimeDelta, Vitals,
 };
 use slab::Slab;
 
@@ -12,8 +13,8 @@ use super::adapter::{Adapter, PeerKey, SendStream, Sink, StreamKey, Watcher};
 use super::clock::now;
 use super::removal::CloseGuard;
 use super::spell::{Spell, Spells};
-use super::uptime::UptimeMeter;
 use crate::config::{ConsoleNames, Direction};
+use crate::recorder::StreamMeter;
 use crate::stats::{ClockSettings, ProtocolStats, StreamSnapshot};
 
 /// A message may prove late after it has been taken. The connection hears of that within this time.
@@ -42,7 +43,7 @@ pub(super) struct Stream {
     pub priority: Priority,
     pub clock: ClockSettings,
     pub opened: Time,
-    pub uptime: Cell<UptimeMeter>,
+    pub meter: Box<StreamMeter>,
     /// When the connection must next be told what the adapter has not handed over.
     pub settle_at: Cell<Time>,
     /// Its adapter passes its messages on, and so follows the clock's check of them.
@@ -104,12 +105,17 @@ impl Stream {
         })
     }
 
-    pub fn snapshot(&self, stats: &ConnectionStats, adapters: &Adapters) -> Option<StreamSnapshot> {
+    pub fn snapshot(
+        &self,
+        stats: &ConnectionStats,
+        vitals: &Vitals,
+        adapters: &Adapters,
+    ) -> Option<StreamSnapshot> {
         let protocol = self.stats_in(stats).or_else(|| self.last.clone())?;
         let &Self { opened, priority, clock, .. } = self;
         let (name, failures) = (self.name.clone(), adapters.all[self.adapter].failures(self.key));
-        let uptime = self.uptime.get().read(now());
-        Some(StreamSnapshot { name, opened, uptime, priority, clock, protocol, failures })
+        let (life, can_carry) = (self.meter.total, self.meter.can_carry(vitals));
+        Some(StreamSnapshot { name, opened, life, can_carry, priority, clock, protocol, failures })
     }
 }
 
@@ -219,7 +225,7 @@ impl<'a> Dispatcher<'a> {
             self.spells.note_message(origin);
         }
         if let Event::Connection(event) = event {
-            stream.uptime.update(|meter| meter.after(now(), event));
+            stream.meter.note(event);
         }
         let adapter = &mut self.adapters.all[stream.adapter];
         match (event, self.consoles) {

@@ -1,12 +1,15 @@
 //! After a gap: the `incident` line, the lines about paths, and `hawser explain`.
 
+mod flow;
 mod random;
 pub mod site;
+mod views;
 
 use hawser_daemon::log::{Cause, Event};
 use hawser_testkit::eventually;
 
 use self::site::Site;
+use crate::fixture::output;
 
 /// The cause of a restart is the only one that no stall of the machine can change.
 #[test]
@@ -47,4 +50,17 @@ fn a_cut_path_and_a_restart_are_logged_once_for_the_peer_and_explained_after_it_
     fixture
         .refuses("explain console --at 2001-01-01T14:03", &["no stored incident", "the nearest"]);
     fixture.refuses("explain nobody", &["no incident of `nobody`", "sender.state"]);
+}
+
+#[test]
+fn the_incidents_that_a_release_has_stored_are_listed_and_drawn() {
+    let fixture = crate::stored_files::stored("c538f867", "incidents");
+    let explain =
+        |more: &str| output(fixture.command(&format!("explain crane-1 {more}")).env("TZ", "UTC"));
+    let listed = explain("--state centre.state");
+    assert_eq!(listed, fixture.read("listed.txt"));
+    for began in listed.lines().filter_map(|it| it.split(' ').next()) {
+        explain(&format!("--state centre.state --at {began} --report page.html"));
+        assert!(fixture.read("page.html").contains("microwave"));
+    }
 }

@@ -1,6 +1,6 @@
 //! Two ends and three relays with traffic both ways, behind links that a test can spoil.
 
-use std::net::UdpSocket;
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -18,6 +18,8 @@ use crate::proxy::Proxy;
 use crate::quickstart::{PATHS, Quickstart, RECEIVER, SENDER};
 
 pub const ENDS: [&str; 2] = ["sender", "receiver"];
+/// The offsets of the gateways of the stream `back`.
+const BACK: [u16; 2] = [5, 6];
 
 /// One direction of one link.
 #[derive(Clone, Copy, Debug, Default)]
@@ -33,7 +35,7 @@ pub type Links = [[Link; 2]; 3];
 pub struct Site {
     pub ends: [Option<Service>; 2],
     pub relays: Vec<Service>,
-    pub loads: [Load; 2],
+    pub loads: Vec<Load>,
     pub links: Arc<Mutex<Links>>,
     _hops: Vec<(Proxy, [Background; 2])>,
     pub quickstart: Quickstart,
@@ -42,9 +44,22 @@ pub struct Site {
 impl Site {
     /// Each end sends so many messages a second. The sender knows its peer by the name `console`.
     pub fn start(links: Links, per_second: [u32; 2]) -> Self {
+        let mut site = Self::without_ends(links);
+        let bind = |address| UdpSocket::bind(address).unwrap();
+        for ([to, from], rate) in site.routes().into_iter().zip(per_second) {
+            site.loads.push(Load::start(bind(([127, 0, 0, 1], 0).into()), to, bind(from), rate));
+        }
+        [1, 0].into_iter().for_each(|end| site.start_end(end));
+        let busy = site.loads.iter().zip(per_second).filter(|it| it.1 > 0);
+        busy.for_each(|(it, _)| eventually("messages flow", || it.received().delivered > 3));
+        site
+    }
+
+    /// Neither the ends nor their applications run yet.
+    pub fn without_ends(links: Links) -> Self {
         let (quickstart, links) = (Quickstart::new(), Arc::new(Mutex::new(links)));
         let fixture = &quickstart.fixture;
-        let [input, output] = [5, 6].map(|offset| quickstart.address(offset));
+        let [input, output] = BACK.map(|offset| quickstart.address(offset));
         let back =
             |table, keys| format!("\n[[peer.{table}]]\nname = 'back'\n{keys}\n[[peer.path]]");
         let framed = format!("gateway = '{output}'\nframed = true");
@@ -59,19 +74,13 @@ impl Site {
             fixture.edit(&format!("{end}.toml"), &format!("\"{rate}Mbit/s"), "\"8Mbit/s");
         }
         let hops = (0..PATHS.len()).map(|path| hop(&quickstart, path, links.clone())).collect();
-        let bind = |address| UdpSocket::bind(address).unwrap();
-        let load =
-            |to, from, rate| Load::start(bind(([127, 0, 0, 1], 0).into()), to, bind(from), rate);
-        let loads = [
-            load(quickstart.address(SENDER), quickstart.address(RECEIVER), per_second[0]),
-            load(input, output, per_second[1]),
-        ];
         let relays = quickstart.start_relays().into();
-        let mut site = Self { ends: [None, None], relays, loads, links, _hops: hops, quickstart };
-        [1, 0].into_iter().for_each(|end| site.start_end(end));
-        let busy = site.loads.iter().zip(per_second).filter(|it| it.1 > 0);
-        busy.for_each(|(it, _)| eventually("messages flow", || it.received().delivered > 3));
-        site
+        Self { ends: [None, None], relays, loads: Vec::new(), links, _hops: hops, quickstart }
+    }
+
+    /// For each end: the gateway that it sends from, and where the other end delivers that.
+    pub fn routes(&self) -> [[SocketAddr; 2]; 2] {
+        [[SENDER, RECEIVER], BACK].map(|route| route.map(|it| self.quickstart.address(it)))
     }
 
     pub fn start_end(&mut self, end: usize) {

@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use super::{GUIDE, MONITORING, eventually, metric_names, output, traffic};
 use crate::fixture::Program;
-use crate::quickstart::Quickstart;
+use crate::quickstart::{Quickstart, RECEIVER};
 
 fn shipped(name: &str) -> String {
     fs::read_to_string(format!("{MONITORING}/{name}")).unwrap()
@@ -101,8 +101,9 @@ fn prometheus_answers_every_query_of_the_dashboard_and_alerts_on_real_faults() {
     // Nothing on one machine takes 20 ms every time.
     let quickstart = Quickstart::new();
     quickstart.fixture.edit("receiver.toml", "#min_delay = \"22ms\"", "min_delay = \"20ms\"");
+    let traffic = traffic(&quickstart);
+    let _application = quickstart.sink("receiver", RECEIVER, &traffic);
     let mut services = quickstart.start();
-    let _traffic = traffic(&quickstart);
     let prometheus = Prometheus::watching(&quickstart);
     let has_answer = |query: &str| eventually(query, || prometheus.ask(query));
     has_answer("count(up == 1) == 5");

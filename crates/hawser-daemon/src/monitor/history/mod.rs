@@ -5,8 +5,7 @@
 //! total counts anything twice. A name may pass to a successor, so each is known by its name and the time at
 //! which it was opened. It is remembered until its [`Departure`] has brought its last counters.
 
-mod availability;
-mod misses;
+mod departed;
 mod path;
 mod peer;
 mod recent;
@@ -24,6 +23,7 @@ use hawser_proto::{Delays, Time, TimeDelta};
 use super::counters::{ConnectionCounts, Messages};
 use super::status::{EndpointStatus, PeerStatus, StreamSeconds};
 use crate::diagnosis::Diagnosis;
+use departed::Departed;
 use peer::PeerHistory;
 pub(super) use recent::{CHECKPOINT_EVERY, Recent};
 use stream::StreamHistory;
@@ -32,6 +32,7 @@ use summaries::PathSummaries;
 #[derive(Default)]
 pub(super) struct History {
     peers: HashMap<(String, Time), PeerHistory>,
+    departed: Departed,
     totals: Totals,
 }
 
@@ -50,28 +51,30 @@ impl History {
     /// may follow.
     pub fn depart(&mut self, now: Time, departure: Departure) {
         match departure {
-            Departure::Stream(peer, last) => {
-                let mut peer = self.peers.get_mut(&peer);
+            Departure::Stream(key, last) => {
+                let mut peer = self.peers.get_mut(&key);
                 let known = peer.as_mut().and_then(|peer| peer.take_stream(&last));
                 let mut history = known.unwrap_or_else(|| StreamHistory::new(last.opened));
-                let messages = history.update(now, &last, false, &mut self.totals);
-                peer.into_iter().for_each(|peer| peer.messages.add(&messages));
+                let missed = history.update(now, &last, &mut self.totals);
+                self.departed.add(&key.0, &last, history.minute());
+                peer.into_iter().for_each(|peer| peer.missed[last.direction() as usize] += missed);
             }
             Departure::Peer(last) => {
                 let known = self.peers.remove(&(last.name.clone(), last.opened));
                 let mut history = known.unwrap_or_else(|| PeerHistory::new(&last));
-                history.update(now, &last, &mut self.totals);
+                history.update(now, &last, &self.departed, &mut self.totals);
             }
         }
     }
 
     /// Takes a snapshot of every peer, and returns the status.
     pub fn update(&mut self, now: Time, snapshots: &[PeerSnapshot]) -> EndpointStatus {
+        self.departed.forget_old(now);
         let mut peers = Vec::with_capacity(snapshots.len());
         for snapshot in snapshots {
             let known = self.peers.entry((snapshot.name.clone(), snapshot.opened));
             let history = known.or_insert_with(|| PeerHistory::new(snapshot));
-            peers.push(history.update(now, snapshot, &mut self.totals));
+            peers.push(history.update(now, snapshot, &self.departed, &mut self.totals));
         }
         // Stable, so that peers that are alike stay in the order of their names.
         peers.sort_by(PeerStatus::worst_first);

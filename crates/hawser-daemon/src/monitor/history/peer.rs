@@ -2,19 +2,21 @@
 
 use std::collections::HashMap;
 
+use hawser::Direction;
 use hawser::stats::{PeerSnapshot, StreamSnapshot};
 use hawser_proto::Time;
 
+use super::departed::Departed;
 use super::path::PathHistory;
 use super::stream::StreamHistory;
 use super::{Totals, millis};
-use crate::monitor::counters::{ConnectionCounts, Messages, Source};
+use crate::monitor::counters::{ConnectionCounts, Source};
 use crate::monitor::status::{PeerStatus, StreamStatus};
 
 pub struct PeerHistory {
     counts: ConnectionCounts,
-    /// With those of streams since removed.
-    pub messages: Messages,
+    /// The messages missed in each direction, with those of streams since removed.
+    pub missed: [u64; 2],
     paths: Vec<PathHistory>,
     streams: HashMap<(String, Time), StreamHistory>,
 }
@@ -23,14 +25,20 @@ impl PeerHistory {
     pub fn new(peer: &PeerSnapshot) -> Self {
         Self {
             counts: ConnectionCounts::default(),
-            messages: Messages::default(),
+            missed: [0; 2],
             paths: peer.paths.iter().map(|name| PathHistory::new(name, peer.opened)).collect(),
             streams: HashMap::new(),
         }
     }
 
     /// Adds what is new in the snapshot to `totals`, and returns the peer's status.
-    pub fn update(&mut self, now: Time, peer: &PeerSnapshot, totals: &mut Totals) -> PeerStatus {
+    pub fn update(
+        &mut self,
+        now: Time,
+        peer: &PeerSnapshot,
+        departed: &Departed,
+        totals: &mut Totals,
+    ) -> PeerStatus {
         let connection = &peer.connection;
         let increase = ConnectionCounts::read(Source::Receiver(connection)).since(&self.counts);
         self.counts.add(&increase);
@@ -42,10 +50,18 @@ impl PeerHistory {
         );
 
         for stream in peer.closing.iter().chain(&peer.streams) {
-            let messages = self.stream(stream).update(now, stream, connection.standing_by, totals);
-            self.messages.add(&messages);
+            let missed = self.stream(stream).update(now, stream, totals);
+            self.missed[stream.direction() as usize] += missed;
         }
-        let status = |stream| self.stream(stream).status(now, stream, connection, &paths);
+        let status = |stream| {
+            self.stream(stream).status(
+                now,
+                stream,
+                departed.before(&peer.name, stream),
+                connection,
+                &paths,
+            )
+        };
         let mut streams = Vec::from_iter(peer.streams.iter().map(status));
         streams.sort_by(StreamStatus::worst_first);
 
@@ -61,9 +77,8 @@ impl PeerHistory {
             clock_uncertainty_ms: connection.clock_uncertainty.map(millis),
             seconds: peer.seconds,
             incidents: peer.incidents,
-            lost: self.messages.missed() - self.messages.shed,
-            sent_lost: self.messages.peer_lost + self.messages.unconfirmed
-                - self.messages.abandoned,
+            lost: self.missed[Direction::Receive as usize],
+            sent_lost: self.missed[Direction::Send as usize],
             counts: self.counts,
             paths,
             streams,

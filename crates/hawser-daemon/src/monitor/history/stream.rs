@@ -2,16 +2,14 @@
 
 use std::collections::VecDeque;
 
-use hawser::stats::{ProtocolStats, StreamSnapshot};
-use hawser_proto::{ConnectionStats, Delays, Epoch, TargetRate, Time};
+use hawser::stats::{Period, ProtocolStats, StreamSnapshot};
+use hawser_proto::{ConnectionStats, Delays, Epoch, TargetRate, Time, TimeDelta};
 
-use super::availability::Availability;
-use super::misses::Misses;
 use super::recent::Recent;
 use super::{Totals, millis};
 use crate::diagnosis::{Fault, icmp_cause};
 use crate::monitor::counters::{Messages, Source};
-use crate::monitor::status::{PathState, PathStatus, StreamStatus};
+use crate::monitor::status::{PathState, PathStatus, StreamSeconds, StreamStatus};
 
 /// A miss is remembered for this many checkpoints. That is a minute, which is longer than any usual
 /// scrape interval.
@@ -22,27 +20,21 @@ const TARGET_TOLERANCE: f64 = 1.1;
 pub struct StreamHistory {
     messages: Messages,
     delays: Delays,
-    availability: Availability,
+    life: Period,
     recent: Recent<(Messages, Delays)>,
-    /// The counts at each of the last checkpoints.
-    misses: VecDeque<(Misses, Availability)>,
+    /// Its life up to each of the last checkpoints.
+    checkpoints: VecDeque<Period>,
 }
 
 impl StreamHistory {
     pub fn new(opened: Time) -> Self {
-        let (messages, delays, availability) = Default::default();
+        let (messages, delays, life) = Default::default();
         let recent = Recent::new(opened, (messages, delays));
-        Self { messages, delays, availability, recent, misses: [Default::default()].into() }
+        Self { messages, delays, life, recent, checkpoints: [life].into() }
     }
 
-    /// Adds what is new in the snapshot to `totals`, and returns the new messages.
-    pub fn update(
-        &mut self,
-        now: Time,
-        stream: &StreamSnapshot,
-        standing_by: bool,
-        totals: &mut Totals,
-    ) -> Messages {
+    /// Adds what is new in the snapshot to `totals`, and returns how many more messages were missed.
+    pub fn update(&mut self, now: Time, stream: &StreamSnapshot, totals: &mut Totals) -> u64 {
         let (source, delays) = match &stream.protocol {
             ProtocolStats::Sender(it) => (Source::Sender((it, stream.failures)), Delays::default()),
             ProtocolStats::Receiver(it) => (Source::Receiver((it, stream.failures)), it.delays),
@@ -53,27 +45,33 @@ impl StreamHistory {
         let delays = delays.since(&self.delays);
         self.delays.add(&delays);
         totals.delays.add(&delays);
-        totals.seconds.add(&self.availability.update(stream.uptime, standing_by));
+        let new = stream.life.since(&std::mem::replace(&mut self.life, stream.life));
+        totals.seconds.add(&StreamSeconds::of(&new));
 
         if self.recent.record(now, &(self.messages, self.delays)) {
-            self.misses.push_back((Misses::new(self.messages, stream), self.availability));
-            if self.misses.len() > MISS_CHECKPOINTS + 1 {
-                self.misses.pop_front();
+            self.checkpoints.push_back(self.life);
+            if self.checkpoints.len() > MISS_CHECKPOINTS + 1 {
+                self.checkpoints.pop_front();
             }
         }
-        messages
+        new.missed()
     }
 
+    pub fn minute(&self) -> Period {
+        self.life.since(&self.checkpoints[0])
+    }
+
+    /// Its own last minute is added to the `minute` of the streams that it has replaced.
     pub fn status(
         &self,
         now: Time,
         stream: &StreamSnapshot,
+        mut minute: Period,
         connection: &ConnectionStats,
         paths: &[PathStatus],
     ) -> StreamStatus {
         let ((messages, delays), seconds) = self.recent.baseline(now);
-        let (earlier_misses, earlier_availability) = &self.misses[0];
-        let misses = Misses::new(self.messages, stream).since(earlier_misses);
+        minute.add(&self.minute());
         let (recent, target) = (self.messages.since(messages), target(stream));
         let bits_per_s = recent.sent_bytes as f64 * 8.0 / seconds;
         let over_target = target.is_some_and(|it| bits_per_s > it.rate.0 as f64 * TARGET_TOLERANCE);
@@ -81,11 +79,11 @@ impl StreamHistory {
             name: stream.name.clone(),
             direction: stream.direction(),
             epoch: epoch(stream).map(|epoch| epoch.to_string()),
-            troubles: troubles(stream, connection, paths, &misses, over_target),
+            troubles: troubles(stream, connection, paths, &minute, over_target),
             messages: self.messages,
-            seconds: self.availability.seconds,
+            seconds: StreamSeconds::of(&self.life),
             messages_per_s: recent.numbered() as f64 / seconds,
-            miss_ratio: misses.ratio().max(self.availability.down_share(earlier_availability)),
+            miss_ratio: minute.miss_ratio(),
             target_bits_per_s: target.map(|target| target.rate.0),
             largest_burst: target.map(|target| target.largest_burst),
             receiver_miss_ratio: target
@@ -112,32 +110,32 @@ fn troubles(
     stream: &StreamSnapshot,
     connection: &ConnectionStats,
     paths: &[PathStatus],
-    misses: &Misses,
+    minute: &Period,
     over_target: bool,
 ) -> Vec<Fault> {
     let states = paths.iter().map(|path| path.one_way(stream.direction()).state);
     let active = states.filter(|&state| state == PathState::Active).count();
-    let (has_a_path, survives_a_cut, unmatched, clock_claim_dropped) = match &stream.protocol {
+    let (survives_a_cut, unmatched, clock_claim_dropped) = match &stream.protocol {
         ProtocolStats::Sender(stats) => {
-            (active > 0, connection.survives_a_cut && !stats.is_exposed, stats.refused, false)
+            (connection.survives_a_cut && !stats.is_exposed, stats.refused, false)
         }
         // Only the sender can tell whether two paths are enough. One path never is.
-        ProtocolStats::Receiver(stats) => (
-            connection.link_up,
-            active > 1,
-            stats.deadline_too_short,
-            connection.clock_claim_dropped,
-        ),
+        ProtocolStats::Receiver(stats) => {
+            (active > 1, stats.deadline_too_short, connection.clock_claim_dropped)
+        }
     };
-    let up = has_a_path && epoch(stream).is_some();
+    let up = stream.can_carry;
+    let is_down = !up && !connection.standing_by;
+    // While an outage lasts, its time is that trouble alone.
+    let minute = if is_down { &Period { down: TimeDelta::ZERO, ..*minute } } else { minute };
     let at_gateway = stream.failures.icmp_error.map(|error| icmp_cause(error).0);
     let faults = [
         (Fault::Unmatched, unmatched),
-        (Fault::Down, !up && !connection.standing_by),
+        (Fault::Down, is_down),
         (Fault::Silent, stream.failures.is_silent),
         (Fault::NoListener, at_gateway == Some(Fault::NoListener)),
         (Fault::GatewayUnreachable, at_gateway == Some(Fault::GatewayUnreachable)),
-        (Fault::DeadlineMissed, misses.are_too_many()),
+        (Fault::DeadlineMissed, minute.breaks_the_promise()),
         (Fault::OverTarget, up && over_target),
         (Fault::Exposed, up && !survives_a_cut),
         (Fault::SharedInterface, paths.iter().any(|path| path.shares_interface)),

@@ -1,7 +1,7 @@
 //! The history, on made-up snapshots in made-up time.
 
 use hawser::Direction;
-use hawser::stats::{ClockSettings, Failures, PeerSnapshot, ProtocolStats, StreamSnapshot, Uptime};
+use hawser::stats::{ClockSettings, Failures, PeerSnapshot, Period, ProtocolStats, StreamSnapshot};
 use hawser_proto::{
     ConnectionId, ConnectionStats, Epoch, Obstacle, PathStats, Priority, Rate, RecvStats, Role,
     SendStats, TargetRate, Time, TimeDelta,
@@ -23,6 +23,8 @@ fn peer(name: &str, change: impl FnOnce(&mut ConnectionStats, &mut RecvStats)) -
     let mut connection = ConnectionStats { link_up, survives_a_cut, paths, ..Default::default() };
     let mut video = RecvStats { epoch: Some(Epoch(1)), ..Default::default() };
     change(&mut connection, &mut video);
+    let life = Period { arrived: video.received, lost: video.lost, ..Period::default() };
+    let can_carry = connection.link_up;
     PeerSnapshot {
         seconds: Default::default(),
         incidents: 0,
@@ -36,7 +38,11 @@ fn peer(name: &str, change: impl FnOnce(&mut ConnectionStats, &mut RecvStats)) -
         tokens_expire: None,
         paths: ["fibre", "5g", "microwave"].map(String::from).into(),
         connection,
-        streams: vec![stream("video", ProtocolStats::Receiver(video))],
+        streams: vec![StreamSnapshot {
+            life,
+            can_carry,
+            ..stream("video", ProtocolStats::Receiver(video))
+        }],
         closing: Vec::new(),
     }
 }
@@ -46,7 +52,8 @@ fn stream(name: &str, protocol: ProtocolStats) -> StreamSnapshot {
     StreamSnapshot {
         name: name.to_owned(),
         opened: at(0),
-        uptime: Uptime::default(),
+        life: Period::default(),
+        can_carry: true,
         priority: Priority::Normal,
         clock: ClockSettings { deadline, has_min_delays: true, clock_error: None },
         protocol,
@@ -161,11 +168,9 @@ fn a_download_excuses_no_loss_that_its_full_queue_has_not_caused() {
         (0, 1_000, 0, true),
         (0, 0, 1_000, true),
     ] {
-        let mut crane = peer("a", |_, it| {
-            (it.received, it.lost, it.given_up, it.paused) = (100_000, 1_000, given_up, paused);
-        });
-        crane.streams[0].failures =
-            Failures { transfer_packets: 100_000, lost: undelivered, ..Failures::default() };
+        let mut crane = peer("a", |_, it| (it.received, it.lost) = (100_000, 1_000));
+        let life = &mut crane.streams[0].life;
+        *life = Period { given_up, paused, undelivered, transfer_packets: 100_000, ..*life };
         assert_eq!(has_missed(crane), is_raised, "{given_up} {paused} {undelivered}");
     }
 }
@@ -173,10 +178,16 @@ fn a_download_excuses_no_loss_that_its_full_queue_has_not_caused() {
 #[test]
 fn a_download_does_not_hide_that_the_few_commands_beside_it_are_shed() {
     for (commands_shed, paused, is_raised) in [(0, 0, false), (6, 0, true), (0, 3_000, true)] {
-        let mut class = sender("tunnel.other", |it| {
-            (it.sent, it.shed, it.paused) = (300_600, 3_000 + commands_shed, paused);
-        });
-        (class.failures.transfer_packets, class.failures.transfer_packets_shed) = (300_000, 3_000);
+        let (mut class, shed) = (sender("tunnel.other", |_| ()), 3_000 + commands_shed);
+        class.life = Period {
+            sent: 300_600,
+            shed,
+            lost: shed,
+            arrived: 300_600 - shed,
+            paused,
+            ..class.life
+        };
+        (class.life.transfer_packets, class.life.transfer_packets_shed) = (300_000, 3_000);
         let crane = PeerSnapshot { streams: vec![class], ..peer("a", |_, _| ()) };
         assert_eq!(has_missed(crane), is_raised, "{commands_shed} {paused}");
     }
@@ -198,47 +209,24 @@ fn a_miss_is_remembered_for_a_minute_however_often_one_looks() {
     }
 }
 
-#[test]
-fn a_message_that_the_application_got_late_is_a_miss_too() {
-    let mut crane = peer("a", |_, video| video.received = 1_000);
-    crane.streams[0].failures = Failures { lost: 3, late: 2, ..Failures::default() };
-    assert_eq!(History::default().update(at(1), &[crane]).peers[0].streams[0].miss_ratio, 0.005);
-}
-
-/// The stream's miss ratio and the endpoint's seconds down, after a snapshot with these seconds.
-fn after(history: &mut History, seconds: [u64; 3], standing_by: bool) -> (f64, f64) {
-    let [starting, up, down] = seconds.map(TimeDelta::from_secs);
-    let mut crane = peer("a", |it, _| it.standing_by = standing_by);
-    crane.streams[0].uptime = Uptime { starting, up, down };
+/// The stream's miss ratio and troubles, and the endpoint's seconds down, after a snapshot with these seconds.
+fn after(history: &mut History, seconds: [u64; 2], is_up: bool) -> (f64, Vec<Fault>, f64) {
+    let [up, down] = seconds.map(TimeDelta::from_secs);
+    let mut crane = peer("a", |it, _| it.link_up = is_up);
+    crane.streams[0].life = Period { up, down, ..Period::default() };
     let endpoint = history.update(at(seconds.iter().sum()), &[crane]);
-    (endpoint.peers[0].streams[0].miss_ratio, endpoint.seconds.down)
+    let stream = &endpoint.peers[0].streams[0];
+    (stream.miss_ratio, stream.troubles.clone(), endpoint.seconds.down)
 }
 
 #[test]
-fn a_dead_peer_counts_as_missed_although_no_loss_has_a_number() {
+fn a_dead_peer_counts_as_missed_although_no_loss_has_a_number_and_is_a_trouble_after_its_return() {
     let history = &mut History::default();
-    assert_eq!(after(history, [3, 0, 0], false), (1.0, 3.0));
-    assert_eq!(after(history, [4, 10, 0], false), (0.0, 4.0));
-    assert_eq!(after(history, [4, 10, 30], false), (0.75, 34.0));
-    assert_eq!(after(history, [4, 30, 30], false), (0.5, 34.0));
-    let later = Vec::from_iter((7..20).map(|step| after(history, [4, 5 * step, 30], false)));
-    assert_eq!(later.last(), Some(&(0.0, 34.0)));
-}
-
-#[test]
-fn to_stand_by_is_no_outage() {
-    let history = &mut History::default();
-    for (seconds, standing_by) in [([5, 0, 0], true), ([8, 2, 0], false), ([8, 4, 3], true)] {
-        assert_eq!(after(history, seconds, standing_by), (0.0, 0.0));
-    }
-}
-
-#[test]
-fn a_short_outage_is_a_small_share_of_a_standbys_time() {
-    let history = &mut History::default();
-    after(history, [38, 0, 0], true);
-    after(history, [39, 0, 0], false);
-    assert_eq!(after(history, [40, 0, 0], false), (0.025, 1.0));
+    assert_eq!(after(history, [10, 0], true), (0.0, vec![], 0.0));
+    assert_eq!(after(history, [10, 30], false), (0.75, vec![Fault::Down], 30.0));
+    assert_eq!(after(history, [30, 30], true), (0.5, vec![Fault::DeadlineMissed], 30.0));
+    let later = Vec::from_iter((7..20).map(|step| after(history, [5 * step, 30], true)));
+    assert_eq!(later.last(), Some(&(0.0, vec![], 30.0)));
 }
 
 #[test]

@@ -119,12 +119,17 @@ impl Page<'_> {
         let all =
             [("good", good), ("bad", bad), ("unavailable", unavailable), ("standby", standby)];
         for (quality, seconds) in all {
-            let help = "Seconds that were good, bad (an outage, or over 0.1% lost), unavailable (mostly an outage) or on standby.";
-            self.with("quality", quality).put("seconds_total", help, seconds);
+            let help = "Seconds that were good, bad (an outage, or over 0.1% of a stream missed), unavailable (mostly an outage) or on standby.";
+            self.with("id", &peer.id.to_string()).with("quality", quality).put(
+                "seconds_total",
+                help,
+                seconds,
+            );
         }
         self.put("incidents_total", "Incidents that are over.", peer.incidents);
         for (direction, lost) in DIRECTIONS.into_iter().zip([peer.sent_lost, peer.lost]) {
-            let help = "Messages that missed their deadline, or that the receiver never confirmed.";
+            let help =
+                "Messages that missed their deadline, were refused, or were never confirmed.";
             self.with("direction", direction.name()).put("lost_messages_total", help, lost);
         }
         for path in &peer.paths {

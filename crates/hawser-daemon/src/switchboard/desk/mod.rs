@@ -2,6 +2,7 @@
 //!
 //! A desk has one worker, so all its hosts meet here and nothing else arbitrates between them.
 
+mod blame;
 mod port;
 
 use std::io;
@@ -283,6 +284,7 @@ impl Adapter for DeskAdapter {
 
     fn remove_stream(&mut self, key: StreamKey, watcher: Watcher<'_>) {
         self.leave_port(key, watcher);
+        self.ports.iter_mut().for_each(|it| it.forget(key, &self.gateways));
         for port in self.ports.iter_mut().filter(|it| it.shows(key)) {
             port.leave(&mut self.gateways);
             port.shown = None;
@@ -346,6 +348,7 @@ impl Adapter for DeskAdapter {
                         && (it.mode == Mode::Control || !stream.is_for_crane())
                 };
                 if self.held.is_some_and(is_held) && stream.renewal.is_none() {
+                    port.blame.pass_to(key, self.gateways.failures(port.key));
                     port.show(key, epoch);
                     port.pass(event, &mut self.gateways);
                     port.pass(Event::Connection(ConnectionEvent::LinkUp), &mut self.gateways);
@@ -381,7 +384,11 @@ impl Adapter for DeskAdapter {
     }
 
     fn failures(&self, key: StreamKey) -> Failures {
-        let port = self.ports.iter().find(|it| it.streams[0] == key);
-        port.map(|it| self.gateways.failures(it.key)).unwrap_or_default()
+        let Some(port) = self.ports.iter().find(|it| it.streams.contains(&key)) else {
+            return Failures::default();
+        };
+        let takes =
+            port.shown.as_ref().is_some_and(|it| it.stream == key && it.takes_from.is_some());
+        Failures { is_unassigned: !takes, ..port.blame.of(key, self.gateways.failures(port.key)) }
     }
 }

@@ -8,6 +8,8 @@ use hawser::runtime::{Adapter, StreamKey};
 use hawser::{Direction, now};
 use hawser_proto::{ConnectionEvent, Correction, Epoch, Event, Seq, Time};
 
+use super::blame::Blame;
+
 pub(super) struct Port {
     /// Those of the stream that has opened it.
     pub settings: StreamSettings,
@@ -17,6 +19,7 @@ pub(super) struct Port {
     pub streams: Vec<StreamKey>,
     pub shown: Option<Shown>,
     pub empty_at: Option<Time>,
+    pub blame: Blame,
     is_down: bool,
 }
 
@@ -33,11 +36,24 @@ pub(super) struct Shown {
 
 impl Port {
     pub fn new(settings: StreamSettings, key: StreamKey, stream: StreamKey) -> Self {
-        Self { settings, key, streams: vec![stream], shown: None, empty_at: None, is_down: false }
+        Self {
+            settings,
+            key,
+            streams: vec![stream],
+            shown: None,
+            empty_at: None,
+            blame: Blame::new(stream),
+            is_down: false,
+        }
     }
 
     pub fn shows(&self, stream: StreamKey) -> bool {
         self.shown.as_ref().is_some_and(|it| it.stream == stream)
+    }
+
+    /// Call it when a stream that has left it is removed, since its key may be used again.
+    pub fn forget(&mut self, stream: StreamKey, gateways: &impl Adapter) {
+        self.blame.forget(stream, self.streams[0], gateways.failures(self.key));
     }
 
     /// The stream to feed with its datagrams, which refuses them unless it is shown.

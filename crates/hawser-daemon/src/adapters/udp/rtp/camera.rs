@@ -108,7 +108,9 @@ impl Camera {
             self.poll(rtp);
             return true;
         }
-        may_be_rtcp(message) && self.send(rtp, message)
+        // A camera that sends no RTCP is taken to read none, and that is no loss.
+        let listens = self.stated.is_some() || self.learnt.is_some();
+        may_be_rtcp(message) && (!listens || self.send(rtp, message))
     }
 
     /// Sends the request for a keyframe, if one is due. It waits until the camera is known.

@@ -1,0 +1,115 @@
+//! The thread that writes incidents to the store, so that no worker waits for the disk.
+
+use std::io;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use super::Record;
+use super::lasting::{GapId, Lasting};
+use super::store::Store;
+use crate::errln;
+
+/// The most records that wait: two for each crane of the largest centre, and as many again, which short gaps may take.
+const WAITING: usize = 16_384;
+/// A killed process's gaps seem to end up to so much too soon.
+const ALIVE_EVERY: Duration = Duration::from_millis(500);
+const WARN_EVERY: Duration = Duration::from_secs(600);
+/// The longest that a stop waits for the disk.
+const STOP_WITHIN: Duration = Duration::from_secs(3);
+
+/// The running thread. When this is dropped, it stores what waits, and stops.
+pub struct Keeper(pub(super) Queue);
+
+#[derive(Clone)]
+pub(super) struct Queue {
+    tasks: mpsc::Sender<Task>,
+    counts: Arc<Counts>,
+}
+
+#[derive(Default)]
+struct Counts {
+    waiting: AtomicUsize,
+    dropped: AtomicUsize,
+}
+
+enum Task {
+    Lasting(GapId, Box<Record>),
+    /// It has no record if there was no room for that.
+    Over(GapId, Option<Box<Record>>),
+    Stop(mpsc::Sender<()>),
+}
+
+impl Keeper {
+    pub fn start(store: Store) -> io::Result<Self> {
+        let ((tasks, waiting), counts) = (mpsc::channel(), Arc::<Counts>::default());
+        let queue = Queue { tasks, counts: counts.clone() };
+        let thread = std::thread::Builder::new().name("incidents".into());
+        thread.spawn(move || keep(&store, &waiting, &counts))?;
+        Ok(Self(queue))
+    }
+}
+
+impl Drop for Keeper {
+    fn drop(&mut self) {
+        let (done, wait) = mpsc::channel();
+        self.0.tasks.send(Task::Stop(done)).ok();
+        wait.recv_timeout(STOP_WITHIN).ok();
+    }
+}
+
+impl Queue {
+    pub fn add(&self, id: GapId, record: Record, is_over: bool) {
+        let waiting = self.counts.waiting.load(Relaxed);
+        let has_room = waiting < if record.is_long() { WAITING } else { WAITING / 2 };
+        self.counts.dropped.fetch_add((is_over && !has_room).into(), Relaxed);
+        let task = match (is_over, has_room) {
+            (false, true) => Task::Lasting(id, record.into()),
+            (true, _) if waiting < 2 * WAITING => Task::Over(id, has_room.then(|| record.into())),
+            _ => return,
+        };
+        self.counts.waiting.fetch_add(1, Relaxed);
+        self.tasks.send(task).ok();
+    }
+}
+
+fn keep(store: &Store, tasks: &mpsc::Receiver<Task>, counts: &Counts) {
+    let mut warned = None::<Instant>;
+    let mut check = |outcome: io::Result<()>| {
+        if let Err(error) = outcome
+            && warned.is_none_or(|at| at.elapsed() >= WARN_EVERY)
+        {
+            warned = Some(Instant::now());
+            errln!("warning: `hawser explain` will lack incidents: {store}: {error}");
+        }
+    };
+    check(store.recover());
+    let (mut lasting, mut noted) = (None::<Lasting>, Instant::now());
+    loop {
+        let task = match lasting {
+            Some(_) => tasks.recv_timeout(ALIVE_EVERY).ok(),
+            None => tasks.recv().ok(),
+        };
+        counts
+            .waiting
+            .fetch_sub(matches!(task, Some(Task::Lasting(..) | Task::Over(..))).into(), Relaxed);
+        match task {
+            Some(Task::Lasting(id, record)) => check(store.add_lasting(&mut lasting, id, *record)),
+            Some(Task::Over(id, record)) => {
+                check(record.map_or(Ok(()), |it| store.add(*it)));
+                lasting.iter_mut().for_each(|it| it.remove(&id));
+                lasting.take_if(|it| it.is_empty());
+            }
+            Some(Task::Stop(_done)) => return,
+            None => {}
+        }
+        if let Some(lasting) = lasting.as_ref().filter(|_| noted.elapsed() >= ALIVE_EVERY) {
+            noted = Instant::now();
+            check(lasting.note_alive());
+        }
+        if counts.dropped.swap(0, Relaxed) > 0 {
+            check(Err(io::Error::other("its disk does not keep up")));
+        }
+    }
+}

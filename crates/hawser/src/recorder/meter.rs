@@ -1,0 +1,279 @@
+//! Follows one stream, and turns its events and counters into [`Period`]s.
+
+use std::cell::Cell;
+
+use hawser_proto::{
+    ConnectionEvent, Contact, Counters, Priority, StreamVitals, Time, TimeDelta, Vitals,
+};
+
+use super::period::{Period, Quality};
+use crate::config::{Direction, Rtp, StreamSettings};
+use crate::stats::Failures;
+
+/// A stream may lack an epoch or a path for a round trip and this much more, as when an epoch is renewed or an idle end
+/// wakes. Any message that it misses meanwhile still counts. It is longer than the interval between two tallies.
+const BRIEF: TimeDelta = TimeDelta::from_millis(300);
+/// Messages that go unanswered for so long show an outage of their direction.
+const ONE_WAY: TimeDelta = TimeDelta::from_millis(200);
+/// A longer wait for the first epoch is an outage like any other.
+pub(super) const USUAL_START: TimeDelta = TimeDelta::from_secs(3);
+/// After a change of control, the streams have so long to open.
+const HAND_OVER: TimeDelta = TimeDelta::from_secs(1);
+/// A host sends one ICMP error a second, however many messages it drops. So each stands for the messages of this time.
+const ERROR_COVERS: TimeDelta = TimeDelta::from_millis(1_200);
+
+/// One stream's part of its connection's recorder.
+pub(crate) struct StreamMeter {
+    /// From when it was opened until the recorder's last step.
+    pub total: Period,
+    /// The second that is not over yet.
+    second: Period,
+    /// Its counters at the last step.
+    read: Period,
+    direction: Direction,
+    /// With a lower priority it has no part in its connection's seconds and incidents.
+    counts_from: Option<Priority>,
+    counts: bool,
+    has_epoch: Cell<bool>,
+    is_link_down: Cell<bool>,
+    phase: Phase,
+    blocked_since: Option<Time>,
+    /// Since when it has missed most of its messages.
+    losing_since: Option<Time>,
+    was_unassigned: bool,
+    looked: Time,
+}
+
+#[derive(Clone, Copy)]
+enum Phase {
+    /// It was opened at this time, and has yet to carry anything.
+    Starting(Time),
+    /// It last stood by at this time.
+    StandingBy(Time),
+    Running,
+}
+
+/// A step of the connection.
+pub(super) struct Look<'a> {
+    pub now: Time,
+    pub vitals: &'a Vitals,
+    pub stands_by: bool,
+    pub stalled: TimeDelta,
+}
+
+/// A stream's part of a step.
+pub(super) struct Seen {
+    pub direction: Direction,
+    pub period: Period,
+    /// If it is down: why, and since when.
+    pub outage: Option<(Outage, Time)>,
+    /// If it has missed most of its messages: since when it has done so.
+    pub losing_since: Option<Time>,
+}
+
+/// Why a stream is down.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Outage {
+    NoEpoch,
+    NoPath,
+}
+
+impl StreamMeter {
+    pub fn new(now: Time, settings: &StreamSettings) -> Self {
+        let counts_from = match settings {
+            // Many cameras and players do not listen for RTCP.
+            StreamSettings { rtp: Some(Rtp::Control), .. } => None,
+            // A TCP transfer makes its own losses.
+            StreamSettings { tunnel_class: Some(_), .. } => Some(Priority::High),
+            _ => Some(Priority::Normal),
+        };
+        Self {
+            total: Period::default(),
+            second: Period::default(),
+            read: Period::default(),
+            direction: settings.direction,
+            counts_from,
+            counts: false,
+            has_epoch: false.into(),
+            is_link_down: false.into(),
+            phase: Phase::Starting(now),
+            blocked_since: None,
+            losing_since: None,
+            was_unassigned: false,
+            looked: now,
+        }
+    }
+
+    pub fn note(&self, event: ConnectionEvent) {
+        match event {
+            ConnectionEvent::NewEpoch(_) => {
+                self.has_epoch.set(true);
+                self.is_link_down.set(false);
+            }
+            ConnectionEvent::EpochEnded { .. } => self.has_epoch.set(false),
+            ConnectionEvent::LinkDown => self.is_link_down.set(true),
+            ConnectionEvent::LinkUp => self.is_link_down.set(false),
+            _ => {}
+        }
+    }
+
+    /// Whether a message could get through at this moment.
+    pub fn can_carry(&self, vitals: &Vitals) -> bool {
+        self.is_open(vitals) && (self.direction == Direction::Receive || vitals.has_path)
+    }
+
+    fn is_open(&self, vitals: &Vitals) -> bool {
+        vitals.contact == Contact::Up && self.has_epoch.get() && !self.is_link_down.get()
+    }
+
+    /// Ends a step. It gives nothing if the stream does not count for its connection.
+    pub(super) fn step(
+        &mut self,
+        look: &Look<'_>,
+        stream: &StreamVitals<'_>,
+        failures: &Failures,
+        is_closing: bool,
+    ) -> Option<Seen> {
+        let &Look { now, vitals, .. } = look;
+        let length = now - std::mem::replace(&mut self.looked, now);
+        let (is_open, before) = (self.is_open(vitals), self.phase);
+        self.phase = match before {
+            _ if look.stands_by => Phase::StandingBy(now),
+            Phase::Starting(since) if !is_open && now - since < USUAL_START => before,
+            Phase::StandingBy(until) if !is_open && now - until < HAND_OVER => before,
+            _ => Phase::Running,
+        };
+        let stands_by = [before, self.phase].iter().any(|it| matches!(it, Phase::StandingBy(_)));
+        let mut period = self.count(look, stream, failures, stands_by);
+        let mut outage = None;
+        match (before, self.phase) {
+            _ if stands_by => (period.standby, self.blocked_since) = (length, None),
+            (Phase::Starting(since), phase) => {
+                (period.down, self.blocked_since) = (length, (!is_open).then_some(since));
+                if matches!(phase, Phase::Running) && now - since < USUAL_START {
+                    period.starting = self.total.down + length;
+                }
+            }
+            _ if self.is_down(look, &period, is_closing) => {
+                period.down = length;
+                let why = if self.has_epoch.get() { Outage::NoPath } else { Outage::NoEpoch };
+                outage = self.blocked_since.map(|since| (why, since));
+            }
+            _ => {
+                (period.up, period.stalled) = (length, look.stalled.min(length));
+                period.losing = self.losing_since.map_or(TimeDelta::ZERO, |_| length);
+            }
+        }
+        if stands_by {
+            // What a change of control leaves unconfirmed is for an incident, but no trouble of a standby.
+            let was_starting = matches!(before, Phase::Starting(_));
+            let starting = if was_starting { self.total.down } else { TimeDelta::ZERO };
+            self.total.add(&Period { standby: length, starting, ..Period::default() });
+        } else {
+            self.total.add(&period);
+            self.second.add(&period);
+        }
+        self.counts = self.counts_from.is_some_and(|lowest| stream.priority <= lowest);
+        let losing_since = self.losing_since.filter(|_| period.missed() > 0);
+        self.counts.then_some(Seen { direction: self.direction, period, outage, losing_since })
+    }
+
+    /// Ends a second, and gives its part in the connection's.
+    pub(super) fn end_second(&mut self) -> Option<Quality> {
+        let second = std::mem::take(&mut self.second);
+        self.counts.then(|| second.quality())
+    }
+
+    /// Takes in the last counters of a stream that has gone.
+    pub(super) fn finish(
+        &mut self,
+        look: &Look<'_>,
+        counters: Counters<'_>,
+        failures: &Failures,
+    ) -> Option<Seen> {
+        let priority = if self.counts { Priority::High } else { Priority::Low };
+        let stream = StreamVitals { priority, deadline: TimeDelta::ZERO, counters };
+        self.step(look, &stream, failures, true)
+    }
+
+    /// The messages since the last step.
+    fn count(
+        &mut self,
+        &Look { now, vitals, .. }: &Look<'_>,
+        stream: &StreamVitals<'_>,
+        failures: &Failures,
+        stands_by: bool,
+    ) -> Period {
+        let mut read = counts(stream.counters, failures);
+        if let Phase::Starting(_) = self.phase {
+            // It may yet turn out to be a standby.
+            read.refused = 0;
+        }
+        let mut new = read.since(&std::mem::replace(&mut self.read, read));
+        let was_unassigned = std::mem::replace(&mut self.was_unassigned, failures.is_unassigned);
+        if stands_by || vitals.contact == Contact::Waiting || was_unassigned || self.was_unassigned
+        {
+            new.refused = 0;
+        }
+        match failures.icmp_error_at {
+            Some(at) if now - at < ERROR_COVERS => {
+                new.undelivered = new.undelivered.max(new.arrived)
+            }
+            Some(_) => new.doubtful = new.taken(),
+            None => {}
+        }
+        if new.missed() > 0 || new.taken() > 0 {
+            self.losing_since =
+                self.losing_since.or(Some(now)).filter(|_| new.missed() > new.taken());
+        }
+        new
+    }
+
+    fn is_down(
+        &mut self,
+        &Look { now, vitals, .. }: &Look<'_>,
+        new: &Period,
+        closes: bool,
+    ) -> bool {
+        // The paths are judged by the shortest deadline, so a stream with a longer one may work all the same.
+        let works = self.can_carry(vitals) || (self.is_open(vitals) && new.taken() > 0);
+        if works || (closes && vitals.contact == Contact::Up) {
+            self.blocked_since = None;
+            return false;
+        }
+        let blocked_for = now - *self.blocked_since.get_or_insert(now);
+        vitals.contact != Contact::Up
+            || (self.has_epoch.get() && self.is_link_down.get())
+            || (new.sent > 0 && vitals.unanswered >= ONE_WAY)
+            || blocked_for >= BRIEF + vitals.rtt
+    }
+}
+
+/// A stream's messages since it was opened.
+fn counts(counters: Counters<'_>, failures: &Failures) -> Period {
+    let &Failures { transfer_packets, transfer_packets_shed, .. } = failures;
+    let both = Period { transfer_packets, transfer_packets_shed, ..Period::default() };
+    match counters {
+        Counters::Sender(stats) => Period {
+            sent: stats.sent,
+            shed: stats.shed,
+            lost_upstream: stats.lost_upstream,
+            refused: failures.refused,
+            arrived: stats.received,
+            lost: stats.lost.saturating_add(stats.unconfirmed - stats.abandoned),
+            paused: stats.paused,
+            ..both
+        },
+        Counters::Receiver(stats) => Period {
+            arrived: stats.received,
+            undelivered: failures.lost
+                + failures.late
+                + failures.unreachable
+                + failures.not_allowed,
+            lost: stats.lost,
+            given_up: stats.given_up,
+            paused: stats.paused,
+            ..both
+        },
+    }
+}
