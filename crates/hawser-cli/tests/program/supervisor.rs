@@ -199,7 +199,12 @@ fn a_services_whole_life_needs_nothing_that_its_unit_forbids() {
             assert!(allowed.contains(call), "{name}: {call}({arguments}");
             let is_allowed = |family: &&str| arguments.starts_with(&format!("{family},"));
             assert!(call != "socket" || families.iter().any(is_allowed), "{name}: {arguments}");
-            assert!(call != "openat" || arguments.contains("O_RDONLY"), "{name}: {arguments}");
+            let is_incident = arguments.contains(&format!("/{name}.state/incidents/"));
+            let may_write = is_incident && setting("StateDirectory=").next().is_some();
+            assert!(
+                call != "openat" || may_write || arguments.contains("O_RDONLY"),
+                "{name}: {arguments}"
+            );
         }
     }
 }

@@ -156,3 +156,46 @@ impl Adapter for Reporter {
         Failures::default()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hawser::recorder::Cause;
+
+    use super::*;
+    use crate::log::Log;
+
+    #[test]
+    fn a_long_gap_is_logged_and_all_are_stored_in_a_flood_of_short_ones() {
+        let (directory, (log, writer)) = (tempfile::tempdir().unwrap(), Log::new());
+        let (store, file) =
+            (|| Store::in_state_directory(directory.path()), directory.path().join("log"));
+        let keeper = Keeper::start(store()).unwrap();
+        let mut reporter =
+            Reporter::new(&log.logger, Switchboard::new(log.logger.clone()), Some(&keeper));
+        reporter.limits =
+            [(); 3].map(|()| RateLimit::new(10, TimeDelta::from_secs(600)).into()).into();
+        writer.start(std::fs::File::create(&file).unwrap().into()).unwrap();
+        for gap_ms in (0..100).chain([250]) {
+            let incident = recorder::Incident {
+                times: now()..now(),
+                gap_ms,
+                cause: Cause::Unknown,
+                lost: 1,
+                sent_lost: 0,
+                controller: None,
+                already_down: Vec::new(),
+                deadline_ms: 60,
+                trace: Trace::default(),
+                traced_until: now(),
+            };
+            let names = PeerNames { peer: "crane", paths: &[], consoles: None };
+            reporter.handle_news(names, &News::Incident(incident.into()));
+        }
+        hawser_testkit::eventually("all are stored", || {
+            store().of_peer("crane").unwrap().len() == 101
+        });
+        hawser_testkit::eventually("the long one is logged", || {
+            std::fs::read_to_string(&file).unwrap().contains(r#""gap_ms":250"#)
+        });
+    }
+}

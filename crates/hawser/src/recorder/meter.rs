@@ -150,8 +150,12 @@ impl StreamMeter {
             _ if stands_by => (period.standby, self.blocked_since) = (length, None),
             (Phase::Starting(since), phase) => {
                 (period.down, self.blocked_since) = (length, (!is_open).then_some(since));
-                if matches!(phase, Phase::Running) && now - since < USUAL_START {
-                    period.starting = self.total.down + length;
+                match phase {
+                    Phase::Running if now - since < USUAL_START => {
+                        period.starting = self.total.down + length
+                    }
+                    Phase::Running if !is_open => outage = Some((Outage::NoEpoch, since)),
+                    _ => {}
                 }
             }
             _ if self.is_down(look, &period, is_closing) => {

@@ -48,3 +48,24 @@ fn less(Failures { refused, lost, late, unreachable, .. }: Failures, part: Count
         [refused, lost, late, unreachable][index].saturating_sub(part[index])
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_host_keeps_the_failures_of_its_own_time() {
+        let [north, south] = [1, 2].map(StreamKey::unbound);
+        let port = |lost| Failures { lost, is_silent: true, ..Failures::default() };
+        let shares = |blame: &Blame, lost| {
+            [north, south].map(|it| blame.of(it, port(lost))).map(|it| (it.lost, it.is_silent))
+        };
+        let mut blame = Blame::new(north);
+        blame.pass_to(south, port(3));
+        assert_eq!(shares(&blame, 53), [(3, false), (50, true)]);
+        blame.pass_to(north, port(63));
+        assert_eq!(shares(&blame, 64), [(4, true), (60, false)]);
+        blame.forget(north, south, port(64));
+        assert_eq!(shares(&blame, 65), [(0, false), (61, true)]);
+    }
+}

@@ -142,3 +142,15 @@ impl Camera {
 fn source_of(bytes: &[u8]) -> Option<(u8, [u8; 4])> {
     packet::position(bytes).map(|it| (bytes[1] & 0x7f, it.source))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_report_for_a_camera_that_sends_no_rtcp_is_no_loss() {
+        let any = SocketAddr::from(([127, 0, 0, 1], 0));
+        let rtp = Socket::bind(any, &Options::default()).unwrap();
+        assert!(Camera::bind(any, None).unwrap().pass(&rtp, b"\x80\xc9\0\x01PLAY"));
+    }
+}

@@ -1,11 +1,0 @@
-# Z14. The service level misses a restart between two scrapes
-
-Status: open
-
-**Found by** a review of the manual, the tests and the journal (a model).
-
-**Fix.** Not tried yet.
-
-**Test.** None yet.
-
-[The README](../../../README.md#known-issues) lists it.
