@@ -279,7 +279,8 @@ fn each_second_is_good_bad_unavailable_or_on_standby() {
 
 #[test]
 fn each_kind_of_miss_counts_in_the_seconds_the_status_and_the_incidents() {
-    let kinds: [(usize, fn(&mut Bench)); 7] = [
+    type Miss = fn(&mut Bench);
+    let kinds: [(usize, Miss); 7] = [
         (0, |it| it.commands.lost += 1),
         (0, |it| it.commands.unconfirmed += 1),
         (0, |it| it.failures[0].refused += 1),
