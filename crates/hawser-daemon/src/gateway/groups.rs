@@ -85,11 +85,12 @@ impl Memberships {
         let mut earlier = std::mem::take(&mut self.joined);
         for (key, gateway) in &mut self.gateways {
             let (&GroupUse::Listens(address) | &GroupUse::Sends(address, _)) = key;
-            let index = gateway.interface(address, &routes);
+            let listens = matches!(key, GroupUse::Listens(_));
+            let index = gateway.interface(address, listens, &routes);
             gateway
                 .chosen
                 .set(index.as_ref().map(|it| *it.as_ref().unwrap_or(&GroupInterface::MISSING)));
-            if let GroupUse::Sends(..) = key {
+            if !listens {
                 continue;
             }
             let index = index
@@ -115,13 +116,20 @@ impl Memberships {
 
 impl Gateway {
     /// There is none if neither its file nor a route names one.
-    fn interface(&mut self, group: SocketAddr, routes: &str) -> Option<io::Result<u32>> {
+    fn interface(
+        &mut self,
+        group: SocketAddr,
+        listens: bool,
+        routes: &str,
+    ) -> Option<io::Result<u32>> {
         match group {
             _ if self.named.is_some() => {}
             SocketAddr::V6(group) if group.scope_id() != 0 => return Some(Ok(group.scope_id())),
             SocketAddr::V6(_) => {}
             SocketAddr::V4(group) => {
-                let least = self.routed.as_ref().map_or(0, |it| it.0);
+                // The route for all groups is their default route, and a restart may find no other.
+                let widest = if listens { u32::MAX << 27 } else { 0 };
+                let least = self.routed.as_ref().map_or(widest, |it| it.0);
                 let route = route_to(routes, *group.ip()).filter(|it| it.0 >= least);
                 self.routed = route.map(|(mask, name)| (mask, name.into())).or(self.routed.take());
             }

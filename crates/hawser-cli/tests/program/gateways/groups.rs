@@ -241,7 +241,7 @@ fn no_gateway_hears_a_link_that_was_not_named_also_once_its_own_is_down() {
     viewer.join_multicast_v4(&[239, 1, 1, 1].into(), &[10, 8, 0, 1].into()).unwrap();
     viewer.set_read_timeout(Some(TIMEOUT)).unwrap();
     let routes = "ip route add 239.1.1.1 dev near && ip route add 224.0.0.0/4 dev modem";
-    for (kind, script) in [(ONE_WAY, ":"), (ONE_WAY, routes), (FROM_NEAR, ":")] {
+    for (kind, script) in [(ONE_WAY, ":"), (ONE_WAY, routes), (ONE_WAY, ":"), (FROM_NEAR, ":")] {
         run(&format!("ip link set near up && {script}"));
         let (application, _ends) =
             (application(), Ends::start(kind, "239.1.1.1:7300", "127.0.0.1:7301", "5s"));

@@ -1,7 +1,7 @@
 //! One peer's flows through the tunnel, followed in both directions, and whether each may still write to the crane.
 //!
 //! A TCP connection shows its start, so one that is not known may not write. A flow of any other protocol starts with
-//! the first packet that is seen. It can be ended once the crane's side has answered it, since only then does its
+//! the first packet that is seen. It can be ended once either side has answered the other, since only then does its
 //! sender have a session, in which it may repeat what was not acknowledged. Another [`Sender`] at the ports of
 //! an ended flow begins a new one.
 
@@ -21,6 +21,8 @@ use super::sender::Sender;
 pub(super) const MOST: usize = 16_384;
 /// A flow that is over is forgotten after this much silence. TCP waits for up to two minutes between repeats.
 pub(super) const LINGER: TimeDelta = TimeDelta::from_secs(150);
+/// A longer time between two looks at the clock is a pause of this end, in which it has heard nothing.
+const LONGEST_STEP: TimeDelta = TimeDelta::from_secs(1);
 /// So that the memory of a few flows is not written anew for each.
 const SPARE_LINES: usize = 64;
 
@@ -38,6 +40,7 @@ pub(super) struct Flows {
 /// Measures silence. A flow that is not TCP is silent only while this end could hear its console.
 struct Clocks {
     now: Time,
+    looked_at: Time,
     /// A clock for each console, which stands still while that console cannot be heard.
     of_consoles: HashMap<u8, Time>,
 }
@@ -69,6 +72,8 @@ struct Flow {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Stage {
+    /// It is not TCP, and only the crane's side has sent. The next process need not know of it.
+    Called,
     Opening,
     /// It is not TCP, and has had one request and its answer.
     Answered,
@@ -81,19 +86,22 @@ const STAGES: [Stage; 4] = [Stage::Opening, Stage::Open, Stage::Closing, Stage::
 
 impl Flows {
     pub fn new(now: Time, mut memory: Memory) -> Self {
-        let clocks = Clocks { now, of_consoles: HashMap::new() };
+        let clocks = Clocks { now, looked_at: now, of_consoles: HashMap::new() };
         let all = memory.read().lines().filter_map(|it| Flow::parse(it, &clocks)).collect();
         Self { all, memory, is_ending: false, thin_at: 0, clocks }
     }
 
-    /// Call it before a packet of this console is followed.
-    pub fn hear(&mut self, now: Time, console: u8) {
-        self.clocks.hear(now, console);
+    /// Call it before a packet is followed.
+    pub fn set_time(&mut self, now: Time) {
+        self.clocks.now = self.clocks.now.max(now);
     }
 
-    /// Takes note that the console may have been out of reach since its last packet.
-    pub fn note_gap(&mut self, now: Time) {
-        self.clocks.now = self.clocks.now.max(now);
+    /// Call it often, with the console that this end can hear, if any.
+    pub fn listen(&mut self, now: Time, console: Option<u8>) {
+        let step = now - std::mem::replace(&mut self.clocks.looked_at, now);
+        if let Some(console) = console.filter(|_| step <= LONGEST_STEP) {
+            *self.clocks.of_consoles.entry(console).or_default() += step;
+        }
     }
 
     /// Call it at each change of control.
@@ -135,6 +143,8 @@ impl Flows {
                 self.remember(last);
                 self.begin(key, first);
             }
+        } else if let Some(flow) = self.all.get_mut(&key).filter(|it| it.stage == Stage::Called) {
+            flow.has_ended = false;
         } else if self.all.get(&key).is_none_or(|it| it.has_ended) {
             self.begin(key, first);
         }
@@ -142,8 +152,10 @@ impl Flows {
             flow.first = first;
             self.remember(key);
         }
-        self.advance(key, Some(self.clocks.read(&key)), |it| {
-            if it == Stage::Answered { Stage::Open } else { it }
+        self.advance(key, Some(self.clocks.read(&key)), |it| match it {
+            Stage::Called => Stage::Answered,
+            Stage::Answered => Stage::Open,
+            other => other,
         })
     }
 
@@ -153,7 +165,7 @@ impl Flows {
             // What is written with no control may be repeated, however long its flow was idle before.
             let is_given_up =
                 !self.is_ending && !it.lasts(&key) && self.clocks.silence(&key, it) >= LINGER;
-            it.has_ended && it.stage != Stage::Opening && !is_given_up
+            it.has_ended && it.stage > Stage::Opening && !is_given_up
         })
     }
 
@@ -182,7 +194,14 @@ impl Flows {
     /// Follows a packet from the crane's side, with its TCP header if it has one.
     pub fn follow_answer(&mut self, now: Time, key: FlowKey, tcp: Option<&TcpHeaderSlice<'_>>) {
         let stage = match tcp {
-            None => Stage::Answered,
+            None if self.all.get(&key).is_some_and(|it| it.stage > Stage::Called) => {
+                Stage::Answered
+            }
+            None => {
+                self.thin_out();
+                self.all.insert(key, Flow::new(0, Stage::Called, self.clocks.read(&key)));
+                return;
+            }
             // The other end may ignore the reset, so the connection is not forgotten at once.
             Some(it) if it.rst() => Stage::Closing,
             Some(it) if it.syn() => Stage::Opening,
@@ -260,13 +279,6 @@ impl Flows {
 }
 
 impl Clocks {
-    /// A packet has come from this console.
-    fn hear(&mut self, now: Time, console: u8) {
-        let now = self.now.max(now);
-        *self.of_consoles.entry(console).or_default() += now - self.now;
-        self.now = now;
-    }
-
     fn read(&self, key: &FlowKey) -> Time {
         if key.is_tcp() {
             self.now
@@ -297,7 +309,7 @@ impl Flow {
 
     /// Whether it is a session that no silence ends, since its socket serves no other.
     fn lasts(&self, key: &FlowKey) -> bool {
-        self.stage != Stage::Opening && self.sender(key).is_some_and(Sender::is_connected)
+        self.stage > Stage::Opening && self.sender(key).is_some_and(Sender::is_connected)
     }
 
     /// A TCP connection that has ended needs none.

@@ -92,9 +92,12 @@ impl Guard {
 
     /// Ends all flows, unless the spell only confirms what the last process knew.
     pub fn begin_spell(&mut self, now: Time, spell: Spell) {
+        let last_holder = self.flows.memory.holder.lock().replace(spell.holder);
         let known = &mut self.flows.memory.generations;
         let is_as_before = match spell.cause {
-            SpellCause::Holder => Some(spell.holder) == self.own.map(Holder::Console),
+            SpellCause::Holder => {
+                Some(spell.holder) == self.own.map(Holder::Console).or(last_holder)
+            }
             SpellCause::Generation => spell.generation == Some(known.controllers),
             SpellCause::Desk => spell.desk == known.desk,
         };
@@ -106,7 +109,6 @@ impl Guard {
     }
 
     pub fn note_epoch(&mut self, now: Time) {
-        self.note_gap(now);
         match std::mem::replace(&mut self.has_had_epoch, true) {
             // A packet of no known flow may be from before a hand-over to this host.
             false if self.flows.memory.generations.own > 0 => self.distrust_before(now),
@@ -119,15 +121,13 @@ impl Guard {
     fn end_flows(&mut self, now: Time) {
         let has_control = |own| [Holder::Unnamed, Holder::Console(own)].contains(&self.holder);
         self.flows.end_all(self.own.is_none_or(has_control));
-        self.note_gap(now);
         self.distrust_before(now);
     }
 
-    /// A console always hears its own side, but the crane hears only a console that has control and a link.
-    fn note_gap(&mut self, now: Time) {
-        if self.is_at_crane() {
-            self.flows.note_gap(now);
-        }
+    /// Call it often. A console always hears its own side, but the crane hears only a console that has control and a link.
+    pub fn maintain(&mut self, now: Time, has_link: bool) {
+        let hears = !self.is_at_crane() || (has_link && self.holder != Holder::Nobody);
+        self.flows.listen(now, hears.then_some(self.console()));
     }
 
     fn distrust_before(&mut self, now: Time) {
@@ -188,7 +188,7 @@ impl Guard {
     }
 
     fn admits(&mut self, sent_at: Time, segment: &Segment<'_>, sender: Option<Sender>) -> bool {
-        self.flows.hear(sent_at, self.console());
+        self.flows.set_time(sent_at);
         let key = self.key(segment);
         let Some((header, len)) = &segment.tcp else {
             return self.flows.follow_datagram(key, sender);
@@ -238,6 +238,7 @@ impl Guard {
 #[cfg(test)]
 mod tests {
     use etherparse::PacketBuilder;
+    use hawser_proto::TimeDelta;
 
     use super::super::flows::{LINGER, MOST};
     use super::*;
@@ -277,6 +278,13 @@ mod tests {
         matches!(guard.judge(now, packet, &Rules::default()), Verdict::Pass(_))
     }
 
+    /// The worker runs for so long, and no packet comes. Returns the time then.
+    fn idle(guard: &mut Guard, from: Time, time: TimeDelta, has_link: bool) -> Time {
+        let seconds = (0..).map(|it| from + TimeDelta::from_secs(it));
+        seconds.take_while(|&it| it <= from + time).for_each(|it| guard.maintain(it, has_link));
+        from + time
+    }
+
     fn crane() -> Guard {
         let mut guard = Guard::new(Layer::Ip, None, 0, Memory::default());
         guard.set_controller(Time::default(), NORTH);
@@ -295,9 +303,12 @@ mod tests {
                     guard.note_answer(now, &answer);
                 }
             }
-            guard.set_controller(now + LINGER * 9, NORTH);
-            let passed =
-                [19, 20, 21, 23].map(|it| lets_by(&mut guard, now + LINGER * it / 2, &write));
+            let mut now = idle(&mut guard, now, LINGER * 9, true);
+            guard.set_controller(now, NORTH);
+            let passed = [1, 1, 1, 2].map(|it| {
+                now = idle(&mut guard, now, LINGER * it / 2, true);
+                lets_by(&mut guard, now, &write)
+            });
             assert_eq!(passed, [false, false, false, true], "{protocol:?}");
         }
     }
@@ -369,7 +380,8 @@ mod tests {
             guard.note_answer(now, &answer);
             [None, NORTH].into_iter().for_each(|it| guard.set_controller(now, it));
         }
-        for later in [now, now + LINGER * 9] {
+        for silence in [0, 9] {
+            let later = idle(&mut guard, now, LINGER * silence, true);
             (2..40).for_each(|port| _ = converse(&mut guard, later, port, 1));
             assert!([&first, &second, &write].iter().all(|it| !lets_by(&mut guard, later, it)));
         }
@@ -391,12 +403,47 @@ mod tests {
         for requests in [1, 2] {
             let (mut guard, now) = (crane(), hawser::now());
             let write = converse(&mut guard, now, 1, requests);
+            idle(&mut guard, now, LINGER * 2, false);
             guard.set_controller(now + LINGER * 2, SOUTH);
+            idle(&mut guard, now + LINGER * 2, LINGER * 2, true);
             (2..40).for_each(|port| _ = converse(&mut guard, now + LINGER * 4, port, 1));
             guard.set_controller(now + LINGER * 5, NORTH);
             assert!(!lets_by(&mut guard, now + LINGER * 5, &write));
-            guard.note_epoch(now + LINGER * 7);
+            idle(&mut guard, now + LINGER * 5, LINGER * 2, false);
             assert!(!lets_by(&mut guard, now + LINGER * 7, &write), "after an outage");
+            guard.maintain(now + LINGER * 9, true);
+            assert!(!lets_by(&mut guard, now + LINGER * 9, &write), "after its own pause");
+        }
+    }
+
+    #[test]
+    fn silence_counts_also_in_a_tunnel_that_is_idle() {
+        let (mut guard, now) = (crane(), hawser::now());
+        let write = converse(&mut guard, now, 1, 2);
+        let later = idle(&mut guard, now, LINGER, true);
+        [None, NORTH].into_iter().for_each(|it| guard.set_controller(later, it));
+        assert!(lets_by(&mut guard, later, &write));
+    }
+
+    #[test]
+    fn a_session_that_the_cranes_side_has_opened_can_be_ended_once_it_has_its_answer() {
+        let (mut guard, now) = (crane(), hawser::now());
+        let [write, call] = exchange(IpNumber::UDP, 1);
+        guard.note_answer(now, &call);
+        let passed = [(); 2].map(|()| {
+            [None, NORTH].into_iter().for_each(|it| guard.set_controller(now, it));
+            lets_by(&mut guard, now, &write)
+        });
+        assert_eq!(passed, [true, false]);
+    }
+
+    #[test]
+    fn a_crane_that_a_reload_has_replaced_ends_no_flow_of_the_same_controller() {
+        for (console, goes_on) in [(NORTH, true), (SOUTH, false)] {
+            let mut guard = Guard::new(Layer::Ip, None, 0, crane().flows.memory);
+            assert!(passes(&mut guard, 1, 100, None));
+            guard.set_controller(Time::default(), console);
+            assert_eq!(passes(&mut guard, 1, 101, Some(b"hoist")), goes_on);
         }
     }
 
@@ -406,8 +453,10 @@ mod tests {
             let (mut guard, now) =
                 (Guard::new(Layer::Ip, own, 0, Memory::default()), hawser::now());
             guard.set_controller(now, NORTH);
-            let ([closed, idle], later) =
-                ([1, 2].map(|it| converse(&mut guard, now, it, 2)), now + LINGER);
+            let ([closed, idle], later) = (
+                [1, 2].map(|it| converse(&mut guard, now, it, 2)),
+                idle(&mut guard, now, LINGER, true),
+            );
             let recent = converse(&mut guard, later, 3, 2);
             guard.set_controller(later, None);
             assert!(own.is_none() || !lets_by(&mut guard, later, &idle));

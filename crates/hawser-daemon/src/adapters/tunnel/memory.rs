@@ -3,15 +3,18 @@
 //! Only the TCP connections in the file are allowed, so a file that is lost or cut short costs connections. No boot leaves
 //! one. Only the run that [directly follows](last_run) its writer for that peer uses it.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::io::{self, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::Arc;
 
 use hawser::config::PeerSettings;
+use hawser::runtime::Holder;
 use hawser::runtime::last_run::{self, Run};
 use hawser_io::{boot_files, boot_id, open_boot_file, remove_boot_file};
 use hawser_proto::ConnectionConfig;
+use parking_lot::Mutex;
 
 /// The end of the name of the file that says which run has written the others.
 const WRITER: &str = "writer";
@@ -21,7 +24,12 @@ const WRITER: &str = "writer";
 pub(super) struct Memories {
     /// There is none if boots cannot be told apart.
     prefix: Option<String>,
+    /// By the name of its peer's file.
+    holders: Arc<Mutex<HashMap<String, LastHolder>>>,
 }
+
+/// Who had control last. Only this process knows it, so it outlasts a reload and no restart.
+type LastHolder = Arc<Mutex<Option<Holder>>>;
 
 /// The file of one peer. It is opened only while it is used, since a centre has thousands.
 #[derive(Default)]
@@ -31,6 +39,7 @@ pub(super) struct Memory {
     pub lines: usize,
     /// Those under which its connections were opened. Clear it when they change.
     pub generations: Generations,
+    pub holder: LastHolder,
 }
 
 /// The first line of a file has them. A file with no such line is of use only while no generation has been raised.
@@ -61,7 +70,7 @@ impl Memories {
         let network = fs::metadata("/proc/thread-self/ns/net").map_or(0, |it| it.ino());
         let hash = |boot| blake3::hash(format!("{boot} {network} {device}").as_bytes()).to_hex();
         let prefix = boot_id().map(|boot| format!("hawser-tcp-{}-", &hash(boot)[..16]));
-        let memories = Self { prefix };
+        let memories = Self { prefix, holders: Arc::default() };
         let (last_runs, writer) = (last_run::claim(peers), memories.writer());
         let heirs = peers.iter().zip(last_runs).filter(|(_, run)| run.is_some() && *run == writer);
         memories.keep_only(heirs.map(|(peer, _)| peer));
@@ -72,7 +81,8 @@ impl Memories {
 
     pub fn of_peer(&self, ConnectionConfig { id, role, .. }: &ConnectionConfig) -> Memory {
         let name = self.prefix.as_ref().map(|it| format!("{it}{role:?}-{}", id.0));
-        Memory { name, ..Memory::default() }
+        let holder = name.clone().map(|it| self.holders.lock().entry(it).or_default().clone());
+        Memory { name, holder: holder.unwrap_or_default(), ..Memory::default() }
     }
 
     /// Removes the files of all other peers, which would miss the changes of control from now on.
@@ -80,6 +90,7 @@ impl Memories {
         let Some(prefix) = &self.prefix else { return };
         let kept = peers.into_iter().flat_map(|it| self.of_peer(&it.config).name);
         let kept: HashSet<_> = kept.chain([format!("{prefix}{WRITER}")]).collect();
+        self.holders.lock().retain(|name, _| kept.contains(name));
         let others = boot_files().filter(|it| it.starts_with(prefix) && !kept.contains(it));
         others.for_each(|name| remove_boot_file(&name));
     }
