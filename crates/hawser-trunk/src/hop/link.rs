@@ -413,4 +413,55 @@ mod tests {
             assert_eq!((server.local_ip, server.address), (expected, CLIENT.into()));
         }
     }
+
+    /// They are well formed, since random bytes would hardly ever get past the parser.
+    fn hostile_records(rng: &mut fastrand::Rng, last_sent: u64) -> Vec<u8> {
+        let mut records = Vec::new();
+        while rng.u8(..4) > 0 {
+            if rng.bool() {
+                let newest =
+                    if rng.bool() { last_sent.wrapping_sub(rng.u64(..4)) } else { rng.u64(..) };
+                let longest = rng.u16(..) >> rng.u8(..8);
+                records.extend(Ack { newest, longest, has_seen_ecn: rng.bool() }.bytes());
+            } else {
+                let (count, len) = (rng.u8(..) >> rng.u8(2..8), 6 << rng.u8(..8) >> rng.u8(..4));
+                records.extend(trunk::Part::head(rng.u32(..3), rng.u8(..=count), count, len));
+                records.extend((0..len).map(|_| rng.u8(..) >> rng.u8(..8)));
+            }
+        }
+        records
+    }
+
+    #[test]
+    fn no_ack_or_part_stops_a_side_from_sending_or_makes_it_exceed_its_mtu() {
+        let ((opening, _), address, mut joined) = (opening(), CLIENT.into(), 0);
+        for seed in 0..300 {
+            let (mut rng, mut now) = (fastrand::Rng::with_seed(seed), Time::default());
+            let (client, mut server) =
+                (Link::of_client(&opening, address), Link::of_server(&opening, address, None));
+            let limits =
+                HopLimits { rate: Rate(1 << rng.u8(15..30)), mtu: rng.u16(hawser_wire::MTU_RANGE) };
+            for number in 0..1_000 {
+                now += TimeDelta::from_millis(rng.u64(..40));
+                let mut datagram = TrunkDatagram::head(client.header, number).to_vec();
+                datagram.extend(hostile_records(&mut rng, server.packet_number));
+                datagram.extend(client.outgoing.short_tag(number, &datagram));
+                if let Ok(it) =
+                    server.open(now, Received::new(address, now, &datagram), &mut Vec::new())
+                {
+                    joined += usize::from(it.content.records_in_place().is_none());
+                    it.content.records().for_each(drop);
+                }
+                let (head, mut outbox) =
+                    (RecordHead::new(Kind::Status, Console::FIRST, 1), Outbox::default());
+                let len = rng.usize(1..usize::from(limits.mtu) - 100);
+                server.send(head, limits, &mut outbox, |out| out.extend(vec![1; len]));
+                server.seal(0, false, &mut outbox);
+                let sizes = Vec::from_iter(outbox.iter().map(|it| wire_len(address, it.1.len())));
+                assert!(sizes.iter().sum::<usize>() > len, "seed {seed}");
+                assert!(sizes.iter().all(|&it| it <= limits.mtu.into()), "seed {seed}");
+            }
+        }
+        assert!(joined > 1_000, "only {joined} records were whole");
+    }
 }
