@@ -266,9 +266,9 @@ fn filler_after_a_cut_takes_only_the_time_that_a_thread_has() {
         let mut scenario = port(end, 4 * capacity, "", cut);
         let traffic = &mut scenario.streams[0].traffic;
         (traffic.shape, traffic.pps, traffic.bytes) = (Shape::Steady, 200.0, 64);
+        scenario.expect.on_time = Some(0.997);
         let outcome = play(run, &scenario);
         run.at_most("alarms", alarms(&outcome, "this host") as f64, 0.0);
-        run.share("on_time", outcome.report.on_time, 0.997);
     });
 }
 
