@@ -9,6 +9,7 @@ Found by the outside test of the fixes of control (a model).
 **Cause.** A verifier reads only the first list of each authority.
 
 **Fix.** Each later list has a verifier of its own, and a client must pass all of them. One that only a later list revokes is refused after the handshake.
+[OC2](OC2-revoked-authority-still-commands.md) has since replaced that.
 
 **Cost.** One more check of the chain for each further list, at each request.
 

@@ -3,6 +3,7 @@
 use hawser_daemon::log::Event;
 
 use super::{Port, RELAY, as_client};
+use crate::fixture::Service;
 
 /// `make NAME ISSUER EXTENSIONS KEY...` makes `NAME.key` and `NAME.crt`. The default names suit both ends.
 const TOOLS: &str = r#"
@@ -161,5 +162,88 @@ fn a_client_is_refused_whichever_list_of_its_authority_revokes_it() {
         relay.reload().unwrap();
         port.0.refuses(&format!("status {}", as_client("tos", RELAY)), &["Revoked"]);
         port.0.run(&format!("status {}", as_client("prometheus", RELAY)));
+    }
+}
+
+/// `revoke ISSUER NAME...` makes `ISSUER.crl`.
+const REVOKE: &str = r"
+    printf '[ca]\ndefault_ca=ca\ndatabase=index\ncrlnumber=number\ndefault_md=sha256' >ca.cnf
+    revoke() {
+        by=$1; shift; : >index; echo 01 >number
+        for it; do openssl ca -config ca.cnf -cert $by.crt -keyfile $by.key -revoke $it.crt; done
+        openssl ca -config ca.cnf -cert $by.crt -keyfile $by.key -gencrl -crldays 1 >$by.crl
+    }
+";
+
+/// The relay's `client_ca` is `clients.crt`.
+fn start_with_lists(script: &str) -> Option<(Port, Service)> {
+    let port = Port::new()?;
+    with_own(&port, &format!("{REVOKE}{script}\ncp ca.crt clients.crt"));
+    port.0.edit("relay.toml", "ca.crt", "clients.crt");
+    let relay = port.0.start("relay relay.toml");
+    Some((port, relay))
+}
+
+#[test]
+fn a_revoked_authority_lets_nobody_in_whoever_has_its_certificate() {
+    let script = "make middle ca basicConstraints=CA:TRUE $ec; make issuing middle basicConstraints=CA:TRUE $ec
+        make own issuing $leaf $ec; cat issuing.crt middle.crt >>own.crt; revoke ca middle";
+    let Some((port, relay)) = start_with_lists(script) else { return };
+    let status = format!("status {}", as_client("own", RELAY));
+    for files in ["ca.crt", "middle.crt", "ca.crt middle.crt", "issuing.crt middle.crt ca.crt"] {
+        port.shell(&format!("cat {files} >clients.crt"));
+        relay.reload().unwrap();
+        port.0.run(&status);
+        port.shell("cat ca.crl >>clients.crt");
+        relay.reload().unwrap();
+        port.0.refuses(&status, &["Revoked"]);
+    }
+    port.0.run(&format!("status {}", as_client("tos", RELAY)));
+}
+
+#[test]
+fn two_authorities_of_one_name_revoke_only_their_own_clients() {
+    let script = r#"for by in old new; do
+            $ec >$by.key; openssl req -x509 -key $by.key -subj /CN=port >$by.crt
+            for serial in 1 2; do
+                cp own.key $by-$serial.key
+                openssl req -new -key own.key -subj /CN=tos |
+                    openssl x509 -req -CA $by.crt -CAkey $by.key -set_serial $serial -extfile extensions >$by-$serial.crt
+            done
+        done
+        revoke old old-1; revoke new new-2"#;
+    let Some((port, relay)) = start_with_lists(script) else { return };
+    for (lists, expected) in
+        [("old.crl", &["old-2", "new-1", "new-2"][..]), ("old.crl new.crl", &["old-2", "new-1"])]
+    {
+        port.shell(&format!("cat old.crt new.crt {lists} >clients.crt"));
+        relay.reload().unwrap();
+        let is_let_in = |it: &&str| {
+            port.0
+                .command(&format!("status {}", as_client(it, RELAY)))
+                .output()
+                .unwrap()
+                .status
+                .success()
+        };
+        assert_eq!(
+            Vec::from_iter(["old-1", "old-2", "new-1", "new-2"].into_iter().filter(is_let_in)),
+            expected
+        );
+    }
+}
+
+#[test]
+fn a_list_that_cannot_be_read_is_not_skipped() {
+    let Some((port, relay)) = start_with_lists("revoke ca tos") else { return };
+    for (script, cause) in [
+        ("iconv -t UTF-16 ca.crt; cat ca.crl ca.crl", "UTF-16"),
+        ("cat ca.crt; sed 1d ca.crl", "BEGIN X509 CRL"),
+        ("cat ca.crt ca.crl; sed '1s/-//' ca.crl", "BEGIN X509 CRL"),
+        ("cat ca.crt; sed 's/X509 //' ca.crl", "BEGIN X509 CRL"),
+        ("sed '$d' ca.crl; cat ca.crt", "copy it again"),
+    ] {
+        port.shell(&format!("({script}) >clients.crt"));
+        assert!(relay.reload().expect_err(script).contains(cause), "{script}");
     }
 }

@@ -1,26 +1,27 @@
 //! Certificates and keys, for both sides of the API. Each refusal names its cause.
 
+mod authorities;
+mod pem;
+mod signed;
+
 use std::path::Path;
 use std::sync::Arc;
 
 use hawser::config::{ApiClient, ApiEntry, ConfigError};
 use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::crypto::aws_lc_rs::default_provider;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{
-    CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName, UnixTime,
-};
-use rustls::server::danger::ClientCertVerifier;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{AlertDescription, CertificateError, ClientConfig, RootCertStore, ServerConfig};
-use zeroize::Zeroizing;
+
+use self::authorities::{Authorities, roots};
+use self::pem::{certificates, read, sections};
 
 /// What a service shows its clients, and whom it lets in.
 pub(super) struct Credentials {
     pub(super) config: Arc<ServerConfig>,
-    /// One for each list of revoked certificates, since a verifier reads only the first list of an authority.
-    verifiers: Vec<Arc<dyn ClientCertVerifier>>,
+    authorities: Authorities,
     clients: Vec<ApiClient>,
     certificate: CertificateDer<'static>,
 }
@@ -35,38 +36,23 @@ impl Credentials {
         let chain = certificates(&api.certificate).map_err(of("api.certificate"))?;
         let own = with_key(chain, &api.key).map_err(of("api.key"))?;
         let certificate = own.cert[0].clone();
-        let roots = authorities(&api.client_ca).map_err(of("api.client_ca"))?;
+        let authorities = Authorities::load(&api.client_ca).map_err(of("api.client_ca"))?;
         let provider = Arc::new(default_provider());
-        let builder = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
-        let lists = revocation_lists(&api.client_ca).map_err(of("api.client_ca"))?;
-        // An authority that has no list here has revoked nobody.
-        let verifier_with = |lists: &[CertificateRevocationListDer<'static>]| {
-            builder.clone()
-            .with_crls(lists.iter().cloned())
-            .allow_unknown_revocation_status()
-            .build()
-            .map_err(|error| {
-                let name = api.client_ca.display();
-                let remedy = "it must be of version 2, with a CRL number";
-                of("api.client_ca")(format!(
-                    "a list of revoked certificates in {name} cannot be used ({error}); {remedy}"
-                ))
-            })
-        };
-        let verifier = verifier_with(&lists)?;
-        let mut verifiers = vec![verifier.clone()];
-        for list in lists.chunks(1).skip(1) {
-            verifiers.push(verifier_with(list)?);
-        }
+        let verifier = WebPkiClientVerifier::builder_with_provider(
+            authorities.roots.clone(),
+            provider.clone(),
+        )
+        .build()
+        .expect("there is an authority");
         let mut config = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
             .expect("the provider has them")
-            .with_client_cert_verifier(verifier.clone())
+            .with_client_cert_verifier(verifier)
             .with_cert_resolver(Arc::new(SingleCertAndKey::from(own)));
         // A client proves its key at each request.
         (config.session_storage, config.send_tls13_tickets) =
             (Arc::new(NoServerSessionStorage {}), 0);
-        Ok(Self { config: config.into(), verifiers, clients: api.clients.clone(), certificate })
+        Ok(Self { config: config.into(), authorities, clients: api.clients.clone(), certificate })
     }
 
     /// Why clients will refuse its certificate now.
@@ -77,10 +63,8 @@ impl Credentials {
     /// The first client that is named in a chain from a handshake. That may have been under earlier credentials.
     pub(super) fn client(&self, chain: &[CertificateDer<'_>]) -> Result<&ApiClient, String> {
         let (own, rest) = chain.split_first().ok_or("it has shown no certificate")?;
-        for verifier in &self.verifiers {
-            verifier.verify_client_cert(own, rest, UnixTime::now()).map_err(|it| explain(&it))?;
-        }
         let own = webpki::EndEntityCert::try_from(own).map_err(|it| it.to_string())?;
+        self.authorities.verify(&own, rest)?;
         let names = Vec::from_iter(own.valid_dns_names());
         let is_named =
             |it: &&ApiClient| names.iter().any(|name| name.eq_ignore_ascii_case(&it.name));
@@ -98,7 +82,7 @@ impl Identity {
         let config = ClientConfig::builder_with_provider(default_provider().into())
             .with_safe_default_protocol_versions()
             .expect("the provider has them")
-            .with_root_certificates(authorities(authorities_file)?)
+            .with_root_certificates(roots(authorities_file, &certificates(authorities_file)?)?)
             .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(own)));
         Ok(Self(config.into()))
     }
@@ -200,48 +184,4 @@ fn with_key(mut chain: Vec<CertificateDer<'static>>, file: &Path) -> Result<Cert
     };
     chain[..=own].rotate_right(1);
     Ok(CertifiedKey::new(chain, key))
-}
-
-fn authorities(file: &Path) -> Result<Arc<RootCertStore>, String> {
-    let mut roots = RootCertStore::empty();
-    for certificate in certificates(file)? {
-        roots.add(certificate).map_err(|it| format!("{}: {}", file.display(), explain(&it)))?;
-    }
-    Ok(roots.into())
-}
-
-fn revocation_lists(file: &Path) -> Result<Vec<CertificateRevocationListDer<'static>>, String> {
-    let text = read(file)?;
-    if text.contains("BEGIN X509 CRL") { sections(file, &text, "X509 CRL") } else { Ok(Vec::new()) }
-}
-
-fn certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>, String> {
-    sections(file, &read(file)?, "CERTIFICATE")
-}
-
-/// There is at least one.
-fn sections<T: PemObject>(file: &Path, text: &str, label: &str) -> Result<Vec<T>, String> {
-    let name = file.display();
-    let all: Vec<T> = T::pem_slice_iter(text.as_bytes())
-        .collect::<Result<_, _>>()
-        .map_err(|_| format!("{name} is damaged or cut short; copy it again"))?;
-    let others =
-        text.lines().filter_map(|it| it.strip_prefix("-----BEGIN ")?.strip_suffix("-----"));
-    match Vec::from_iter(others).join(", ") {
-        _ if !all.is_empty() => Ok(all),
-        others if others.is_empty() => Err(format!("{name} has no line `-----BEGIN {label}-----`")),
-        others => Err(format!("{name} has no {label}, but only {others}")),
-    }
-}
-
-/// Its text, with each marker on a line of its own: files get indented, and joined with no line break.
-fn read(file: &Path) -> Result<Zeroizing<String>, String> {
-    let name = file.display();
-    let text = hawser_input::read(file).map_err(|it| match hawser_input::is_about_contents(&it) {
-        true => format!("{name} is not in PEM; convert DER or PKCS#12 with `openssl x509`, `pkey` or `pkcs12`"),
-        false => format!("cannot read {name}: {it}"),
-    })?;
-    let text = Zeroizing::new(text.replace("-----BEGIN ", "\n-----BEGIN "));
-    let lines = text.split(['\r', '\n']).flat_map(|line| [hawser_input::trim(line), "\n"]);
-    Ok(Zeroizing::new(lines.collect()))
 }
