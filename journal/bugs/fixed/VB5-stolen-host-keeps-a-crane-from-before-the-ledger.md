@@ -8,8 +8,9 @@ Found by the outside test of the fixes of fleets and state (a model).
 
 **Cause.** The ledger took what it had seen for the host's whole history.
 
-**Fix.** The ledger notes whether it has seen every run. If not, a new theft of a host names every crane and desk that its entries lack, first the cranes with a generation. Those alone would not do, since a crane can move without one.
+**Fix.** The ledger notes whether it has seen every run. If not, a new theft of a host is refused until its entry lists every crane and desk, or says `had_no_others = true`. The refusal names those that it lacks, first the cranes with a generation.
+A first fix only warned, and the loop that deploys went on. No rule can spare the operator the question: a crane that moved before the ledger has the same files as one that never moved.
 
-**Limit.** It is a warning, and the operator must add the crane. No file says which host had a crane before, so a refusal could only demand the revocation of the whole fleet.
+**Cost.** One more key in such an entry. A run with `--adopt` takes the inventory's word, and only warns.
 
-**Test.** `a_ledger_that_has_missed_runs_names_what_a_stolen_host_may_have_had`.
+**Test.** `a_ledger_that_has_missed_runs_names_what_a_stolen_host_may_have_had`. It failed before the fix.

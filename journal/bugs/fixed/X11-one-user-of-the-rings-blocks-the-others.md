@@ -10,6 +10,7 @@ So a user has at most two descriptors in flight for each session that it may hav
 
 **Not chosen.** The program could make all descriptors, so that the service sends none. The worker would then write into memory of a kind that the program has chosen.
 
-**Left.** The bounds are for each user, so its programs share them. They can also kill each other.
+**Left.** The bounds are for each user, so its programs share them. No bound could keep them apart: a program can start new processes under any finer name, and it can stop or kill the others of its user. Give each application its own user.
+The unit cannot have `PrivateUsers`, under which the kernel would name every application `nobody`.
 
 **Tests.** `an_application_that_reads_no_answers_keeps_few_descriptors_in_flight` and `a_flood_of_requests_is_answered_at_a_steady_pace`.

@@ -1,6 +1,7 @@
 //! A running fleet through rotations and revocations, with its models and its status.
 
 use std::fs;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::Command;
 
 use hawser::config::{self, EndpointFile};
@@ -200,9 +201,10 @@ fn running_hosts_refuse_the_files_of_a_restored_output_until_it_is_adopted() {
     site.make("revoked_cranes = ['17']");
     _ = [RELAY, CENTRE].map(|it| site.deploy(it));
     sh("rm -r out && mv backup out");
+    let others = "\ncentre.north.hosts.b = '1-2'";
     // The later runs have higher numbers than the one that was lost.
     for more in ["", "revoked_cranes = ['1']\nkeep_alive = '1s'", "revoked_cranes = ['1', '2']"] {
-        site.make(more);
+        site.make(&[more, if more.is_empty() { "" } else { others }].concat());
         site.fixture.refuses("fleet status --out out", &["could undo a revocation"]);
         for machine in [RELAY, CENTRE] {
             site.copy(machine);
@@ -210,8 +212,53 @@ fn running_hosts_refuse_the_files_of_a_restored_output_until_it_is_adopted() {
         }
     }
     site.fixture.edit("inventory.toml", "'2']", "'2', '17']");
+    site.fixture.edit("inventory.toml", others, "");
     site.fixture.run(&format!("{RUN} --adopt"));
     _ = [RELAY, CENTRE, CRANE].map(|it| site.deploy(it));
+    site.expect_status(&[]);
+}
+
+#[test]
+fn a_service_does_not_start_with_a_file_from_before_a_revocation() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let mut site = Site::start(RELAYED, "");
+    let old = site.fixture.read("2/main.toml");
+    site.make("revoked_cranes = ['17']");
+    site.deploy(RELAY);
+    site.services.remove(RELAY);
+    site.fixture.write("2/main.toml", &old);
+    let is_refused = catch_unwind(AssertUnwindSafe(|| site.spawn(RELAY))).is_err();
+    hawser_testkit::known_bug("RS1", "has started", || assert!(is_refused, "it has started"));
+}
+
+#[test]
+fn a_file_keeps_its_age_however_it_was_saved() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let site = Site::start(RELAYED, "");
+    let old = site.fixture.read("out/relays/fibre-1.toml");
+    site.make("revoked_cranes = ['17']");
+    site.deploy(RELAY);
+    let new = site.fixture.read("out/relays/fibre-1.toml");
+    for (marks, line_end) in [("\u{feff}\u{feff}", "\n"), ("", "\n\n"), ("\u{feff}", " \r\n\r\n")] {
+        let is_taken = [&old, &new].map(|text| {
+            site.fixture.write("2/main.toml", &(marks.to_owned() + &text.replace('\n', line_end)));
+            site.services[RELAY].reload().is_ok()
+        });
+        assert_eq!(is_taken, [false, true], "{marks:?} {line_end:?}");
+    }
+}
+
+#[test]
+fn the_status_names_a_removed_machine_for_as_long_as_it_runs() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let mut site = Site::start(RELAYED, "");
+    site.inventory = site.inventory.replace(RELAYED, DIRECT);
+    for more in ["", "keep_alive = '1s'"] {
+        site.make(more);
+        _ = [CRANE, CENTRE].map(|it| site.deploy(it));
+        site.expect_status(&[("removed", RELAY)]);
+    }
+    site.services.remove(RELAY);
     site.expect_status(&[]);
 }
 

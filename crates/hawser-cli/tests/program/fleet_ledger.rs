@@ -2,12 +2,16 @@
 
 use std::fs::{self, File};
 
+use hawser::config::Lineage;
+
 use crate::fixture::{Fixture, output};
 use crate::fleet_history::{INVENTORY, REVOKED, RUN, accepts, after, key, refuses, with};
 use crate::namespace::shell;
 use crate::stored_files::stored;
 
 const TAKEOVER: &str = "takeover_after = '1s'\ncentre.south.standby.b = '2'\n";
+const AS_BEFORE_THE_LEDGER: &str =
+    "rm out/ledger.json && find out -name '*.toml' | xargs sed -i 's/^# Run .*//'";
 
 fn sh(fixture: &Fixture, script: &str) {
     output(shell(script).current_dir(fixture.path("")));
@@ -56,6 +60,60 @@ fn another_key_is_refused() {
         let fixture = stored(release, "fleet");
         fixture.write("out/fleet.key", &other.read("out/fleet.key"));
         fixture.refuses(RUN, &["does not follow from this key"]);
+        fixture.refuses(&format!("{RUN} --adopt"), &["does not follow from this key"]);
+    }
+}
+
+#[test]
+fn an_inventory_is_adopted_with_no_wrong_key_and_no_new_one() {
+    let (fixture, other) = (after(&[INVENTORY]), after(&[INVENTORY]));
+    fixture.write("wrong.key", &other.read("out/fleet.key"));
+    sh(&fixture, "rm out/ledger.json && : >out/relays/5g-1.toml");
+    for flags in ["", "--adopt"] {
+        fixture
+            .refuses(&format!("{RUN} --key wrong.key {flags}"), &["does not follow from this key"]);
+    }
+    run(&fixture, INVENTORY, "--adopt");
+    sh(&fixture, "rm -r out");
+    fixture.refuses(&format!("{RUN} --adopt"), &["fleet.key is missing"]);
+}
+
+#[test]
+fn a_theft_of_a_crane_that_never_was_is_named() {
+    let fixture = Fixture::new();
+    run(&fixture, INVENTORY, "--only 1");
+    run(&fixture, &with(REVOKED), "--only 1");
+    let mistyped = with("revoked_cranes = ['2', '11']");
+    refuses(&fixture, &mistyped, "had cranes 11");
+    // It may have left before the runs that are known.
+    run(&fixture, &with(REVOKED), "--adopt");
+    assert!(run(&fixture, &mistyped, "")[1].contains("had cranes 11"));
+    fixture.run(RUN);
+}
+
+#[test]
+fn no_second_key_takes_the_place_of_another() {
+    let derived = with("exception = [{ cranes = '2', also_accept_key_version = 1 }]");
+    let fixture = after(&[INVENTORY, &derived]);
+    for machine in ["a", "crane-0002"] {
+        refuses(
+            &fixture,
+            &format!("{derived}keys.{machine} = 'derived {}'", key(1)),
+            "during another",
+        );
+    }
+    refuses(&fixture, &derived.replace("version = 1", "version = 2"), "during another");
+    accepts(&fixture, &derived);
+}
+
+#[test]
+fn a_copy_of_an_old_output_gets_a_second_set_of_pools_although_standbys_may_take_over() {
+    let (fixture, new) = (after(&[&with(TAKEOVER)]), with(TAKEOVER).replace(":7100", ":7400"));
+    sh(&fixture, AS_BEFORE_THE_LEDGER);
+    refuses(&fixture, &new, "--except");
+    assert!(run(&fixture, &new, "--except 1-65535")[0].contains("changed relays/"));
+    for moved in ["--only 1", "--only 1-2"] {
+        assert!(run(&fixture, &new, moved)[0].contains("added cranes/"));
     }
 }
 
@@ -234,11 +292,8 @@ fn a_ledger_is_made_in_the_middle_of_two_rotations() {
     let second = at("key_version = 1, also_accept_key_version = 0");
     let host = format!("{second}keys.a = 'derived {}'\n", key(1));
     for both in [format!("{host}keys.crane-0002 = 'derived {}'", key(2)), host] {
-        let fixture = after(&[&at("also_accept_key_version = 1"), &second, &both]);
-        sh(
-            &fixture,
-            "rm out/ledger.json && find out -name '*.toml' | xargs sed -i 's/^# Run .*//'",
-        );
+        let fixture = after(&[&both]);
+        sh(&fixture, AS_BEFORE_THE_LEDGER);
         assert_eq!(run(&fixture, &both, "")[0], "");
     }
 }
@@ -274,10 +329,28 @@ fn a_ledger_that_has_missed_runs_names_what_a_stolen_host_may_have_had() {
     let fixture = after(&[INVENTORY, &moved]);
     sh(&fixture, "rm out/ledger.json");
     run(&fixture, &moved, "--adopt");
-    fails_at_its_end(&fixture, &theft("1"));
-    let [_, said] = run(&fixture, &theft("1"), "");
-    assert!(said.contains("the moved cranes 2; cranes 3"), "{said}");
-    assert!(run(&fixture, &theft("1-2"), "")[0].contains("crane-0002"));
+    refuses(&fixture, &theft("1"), "the moved cranes 2; cranes 3");
+    refuses(&fixture, &theft("1-2"), "`had_no_others = true`: cranes 3");
+    let whole = theft("1-2").replace("desks = '1'", "desks = '1', had_no_others = true");
+    assert!(run(&fixture, &whole, "")[0].contains("crane-0002"));
     let [_, said] = run(&after(&[&moved]), &theft("1"), "");
     assert!(!said.contains("does not know"), "{said}");
+}
+
+#[test]
+fn a_host_that_a_lost_revocation_has_not_reached_does_not_take_the_stolen_crane() {
+    let first = with("centre.north.hosts.b = '3'");
+    let fixture = after(&[&first]);
+    sh(&fixture, "cp -a out backup");
+    accepts(&fixture, &(first.clone() + REVOKED));
+    let lineage = || Lineage::of(&fixture.read("out/centres/north/b.toml"));
+    let in_force = lineage();
+    sh(&fixture, "rm -r out && mv backup out");
+    accepts(&fixture, &first.replace("'1-2'", "'1'").replace("'3'", "'2-3'"));
+    hawser_testkit::known_bug("RS1", "takes the file", || {
+        assert!(
+            Lineage::check_reload(in_force.as_ref(), lineage().as_ref()).is_err(),
+            "it takes the file"
+        );
+    });
 }

@@ -131,6 +131,16 @@ fn the_operations_guide_does_what_it_says() {
     assert!(fixture.read("hosts/south-1/etc/hawser/main.toml").contains("dscp = 46"));
     assert!(!fixture.read("hosts/fibre-1/etc/hawser/main.toml").contains("dscp = 46"));
 
+    // A connection that breaks looks like the end of the file.
+    let files = || {
+        ["fibre-1", "south-1"].map(|it| fixture.read(&format!("hosts/{it}/etc/hawser/main.toml")))
+    };
+    let (before, edit) = (files(), "sed -i /^dscp/d inventory.toml");
+    writeln!(operator.keyboard, r#"ssh() {{ if [ $1 = -n ]; then command ssh "$@"; else head -n 2 | command ssh "$@"; fi; }}; {edit}; {roll_out}"#).unwrap();
+    operator.screen.read_line(&mut answer).unwrap();
+    assert!(answer.contains("south-1") && files() == before, "{answer}");
+    assert!(!journal("south-1").contains("reload_failed"));
+
     // Only the unit for a tunnel may make its device. These hosts just note what they are told.
     let edit = r#"printf '[tunnel]\ncentre_address = "172.20.255.254/16"' >>inventory.toml"#;
     writeln!(operator.keyboard, "ssh() {{ echo \"$*\" >>told; }}; {edit}; {roll_out}").unwrap();

@@ -32,7 +32,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// List the hosts that run an old file, and those that do not answer
+    /// List the hosts that run an old file, those that were removed but still run, and those that do not answer
     ///
     /// It asks each host where Prometheus would. The exit status is 0 only if all run their files.
     Status {
@@ -86,7 +86,7 @@ fn write_files(args: Make) -> anyhow::Result<ExitCode> {
     });
     let output = Output::survey(&args.out)?;
     let key_file = args.key.clone().unwrap_or_else(|| args.out.join("fleet.key"));
-    let key = FleetKey::open(&key_file, !Ledger::is_in(&output))?;
+    let key = FleetKey::open(&key_file, !args.adopt && !Ledger::is_in(&output))?;
     warn(&output.protect(&key_file));
     let mut ledger = Ledger::open(&output, &inventory, &key, args.adopt)?;
 

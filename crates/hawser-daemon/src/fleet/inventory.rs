@@ -1,6 +1,6 @@
 //! What an inventory says, and that its parts agree.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fmt;
 use std::net::SocketAddr;
 use std::num::{NonZeroU16, NonZeroUsize};
@@ -22,6 +22,9 @@ use super::tunnel::Tunnel;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Inventory {
+    /// The cranes that it lists, but that this run leaves out.
+    #[serde(skip)]
+    pub(super) left_out: BTreeSet<u16>,
     /// A date rather than a length of time, so that tomorrow's run writes the same files.
     #[serde(with = "text")]
     #[serde(alias = "passes_expire")]

@@ -30,7 +30,7 @@ impl FleetKey {
         if !first_run {
             bail!(
                 "{name} is missing, and a new key would change every host's secrets; \
-                 restore it or name it with --key, or start afresh with an empty --out"
+                 restore it or name it with --key, or start afresh with an empty --out and no --adopt"
             );
         }
         Ok(Self { bytes: Zeroizing::new(secrets::random()?), is_new: true })

@@ -4,7 +4,7 @@
 //! that list has been printed, it gets what the hosts will run. So a run is judged against the last one that could be
 //! deployed, however many have failed since. `journal/decisions/fleet-ledger.md` has the reasons.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::time::SystemTime;
 
@@ -12,17 +12,17 @@ use anyhow::{Context, bail};
 use hawser::config::{self, ConfigError, FileHash, Lineage};
 use serde::{Deserialize, Serialize};
 
-use super::deployment::{Deployment, HeldKeys};
+use super::deployment::Deployment;
 use super::inventory::Inventory;
 use super::keys::FleetKey;
 use super::migration;
-use super::numbers::Numbers;
 use super::output::{Change, Output};
 use super::plan::Plan;
 use super::ports::PortHistory;
 use super::retired::Retired;
-use super::revoked::{Owner, count};
 use super::succession::Succession;
+use super::targets::TargetGroup;
+use super::thefts::{may_mean_a_host, unknown_cranes, unknown_pasts};
 use crate::secrets::{self, Durability};
 
 /// Its name in the output.
@@ -31,6 +31,9 @@ const VERSION: u32 = 1;
 /// What to do about an output that has forgotten some of its runs.
 pub const REMEDY: &str = "restore the newest copy of the whole output into an empty directory. If there is none, make \
     the inventory say what the hosts run, with every revocation and version, and run once with --adopt";
+/// The end of each refusal of a fleet's key.
+pub const WRONG_KEY: &str = "and another would change every host's secrets; restore the right one or name it with \
+    --key, or start afresh with an empty --out";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Ledger {
@@ -47,6 +50,9 @@ pub struct Ledger {
     pub(super) files: BTreeMap<String, Written>,
     /// The changes that no run has printed yet. A later run finds those files as they should be.
     pub(super) unlisted: BTreeMap<String, Change>,
+    /// By its file, each machine that has left the fleet. Its removal may never have reached it.
+    #[serde(default)]
+    pub(super) departed: BTreeMap<String, Departed>,
     pub(super) ports: PortHistory,
     pub(super) retired: Retired,
     /// That of the last run that printed its list.
@@ -61,6 +67,13 @@ pub struct Written {
     /// Of the text after its header.
     pub hash: String,
     pub run: usize,
+}
+
+/// Where a machine was last asked for its status, and the hash of its last file.
+#[derive(Serialize, Deserialize)]
+pub struct Departed {
+    pub target: String,
+    pub hash: Option<String>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -105,11 +118,9 @@ impl Ledger {
         let fresh =
             |origin| Self { version: VERSION, key: key.fingerprint(), origin, ..Self::default() };
         let mut ledger = match Self::read(output)? {
-            Some(kept) if kept.key != key.fingerprint() => bail!(
-                "this is not the key that {} was made with, and another would change every host's secrets; restore \
-                 the right one or name it with --key, or start afresh with an empty --out",
-                file.display()
-            ),
+            Some(kept) if kept.key != key.fingerprint() => {
+                bail!("this is not the key that {} was made with, {WRONG_KEY}", file.display())
+            }
             Some(kept) => kept,
             None if key.is_new() => fresh(Origin::NewFleet),
             None if output.is_empty() && !adopt => bail!(
@@ -119,12 +130,23 @@ impl Ledger {
             None => fresh(Origin::Migrated),
         };
         let is_later = |it: &&String| output.lineage(it).is_some_and(|it| !ledger.knows(it));
-        if let Some(name) = output.names().find(is_later).filter(|_| !adopt) {
-            bail!("{} is missing, or older than {name}; {REMEDY}", file.display());
-        }
+        let later = output.names().find(is_later);
         migration::read_small_files(output, &mut ledger)?;
-        if ledger.origin == Origin::Migrated {
-            migration::read_hosts_files(output, inventory, key, adopt, &mut ledger)?;
+        let flaw = match ledger.origin {
+            Origin::Migrated => {
+                migration::read_hosts_files(output, inventory, key, adopt, &mut ledger)?
+            }
+            _ => None,
+        };
+        match (later, flaw) {
+            _ if adopt => {}
+            (Some(name), _) => {
+                bail!("{} is missing, or older than {name}; {REMEDY}", file.display())
+            }
+            (_, Some(flaw)) => {
+                bail!("this output has no ledger yet, and {flaw}; otherwise {REMEDY}")
+            }
+            _ => {}
         }
         if adopt || ledger.origin == Origin::NewFleet {
             ledger.begin_series();
@@ -153,6 +175,11 @@ impl Ledger {
     pub(super) fn knows(&self, lineage: &Lineage) -> bool {
         let runs = &self.runs[..self.runs.len().min(lineage.run())];
         Lineage::new(self.series, runs).follows(lineage)
+    }
+
+    /// Whether this is one of its own runs.
+    pub(super) fn has_run(&self, lineage: &Lineage) -> bool {
+        self.runs.get(..lineage.run()).is_some_and(|it| Lineage::new(self.series, it) == *lineage)
     }
 
     /// That of one of the files that it has [entered](Self::enter).
@@ -191,8 +218,18 @@ impl Ledger {
             warnings = Succession { old, new }.check()?;
             warnings.extend(may_mean_a_host(inventory, old, new));
         }
+        match unknown_cranes(inventory, &self.retired.connections(), old, new) {
+            Some(error) if self.is_complete && self.origin == Origin::Kept => return Err(error),
+            warning => warnings.extend(warning),
+        }
         if !self.is_complete {
-            warnings.extend(unknown_pasts(inventory, old, new));
+            for error in unknown_pasts(inventory, old, new) {
+                // An inventory that is adopted is in force already.
+                if self.origin != Origin::Adopted {
+                    return Err(error);
+                }
+                warnings.push(error);
+            }
         }
         let is_known = |it: &str| self.origin == Origin::Adopted || self.files.contains_key(it);
         warnings.extend(inventory.check_namesakes(is_known)?);
@@ -225,6 +262,7 @@ impl Ledger {
     ) -> anyhow::Result<()> {
         let changes = output.changes(&plan, &self)?;
         self.unlisted = changes.iter().cloned().collect();
+        self.note_departures(output, &plan);
         self.save(output)?;
         migration::remove_small_files(output)?;
         output.list_targets(inventory)?;
@@ -240,6 +278,15 @@ impl Ledger {
         self.save(output).context("run this again before you deploy")
     }
 
+    /// Call it while the output still has the last run's targets.
+    fn note_departures(&mut self, output: &Output, plan: &Plan<'_>) {
+        for TargetGroup { targets: [target], labels } in output.targets().unwrap_or_default() {
+            let hash = output.hash(&labels.file).map(|it| it.to_string());
+            self.departed.insert(labels.file, Departed { target, hash });
+        }
+        self.departed.retain(|name, _| !plan.has(name));
+    }
+
     fn save(&self, output: &Output) -> anyhow::Result<()> {
         secrets::replace(&output.path(LEDGER), Durability::Synced, |file| {
             let mut out = io::BufWriter::new(file);
@@ -247,55 +294,4 @@ impl Ledger {
             out.write_all(b"\n").and_then(|()| out.flush())
         })
     }
-}
-
-/// For each newly stolen host, names what it may have had in the runs that the ledger has not seen.
-fn unknown_pasts(inventory: &Inventory, old: &Deployment, new: &Deployment) -> Vec<ConfigError> {
-    let warning = |host: &String| {
-        let ids = new.keys.values().flat_map(|it| it.ends.keys());
-        let mut unlisted = BTreeSet::from_iter(ids.map(|&it| Owner::of(it)));
-        inventory.revoked_with(host).for_each(|it| _ = unlisted.remove(&it));
-        let mut kinds = BTreeMap::<&str, BTreeSet<u16>>::new();
-        for owner in unlisted {
-            let (kind, number) = match owner {
-                Owner::Crane(it) if inventory.exception(it, |it| it.generation) > Some(0) => {
-                    ("above all the moved cranes", it)
-                }
-                Owner::Crane(it) => ("cranes", it),
-                Owner::Desk(it) => ("desks", it),
-            };
-            kinds.entry(kind).or_default().insert(number);
-        }
-        let lists =
-            kinds.into_iter().map(|(kind, it)| format!("{kind} {}", Numbers::from_iter(it)));
-        let message = format!(
-            "the ledger does not know what {host} had before an upgrade or an --adopt, and any such secret still \
-             works; add to its entry those of these that it has ever had: {}",
-            lists.reduce(|all, it| format!("{all}; {it}"))?
-        );
-        Some(ConfigError::new("revoked_hosts", message))
-    };
-    let is_new = |it: &&String| count(&old.thefts, it) < count(&new.thefts, it);
-    new.thefts
-        .keys()
-        .filter(is_new)
-        .filter(|it| inventory.is_stolen_host(it))
-        .filter_map(warning)
-        .collect()
-}
-
-/// A warning for an operator who revokes a stolen host's cranes, which leaves that host its own key.
-fn may_mean_a_host(
-    inventory: &Inventory,
-    old: &Deployment,
-    new: &Deployment,
-) -> Option<ConfigError> {
-    let is_new = |name: String| count(&old.revocations, &name) < count(&new.revocations, &name);
-    let kept = |(file, held): (&String, &HeldKeys)| {
-        file.starts_with("centres/")
-            && old.keys.get(file).is_some_and(|it| !it.own.is_disjoint(&held.own))
-    };
-    let message = "this does not replace a centre's own keys; if one of its hosts was stolen, list it in `revoked_hosts`";
-    (inventory.stolen().any(|it| is_new(it.name())) && new.keys.iter().any(kept))
-        .then(|| ConfigError::new("revoked_cranes", message))
 }

@@ -22,6 +22,7 @@ impl Inventory {
     /// Takes the other cranes out of the centres, and with them each host that is left with none.
     pub fn retain_cranes(&mut self, keeps: impl Fn(u16) -> bool) {
         for table in self.centres.values_mut().flat_map(|it| [&mut it.hosts, &mut it.standby]) {
+            self.left_out.extend(table.values().flat_map(|it| it.iter()).filter(|&it| !keeps(it)));
             table.retain(|_, cranes| cranes.retain(&keeps));
         }
     }

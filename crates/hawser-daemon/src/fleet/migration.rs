@@ -18,7 +18,7 @@ use super::files::Fleet;
 use super::host_keys::KeyVersions;
 use super::inventory::{CentreHost, Inventory, Side};
 use super::keys::FleetKey;
-use super::ledger::{Ledger, REMEDY, Written};
+use super::ledger::{Ledger, WRONG_KEY, Written};
 use super::output::{Change, Output};
 use super::ports::Port;
 use super::retired::{Least, Retired};
@@ -94,16 +94,17 @@ fn small_file<T: Default + DeserializeOwned>(output: &Output, name: &str) -> any
     Ok(config::from_toml(&config::read(&file)?).map_err(|it| it.in_file(&file))?)
 }
 
-/// Enters them as the last run. Unless this run is to `adopt` its inventory, they must be whole.
+/// Enters them as the last run. Returns the first reason not to trust them, but fails if the key is not theirs.
 pub fn read_hosts_files(
     output: &Output,
     inventory: &Inventory,
     key: &FleetKey,
     adopt: bool,
     ledger: &mut Ledger,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Option<String>> {
     let Ledger { retired, deployed, .. } = ledger;
-    let (secrets, versions, revocations, own_keys_only, adopted, flaw) = Default::default();
+    let (secrets, versions, revocations, own_keys_only, adopted, flaw, is_right_key) =
+        Default::default();
     let mut reader = Reader {
         inventory,
         key,
@@ -115,6 +116,8 @@ pub fn read_hosts_files(
         own_keys_only,
         adopted,
         flaw,
+        is_right_key,
+        has_missed: false,
     };
     let (relays, endpoints): (Vec<_>, Vec<_>) =
         output.names().partition(|it| it.starts_with("relays/"));
@@ -126,6 +129,9 @@ pub fn read_hosts_files(
         };
         reader.require(read.is_some(), || format!("{name} is damaged"));
     }
+    if reader.is_right_key == Some(false) {
+        bail!("this output does not follow from this key, {WRONG_KEY}");
+    }
     // A run that was cut short may have written only one end of a new connection.
     if ledger.unlisted.is_empty() {
         reader.check_whole();
@@ -134,14 +140,12 @@ pub fn read_hosts_files(
         reader.add_keys_of_inventory()?;
         reader.add_thefts_of_inventory();
     }
-    if let Some(flaw) = reader.finish(adopt).filter(|_| !adopt) {
-        bail!("this output has no ledger yet, and {flaw}; otherwise {REMEDY}");
-    }
+    let flaw = reader.finish(adopt);
     let written = |(name, hash): (&String, config::FileHash)| {
         (name.clone(), Written { hash: hash.to_string(), run: 0 })
     };
     ledger.files.extend(output.bodies().map(written));
-    Ok(())
+    Ok(flaw)
 }
 
 struct Reader<'a> {
@@ -161,6 +165,10 @@ struct Reader<'a> {
     adopted: BTreeMap<KeyName, String>,
     /// The first reason not to trust these files.
     flaw: Option<String>,
+    /// Whether any secret follows from the fleet's key, if there has been one that should.
+    is_right_key: Option<bool>,
+    /// One has not.
+    has_missed: bool,
 }
 
 /// One end of a connection.
@@ -255,14 +263,17 @@ impl Reader<'_> {
         is_it: impl Fn(&T, Least) -> bool,
     ) -> Vec<Least> {
         // With the wrong key, every search would go to its end.
-        let most = if self.flaw.is_some() { 0 } else { MOST_VERSION };
+        let most = if self.has_missed { 0 } else { MOST_VERSION };
         let find = |secret| {
             let values = [stated.first].into_iter().chain(stated.second).chain(0..=most);
             let at =
                 |value| (0..=stated.revocations).map(move |it| Least { revocations: it, value });
             values.flat_map(at).find(|&it| is_it(secret, it))
         };
-        let found = secrets.iter().map(find).collect::<Option<Vec<_>>>();
+        let found = Vec::from_iter(secrets.iter().map(find));
+        self.is_right_key = self.is_right_key.max(found.iter().map(Option::is_some).max());
+        let found = found.into_iter().collect::<Option<Vec<_>>>();
+        self.has_missed |= found.is_none();
         self.require(found.is_some(), || {
             format!("{file} does not follow from this key and inventory. Run first with those that made it")
         });

@@ -23,6 +23,7 @@ mod revoked;
 mod status;
 mod succession;
 mod targets;
+mod thefts;
 mod tunnel;
 mod wiring;
 

@@ -87,6 +87,9 @@ pub struct HostTheft {
     /// All that it has ever had a connection to.
     cranes: Option<Numbers>,
     desks: Option<Numbers>,
+    /// The operator says that these are all, where the ledger cannot know.
+    #[serde(default)]
+    had_no_others: bool,
 }
 
 impl HostTheft {
@@ -123,6 +126,11 @@ impl Inventory {
 
     pub(super) fn is_stolen_host(&self, name: &str) -> bool {
         self.revoked_hosts.iter().any(|it| it.host == name)
+    }
+
+    /// Whether this is a stolen host whose last entry does not say that it is whole.
+    pub(super) fn may_have_had_others(&self, name: &str) -> bool {
+        self.revoked_hosts.iter().rfind(|it| it.host == name).is_some_and(|it| !it.had_no_others)
     }
 
     pub(super) fn all_revocations(&self) -> Counts {

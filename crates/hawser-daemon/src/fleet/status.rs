@@ -1,17 +1,19 @@
 //! Finds the machines that do not run their files.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::Context;
-use hawser::config::{self, Lineage};
+use hawser::config::Lineage;
 use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
 use serde::Deserialize;
 
+use super::deployment::machine_name;
 use super::ledger::{Ledger, REMEDY};
 use super::lock::Lock;
 use super::output::Output;
-use super::targets::{TARGETS, TargetGroup};
+use super::targets::TargetGroup;
 use crate::monitor::Target;
 use crate::{errln, outln};
 
@@ -27,15 +29,19 @@ struct Running {
     file_lineage: Option<String>,
 }
 
-/// Prints a line for each machine that runs another file or does not answer. Returns whether there is none.
+impl Running {
+    fn lineage(&self) -> Option<Lineage> {
+        Lineage::parse(self.file_lineage.as_ref()?)
+    }
+}
+
+/// Prints a line for each machine that runs another file, does not answer, or has left the fleet and still runs.
+/// Returns whether there is none.
 pub fn status(directory: &Path) -> anyhow::Result<bool> {
-    let file = directory.join(TARGETS);
     let remedy = || format!("run `hawser fleet INVENTORY --out {}` first", directory.display());
     let lock = directory.exists().then(|| Lock::take(directory)).transpose()?;
-    let machines: Vec<TargetGroup> =
-        serde_json::from_str(&config::read(&file).with_context(remedy)?)
-            .with_context(|| format!("{} is damaged; {}", file.display(), remedy()))?;
     let output = Output::survey(directory)?;
+    let machines = output.targets().with_context(remedy)?;
     let ledger = Ledger::read(&output)?.unwrap_or_default();
     drop(lock);
     let is_whole = |name: &String| {
@@ -49,18 +55,21 @@ pub fn status(directory: &Path) -> anyhow::Result<bool> {
         "these are not the files of one whole run; {}",
         remedy()
     );
-    let ask = |TargetGroup { targets: [address], .. }: &TargetGroup| -> std::io::Result<Running> {
-        let Ok(target) = address.parse::<Target>();
-        Ok(serde_json::from_str(&target.get("/status?peers=0")?)?)
-    };
-    let threads = ThreadPoolBuilder::new().num_threads(machines.len().clamp(1, AT_ONCE)).build()?;
-    let answers =
-        threads.install(|| Vec::from_par_iter(machines.par_iter().with_max_len(1).map(ask)));
+    // The loop that deploys knows a host only by its name, and must stop none that the fleet still has.
+    let taken = BTreeSet::from_iter(
+        machines.iter().flat_map(|it| [machine_name(&it.labels.file), &it.targets[0]]),
+    );
+    let departed =
+        Vec::from_iter(ledger.departed.iter().filter(|(name, it)| {
+            !taken.contains(machine_name(name)) && !taken.contains(&*it.target)
+        }));
+    let targets = machines.iter().map(|it| &it.targets[0]);
+    let mut answers =
+        ask_all(&Vec::from_iter(targets.chain(departed.iter().map(|it| &it.1.target))))?;
+    let of_departed = answers.split_off(machines.len());
 
     // No line is printed then, since the loop would give older files to the hosts that cannot refuse them.
-    let is_newer = |it: &Running| {
-        it.file_lineage.as_deref().and_then(Lineage::parse).is_some_and(|it| !ledger.knows(&it))
-    };
+    let is_newer = |it: &Running| it.lineage().is_some_and(|it| !ledger.knows(&it));
     let mut newer = machines.iter().zip(&answers).filter(|it| it.1.as_ref().is_ok_and(is_newer));
     if let Some((first, _)) = newer.next() {
         let (name, others) = (&first.labels.file, newer.count());
@@ -90,10 +99,32 @@ pub fn status(directory: &Path) -> anyhow::Result<bool> {
             }
         }
     }
+    // Such a machine may have been given to another fleet, or a file by hand.
+    let runs_on = departed.iter().zip(of_departed).filter(|((_, last), answer)| {
+        answer.as_ref().is_ok_and(|it| {
+            (it.file_hash.is_some() && it.file_hash == last.hash)
+                || it.lineage().is_some_and(|it| ledger.has_run(&it))
+        })
+    });
+    let removed = Vec::from_iter(runs_on.map(|it| it.0.0));
+    removed.iter().try_for_each(|name| outln!("removed {name}"))?;
     let (all, current) = (machines.len(), machines.len() - old - unreachable);
     errln!("{all} hosts: {current} up to date, {old} old, {unreachable} unreachable.");
     if unreachable == all {
         errln!("Check the inventory's `metrics` and `[targets]`; see docs/fleet.md.");
     }
-    Ok(current == all)
+    if !removed.is_empty() {
+        errln!("{} more have been removed, but still run.", removed.len());
+    }
+    Ok(current == all && removed.is_empty())
+}
+
+fn ask_all(addresses: &[&String]) -> anyhow::Result<Vec<std::io::Result<Running>>> {
+    let ask = |address: &&String| {
+        let Ok(target) = address.parse::<Target>();
+        Ok(serde_json::from_str(&target.get("/status?peers=0")?)?)
+    };
+    let threads =
+        ThreadPoolBuilder::new().num_threads(addresses.len().clamp(1, AT_ONCE)).build()?;
+    Ok(threads.install(|| Vec::from_par_iter(addresses.par_iter().with_max_len(1).map(ask))))
 }

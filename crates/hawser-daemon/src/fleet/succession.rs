@@ -93,7 +93,7 @@ impl<'a> Succession<'a> {
                 "a standby could take cranes {ids} over while a new key or `key_version`, the removal of a console, or a \
                  change of their paths or of all of a pool's relays or secrets is rolled out; undo this change, give \
                  them `takeover = false` in an [[exception]] and deploy that, then make the change and deploy it, and \
-                 then remove `takeover = false`"
+                 then remove `takeover = false`. If this output is a copy that none of them runs yet, give --except \"{ids}\""
             );
             return Err(ConfigError::new("takeover_after", message));
         }
@@ -193,11 +193,20 @@ impl<'a> Succession<'a> {
                 let Some(new) = self.new.keys.get(file).and_then(|it| it.ends.get(id)) else {
                     continue;
                 };
-                let is_rotation = old.iter().any(|it| new.contains(it));
-                if is_rotation && !can_shake_hands(old, new) && !self.is_newly_revoked(*id) {
+                if !old.iter().any(|it| new.contains(it)) || self.is_newly_revoked(*id) {
+                    continue;
+                }
+                if !can_shake_hands(old, new) {
                     let message = format!(
                         "this skips a step in the rotation of the key of {file}, so its next handshake could fail; \
                          deploy the old key with the new one second, then the two swapped, and then only the new one"
+                    );
+                    return Err(ConfigError::new("keys", message));
+                }
+                if !PeerSettings::is_rotation([old.clone(), new.clone()]) {
+                    let message = format!(
+                        "this begins a rotation of the key of {file} during another, which would end its epochs; \
+                         finish the first or give it up, and deploy that before this"
                     );
                     return Err(ConfigError::new("keys", message));
                 }

@@ -36,7 +36,7 @@ impl Lineage {
 
     /// That of a file's text. A file that was written by hand has none.
     pub fn of(text: &str) -> Option<Self> {
-        let mut lines = text.lines().map(str::trim);
+        let mut lines = text.lines().map(hawser_input::trim).filter(|it| !it.is_empty());
         lines.find(|&it| it == Self::HEADER)?;
         let stated = lines.next().and_then(|it| Self::parse(it.strip_prefix("# ")?));
         Some(stated.unwrap_or_default())

@@ -41,7 +41,7 @@ impl PeerSettings {
     }
 
     /// These settings with the consoles and keys of `new`, if those differ, and each end that stays keeps its number
-    /// and its name, and at most [rotates](is_rotation) its keys.
+    /// and its name, and at most [rotates](Self::is_rotation) its keys.
     fn relisted_like(&self, new: &Self) -> Option<Self> {
         let (old, wanted) = (&self.config, &new.config);
         if (&old.key, &old.peers, &self.second_keys, old.handover, &self.consoles)
@@ -54,7 +54,7 @@ impl PeerSettings {
             let keys =
                 |of: &Self| Vec::from_iter(of.peer_keys().filter(|it| it.console == console));
             if wanted.peers.iter().any(|it| it.console == console) {
-                is_rotation([self, new].map(keys))
+                Self::is_rotation([self, new].map(keys))
                     && (!has_names || self.consoles.of(console) == new.consoles.of(console))
             } else {
                 old.role == Role::Responder
@@ -69,15 +69,16 @@ impl PeerSettings {
         relisted.consoles = new.consoles.clone();
         let is_possible = old.peers.iter().all(is_kept)
             && !self.peer_keys().any(has_moved)
-            && is_rotation(own_keys)
+            && Self::is_rotation(own_keys)
             && relisted.can_become(new)
             && relisted.validate().is_ok();
         is_possible.then_some(relisted)
     }
-}
 
-/// A step of a rotation adds a key, swaps two or drops one. A key that is dropped as another is added may have been
-/// stolen. Any listed key may have made the session, so that must then end.
-fn is_rotation<Key: PartialEq>([old, new]: [Vec<Key>; 2]) -> bool {
-    old.iter().all(|it| new.contains(it)) || new.iter().all(|it| old.contains(it))
+    /// A step of a rotation adds a key, swaps two or drops one. A key that is dropped as another is added may have been
+    /// stolen. Any listed key may have made the session, so that must then end.
+    #[doc(hidden)]
+    pub fn is_rotation<Key: PartialEq>([old, new]: [Vec<Key>; 2]) -> bool {
+        old.iter().all(|it| new.contains(it)) || new.iter().all(|it| old.contains(it))
+    }
 }

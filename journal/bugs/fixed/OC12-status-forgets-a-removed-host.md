@@ -1,0 +1,15 @@
+# OC12. `hawser fleet status` succeeded while a removed host still ran
+
+Status: fixed
+
+Found by the third outside test of the operator's tools (a model), as a lead.
+
+**How it showed.** A relay left the inventory, and was never stopped. The status was 0, and no later run listed it.
+
+**Cause.** Only the present machines were asked.
+
+**Fix.** The ledger keeps the address of each machine that has left. If one answers with a file of this fleet, the status prints `removed`, as the loop that deploys reads it, and fails.
+
+**Cost.** Each is asked for ever. One that does not answer counts as stopped, since a scrapped machine looks the same. One whose name or address is in use again is not asked.
+
+**Test.** `the_status_names_a_removed_machine_for_as_long_as_it_runs`. It failed before the fix.
