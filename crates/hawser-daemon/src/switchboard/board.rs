@@ -11,7 +11,7 @@ use super::ends::Ends;
 use super::history::{Controller, History};
 use super::note::{Answer, Assignment, Mode, NOBODY, Offer};
 use super::queue::Queue;
-use super::{ASSIGN_WITHIN, Cause, DeskState, Refusal};
+use super::{ASSIGN_WITHIN, Cause, DeskState, Refusal, SAME_TIME};
 use crate::log::{Event, Logger};
 
 pub(super) struct Board {
@@ -28,6 +28,8 @@ pub(super) struct Desk {
     pub may_control: bool,
     /// The stream of its offers. Nothing waits in it, since each offer is written when it is sent.
     pub offers: Option<Arc<Queue>>,
+    /// When its last assignment began.
+    pub assigned_at: Time,
     ticket: u64,
     held: Option<Held>,
     cause: Cause,
@@ -65,7 +67,7 @@ impl Board {
     /// Starts an assignment. After a refusal, nothing has changed.
     pub fn assign(
         &mut self,
-        now: Time,
+        [given_at, now]: [Time; 2],
         name: &str,
         (assignment, if_free): (Assignment, bool),
         reply: SyncSender<Result<(), Refusal>>,
@@ -73,8 +75,11 @@ impl Board {
         let (crane, controls) = (assignment.crane.clone(), assignment.mode == Mode::Control);
         let desk = self.desks.get(name).ok_or_else(|| Refusal::NoDesk(name.into()))?;
         let ends = self.cranes.get(&crane).ok_or_else(|| Refusal::NoCrane(crane.clone()))?;
+        let is_later = |it: &Ends| it.commanded_at > given_at + SAME_TIME;
         if controls && !desk.may_control {
             return Err(Refusal::OnlyWatches(name.into()));
+        } else if is_later(&desk.ends) || (controls && !if_free && is_later(ends)) {
+            return Err(Refusal::TooOld);
         } else if !desk.is_connected() {
             return Err(Refusal::DeskUnheard(name.into()));
         } else if !ends.is_heard() {
@@ -89,11 +94,13 @@ impl Board {
         self.let_go(name, Cause::Displaced);
         if controls {
             self.crane(&crane).renew(number);
+            self.crane(&crane).commanded_at = given_at;
         }
         self.last_ticket += 1;
         let pending = Pending { awaits: Step::Crane, fails_at: now + ASSIGN_WITHIN, reply };
         let desk = self.desks.get_mut(name).expect("it was found above");
         (desk.ticket, desk.cause) = (self.last_ticket, Cause::Assigned);
+        (desk.ends.commanded_at, desk.assigned_at) = (given_at, now);
         desk.held = Some(Held { assignment, pending: Some(pending) });
         self.advance(now, name);
         Ok(())
@@ -257,7 +264,7 @@ impl Board {
 
     /// What to tell a desk now. An offer that it has not taken must not arrive after the assignment has failed.
     pub fn offer(&self, now: Time, name: &str) -> Option<Offer> {
-        let Desk { ticket, held, cause, .. } = self.desks.get(name)?;
+        let Desk { ticket, held, cause, ends, .. } = self.desks.get(name)?;
         match held.as_ref().and_then(|it| it.pending.as_ref()) {
             Some(it) if it.awaits == Step::Crane => return None,
             Some(it) if it.awaits == Step::Desk && now + NOTE_DEADLINE > it.fails_at => {
@@ -267,8 +274,9 @@ impl Board {
         }
         let numbered =
             |it: &Held| (it.assignment.clone(), self.cranes[&it.assignment.crane].number);
-        let assignment = held.as_ref().map(numbered);
-        Some(Offer { desk: name.into(), ticket: *ticket, assignment, cause: *cause })
+        let (assignment, age_ns) =
+            (held.as_ref().map(numbered), (now - ends.commanded_at).as_nanos());
+        Some(Offer { desk: name.into(), ticket: *ticket, assignment, cause: *cause, age_ns })
     }
 
     /// It includes a desk whose assignment is under way.

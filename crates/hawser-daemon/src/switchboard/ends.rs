@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use hawser_proto::Time;
+
 use super::note::NOBODY;
 use super::queue::Queue;
 use super::source::Source;
@@ -11,6 +13,8 @@ use super::source::Source;
 pub(super) struct Ends {
     /// The origin of the epochs that carry its messages on.
     pub number: u16,
+    /// When the last command was given that has changed this desk, or has given control of this crane.
+    pub commanded_at: Time,
     pub sources: BTreeMap<String, Arc<Source>>,
     pub outputs: BTreeMap<String, Output>,
 }

@@ -37,6 +37,8 @@ use crate::log::{Event, Logger};
 
 /// An assignment that is not in force after this long fails, and can have no effect later.
 const ASSIGN_WITHIN: TimeDelta = TimeDelta::from_secs(2);
+/// The time of a command is known only roughly, so two that are as close as this may count in either order.
+const SAME_TIME: TimeDelta = TimeDelta::from_millis(100);
 
 /// Reads and changes one host's assignments, from any thread.
 #[derive(Clone)]
@@ -111,7 +113,9 @@ pub(crate) enum Refusal {
     CraneUnheard(String),
     #[error("desk `{desk}` controls crane `{crane}`")]
     NotFree { crane: String, desk: String },
-    #[error("the command has waited too long to be started; give it again")]
+    #[error(
+        "the command has waited too long to be started, or a later one has come first; give it again"
+    )]
     TooOld,
     /// The only one after which something has changed: the desk has lost its former crane here.
     #[error("{0}")]
@@ -144,20 +148,20 @@ impl Switchboard {
         self.0.lock().history.at(time, crane)
     }
 
-    /// Returns when every stream between the two has its new epoch.
+    /// Returns when every stream between the two has its new epoch. It undoes no command that was given later.
     pub fn assign(
         &self,
         desk: &str,
         assignment: Assignment,
         if_free: bool,
-        start_by: Time,
+        [given_at, start_by]: [Time; 2],
     ) -> Result<(), Refusal> {
         let (reply, outcome) = mpsc::sync_channel(1);
         let (mut board, began) = (self.0.lock(), now());
         if began > start_by {
             return Err(Refusal::TooOld);
         }
-        board.assign(began, desk, (assignment, if_free), reply)?;
+        board.assign([given_at, began], desk, (assignment, if_free), reply)?;
         drop(board);
         let outcome = loop {
             match outcome.recv_timeout((began + ASSIGN_WITHIN - now()).into()) {
@@ -170,10 +174,18 @@ impl Switchboard {
             .inspect_err(|_| thread::sleep(NOTE_DEADLINE.min(began + ASSIGN_WITHIN - now()).into()))
     }
 
-    /// Nothing that the desk sends after this reaches its crane. It waits for neither.
-    pub fn release(&self, desk: &str, start_by: Time) -> Result<(), Refusal> {
+    /// Nothing that the desk sends after this reaches its crane. It waits for neither. It gives nobody control, so it may
+    /// be of any age, unless it would undo a later assignment.
+    pub fn release(&self, name: &str, given_at: Time) -> Result<(), Refusal> {
         let mut board = self.0.lock();
-        (now() <= start_by).then(|| board.release(desk, Cause::Released)).ok_or(Refusal::TooOld)
+        if let Some(desk) = board.desks.get_mut(name) {
+            if given_at <= desk.assigned_at {
+                return Err(Refusal::TooOld);
+            }
+            desk.ends.commanded_at = desk.ends.commanded_at.max(given_at.min(now()));
+        }
+        board.release(name, Cause::Released);
+        Ok(())
     }
 }
 
@@ -222,7 +234,7 @@ mod tests {
         let (own, never) = (board.clone(), Time::from_nanos(u64::MAX));
         let assignment = Assignment { crane: "crane".into(), mode: Mode::Watch, operator: None };
         let began = now();
-        let command = thread::spawn(move || own.assign("desk", assignment, false, never));
+        let command = thread::spawn(move || own.assign("desk", assignment, false, [began, never]));
         hawser_testkit::eventually("it has begun", || {
             command.is_finished() || board.desks()[0].crane.is_some()
         });

@@ -31,7 +31,7 @@ pub(crate) struct Assignment {
     pub operator: Option<String>,
 }
 
-/// From a host. A desk takes each ticket at most once, and leaves any other for it.
+/// From a host. A desk takes each ticket at most once, and leaves any other for it that was not given later.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Offer {
     pub desk: String,
@@ -41,6 +41,9 @@ pub(super) struct Offer {
     pub assignment: Option<(Assignment, u16)>,
     /// That of the last change, for the desk's log.
     pub cause: Cause,
+    /// How long before this note its command was given.
+    #[serde(default)]
+    pub age_ns: u64,
 }
 
 /// From a desk.

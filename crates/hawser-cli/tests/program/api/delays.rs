@@ -155,3 +155,45 @@ fn a_spares_desk_leaves_it_room_for_a_crane() {
     eventually("its desk is heard", || !terminal.port.0.run(&list).contains("not heard"));
     terminal.port.0.run(&format!("drain --pid {} --wait 20s", terminal.host.pid()));
 }
+
+/// The host's machine stands still, so the client connects only afterwards. Nothing shows that it has tried before.
+#[test]
+fn an_assignment_that_may_have_waited_for_a_frozen_host_undoes_none_of_another_host() {
+    let Some(terminal) = Terminal::start() else { return };
+    let fixture = &terminal.port.0;
+    fixture.edit(
+        "inventory.toml",
+        "centre.north",
+        "centre.south.hosts = { south-1 = '8' }\ncentre.north",
+    );
+    write_files(&terminal.port);
+    terminal.desks[0].reload().unwrap();
+    let other = "fleet/cranes/crane-0008.toml";
+    fixture.write(other, &fixture.read(other).replace(":730", ":735"));
+    let [south, _crane] = ["fleet/centres/south/south-1.toml", other]
+        .map(|it| fixture.start(&format!("endpoint {it}")));
+    confirm(&terminal, &format!("desk watch desk-0001 crane-0008 --pid {}", south.pid()));
+    pause(&terminal.host);
+    thread::sleep(TOO_LONG);
+    confirm(&terminal, &format!("desk control desk-0001 crane-0008 --pid {}", south.pid()));
+    let thawed = Instant::now();
+    terminal.host.signal(Signal::CONT);
+    thread::sleep(Duration::from_millis(500));
+    assert!(terminal.put("tos", 1, "control", false) != "ok" || thawed.elapsed() > TOO_LONG);
+    confirm(&terminal, "desk control desk-0001 crane-0007");
+}
+
+#[test]
+fn an_assignment_that_is_delayed_undoes_no_later_one_of_its_desk_or_its_crane() {
+    let Some(terminal) = Terminal::start() else { return };
+    let listed_at = &terminal.port.ask("tos", HOST, "GET /v1/cranes", "").1["listed_at"];
+    thread::sleep(Duration::from_millis(400));
+    confirm(&terminal, "desk control desk-0001 crane-0007");
+    for (desk, mode) in [(1, "watch"), (2, "control")] {
+        let body =
+            serde_json::json!({ "crane": "crane-0007", "mode": mode, "listed_at": listed_at });
+        let request = format!("PUT /v1/desks/desk-000{desk}");
+        assert_eq!(terminal.port.outcome("tos", HOST, &request, &body.to_string()), "too_old");
+    }
+    assert_eq!(terminal.modes(), "control - -");
+}

@@ -85,10 +85,10 @@ impl Args {
                 crane: crane.into(),
                 mode,
                 if_free: self.if_free,
-                listed_at: Some(cranes.listed_at),
+                listed_at: None,
                 operator: self.operator.clone(),
             };
-            target.assign(desk, &assign).with_context(|| target.to_string()).transpose()
+            target.assign(desk, &cranes, assign).with_context(|| target.to_string()).transpose()
         };
         // A host lists only the cranes that it is a console of. One that calls the host may be at any other.
         let (mut errors, mut others) = (Vec::new(), Vec::new());

@@ -26,6 +26,8 @@ pub struct Caller {
     who: Who,
     /// It had not connected before this. There is none if it has given up.
     connected_after: Option<Time>,
+    /// The start of a recent stall of this process. If all the machine stood still, the client may have been trying since then.
+    may_have_tried_from: Option<Time>,
     /// A time after it connected, and before this process read its request.
     pub(super) accepted_at: Time,
 }
@@ -56,11 +58,16 @@ pub(super) struct Commander {
 
 impl Caller {
     pub fn anybody() -> Self {
-        Self { who: Who::Anybody, connected_after: None, accepted_at: hawser::now() }
+        Self {
+            who: Who::Anybody,
+            connected_after: None,
+            may_have_tried_from: None,
+            accepted_at: hawser::now(),
+        }
     }
 
     pub fn operator(user: u32, connected_after: Option<Time>) -> Self {
-        Self { who: Who::Operator(user), connected_after, accepted_at: hawser::now() }
+        Self { who: Who::Operator(user), connected_after, ..Self::anybody() }
     }
 
     pub fn certified(
@@ -68,10 +75,12 @@ impl Caller {
         ports: TlsPorts,
         from: SocketAddr,
         [connected_after, accepted_at]: [Time; 2],
+        may_have_tried_from: Option<Time>,
     ) -> Self {
         Self {
             who: Who::Certified { chain: chain.into(), ports, from },
             connected_after: Some(connected_after),
+            may_have_tried_from,
             accepted_at,
         }
     }
@@ -82,12 +91,13 @@ impl Caller {
         self.connected_after.map_or(Time::default(), |it| given_at(it) + STARTS_WITHIN)
     }
 
-    /// When its take was given. With no date of its own, one that has waited for this process counts from the start of that wait.
+    /// When its take or assignment was given. With no date of its own, one that may have waited for this process counts from the start of that wait.
     pub(super) fn given_at(&self, listed_at: Option<u64>) -> Time {
         let waited_from =
             self.connected_after.filter(|&it| self.accepted_at - it > HAS_WAITED_FROM);
         listed_at
             .map(Time::from_nanos)
+            .or(self.may_have_tried_from)
             .or(waited_from)
             .map_or(self.accepted_at, |it| it.min(self.accepted_at))
     }

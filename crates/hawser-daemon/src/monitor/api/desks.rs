@@ -1,24 +1,16 @@
 //! A host's desks: which crane each has, and the commands that change that.
 
-use std::collections::HashMap;
-
 use axum::body::Bytes;
 use axum::extract::State;
 use axum::response::Response;
 use hawser::config::text::check_name;
-use hawser_proto::Time;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::caller::{Commander, STARTS_WITHIN};
+use super::caller::Commander;
 use super::cranes::Named;
 use super::{Api, Caller, Code, Problem, Shared, aside, json, parse};
 use crate::log::Action;
 use crate::switchboard::{Assignment, Cause, DeskState, Mode, Refusal, Switchboard};
-
-/// When each desk's last assignment came.
-#[derive(Default)]
-pub(super) struct Assignments(Mutex<HashMap<String, Time>>);
 
 #[derive(Serialize, Deserialize)]
 pub struct Desks {
@@ -33,15 +25,17 @@ pub struct Assign {
     pub mode: Mode,
     #[serde(default)]
     pub if_free: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub listed_at: Option<u64>,
     pub operator: Option<String>,
 }
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Unassign {
-    listed_at: Option<u64>,
-    operator: Option<String>,
+pub struct Unassign {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub listed_at: Option<u64>,
+    pub operator: Option<String>,
 }
 
 pub(super) async fn list(State(api): Shared, caller: Caller) -> Result<Response, Problem> {
@@ -72,18 +66,12 @@ pub(super) async fn assign(
         (Mode::Control, true) => Action::AssignIfFree,
         (Mode::Control, false) => Action::Assign,
     };
-    let (start_by, by) = (by.caller.start_by(listed_at), by.acting_for(operator.clone())?);
-    let accepted_at = by.caller.accepted_at;
+    let times = [by.caller.given_at(listed_at), by.caller.start_by(listed_at)];
+    let by = by.acting_for(operator.clone())?;
     command(api.clone(), by, name, (action, Some(crane.clone())), move |board, desk| {
-        api.assignments
-            .0
-            .lock()
-            .entry(desk.name.clone())
-            .and_modify(|it| *it = accepted_at.max(*it))
-            .or_insert(accepted_at);
         (desk.crane, desk.mode, desk.operator) =
             (Some(crane.clone()), Some(mode), operator.clone());
-        board.assign(&desk.name, Assignment { crane, mode, operator }, if_free, start_by)
+        board.assign(&desk.name, Assignment { crane, mode, operator }, if_free, times)
     })
     .await
 }
@@ -98,12 +86,7 @@ pub(super) async fn release(
     let (given_at, by) = (by.caller.released_at(listed_at), by.acting_for(operator)?);
     command(api.clone(), by, name, (Action::Unassign, None), move |board, desk| {
         (desk.crane, desk.mode, desk.operator) = Default::default();
-        // It gives nobody control. So it may be of any age, unless it would undo a later assignment.
-        let assignments = api.assignments.0.lock();
-        if given_at <= assignments.get(&desk.name).copied() {
-            return Err(Refusal::TooOld);
-        }
-        board.release(&desk.name, hawser::now() + STARTS_WITHIN)
+        board.release(&desk.name, given_at.ok_or(Refusal::TooOld)?)
     })
     .await
 }

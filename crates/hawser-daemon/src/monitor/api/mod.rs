@@ -25,7 +25,7 @@ use tokio::sync::Semaphore;
 pub(super) use self::caller::{Caller, STARTS_WITHIN};
 pub(super) use self::cranes::{List, Outcomes, Release, Take};
 pub(crate) use self::desks::Assign;
-pub(super) use self::desks::Desks;
+pub(super) use self::desks::{Desks, Unassign};
 pub(super) use self::problem::{Code, Problem};
 pub(crate) use self::process::{Reload, Reloads};
 use super::sampler::{SamplerHandle, Subject};
@@ -41,7 +41,6 @@ pub(super) struct Api {
     sampler: SamplerHandle,
     hooks: Hooks,
     listing: cranes::Listing,
-    assignments: desks::Assignments,
     streams: Arc<Semaphore>,
     refusals: Mutex<RateLimit>,
 }
@@ -93,7 +92,6 @@ impl Api {
             sampler,
             hooks,
             listing: cranes::Listing::default(),
-            assignments: desks::Assignments::default(),
             streams: Semaphore::new(events::MOST_STREAMS).into(),
             refusals: RateLimit::new(REFUSALS.0, REFUSALS.1).into(),
         }

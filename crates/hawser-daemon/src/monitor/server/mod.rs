@@ -168,7 +168,7 @@ impl Service {
                     let acceptor = port.credentials.config.clone().into();
                     tokio::spawn(self.clone().greet(
                         socket,
-                        (from, made_after),
+                        (from, made_after, backlog.recent_stall()),
                         connection,
                         acceptor,
                         for_callers.clone(),
@@ -182,7 +182,7 @@ impl Service {
     async fn greet(
         self,
         mut socket: TcpStream,
-        (from, made_after): (SocketAddr, Time),
+        (from, made_after, stalled_at): (SocketAddr, Time, Option<Time>),
         connection: Connection,
         acceptor: TlsAcceptor,
         ports: TlsPorts,
@@ -202,7 +202,7 @@ impl Service {
         match connection.run(acceptor.accept(socket).into_fallible()).await {
             Some(Ok(socket)) => {
                 let chain = socket.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
-                let caller = Caller::certified(chain, ports, from, [made_after, began]);
+                let caller = Caller::certified(chain, ports, from, [made_after, began], stalled_at);
                 if let Err(problem) = caller.may_call() {
                     self.api.log_refusal(from, problem.message);
                 }

@@ -12,12 +12,12 @@ use hawser::runtime::backlog::StreamEvent;
 use hawser::runtime::{Adapter, PeerKey, SendStream, StreamKey, Watcher};
 use hawser::stats::Failures;
 use hawser::{Direction, Error, now};
-use hawser_proto::{ConnectionEvent, Event, Time, Undelivered};
+use hawser_proto::{ConnectionEvent, Event, Time, TimeDelta, Undelivered};
 use rustc_hash::FxHashMap;
 
 use self::port::Port;
-use super::Cause;
 use super::note::{self, Answer, Mode, NOBODY, NoteReader, Offer};
+use super::{Cause, SAME_TIME};
 use crate::adapters::udp::UdpAdapter;
 use crate::log::{self, Logger, Losses, StreamLog};
 
@@ -32,6 +32,8 @@ pub(crate) struct DeskAdapter {
     hosts: FxHashMap<PeerKey, Host>,
     streams: FxHashMap<StreamKey, Stream>,
     held: Option<Held>,
+    /// When the last assignment that it has taken was given. Only the desk can order those of different hosts.
+    assigned_at: Time,
     /// The send streams to feed in the next turn.
     due: Vec<StreamKey>,
 }
@@ -63,18 +65,21 @@ struct Stream {
 
 impl DeskAdapter {
     pub fn new(gateways: UdpAdapter, logger: Logger) -> Self {
-        let (ports, last_port, hosts, streams, held, due) = Default::default();
-        Self { logger, gateways, ports, last_port, hosts, streams, held, due }
+        let (ports, last_port, hosts, streams, held, assigned_at, due) = Default::default();
+        Self { logger, gateways, ports, last_port, hosts, streams, held, assigned_at, due }
     }
 
-    fn handle_offer(&mut self, host: PeerKey, offer: Offer) {
+    fn handle_offer(&mut self, host: PeerKey, offer: Offer, sent_at: Time) {
         let known = self.hosts[&host].offer.as_ref().map(|it| it.ticket);
         let held = self.held.filter(|it| it.host == host);
         let is_new = known < Some(offer.ticket);
-        match &offer.assignment {
-            &Some((ref assignment, crane))
+        let given_at = sent_at - TimeDelta::from_nanos(offer.age_ns);
+        let is_overtaken = is_new && self.assigned_at > given_at + SAME_TIME;
+        match offer.assignment.as_ref().filter(|_| !is_overtaken) {
+            Some(&(ref assignment, crane))
                 if is_new || held.is_some_and(|it| it.mode != assignment.mode) =>
             {
+                self.assigned_at = self.assigned_at.max(given_at);
                 self.hold(Some(Held { host, crane, mode: assignment.mode }), is_new);
                 self.logger
                     .write(None, log::Event::of_desk(&offer.desk, Some(assignment), offer.cause));
@@ -138,9 +143,9 @@ impl DeskAdapter {
     fn handle_note_event(&mut self, key: StreamKey, event: Event<'_>) {
         let host = self.hosts.entry(key.peer()).or_default();
         match event {
-            Event::Delivered { seq, payload, .. } => {
+            Event::Delivered { seq, payload, sent_at, .. } => {
                 if let Some(offer) = host.reader.read(seq, payload) {
-                    self.handle_offer(key.peer(), offer);
+                    self.handle_offer(key.peer(), offer, sent_at);
                 }
             }
             Event::Connection(ConnectionEvent::LinkDown) => host.is_down = true,

@@ -52,6 +52,8 @@ struct Source {
     last: (Position, Time),
     /// The number after which the next process would go on.
     saved_number: u16,
+    /// The number that the translation has begun with.
+    first_number: u16,
     /// The timestamp from which the clock's rate is measured.
     since: (u32, Time),
     clock_rate: u64,
@@ -141,9 +143,19 @@ fn wall_ahead() -> TimeDelta {
 
 impl From<SavedSource> for Source {
     fn from(SavedSource { payload_types, position, unix_nanos, clock_rate }: SavedSource) -> Self {
-        let (translation, since, recent, is_taken) = Default::default();
+        let (translation, first_number, since, recent, is_taken) = Default::default();
         let (last, saved_number) = ((position, Time::from_nanos(unix_nanos)), position.number);
-        Self { payload_types, translation, last, saved_number, since, clock_rate, recent, is_taken }
+        Self {
+            payload_types,
+            translation,
+            last,
+            saved_number,
+            first_number,
+            since,
+            clock_rate,
+            recent,
+            is_taken,
+        }
     }
 }
 
@@ -171,6 +183,7 @@ impl Source {
                 time: last.time.wrapping_add(step.clamp(1, LONGEST_STEP) as u32),
                 ..last
             };
+            self.first_number = next.number;
             (self.translation, self.since) =
                 (Translation::between(own, next), (next.time, sent_at));
         }
@@ -199,14 +212,17 @@ impl Source {
         if sent_at < self.last.1 && numbers < 0 {
             return false;
         }
-        if numbers <= -MAX_MISORDER && silence < RESTART_AFTER && self.fits_earlier(out) {
-            return false;
-        }
-        let least = if silence >= RESTART_AFTER { 1 } else { 1 - MAX_MISORDER };
         // The clock's rate may not have been measured yet, so this goes by the fastest.
         let [back, ahead] =
             [TIME_STRAYS, silence + TIME_STRAYS].map(|it| ticks(it, CLOCK_RATES[0]).cast_signed());
         let time = i64::from(out.time.wrapping_sub(last.time).cast_signed());
+        // A camera that restarts with fixed offsets repeats its numbers and timestamps too, but from its first.
+        let may_be_restart = silence >= RESTART_AFTER
+            && (time < -back || (time < 0 && out.number == self.first_number));
+        if numbers <= 0 && !may_be_restart && self.fits_earlier(out) {
+            return false;
+        }
+        let least = if silence >= RESTART_AFTER { 1 } else { 1 - MAX_MISORDER };
         !(least..MAX_DROPOUT).contains(&numbers) || !(-back..=ahead).contains(&time)
     }
 
@@ -351,6 +367,17 @@ mod tests {
             let time = 90 * u32::from(number - 1);
             assert_eq!(pass(splice, b"BBBB", number, time, ms), (*b"AAAA", number, time));
         }
+    }
+
+    #[test]
+    fn after_a_silence_a_packet_that_is_sent_again_is_told_from_a_restart_with_fixed_offsets() {
+        let splice = &mut after(&[b"AAAA"], 0);
+        let mut send = |number: u16, ms| {
+            pass(splice, b"BBBB", number, u32::from(number - 1) / 20 * 45_000, ms).1
+        };
+        (1..=40).for_each(|number| _ = send(number, u64::from(number - 1) / 20 * 500));
+        assert_eq!([25, 40, 7, 21].map(|number| send(number, 750)), [25, 40, 7, 21]);
+        assert_eq!([send(41, 1_000), send(1, 1_300), send(2, 1_300)], [41, 42, 43]);
     }
 
     #[test]
