@@ -43,3 +43,8 @@ A command's answer waits up to 200 ms for the console's disk, if it changes a re
 ## What it does not cover
 
 Two faults: both disks lose a release, or the crane's does while a console with `take_waiting` has not heard of it. A crane with no list that boots from a backup with a release needs a take, since a disk may forbid.
+
+## A release that is not confirmed
+
+At first that was given again whatever the crane's term, which undid later takes ([VB10](../bugs/fixed/VB10-old-unconfirmed-release-undoes-a-take.md)). We had thought that the console could not know the crane's last term.
+But it gets control only by accepting an offer, and each offer names its term. So both kinds of release now have one rule, and the console asks for the crane's term without telling its own.

@@ -18,3 +18,8 @@ If it knew the state before the take was given, it need not ask, so the usual ta
 A crane that has restarted counts its last command from its start, which can only refuse a take.
 
 **What stays.** A take still fails if the crane names a controller that its console did not know of. That makes one of two takes at once fail, whichever was given first.
+
+**A crane that has booted** at first said that it had never had a command. But it has only forgotten them ([VD4](../bugs/fixed/VD4-held-take-outlives-a-later-take-and-a-boot.md)), so it counts from its start too.
+
+**A take of a waiting crane** was guarded by a guess: a console that had last heard the crane wait took the next "nobody" for a release, and failed any take, however new.
+The age makes that needless. `take --waiting` is now a condition of the command, which the crane's answer must meet.

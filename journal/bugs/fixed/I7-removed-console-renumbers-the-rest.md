@@ -12,6 +12,6 @@ Found by the outside test of control (a model).
 
 **Cost.** Such a file needs an edit, and the crane does not restart with it in that boot.
 
-**What stays open.** A console that restarts with such a file remembers no number, and is cut off.
+**A console's start** remembered no number at first, and was cut off in silence. It now saves a number that is not written, and refuses such a file too. Until that is mended it is down, as with any other mistake. Test: `neither_end_starts_with_a_list_in_which_a_console_has_slid_even_after_a_boot`, which failed before.
 
 **Tests.** The two about numbers in `handover_reloads`.

@@ -12,7 +12,7 @@ Found by the outside test of operations (a model).
 
 **Rejected.** A `WrongVersion` is no evidence: anyone can cause one, and a relay does not pass it on.
 
-**Still open.** If the controller is upgraded before its crane, the program of 0.2 makes the takeover. Only the order of the steps can prevent that.
+**What no fix can mend.** If the controller is upgraded first, a crane and a standby of 0.2 make the takeover between them. No program of a later version takes part, or speaks their protocol. [The manual](../../../docs/limits.md#what-no-transport-can-do) lists it.
 
 **Cost.** A crane whose controller dies during the upgrade needs a take.
 

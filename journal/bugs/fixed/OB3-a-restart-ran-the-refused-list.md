@@ -14,4 +14,6 @@ Found by the outside test of the operator's tools (a model).
 
 **Test.** `a_restart_refuses_a_standby_that_has_slid_as_a_mistake_in_the_file`. It failed before the fix.
 
-**Not covered.** After a boot there is no copy, so the slid list runs. With `takeover_after`, a reload then refuses the right one. A restart takes a standby's written number.
+**After a boot** there is no copy, so at first the slid list ran. The numbers are now in the line itself, which the disk has too. Test: `neither_end_starts_with_a_list_in_which_a_console_has_slid_even_after_a_boot`, which failed before.
+
+**Not covered.** A start takes a standby's written number.

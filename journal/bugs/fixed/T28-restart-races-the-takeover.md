@@ -25,3 +25,13 @@ A lead: a controller whose session still sends, but which cannot hear, kept the 
 
 The crane made offers to a standby once its controller had answered nothing for `takeover_after`, and obeyed one that had confirmed them quickly for a second. In virtual time that replaced a deaf controller within 6 s, and a cut of the crane's own uplink moved nothing.
 But seed 51 of the swarm of consoles failed: the crane moved 9 ms after a command had arrived, and the judge allows a takeover only after silence. It was not checked whether that controller was deaf. The promise and its judge must first say what a deaf controller is.
+
+## The fix of that lead
+
+The controller knows that it hears nothing, and the crane does not. So it says for how long, in the Yield frame by which it owns up to stalls. A standby whose own calls have gone unanswered in the last 3 s says that it is no better, so a fault of the crane's uplink moves nothing. The crane needs no change.
+
+The judges now allow a takeover if every way from the crane to its controller was cut for `takeover_after`, and some way to the standby was not.
+
+**Cost.** A standby that has lately missed the crane does not replace a controller that stalls either. Deafness counts only while the controller asks for answers, and not in a rush. At first it always did, and an idle crane moved after its own outage.
+
+**Test.** `a_controller_that_sends_but_does_not_hear_is_replaced_unless_the_standby_is_as_deaf`. It failed before the fix.

@@ -25,7 +25,7 @@ By a second black-box test, on real processes. It found two faults. Each now has
 - **The refused unit won the id when the crane restarted,** in 6 runs of 7, since systemd keeps starting it. A refusal is now recorded in a file `refused-ID-HASH`, and holds until the unit's id or directory changes, or that file is removed. The error names it.
 - **A reload that was refused for its id first ended the connection,** for 2.2 s. The ids are now taken before anything stops. Test: `a_reload_to_an_id_that_another_crane_has_changes_nothing`.
 
-Not covered: `hawser check` does not compare two units' ids, and two endpoints of one process do not refuse each other.
+Not covered: `hawser check` does not compare two units' ids.
 
 ## The second attack
 
@@ -35,3 +35,7 @@ The test is as it was again, and the directory is made, unless its name ends in 
 ## Two consoles
 
 Two initiators with one id and one directory wrote over each other's `generation-ID`. Each now has a file of its own too. Test: `two_consoles_with_one_id_and_one_directory_each_keep_their_cranes_generation`, which failed before.
+
+## Two endpoints of one process
+
+A process does not meet its own locks, so they did not refuse each other. Each claim now names its endpoint. Test: `two_endpoints_of_one_process_do_not_share_a_cranes_file`, which failed before.

@@ -151,7 +151,7 @@ class Site(Rig):
             for way in ways:
                 wire.set_exit(way, state)
         if state != "pass":
-            self.note("cut", node=node)
+            self.note("cut", node=node, ways=list(ways))
 
     def take(self, node: str) -> bool:
         """Takes the crane, once this console has heard who has it."""

@@ -177,8 +177,11 @@ def judge(record: Record) -> Judgement:
             is_releasing = any(
                 c["node"] == old and not c["ok"] and c["began"] < it["t"] and c["t"] > before["t"] for c in releases
             )
-            if heard or not (silent or is_releasing):
-                fail("reason", it, f"{new} got the crane from {old} with no take and no silence")
+            links = [n for n in record if n["kind"] in ("cut", "heal") and n["node"] == old]
+            link = next((n for n in reversed(links) if n["t"] < it["t"] - SLACK), {})
+            is_deaf = "down" in link.get("ways", []) and link["t"] < it["t"] - TAKEOVER_AFTER
+            if not is_deaf and (heard or not (silent or is_releasing)):
+                fail("reason", it, f"{new} got the crane from {old} with no take, silence or deafness")
     for it in takes:
         if it["ok"] and it["node"] not in controllers(it["began"], it["t"]):
             fail("take-done", it, f"{it['node']}'s take succeeded, and the crane did not name it")

@@ -187,10 +187,11 @@ fn a_console_whose_disk_cannot_take_a_release_raises_an_alarm_and_writes_it_late
     wait_for_files(&fixture, "north.state", "released", 1);
 }
 
-/// Demands that the crane does not start, and returns its exit status and its complaint.
-fn refusal(fixture: &Fixture) -> (Option<i32>, String) {
+/// Demands that a file does not start, and returns its exit status and its complaint.
+fn refusal(fixture: &Fixture, file: &str) -> (Option<i32>, String) {
     let errors = fs::File::create(fixture.path("errors")).unwrap();
-    let mut crane = Program(fixture.command("endpoint crane.toml").stderr(errors).spawn().unwrap());
+    let mut crane =
+        Program(fixture.command(&format!("endpoint {file}")).stderr(errors).spawn().unwrap());
     eventually("it gives up", || crane.has_ended());
     (crane.0.wait().unwrap().code(), fixture.read("errors"))
 }
@@ -199,11 +200,15 @@ fn refusal(fixture: &Fixture) -> (Option<i32>, String) {
 fn a_restart_refuses_a_standby_that_has_slid_as_a_mistake_in_the_file() {
     let Some(()) = in_own_network() else { return };
     let (fixture, [crane, _north, _south]) = start_guides(&["takeover_after"]);
-    assert_eq!(refusal(&fixture).0, Some(1), "another process is no mistake in the file");
+    assert_eq!(
+        refusal(&fixture, "crane.toml").0,
+        Some(1),
+        "another process is no mistake in the file"
+    );
     drop(crane);
     let east = format!("'east', public_key = '{}' }}, {{ name = 'south',", random_key().public());
     fixture.edit("crane.toml", "'south',", &east);
-    let (status, errors) = refusal(&fixture);
+    let (status, errors) = refusal(&fixture, "crane.toml");
     assert!(
         errors.contains("consoles[south]") && errors.contains("write `number = 1`"),
         "{errors}"
@@ -220,11 +225,16 @@ fn an_upgrade_refuses_a_list_in_which_the_controller_has_slid() {
     let (fixture, [crane, north, south]) = start_guides(&["takeover_after"]);
     fixture.run(&command("take", &south));
     drop((crane, north));
-    // Version 0.3 writes only three words there.
-    let place = fixture.runtime_directory().display().to_string();
-    sh(&fixture, &format!("sed -i -E '1s/( [^ ]+){{2}}$//' {place}/*hawser-crane-*"));
+    // Version 0.3 writes only three words in the first row, and no numbers in the last.
+    let copy =
+        sh(&fixture, &format!("ls {}/*hawser-crane-*", fixture.runtime_directory().display()));
+    let text = fs::read_to_string(copy.trim()).unwrap();
+    let (first, line) = text.split_once('\n').unwrap();
+    let line = format!("{}version 2 0", line.split_once("version").unwrap().0);
+    let (first, sum) = (first.rsplit_once(' ').unwrap().0, fnv(&line.replace('\n', " ")));
+    fs::write(copy.trim(), format!("{first}\n{line} {sum:x} \n")).unwrap();
     fixture.edit("crane.toml", "{ name = 'north'", "#");
-    let (status, errors) = refusal(&fixture);
+    let (status, errors) = refusal(&fixture, "crane.toml");
     assert!(status == Some(2) && errors.contains("by default `number = 1`"), "{errors}");
     fixture.edit("crane.toml", "'south',", "'south', number = 1,");
     assert_eq!(next_named(&fixture.start("endpoint crane.toml")).as_deref(), Some("south"));
@@ -247,6 +257,65 @@ fn a_backup_from_before_a_take_does_not_release_the_crane() {
             matches!(it, Event::NewEpoch { .. })
         });
     }
+}
+
+/// The crane is off when it is released.
+#[test]
+fn a_backup_with_a_release_that_was_not_confirmed_undoes_no_later_take() {
+    let Some(()) = in_own_network() else { return };
+    for fixture in [files_with_no_list(), guides_files()] {
+        let [crane, north] = start(&fixture, ["crane", "north"]);
+        eventually("it is heard", || cranes(&north).unheard.is_empty());
+        fixture.run(&command("take", &north));
+        drop(crane);
+        fixture.refuses(&command("release", &north), &["not confirmed"]);
+        wait_for_files(&fixture, "north.state", "released", 1);
+        drop(north);
+        sh(&fixture, "tar cf backup north.state");
+        let [_crane, north] = start(&fixture, ["crane", "north"]);
+        expect_named(&north, None);
+        fixture.run(&command("take", &north));
+        drop(north);
+        sh(&fixture, "tar xf backup");
+        fixture.remove_traces();
+        start(&fixture, ["north"])[0].wait_for(|it| {
+            assert_ne!(*it, Event::Controller { console: None });
+            matches!(it, Event::NewEpoch { .. })
+        });
+    }
+}
+
+#[test]
+fn neither_end_starts_with_a_list_in_which_a_console_has_slid_even_after_a_boot() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, services) = start_guides(&["takeover_after"]);
+    wait_for_files(&fixture, "state", "version", 2);
+    eventually("south has saved its number", || {
+        !sh(&fixture, "cat south.state/*[!w] || :").is_empty()
+    });
+    drop(services);
+    fixture.boot();
+    for file in ["crane.toml", "south.toml"] {
+        fixture.edit(file, "{ name = 'north'", "#");
+        let (status, errors) = refusal(&fixture, file);
+        assert!(status == Some(2) && errors.contains("write `number = 1`"), "{errors}");
+        fixture.edit(file, "'south',", "'south', number = 1,");
+        fixture.start(&format!("endpoint {file}"));
+    }
+}
+
+#[test]
+fn two_endpoints_of_one_process_do_not_share_a_cranes_file() {
+    let Some(()) = in_own_network() else { return };
+    let sites = [files_with_no_list(), files_with_no_list()];
+    sites[1].edit(
+        "crane.toml",
+        "state_directory",
+        &format!("state_directory = {:?} #", sites[0].path("state")),
+    );
+    sites[1].edit("crane.toml", ":7320", ":7321");
+    let [first, second] = sites.each_ref().map(|it| hawser::Endpoint::open(it.path("crane.toml")));
+    assert!(first.is_ok() && second.is_err_and(|it| it.to_string().contains("the same id")));
 }
 
 #[test]

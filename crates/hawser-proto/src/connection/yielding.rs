@@ -1,4 +1,4 @@
-//! A controller's own word that a standby should have its crane: because its endpoint drains, or because it misses its deadlines.
+//! A controller's own word that a standby should have its crane: because its endpoint drains, it misses its deadlines, or it does not hear the crane.
 //!
 //! The crane cannot tell a controller that limps from a radio that fades. The controller can, so it says how much time it has lost.
 
@@ -30,6 +30,9 @@ pub struct Yielding {
     /// Its last tick, and the deadline that it had then.
     ticked_at: Time,
     deadline: Option<TimeDelta>,
+    /// For how long nothing has come from the crane, and how much of that its own ticks were late.
+    silence: TimeDelta,
+    absence: TimeDelta,
 }
 
 impl Yielding {
@@ -54,15 +57,29 @@ impl Yielding {
         }
     }
 
+    /// Call it at each tick, with how late that is. A controller that stood still may have the crane's packets waiting.
+    pub fn count_silence(&mut self, silence: TimeDelta, late_by: TimeDelta) {
+        (self.silence, self.absence) = (silence, silence.min(self.absence + late_by));
+    }
+
+    /// Something has come from the crane. Returns whether that must now be told that it is heard again.
+    pub fn hear(&mut self) -> bool {
+        std::mem::take(&mut self.silence) - std::mem::take(&mut self.absence) >= TOLD_FROM
+    }
+
     pub fn forget_stalls(&mut self) {
         (self.lost, self.stalls, self.forget_at) = Default::default();
     }
 
-    pub fn frame(&self, now: Time) -> Option<Yield> {
+    /// It tells of silence only in a packet that `wants_answer`, since an idle crane may not have sent anything.
+    pub fn frame(&self, now: Time, wants_answer: bool) -> Option<Yield> {
         match self.leaves_at {
             Some(at) if at <= now => Some(Yield::Now),
-            _ => (self.lost >= TOLD_FROM && now - self.stalled_at < TOLD_FOR)
-                .then_some(Yield::Lost(self.lost)),
+            _ => {
+                let stalled = (now - self.stalled_at < TOLD_FOR).then_some(self.lost);
+                let deaf = wants_answer.then(|| self.silence - self.absence);
+                stalled.max(deaf).filter(|&it| it >= TOLD_FROM).map(Yield::Lost)
+            }
         }
     }
 }

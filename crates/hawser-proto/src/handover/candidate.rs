@@ -28,6 +28,8 @@ pub struct Candidate {
     /// It has released control, but the crane still names it and has lost the session that could carry the
     /// Release frame.
     needs_session: bool,
+    /// Its release is from a disk, which may be old, and was given in this term. It first asks for the crane's.
+    old_release: Option<Term>,
     /// The crane has last said that it waits for a take.
     crane_waits: bool,
     /// It then asks for the crane with no command.
@@ -39,8 +41,8 @@ pub struct Candidate {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Command {
     /// `from` is the controller that it knew of first. After it has stopped asking, it only waits to hear
-    /// whether its last offer was confirmed.
-    Take { from: Option<Option<Console>>, is_asking: bool },
+    /// whether its last offer was confirmed. `if_waiting` lets it fail at a crane that does not wait for a take.
+    Take { from: Option<Option<Console>>, is_asking: bool, if_waiting: bool },
     /// Only the crane knows whether this console has control: an answer may have been lost, or have gone to an
     /// earlier process. So it is always asked.
     Release,
@@ -62,6 +64,7 @@ impl Candidate {
             bound_to: None,
             command: None,
             needs_session: false,
+            old_release: None,
             crane_waits: false,
             takes_waiting: take_waiting && !standby,
             stands_by_as: Intent::StandBy,
@@ -95,6 +98,7 @@ impl Candidate {
             Some(Command::Take { is_asking: true, .. }) => {
                 Request { intent: Intent::Take, ..self.usual }
             }
+            None if self.old_release.is_some() => Request { intent: Intent::Full, ..self.usual },
             None if self.crane_waits && self.takes_waiting && !self.has_released() => {
                 Request { intent: Intent::TakeWaiting, ..self.usual }
             }
@@ -161,7 +165,7 @@ impl Candidate {
         if is_retry && self.has_moved_on() {
             return Err(HandoverError::Overtaken);
         }
-        self.start(Command::Take { from: self.known, is_asking: true })?;
+        self.start(Command::Take { from: self.known, is_asking: true, if_waiting: false })?;
         self.bound_to.take_if(|_| !is_retry);
         Ok(())
     }
@@ -176,9 +180,20 @@ impl Candidate {
         }
     }
 
+    /// The same, unless the crane says that it waits for a take.
+    pub fn expect_waiting(&mut self) {
+        if let Some(Command::Take { if_waiting, .. }) = &mut self.command {
+            *if_waiting = true;
+        }
+        if !self.crane_waits {
+            self.challenge = SessionId(0);
+        }
+    }
+
     /// A console that has been told that the crane is not its own only asks whether that still holds.
     pub fn release(&mut self) -> Outcome {
         self.start(Command::Release)?;
+        self.old_release = None;
         if self.may_control {
             self.repeat_release();
         }
@@ -188,6 +203,26 @@ impl Candidate {
     /// It tells the crane of a release until that has arrived, or a take has succeeded.
     pub fn repeat_release(&mut self) {
         self.usual.intent = Intent::Watch;
+    }
+
+    /// The same, unless the crane has obeyed a take in a later term than this.
+    pub fn repeat_release_of(&mut self, term: Term) {
+        self.repeat_release();
+        self.old_release = Some(term);
+    }
+
+    /// The last term in which it can have had control before its release, if it knows that. `offered` is that of its last offer.
+    pub fn release_term(&self, offered: Term) -> Option<Term> {
+        let has_heard = self.known.is_some() || offered != Term::NONE;
+        self.old_release.or(has_heard.then(|| self.usual.term.later(offered)))
+    }
+
+    /// Takes in the term of a crane that no other console has. If that has obeyed a command since an old release, this
+    /// console asks to resume, which a released crane refuses.
+    pub fn hear_term(&mut self, term: Term) {
+        if self.old_release.take().is_some_and(|it| term.is_after(it)) && self.command.is_none() {
+            (self.usual.intent, self.needs_session) = (Intent::Resume, false);
+        }
     }
 
     fn start(&mut self, command: Command) -> Outcome {
@@ -218,14 +253,22 @@ impl Candidate {
     }
 
     /// Takes in a Busy. One that names this console is about another of its processes, and changes no wish.
-    pub fn handle_busy(
+    pub fn handle_busy(&mut self, control: ControlState, challenge: SessionId) -> Option<Outcome> {
+        (self.crane_waits, self.is_challenged) = (false, false);
+        let outcome = self.handle_refusal(control, challenge);
+        match control.controller {
+            Some(other) if other != self.own => self.old_release = None,
+            _ => self.hear_term(control.term),
+        }
+        outcome
+    }
+
+    fn handle_refusal(
         &mut self,
         ControlState { term, controller }: ControlState,
         challenge: SessionId,
     ) -> Option<Outcome> {
-        // Only a take ends that wait. So if nobody is in control now, another console has taken and released it.
-        let has_waited = std::mem::take(&mut self.crane_waits);
-        (self.known, self.challenge, self.is_challenged) = (Some(controller), challenge, false);
+        (self.known, self.challenge) = (Some(controller), challenge);
         if controller == Some(self.own) && self.command == Some(Command::Release) {
             self.repeat_release();
         }
@@ -249,9 +292,9 @@ impl Candidate {
             Command::Release => Err(HandoverError::NotInControl),
             Command::Take { .. } if has_moved_on && is_new_term => Err(HandoverError::Overtaken),
             Command::Take { .. } if has_moved_on => Err(HandoverError::NoAnswer),
-            Command::Take { from, .. } => {
+            Command::Take { from, if_waiting, .. } => {
                 let is_known = *from.get_or_insert(controller) == controller;
-                if controller.map_or(!has_waited, |_| is_known) {
+                if (controller.is_none() || is_known) && (self.crane_waits || !*if_waiting) {
                     return None;
                 }
                 Err(HandoverError::Overtaken)
@@ -263,11 +306,8 @@ impl Candidate {
 
     /// Takes in a Wait from a crane that waits for a take. The term stays, since it may be news to another host.
     pub fn handle_waiting(&mut self, challenge: SessionId) -> Option<Outcome> {
-        self.crane_waits = false;
-        let outcome =
-            self.handle_busy(ControlState { term: self.usual.term, controller: None }, challenge);
-        (self.crane_waits, self.is_challenged) = (true, true);
-        outcome
+        (self.crane_waits, self.is_challenged, self.old_release) = (true, true, None);
+        self.handle_refusal(ControlState { term: self.usual.term, controller: None }, challenge)
     }
 
     /// Takes in a Wait that only brings a challenge.

@@ -208,15 +208,30 @@ fn of_two_takes_that_end_the_wait_at_once_one_fails() {
     assert!(outcomes.contains(&Ok(())) && outcomes.contains(&Err(HandoverError::Overtaken)));
 }
 
-/// Otherwise `hawser take --waiting` would undo that release.
-#[test]
-fn a_take_of_a_waiting_crane_fails_if_another_console_has_taken_and_released_it() {
+/// A has last heard that the crane waits, and is cut off. B has since taken and released it.
+fn with_a_missed_release() -> Port {
     let mut port = Port::open(lossless(9), 2, None);
     port.boot();
     port.run(SECOND);
     port.partition(A, CUT);
     assert_eq!([port.take(B), port.release(B)], [Ok(()); 2]);
+    port.run(100 * MS);
+    port
+}
+
+#[test]
+fn a_take_succeeds_after_a_release_that_its_console_has_missed() {
+    let mut port = with_a_missed_release();
     port.start_take(A).unwrap();
+    port.partition(A, WHOLE);
+    assert_eq!(port.await_outcome(A), Ok(()));
+}
+
+/// Otherwise `hawser take --waiting` would undo that release.
+#[test]
+fn a_take_of_a_waiting_crane_fails_if_another_console_has_taken_and_released_it() {
+    let mut port = with_a_missed_release();
+    port.command(A, |it, now| it.take_if_waiting(now, now)).unwrap();
     port.partition(A, WHOLE);
     assert_eq!(port.await_outcome(A), Err(HandoverError::Overtaken));
     port.expect_controller(None);

@@ -60,6 +60,18 @@ fn a_restart_of_the_crane_does_not_let_an_older_take_undo_a_release() {
 }
 
 #[test]
+fn a_boot_of_the_crane_does_not_let_an_older_take_follow_a_later_one() {
+    let mut port = Port::open(lossless(1), 3, None);
+    let given_at = port.now();
+    port.run(100 * MS);
+    port.take(C).unwrap();
+    port.boot_from(None);
+    assert_eq!(take_given_at(&mut port, B, given_at), Err(HandoverError::Overtaken));
+    port.boot();
+    assert_eq!(port.take(B), Ok(()));
+}
+
+#[test]
 fn a_standbys_release_that_has_failed_does_not_keep_a_booted_crane_waiting() {
     for is_off in [true, false] {
         let mut port = Port::open(lossless(1), 2, None);

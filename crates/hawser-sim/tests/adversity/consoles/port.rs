@@ -15,6 +15,8 @@ use crate::rig::*;
 pub const VIDEO: usize = 1;
 /// The longest that a command may take to have its effect or to fail.
 pub const COMMAND_TIME: Nanos = 3 * SECOND;
+/// A crane knows so soon that its controller hears it again.
+const HEALS_WITHIN: Nanos = 150 * MS;
 
 pub struct Port {
     rig: Rig,
@@ -26,6 +28,8 @@ pub struct Port {
     releases: Vec<(Nanos, usize)>,
     starts: Vec<(Nanos, usize)>,
     boots: Vec<Nanos>,
+    /// When each hop of each end was last cut or repaired: from the end, and towards it.
+    cuts: Vec<(Nanos, [usize; 2], [bool; 2])>,
     /// How many events there had been at each restart of the crane. A new process has its first at that very time.
     events_at_restarts: Vec<usize>,
     /// How often a console's later term may stop the crane, because the test has set its clock back or has cloned it.
@@ -88,6 +92,7 @@ impl Port {
             releases,
             starts,
             boots,
+            cuts: Vec::new(),
             events_at_restarts,
             allowed_stops,
             allows_yielding: false,
@@ -166,6 +171,20 @@ impl Port {
     /// Cuts or repairs all of an end's hops: from it, and towards it.
     pub fn partition(&mut self, end: usize, cut: [bool; 2]) {
         (0..self.ends[end].config.paths.len()).for_each(|path| self.set_cut(end, path, cut));
+    }
+
+    pub fn set_cut(&mut self, end: usize, path: usize, cut: [bool; 2]) {
+        self.cuts.push((self.rig.now(), [end, path], cut));
+        self.rig.set_cut(end, path, cut);
+    }
+
+    /// Whether every way from the crane to this console was cut at this time.
+    fn was_deaf(&self, end: usize, at: Nanos) -> bool {
+        let was_cut = |hop, way: usize| {
+            self.cuts.iter().rfind(|it| it.0 <= at && it.1 == hop).is_some_and(|it| it.2[way])
+        };
+        (0..self.ends[end].config.paths.len())
+            .all(|path| was_cut([CRANE, path], 0) || was_cut([end, path], 1))
     }
 
     /// When an end told its application of each controller, and that controller's end. It begins with the first take.
@@ -256,7 +275,7 @@ impl Port {
         }
     }
 
-    /// Each change of controller follows a command or a long silence, and a restart is no reason. Each boot leaves the
+    /// Each change of controller follows a command, or a long silence or deafness, and a restart is no reason. Each boot leaves the
     /// crane with no controller, whatever its disk has.
     fn expect_a_reason_for_each_change(&self) {
         let told = self.told(CRANE);
@@ -277,7 +296,15 @@ impl Port {
                 .max();
             let silence = at - last_heard.unwrap_or(0).max(started);
             let is_silent = self.takeover_after.is_some_and(|limit| silence >= limit);
-            let taken_over = old.is_some() && new.is_some() && (is_silent || self.allows_yielding);
+            let is_deaf = |old, new, limit| {
+                let mut times = (at - HEALS_WITHIN - limit..at - HEALS_WITHIN).step_by(MS as usize);
+                !self.was_deaf(new, at - HEALS_WITHIN) && times.all(|it| self.was_deaf(old, it))
+            };
+            let taken_over = old.zip(new).is_some_and(|(old, new)| {
+                is_silent
+                    || self.allows_yielding
+                    || self.takeover_after.is_some_and(|limit| is_deaf(old, new, limit))
+            });
             let is_boot =
                 |boot: &Nanos| self.started_at(CRANE, before + 1) < *boot && *boot <= started;
             let booted = self.boots.iter().any(is_boot);

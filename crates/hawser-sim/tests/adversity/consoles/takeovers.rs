@@ -142,3 +142,21 @@ fn a_spare_can_take_a_crane_at_any_relay_of_the_pool() {
         }
     }
 }
+
+#[test]
+fn a_controller_that_sends_but_does_not_hear_is_replaced_unless_the_standby_is_as_deaf() {
+    for (via, limit) in VIAS.into_iter().flat_map(|via| [(via, 500 * MS), (via, 2 * SECOND)]) {
+        let mut port = Port::open(lossless(1).all_via(via), 2, Some(limit));
+        let outages = (0..12).map(|it| (CRANE, [true, false], limit + it * it * 30 * MS));
+        for (end, cut, length) in outages.chain([(A, [false, true], limit - 100 * MS)]) {
+            port.partition(end, cut);
+            port.run(length);
+            port.partition(end, WHOLE);
+            port.run(4 * SECOND);
+        }
+        assert_eq!(port.controllers(CRANE), [Some(A)], "{via:?}");
+        port.partition(A, [false, true]);
+        port.run(limit + SECOND);
+        assert_eq!(port.controllers(CRANE), [Some(A), Some(B)], "{via:?}");
+    }
+}

@@ -2,7 +2,8 @@
 //!
 //! A crane's file is named by its id, but unrelated connections may have the same id, and the package's units share
 //! one directory. So a responder locks one byte of the directory's `ids.lock`, which its id and its own key pick.
-//! Processes with one key are one end, and share that byte.
+//! Processes with one key are one end, and share that byte. The endpoints of one process share its locks, so it keeps
+//! them apart by itself.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -25,22 +26,31 @@ static OPEN: Mutex<BTreeMap<PathBuf, Weak<Locks>>> = Mutex::new(BTreeMap::new())
 
 struct Locks {
     file: Uninherited<File>,
-    /// How many claims there are to each byte.
-    claims: Mutex<BTreeMap<i64, usize>>,
+    /// Each claim to each byte.
+    claims: Mutex<BTreeMap<i64, Vec<Claimant>>>,
 }
+
+/// One endpoint, and so are its clones.
+#[derive(Clone, Default)]
+pub struct Claimant(Arc<()>);
 
 /// Holds the id until it is dropped.
 pub struct Claim {
     locks: Arc<Locks>,
     byte: i64,
+    by: Claimant,
 }
 
-/// Another process holds the id with another key, or did when this key last tried. This file records that.
+/// Another process or endpoint holds the id with another key, or did when this key last tried. This file records that.
 pub struct Taken(pub PathBuf);
 
 impl Claim {
     /// There is none if the directory is missing or fails, which must not keep a crane from starting.
-    pub fn make(directory: &Path, config: &ConnectionConfig) -> Result<Option<Self>, Taken> {
+    pub fn make(
+        directory: &Path,
+        config: &ConnectionConfig,
+        by: &Claimant,
+    ) -> Result<Option<Self>, Taken> {
         let key = hash(config.key.public().to_string()).cast_signed().rem_euclid(KEYS);
         // A supervisor keeps starting a process that was refused. It must not win while the other one restarts.
         let refusal = directory.join(format!("refused-{}-{key:08x}", config.id));
@@ -52,7 +62,7 @@ impl Claim {
             fs::create_dir_all(directory).ok();
         }
         for tried in 0..LOCK_TRIES as u32 {
-            match Self::lock(directory, i64::from(config.id.0) * KEYS + key) {
+            match Self::lock(directory, i64::from(config.id.0) * KEYS + key, by) {
                 Ok(claim) if claim.is_contested() => drop(claim),
                 other => return Ok(other.ok()),
             }
@@ -63,7 +73,7 @@ impl Claim {
         Err(Taken(refusal))
     }
 
-    fn lock(directory: &Path, byte: i64) -> io::Result<Self> {
+    fn lock(directory: &Path, byte: i64, by: &Claimant) -> io::Result<Self> {
         let (directory, mut open) = (directory.canonicalize()?, OPEN.lock());
         let locks = match open.get(&directory).and_then(Weak::upgrade) {
             Some(locks) => locks,
@@ -77,23 +87,34 @@ impl Claim {
         };
         let mut claims = locks.claims.lock();
         lock_byte(&locks.file, byte)?;
-        *claims.entry(byte).or_default() += 1;
+        claims.entry(byte).or_default().push(by.clone());
         drop(claims);
-        Ok(Self { locks, byte })
+        Ok(Self { locks, byte, by: by.clone() })
     }
 
     fn is_contested(&self) -> bool {
         let first = self.byte - self.byte % KEYS;
         let mut others = [first..self.byte, self.byte + 1..first + KEYS].into_iter();
-        others.any(|bytes| is_locked_by_another(&self.locks.file, bytes).unwrap_or(false))
+        let claims = self.locks.claims.lock();
+        others.any(|bytes| {
+            claims.range(bytes.clone()).flat_map(|it| it.1).any(|it| *it != self.by)
+                || is_locked_by_another(&self.locks.file, bytes).unwrap_or(false)
+        })
+    }
+}
+
+impl PartialEq for Claimant {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
     }
 }
 
 impl Drop for Claim {
     fn drop(&mut self) {
         let mut claims = self.locks.claims.lock();
-        let count = claims.entry(self.byte).and_modify(|it| *it -= 1).or_default();
-        if *count == 0 {
+        let all = claims.entry(self.byte).or_default();
+        all.swap_remove(all.iter().position(|it| *it == self.by).expect("it was entered"));
+        if all.is_empty() {
             claims.remove(&self.byte);
             unlock_byte(&self.locks.file, self.byte).ok();
         }

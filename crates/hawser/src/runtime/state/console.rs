@@ -1,25 +1,25 @@
-//! What an initiator remembers of its responder: the highest generation, and a release.
+//! What an initiator remembers of its responder: the highest generation, a release, and its own number.
 //!
 //! The crane keeps its release too, so no single disk undoes one. The line's standing says what the console has:
 //!
 //! | standing | the release | after a start, the console |
 //! | --- | --- | --- |
-//! | `Stopped` | is not confirmed | gives it again |
-//! | `Released` | is confirmed, in the line's term | gives it again, unless the crane knows of a later command |
+//! | `Stopped` | was given before the crane was heard | gives it again |
+//! | `Released` | was given by the line's term | gives it again, unless the crane has obeyed a take in a later term |
 //! | `Untaken` | has ended, or there was none | does as its settings say |
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use hawser_proto::{Connection, ControlRecord, CraneControl, Standing, Term};
+use hawser_proto::{Connection, ControlRecord, CraneControl, Standing};
 use parking_lot::Mutex;
 
 use super::file::StateFile;
 use super::line::{Line, List, hash};
 use super::merge::{generations_of, merge};
 use super::trace::Trace;
-use super::{Retry, error, unit_of, writers};
+use super::{Retry, error, numbers, unit_of, writers};
 use crate::config::{ConfigError, PeerSettings};
 use crate::runtime::clock::now;
 
@@ -52,6 +52,8 @@ impl ConsoleState {
 
         let traces =
             Vec::from_iter([Trace::of_key(peer), Trace::of_file(peer)].into_iter().flatten());
+        let last = traces.iter().find_map(Trace::read).or_else(|| files.as_ref()?[1].line()?.ok());
+        last.iter().try_for_each(|it| numbers::check(peer, it))?;
         let read = |line: Option<Line>| Some(list.record(&line.filter(|it| list.is_named_in(it))?));
         let [of_id, own] = [0, 1].map(|it| read(files.as_ref()?[it].line()?.ok()));
         let traced = traces.iter().map(|it| read(it.read()));
@@ -61,6 +63,10 @@ impl ConsoleState {
         // Even a file that has this record needs a guard, and may name the crane by a key that is on its way out.
         if kept != ControlRecord::default() {
             state.save();
+        } else if last.is_some() || peer.consoles.2.contains(&peer.config.peers[0].console) {
+            // The crane checks the numbers too, so a disk that cannot take this one is worth no alarm.
+            state.save();
+            state.is_saving = false;
         }
         Ok(state)
     }
@@ -71,17 +77,15 @@ impl ConsoleState {
         let remembered = remembered.filter(|it| self.list.is_named_in(it));
         let remembered = remembered.map(|it| self.list.record(&it));
         let generations = merge(remembered.into_iter().chain([self.kept])).generations;
-        let is_confirmed = self.kept.standing == Standing::Released && self.kept.term != Term::NONE;
-        let record = match connection.config().handover {
-            // With a term and no control, it only stands by.
-            _ if is_confirmed => self.kept,
-            Some(_) => remembered.unwrap_or_default(),
-            // With no list there is no other console, and a new connection asks for control.
-            None => ControlRecord::default(),
-        };
+        // With no list there is no other console, and a new connection asks for control.
+        let record = connection.config().handover.and(remembered).unwrap_or_default();
         connection.restore_control_record(ControlRecord { generations, ..record });
-        if self.kept.standing.forbids() && !is_confirmed {
-            connection.repeat_release();
+        match self.kept {
+            ControlRecord { standing: Standing::Released, term, .. } => {
+                connection.repeat_release_of(term)
+            }
+            kept if kept.standing.forbids() => connection.repeat_release(),
+            _ => {}
         }
     }
 
@@ -96,7 +100,7 @@ impl ConsoleState {
         let term = match (self.kept.standing.forbids(), standing.forbids()) {
             (false, false) => self.kept.term,
             (true, false) => self.kept.term.next().later(heard.term),
-            (_, true) => self.kept.term.later(heard.term),
+            (_, true) => self.kept.term.later(connection.release_term().unwrap_or_default()),
         };
         let record = ControlRecord { term, standing, ..generations_of(heard) };
         if std::mem::replace(&mut self.kept, record) != record {
@@ -116,33 +120,26 @@ impl ConsoleState {
 
     /// Compares the kept release with the crane's last word. Returns what is to be kept from now on.
     fn follow(&self, connection: &mut Connection, heard: ControlRecord) -> Standing {
-        let is_kept = self.kept.standing == Standing::Released;
         if !connection.has_release() {
-            if heard.standing.controller().is_some() {
-                return Standing::Untaken;
+            let is_kept = self.kept.standing.forbids();
+            let takes_by_itself =
+                connection.config().handover.is_none_or(|it| it.take_waiting && !it.standby);
+            match (heard.standing.controller(), connection.may_control()) {
+                (Some(_), true) => return Standing::Untaken,
+                // It asks to resume, or has accepted an offer, and the crane's answer is still to come.
+                (Some(_), false) | (None, true) => return self.kept.standing,
+                (None, false) => {}
             }
-            let config = connection.config();
-            let takes_by_itself = config.handover.is_none_or(|it| it.take_waiting && !it.standby);
-            let is_outdated = config.handover.is_none() && heard.term.is_after(self.kept.term);
             match connection.crane_control(now()) {
-                // It has accepted an offer since that word.
-                CraneControl::Released if connection.may_control() => return self.kept.standing,
-                // A crane with no list says so too if it only waits to be asked, as after a take that this console has missed.
-                CraneControl::Released if is_kept && is_outdated => {
-                    let standing = Standing::Held(config.peers[0].console);
-                    connection.restore_control_record(ControlRecord { standing, ..heard });
-                    return Standing::Untaken;
-                }
                 // Whoever has released it, this console would get it if it forgot that.
-                CraneControl::Released if takes_by_itself => connection.repeat_release(),
-                CraneControl::Released | CraneControl::Waiting if is_kept => {
-                    connection.repeat_release()
-                }
-                CraneControl::Unknown if is_kept => return Standing::Released,
+                CraneControl::Released if takes_by_itself => {}
+                CraneControl::Released | CraneControl::Waiting if is_kept => {}
+                CraneControl::Unknown => return self.kept.standing,
                 _ => return Standing::Untaken,
             }
+            connection.repeat_release();
         }
-        if connection.may_control() { Standing::Stopped } else { Standing::Released }
+        if connection.release_term().is_some() { Standing::Released } else { Standing::Stopped }
     }
 
     fn save(&mut self) {

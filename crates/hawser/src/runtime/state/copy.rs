@@ -1,11 +1,11 @@
 //! A listed crane's record in a file in memory, which outlasts its process but not a boot.
 //!
 //! ```text
-//! BOOT  FILE  NAME  NUMBERS  TRACED
+//! BOOT  FILE  NAME  TRACED
 //! a line
 //! ```
 //!
-//! The first row has the id of the boot, hashes of the endpoint's file and of the peer's name, a digit for the number of each console in the line, and whether
+//! The first row has the id of the boot, hashes of the endpoint's file and of the peer's name, and whether
 //! the key's [trace](super::trace) has the same command. A process locks the
 //! copies of the cranes that it runs. A copy that is left behind under another key or id misses later commands, so
 //! it is [swept](sweep) away.
@@ -19,7 +19,7 @@ use std::sync::{Arc, Weak};
 use std::time::SystemTime;
 
 use hawser_io::{Uninherited, boot_files, boot_id, open_boot_file, remove_boot_file};
-use hawser_proto::{Console, Role};
+use hawser_proto::Role;
 use parking_lot::Mutex;
 
 use super::file::lock_soon;
@@ -27,8 +27,6 @@ use super::line::{LINE_LEN, Line, hash};
 use crate::config::PeerSettings;
 
 const PREFIX: &str = "hawser-crane-";
-/// That word is padded with dashes, so that one write replaces all.
-const NUMBERS_LEN: usize = Console::COUNT as usize;
 
 /// A connection that a reload starts shares the lock of the one before it.
 static OPEN: Mutex<BTreeMap<String, Weak<Uninherited<File>>>> = Mutex::new(BTreeMap::new());
@@ -74,14 +72,9 @@ impl BootCopy {
         line_in(self.file.as_ref()?, self.boot)
     }
 
-    /// The numbers of the consoles in its line, in that order. It is empty if they are not known.
-    pub fn numbers(&self) -> Vec<Console> {
-        self.file.as_ref().and_then(|it| numbers_in(it)).unwrap_or_default()
-    }
-
     /// Whether its line went to the key's trace too.
     pub fn was_traced(&self) -> bool {
-        self.file.as_ref().and_then(|it| word_in(it, 4)).is_some_and(|it| it == "1")
+        self.file.as_ref().and_then(|it| word_in(it, 3)).is_some_and(|it| it == "1")
     }
 
     pub fn written_at(&self) -> Option<SystemTime> {
@@ -89,16 +82,14 @@ impl BootCopy {
     }
 
     /// After an error it grants nothing.
-    pub fn write(&mut self, line: &Line, numbers: &[Console], is_traced: bool) -> io::Result<()> {
+    pub fn write(&mut self, line: &Line, is_traced: bool) -> io::Result<()> {
         if self.file.is_none() {
             self.file = self.owner.lock(true, |it| it.try_lock().is_ok()).ok().flatten();
         }
         let copy = self.file.as_ref().ok_or(io::ErrorKind::NotFound)?;
         let [file, name] = [self.owner.file, self.owner.name].map(Option::unwrap_or_default);
-        let numbers = String::from_iter(numbers.iter().map(|it| it.number().to_string()));
         let traced = u8::from(is_traced);
-        let row =
-            format!("{:032x} {file:016x} {name:016x} {numbers:-<NUMBERS_LEN$} {traced}", self.boot);
+        let row = format!("{:032x} {file:016x} {name:016x} {traced}", self.boot);
         let written = copy.write_all_at(format!("{row}\n{}", line.text()).as_bytes(), 0);
         written.inspect_err(|_| _ = copy.set_len(0))
     }
@@ -121,7 +112,7 @@ pub fn follow_new_keys(peers: &[PeerSettings]) {
         if let Some(Ok(Some(mut new))) = follower(&old).map(|it| BootCopy::open(it))
             && let (None, Some(line)) = (new.read(), line_in(&file, new.boot))
         {
-            new.write(&line, &numbers_in(&file).unwrap_or_default(), false).ok();
+            new.write(&line, false).ok();
         }
     }
 }
@@ -165,11 +156,6 @@ fn text_of(file: &File) -> String {
     let mut bytes = [0; 2 * LINE_LEN];
     let len = file.read_at(&mut bytes, 0).unwrap_or(0);
     String::from_utf8_lossy(&bytes[..len]).into()
-}
-
-fn numbers_in(file: &File) -> Option<Vec<Console>> {
-    let word = word_in(file, 3).filter(|it| it.len() == NUMBERS_LEN)?;
-    word.trim_end_matches('-').bytes().map(|it| Console::new(it.checked_sub(b'0')?)).collect()
 }
 
 fn word_in(file: &File, word: usize) -> Option<String> {

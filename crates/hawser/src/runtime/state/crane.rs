@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use hawser_proto::{Connection, ControlRecord, Standing, TimeDelta};
 
-use super::claim::{Claim, Taken};
+use super::claim::{Claim, Claimant, Taken};
 use super::copy::{BootCopy, InUse};
 use super::file::{self, StateFile};
 use super::line::{Line, List, hash};
@@ -48,9 +48,9 @@ pub struct CraneState {
 
 impl Store {
     /// This waits for the disk, and for a process that is just ending.
-    pub fn open(peer: &PeerSettings) -> Result<Self, ConfigError> {
+    pub fn open(peer: &PeerSettings, by: &Claimant) -> Result<Self, ConfigError> {
         let open = |directory| {
-            open_files(peer, directory).map_err(|it| error(peer, "state_directory", it))
+            open_files(peer, directory, by).map_err(|it| error(peer, "state_directory", it))
         };
         let (files, claim) = peer.state_directory.as_deref().map(open).transpose()?.unzip();
         let in_use = |InUse| {
@@ -63,7 +63,9 @@ impl Store {
         let sole_run = peer.config.handover.map(|_| SoleRun::claim(&peer.config));
         let sole_run = sole_run.transpose().map_err(in_use)?.flatten();
         let copy = BootCopy::open(peer).map_err(in_use)?;
-        copy.iter().try_for_each(|it| numbers::check(peer, it))?;
+        let of_name = || files.as_ref()?[1].line()?.ok();
+        let last = copy.as_ref().and_then(BootCopy::read).or_else(of_name);
+        last.iter().try_for_each(|it| numbers::check(peer, it))?;
         Ok(Self { copy, files, _claim: claim.flatten(), _sole_run: sole_run })
     }
 }
@@ -75,6 +77,7 @@ fn file_of_id(peer: &PeerSettings) -> String {
 fn open_files(
     peer: &PeerSettings,
     directory: &Path,
+    by: &Claimant,
 ) -> Result<([Arc<StateFile>; 2], Option<Claim>), String> {
     let shown = directory.display();
     let directory = std::path::absolute(directory).unwrap_or(directory.into());
@@ -85,9 +88,9 @@ fn open_files(
             format!("another process runs this crane from {shown}; stop that one, or give this one another directory")
         })?,
     };
-    let claim = Claim::make(&directory, &peer.config).map_err(|Taken(record)| {
+    let claim = Claim::make(&directory, &peer.config, by).map_err(|Taken(record)| {
         format!(
-            "another process was found to run another crane with the same id from {shown}; give this one \
+            "another process or endpoint was found to run another crane with the same id from {shown}; give this one \
              another directory or another id, or remove {} if that one is gone for good",
             record.display()
         )
@@ -145,8 +148,9 @@ fn last_command(
 
 impl CraneState {
     /// This waits for the disk, so a worker must not call it.
-    pub fn open(peer: &PeerSettings) -> Result<Self, ConfigError> {
-        let (list, mut store, link) = (List::of(peer), Store::open(peer)?, link_of_version_1(peer));
+    pub fn open(peer: &PeerSettings, by: &Claimant) -> Result<Self, ConfigError> {
+        let (list, mut store, link) =
+            (List::of(peer), Store::open(peer, by)?, link_of_version_1(peer));
         let (of_key, of_file) = (Trace::of_key(peer), Trace::of_file(peer));
         let traces = [&of_key, &of_file].map(|it| Some(list.record(&it.as_ref()?.read()?)));
         let traced = merge(traces.into_iter().flatten());
@@ -241,8 +245,8 @@ impl CraneState {
         let traced = [&self.of_key, &self.of_file]
             .map(|it| Some(it.as_ref()?.write(line.as_ref()?).is_ok()));
         if let Some(copy) = &mut self.store.copy {
-            let (line, numbers) = (self.list.line(self.record), self.list.numbers());
-            self.lacks_copy = copy.write(&line, &numbers, traced[0] == Some(true)).is_err();
+            let line = self.list.line(self.record);
+            self.lacks_copy = copy.write(&line, traced[0] == Some(true)).is_err();
         }
         self.retry = Retry::unless(!self.lacks_copy && !traced.contains(&Some(false)));
         if self.store.copy.is_some() {

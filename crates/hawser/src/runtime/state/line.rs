@@ -4,12 +4,12 @@
 //! ```text
 //! TERM  CONTROLLER
 //! TERM  KEY:NAME:GENERATION:0 ...  CHECKSUM
-//! version 2  MARK  CHECKSUM
+//! version 2  MARK  [NUMBERS]  CHECKSUM
 //! ```
 //!
 //! The controller is a public key, `released` or `none`. Each console has the start of its key, and a hash of its name.
-//! `MARK` is 1 for [`Standing::Stopped`], and 2 for [`ControlRecord::awaits_upgrade`]. Each checksum covers all before
-//! it. Every later version must keep the first two words and the last of the third row.
+//! `MARK` is 1 for [`Standing::Stopped`], and 2 for [`ControlRecord::awaits_upgrade`]. `NUMBERS` has a digit for each
+//! listed console. Each checksum covers all before it. Every later version must keep the first two words and the last of the third row.
 //!
 //! Version 0 has only the first row, and version 1 the first two. A program of version 1 reads those two, so a
 //! downgrade keeps a release. The second `TERM` is 0 only if the consoles are not listed. It keeps that program from taking
@@ -46,6 +46,8 @@ struct Entry {
     key_start: String,
     name: u64,
     generation: u32,
+    /// There is none with no list, nor in a line of Hawser 0.3.
+    number: Option<Console>,
 }
 
 /// Why a text is no line.
@@ -85,6 +87,7 @@ impl List {
             key_start: it.key[..KEY_START].to_owned(),
             name: it.name,
             generation: generations[usize::from(it.console.number())],
+            number: (it.name != UNLISTED).then_some(it.console),
         };
         let key_of = |console| Some(self.0.iter().find(|it| it.console == console)?.key.clone());
         Line {
@@ -93,11 +96,6 @@ impl List {
             consoles: self.0.iter().map(entry).collect(),
             awaits_upgrade,
         }
-    }
-
-    /// In the order of its lines.
-    pub fn numbers(&self) -> Vec<Console> {
-        self.0.iter().map(|it| it.console).collect()
     }
 
     /// What a line means for these consoles. A release holds whoever they are, since a console may have a new key.
@@ -185,6 +183,11 @@ impl Line {
         self.consoles.iter().position(|it| key.starts_with(&it.key_start))
     }
 
+    /// The number of the console at this place, and a hash of its name.
+    pub fn console_at(&self, place: usize) -> (Option<Console>, u64) {
+        (self.consoles[place].number, self.consoles[place].name)
+    }
+
     /// Whether a program of version 0 or 1 has granted control in it.
     pub fn is_early_grant(&self) -> bool {
         self.awaits_upgrade
@@ -212,12 +215,14 @@ impl Line {
         let term = self.term.0;
         let mut text =
             format!("{term} {holder}\n{}", if self.is_listed() { term.max(1) } else { 0 });
-        for Entry { key_start, name, generation } in &self.consoles {
+        for Entry { key_start, name, generation, .. } in &self.consoles {
             text += &format!(" {key_start}:{name:x}:{generation}:0");
         }
         let mark =
             if self.standing == Standing::Stopped { 1 } else { 2 * u8::from(self.awaits_upgrade) };
-        let text = with_checksum(&format!("{}\nversion {VERSION} {mark}", with_checksum(&text)));
+        let numbers = self.consoles.iter().filter_map(|it| Some(it.number?.number().to_string()));
+        let third = format!("version {VERSION} {mark} {}", String::from_iter(numbers));
+        let text = with_checksum(&format!("{}\n{}", with_checksum(&text), third.trim_end()));
         format!("{text:0$}\n", LINE_LEN - 1)
     }
 
@@ -229,11 +234,9 @@ impl Line {
             [first] if first.len() == VERSION_0_LEN => Self::parse_rows(first, ""),
             [first, second] => checked(&rows[..2]).and_then(|()| Self::parse_rows(first, second)),
             [first, second, third] if checked(&rows).is_some() => {
-                let words = Vec::from_iter(third.split(' '));
+                let words = Vec::from_iter(third.trim_end().split(' '));
                 match words.get(1).and_then(|it| it.parse().ok()) {
-                    Some(VERSION) => {
-                        Self::parse_rows(first, second).map(|it| it.marked(words.get(2).copied()))
-                    }
+                    Some(VERSION) => Self::parse_rows(first, second).map(|it| it.with(&words[2..])),
                     other => return Err(other.map_or(Unreadable::Damaged, Unreadable::Version)),
                 }
             }
@@ -242,7 +245,14 @@ impl Line {
         line.ok_or(Unreadable::Damaged)
     }
 
-    fn marked(self, mark: Option<&str>) -> Self {
+    /// Adds the third row's words after the version.
+    fn with(mut self, words: &[&str]) -> Self {
+        if let [_, numbers, _, ..] = words {
+            for (entry, digit) in self.consoles.iter_mut().zip(numbers.bytes()) {
+                entry.number = Console::new(digit.wrapping_sub(b'0'));
+            }
+        }
+        let mark = words.first().copied();
         let standing = if mark == Some("1") { Standing::Stopped } else { self.standing };
         Self { standing, awaits_upgrade: mark == Some("2"), ..self }
     }
@@ -280,6 +290,7 @@ impl Entry {
             key_start: parts.next()?.to_owned(),
             name: u64::from_str_radix(parts.next()?, 16).ok()?,
             generation: parts.next()?.parse().ok()?,
+            number: None,
         })
     }
 }

@@ -24,6 +24,7 @@ mod writers;
 
 use hawser_proto::{Time, TimeDelta};
 
+pub(super) use self::claim::Claimant;
 pub(super) use self::console::ConsoleState;
 pub(super) use self::copy::{Sweep, follow_new_keys, sweep};
 pub(super) use self::crane::{CraneState, Store};
