@@ -94,3 +94,20 @@ fn a_crane_that_returns_to_a_console_in_a_later_generation_gets_no_old_release()
         matches!(it, Event::NewEpoch { .. })
     });
 }
+
+#[test]
+fn the_last_step_of_a_rolling_upgrade_takes_no_crane_that_is_released() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, [_crane, north, south]) = start_guides(&["takeover_after"]);
+    drop(north);
+    for (verb, is_taken) in [("release", false), ("take", true)] {
+        ["take", verb].into_iter().for_each(|it| _ = fixture.run(&command(it, &south)));
+        let north = fixture.start("endpoint north.toml");
+        let mut take = fixture.command(&format!("take --taken --pid {}", north.pid()));
+        let mut said = Vec::new();
+        hawser_testkit::eventually("it is heard", || {
+            take.output().inspect(|it| said.extend(&it.stdout)).unwrap().status.success()
+        });
+        assert_eq!(said.ends_with(b"crane-17\n"), is_taken);
+    }
+}

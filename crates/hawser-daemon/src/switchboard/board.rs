@@ -11,7 +11,7 @@ use super::ends::Ends;
 use super::history::{Controller, History};
 use super::note::{Answer, Assignment, Mode, NOBODY, Offer};
 use super::queue::Queue;
-use super::{ASSIGN_WITHIN, Cause, DeskState, Refusal, SAME_TIME};
+use super::{ASSIGN_WITHIN, Cause, DeskState, Refusal};
 use crate::log::{Event, Logger};
 
 pub(super) struct Board {
@@ -28,8 +28,6 @@ pub(super) struct Desk {
     pub may_control: bool,
     /// The stream of its offers. Nothing waits in it, since each offer is written when it is sent.
     pub offers: Option<Arc<Queue>>,
-    /// When its last assignment began.
-    pub assigned_at: Time,
     ticket: u64,
     held: Option<Held>,
     cause: Cause,
@@ -75,10 +73,11 @@ impl Board {
         let (crane, controls) = (assignment.crane.clone(), assignment.mode == Mode::Control);
         let desk = self.desks.get(name).ok_or_else(|| Refusal::NoDesk(name.into()))?;
         let ends = self.cranes.get(&crane).ok_or_else(|| Refusal::NoCrane(crane.clone()))?;
-        let is_later = |it: &Ends| it.commanded_at > given_at + SAME_TIME;
         if controls && !desk.may_control {
             return Err(Refusal::OnlyWatches(name.into()));
-        } else if is_later(&desk.ends) || (controls && !if_free && is_later(ends)) {
+        } else if desk.ends.has_command_after(given_at)
+            || (controls && !if_free && ends.has_command_after(given_at))
+        {
             return Err(Refusal::TooOld);
         } else if !desk.is_connected() {
             return Err(Refusal::DeskUnheard(name.into()));
@@ -100,7 +99,7 @@ impl Board {
         let pending = Pending { awaits: Step::Crane, fails_at: now + ASSIGN_WITHIN, reply };
         let desk = self.desks.get_mut(name).expect("it was found above");
         (desk.ticket, desk.cause) = (self.last_ticket, Cause::Assigned);
-        (desk.ends.commanded_at, desk.assigned_at) = (given_at, now);
+        desk.ends.commanded_at = given_at;
         desk.held = Some(Held { assignment, pending: Some(pending) });
         self.advance(now, name);
         Ok(())

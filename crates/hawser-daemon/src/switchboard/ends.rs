@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use hawser_proto::Time;
 
+use super::SAME_TIME;
 use super::note::NOBODY;
 use super::queue::Queue;
 use super::source::Source;
@@ -29,6 +30,10 @@ pub(super) struct Output {
 impl Ends {
     pub fn is_empty(&self) -> bool {
         self.sources.is_empty() && self.outputs.is_empty()
+    }
+
+    pub fn has_command_after(&self, given_at: Time) -> bool {
+        self.commanded_at > given_at + SAME_TIME
     }
 
     pub fn is_heard(&self) -> bool {

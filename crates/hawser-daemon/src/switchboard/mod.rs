@@ -179,7 +179,7 @@ impl Switchboard {
     pub fn release(&self, name: &str, given_at: Time) -> Result<(), Refusal> {
         let mut board = self.0.lock();
         if let Some(desk) = board.desks.get_mut(name) {
-            if given_at <= desk.assigned_at {
+            if desk.assignment().is_some() && desk.ends.has_command_after(given_at) {
                 return Err(Refusal::TooOld);
             }
             desk.ends.commanded_at = desk.ends.commanded_at.max(given_at.min(now()));

@@ -197,3 +197,26 @@ fn an_assignment_that_is_delayed_undoes_no_later_one_of_its_desk_or_its_crane() 
     }
     assert_eq!(terminal.modes(), "control - -");
 }
+
+#[test]
+fn a_release_beats_an_earlier_assignment_whichever_comes_first() {
+    let Some(terminal) = Terminal::start() else { return };
+    let port = &terminal.port;
+    for order in [[0, 1], [1, 0]] {
+        let [first, second] = [(); 2].map(|()| {
+            thread::sleep(Duration::from_millis(200));
+            port.ask("tos", HOST, "GET /v1/cranes", "").1["listed_at"].take()
+        });
+        let commands = [
+            (
+                "PUT",
+                serde_json::json!({ "crane": "crane-0007", "mode": "control", "listed_at": first }),
+            ),
+            ("DELETE", serde_json::json!({ "listed_at": second })),
+        ];
+        for (method, body) in order.map(|it| &commands[it]) {
+            port.outcome("tos", HOST, &format!("{method} {DESK}"), &body.to_string());
+        }
+        assert_eq!(terminal.modes(), "- - -");
+    }
+}

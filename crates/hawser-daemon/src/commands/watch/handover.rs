@@ -25,6 +25,8 @@ const OTHERS_WAIT: Duration = Duration::from_millis(50);
 const ALL_WAIT: Duration = Duration::from_secs(1);
 /// No process gets longer, so that a command fails within three seconds.
 const LONGEST_WAIT: Duration = Duration::from_millis(2_500);
+/// A console that has just started gets this long to hear its cranes.
+const HEARD_WITHIN: Duration = Duration::from_secs(2);
 /// How often a long command says how far it has got.
 const PROGRESS_EVERY: Duration = Duration::from_secs(1);
 
@@ -39,8 +41,11 @@ pub struct Take {
     /// some are not heard
     #[arg(long, group = "which")]
     waiting: bool,
+    /// Every crane that another console controls, as after a drain. The exit code is 3 if some are not heard
+    #[arg(long, group = "which")]
+    taken: bool,
     /// Fail for a crane that another console controls, and leave it there
-    #[arg(long, conflicts_with = "waiting")]
+    #[arg(long, conflicts_with_all = ["waiting", "taken"])]
     if_free: bool,
     #[command(flatten)]
     cranes: Cranes,
@@ -82,14 +87,15 @@ struct Consoles {
     silent: Vec<Target>,
 }
 
-pub fn take(Take { cranes, waiting, if_free }: Take) -> anyhow::Result<ExitCode> {
+pub fn take(Take { mut cranes, waiting, taken, if_free }: Take) -> anyhow::Result<ExitCode> {
     let condition = match (waiting, if_free) {
         (true, _) => TakeIf::Waiting,
         (_, true) => TakeIf::Free,
         _ => TakeIf::Always,
     };
-    let consoles = cranes.find_consoles(waiting)?;
-    let unheard = Mutex::new(Vec::new());
+    cranes.all |= taken;
+    let mut consoles = cranes.find_consoles(waiting)?;
+    let unheard = Mutex::new(if taken { consoles.keep_only_taken()? } else { Vec::new() });
     let count = consoles.command("is in control of", |process, listed, names, report| {
         let take = |batch: &[&str]| {
             let renewed = (names.len() > BATCH).then(|| process.renew(listed)).transpose()?;
@@ -103,10 +109,11 @@ pub fn take(Take { cranes, waiting, if_free }: Take) -> anyhow::Result<ExitCode>
     let mut unheard = unheard.into_inner();
     if !unheard.is_empty() {
         unheard.sort();
-        errln!("these cranes are not heard, and may be waiting: {}", unheard.join(", "));
+        let state = if taken { "another console's" } else { "waiting" };
+        errln!("these cranes are not heard, and may be {state}: {}", unheard.join(", "));
         return Ok(SOME_UNHEARD.into());
     }
-    if count == 0 {
+    if count == 0 && !taken {
         errln!("no crane in reach waits for this console");
     }
     Ok(ExitCode::SUCCESS)
@@ -212,6 +219,21 @@ fn cranes_of(process: &Target, named: Option<u32>) -> Option<monitor::Cranes> {
 }
 
 impl Consoles {
+    /// Leaves out each crane that no other console controls. Returns those of which that is not known.
+    fn keep_only_taken(&mut self) -> anyhow::Result<Vec<String>> {
+        let until = Instant::now() + HEARD_WITHIN;
+        while Instant::now() < until && self.listed.values().any(|it| !it.unheard.is_empty()) {
+            thread::sleep(HEARD_WITHIN / 20);
+            for (&index, listed) in &mut self.listed {
+                *listed = self.processes[index].cranes()?.dated_like(listed);
+            }
+        }
+        for monitor::Cranes { names, taken, .. } in self.listed.values_mut() {
+            names.retain(|(name, _)| taken.contains(name));
+        }
+        Ok(self.listed.values().flat_map(|it| it.unheard.clone()).collect())
+    }
+
     /// Commands each process on a thread of its own, and prints the outcomes as they come. Returns their number.
     fn command(
         &self,

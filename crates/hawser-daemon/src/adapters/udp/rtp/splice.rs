@@ -83,13 +83,28 @@ impl Splice {
         self.sources.iter().filter(|it| it.is_taken).map(|it| it.translation).collect()
     }
 
+    /// Whether a packet must be left out, since another source of its payload type may still be running. A player would follow
+    /// its numbers, and take all later ones for old.
+    pub fn is_foreign(&self, packet: &[u8], sent_at: Time) -> bool {
+        let Some(own) = packet::position(packet) else { return false };
+        self.index_of(own, packet[1] & 0x7f).map(|it| &self.sources[it]).is_some_and(|it| {
+            it.is_taken
+                && it.translation.from != own.source
+                && !it.is_break(own, sent_at + self.ahead)
+        })
+    }
+
+    fn index_of(&self, own: Position, kind: u8) -> Option<usize> {
+        let known =
+            self.sources.iter().position(|it| it.is_taken && it.translation.from == own.source);
+        known.or_else(|| self.sources.iter().position(|it| it.payload_types & 1 << kind != 0))
+    }
+
     /// Rewrites an RTP packet's header. Returns whether it has begun another translation.
     pub fn pass(&mut self, packet: &mut [u8], sent_at: Time) -> bool {
         let Some(own) = packet::position(packet) else { return false };
-        let (sources, kind, sent_at) = (&mut self.sources, packet[1] & 0x7f, sent_at + self.ahead);
-        let known = sources.iter().position(|it| it.is_taken && it.translation.from == own.source);
-        let index =
-            known.or_else(|| sources.iter().position(|it| it.payload_types & 1 << kind != 0));
+        let (kind, sent_at) = (packet[1] & 0x7f, sent_at + self.ahead);
+        let (index, sources) = (self.index_of(own, kind), &mut self.sources);
         let index = index.unwrap_or_else(|| {
             sources.push(Source::first(self.player, kind, sent_at));
             sources.len() - 1
@@ -293,7 +308,9 @@ mod tests {
         assert_eq!(pass(splice, b"AAAA", 65_535, 96_500, 2_000), (*b"AAAA", 65_535, 96_500));
         splice.begin_epoch();
         assert_eq!(pass(splice, b"BBBB", 70, u32::MAX, 2_010), (*b"AAAA", 0, 96_980));
-        assert_eq!(pass(splice, b"RTX!", 5, 5, 2_020), (*b"RTX!", 5, 5));
+        let other = b"\x80\x60\0\0\0\0\0\0CCCC";
+        let is_foreign = |ms: u64| splice.is_foreign(other, Time::from_nanos(ms * 1_000_000));
+        assert_eq!([2_020, 2_210].map(is_foreign), [true, false]);
         assert_eq!(
             pass(splice, b"BBBB", 73, 19, 2_030),
             (*b"AAAA", 3, 97_000),
