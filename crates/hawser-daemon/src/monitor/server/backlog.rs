@@ -35,10 +35,11 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    pub fn of(listener: &impl AsFd) -> Self {
+    /// No connection is from before `started`, though this process may have stood still since.
+    pub fn of(listener: &impl AsFd, started: Time) -> Self {
         // It cannot fail for a socket that listens already.
         rustix::net::listen(listener, LENGTH as i32).ok();
-        Self { times: [now()].into(), looked_at: now(), stall: None }
+        Self { times: [started].into(), looked_at: now(), stall: None }
     }
 
     /// The start of the last stall, if a client that tried to connect in that could come only now.
@@ -94,7 +95,7 @@ mod tests {
         let path = directory.path().join("socket");
         let listener = UnixListener::bind(&path).unwrap();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        let (mut backlog, mut made_by) = (Backlog::of(&listener), Vec::new());
+        let (mut backlog, mut made_by) = (Backlog::of(&listener, now()), Vec::new());
         let mut connect = || made_by.push(UnixStream::connect(&path).map(|_| now()).unwrap());
         connect();
         let made_after = Vec::from_iter((0..LENGTH + 10).map(|_| {

@@ -63,12 +63,13 @@ struct ServerThread {
 struct Service {
     api: Arc<Api>,
     router: Router,
+    started: Time,
 }
 
 impl Server {
     pub fn start(plain: TcpListener, tls: TlsPorts, api: Api) -> io::Result<Self> {
         let api = Arc::new(api);
-        let service = Service { router: api::router(api.clone()), api };
+        let service = Service { router: api::router(api.clone()), api, started: now() };
         let local = ServerThread::start("monitor-local", || {
             tokio::spawn(service.clone().serve_local(listen_locally()?.try_into()?));
             Ok(())
@@ -134,7 +135,7 @@ impl Service {
 
     async fn serve_local(self, listener: tokio::net::UnixListener) {
         let [users, operators] = [READERS, COMMANDERS].map(Connections::new);
-        let mut backlog = Backlog::of(&listener);
+        let mut backlog = Backlog::of(&listener, self.started);
         loop {
             let ((socket, _), made_after) = backlog.next(&listener, || listener.accept()).await;
             // A client may have given up while its request lay in the socket.
@@ -160,7 +161,8 @@ impl Service {
                 let listener = next(|| async { register(&port.listener) }).await;
                 let socket = Arc::downgrade(&port.listener);
                 queue.take_if(|it| !it.0.ptr_eq(&socket));
-                let (_, backlog) = queue.get_or_insert_with(|| (socket, Backlog::of(&listener)));
+                let (_, backlog) =
+                    queue.get_or_insert_with(|| (socket, Backlog::of(&listener, self.started)));
                 loop {
                     let ((socket, from), made_after) =
                         backlog.next(&listener, || listener.accept()).await;
