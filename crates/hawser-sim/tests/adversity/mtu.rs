@@ -113,7 +113,8 @@ fn a_narrow_hop_is_ready_for_a_cut_at_any_time() {
     for (seed, mtus) in (1..).zip(hops) {
         for at_s in [0.0, 0.05, 0.2, 0.7, 2.0] {
             let cut = format!("faults = [{{ do = 'cut', path = 'fibre', at_s = {at_s} }}]");
-            let missed = play(seed, mtus, seed % 2 == 0, &(cut + "\nexpect = { on_time = 0.97 }")).missed;
+            let missed =
+                play(seed, mtus, seed % 2 == 0, &(cut + "\nexpect = { on_time = 0.97 }")).missed;
             assert!(missed == 0 || at_s < 0.2, "{mtus:?} at {at_s} s: {missed} missed");
             most_missed = most_missed.max(missed);
         }

@@ -256,3 +256,35 @@ fn a_release_ends_a_take_that_is_under_way() {
     crane.signal(Signal::CONT);
     eventually("it is released", || port.state(SOUTH) == "released null");
 }
+
+#[test]
+fn a_release_that_was_held_up_leaves_a_later_take_alone_across_a_reload_and_a_restart() {
+    let Some(port) = Port::new() else { return };
+    let [_crane, north, _south] = port.start();
+    let listed_at = &port.ask("tos", NORTH, "GET /v1/cranes", "").1["listed_at"];
+    let body = serde_json::json!({ "listed_at": listed_at }).to_string();
+    let release = || port.outcome("tos", NORTH, &format!("POST {CRANE}/release"), &body);
+    assert_eq!(port.outcome("tos", NORTH, &format!("POST {CRANE}/take"), ""), "ok");
+    port.0.edit("north.toml", "20Mbit/s", "25Mbit/s");
+    north.reload().unwrap();
+    assert_eq!(release(), "too_old");
+    drop(north);
+    let _north = port.0.start("endpoint north.toml");
+    assert_eq!(release(), "too_old");
+}
+
+/// A console that stops drops its cranes from its list in the same way.
+#[test]
+fn a_drain_fails_if_its_console_drops_a_crane_that_has_not_moved() {
+    let Some(port) = Port::new() else { return };
+    let [_crane, north, south] = port.start();
+    drop(south);
+    assert_eq!(port.outcome("tos", NORTH, &format!("POST {CRANE}/take"), ""), "ok");
+    next_command(&north);
+    thread::scope(|scope| {
+        scope.spawn(|| port.0.refuses("drain --console --wait 20s", &["dropped `crane-17`"]));
+        next_command(&north);
+        port.0.edit("north.toml", "crane-17", "crane-18");
+        north.reload().unwrap();
+    });
+}

@@ -1,5 +1,6 @@
 //! `hawser drain`
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
 use std::process::ExitCode;
@@ -60,6 +61,8 @@ pub fn run(Args { relay, console, pid, undo, wait, remote }: Args) -> anyhow::Re
 }
 
 fn drain_console(target: &Target, undo: bool, wait: Duration) -> anyhow::Result<ExitCode> {
+    let Cranes { controlled, unheard, .. } = target.cranes()?;
+    let mut left = BTreeSet::from_iter(controlled.into_iter().chain(unheard));
     target.set_draining(!undo)?;
     if undo {
         outln!("{target} keeps its cranes, and takes others over again")?;
@@ -67,7 +70,12 @@ fn drain_console(target: &Target, undo: bool, wait: Duration) -> anyhow::Result<
     }
     let started = Instant::now();
     loop {
-        let Cranes { controlled, unheard, .. } = target.cranes()?;
+        let Cranes { names, controlled, unheard, .. } = target.cranes()?;
+        names.iter().for_each(|(name, _)| _ = left.remove(name));
+        if let Some(name) = left.first() {
+            bail!("it has stopped or dropped `{name}`, which no standby has taken");
+        }
+        left.extend(controlled.iter().chain(&unheard).cloned());
         match &controlled[..] {
             [] if unheard.is_empty() => break,
             _ if started.elapsed() < wait => thread::sleep(ASK_EVERY),
