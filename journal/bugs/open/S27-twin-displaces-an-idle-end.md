@@ -6,7 +6,10 @@ Status: open
 The sender then ends the epoch, and takes the rival. Every message was accounted for. The shrunk file fails on 7 of 12 other seeds, and as often at a4f87b33.
 
 **The cause** is not traced to the end. The quickest of four paths has a round trip of 108 ms, and loses bursts of 20 packets. The others need 330 ms or more.
-Our guess is that the idle peer's few answers on the quick path are lost, and that it counts as dead before the others arrive.
+An idle peer gets at most 200 ms of round trip to answer (`MAX_ANSWER_TIME`), so it probably counts as dead in a burst, before the other paths bring its answer.
+The file fails on 8 of 12 seeds. It fails on none with bursts of 2 packets, and on none if a second path has a round trip of 160 ms.
+
+**Not tried yet:** to raise that bound to twice the longest deadline. A restart would then be noticed later on such paths.
 
 **The tests.** It has no expected failure yet. `hawser sim --swarm 1 --seed 4200041947` gives the file at that commit.
 
