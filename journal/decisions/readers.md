@@ -31,6 +31,6 @@ A Stop could wait until the last message is settled. That was dropped: a stalled
 ## What is left
 
 - A message that proves late after its sender has counted it as received is charged to the next messages, or not at all if none follow. The sender has no counter for corrections.
-- What a program misses of a ring that has ended is told only to the program. Its sender has it as unconfirmed.
+- What a program misses after its service has stopped is told only to the program. The log has it as `left_unread`, and its sender as unconfirmed.
 
 No cost in processor time was measured.

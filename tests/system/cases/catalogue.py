@@ -24,10 +24,11 @@ from cases import (
     terms,
     traffic,
 )
+from cases.desks import orders
 from rig.network import Loop
 from rig.processes import Rig
 from rig.record import now, of
-from rig.verdict import LEAST_DELIVERED, UNTESTED, Case, Outcome
+from rig.verdict import LEAST_DELIVERED, STARVED, UNTESTED, Case, Outcome
 
 # Each of these demands a rate, or a time of well under a second.
 TIMED = {
@@ -40,7 +41,6 @@ PROGRESS = {
     *("recovers", "resumes", "no-silent-wait", "ends-agree", "agree"),
     *("take-works", "release-works", "reload-works", "command-ends"),
 }
-STARVED = 0.05
 # Where the margin is a few milliseconds, or the case starves its own nodes.
 ALSO_TIMED = {takeovers: {"resumes"}, takes: {"take-works"}, loaded: PROGRESS, pauses: PROGRESS}
 # The fixed sequences that a busy machine can break, by the starts of their names. Their one rule counts unless the
@@ -94,6 +94,7 @@ def sequences(group: str, module: ModuleType) -> Iterator[Case]:
 
 def all_cases() -> list[Case]:
     cases = [*traffic.cases(), *desks.cases(), *sequences("handover", handover), *sequences("carriers", carriers)]
+    cases += orders.cases()
     for module in disks, terms, boots, releases, clocks:
         cases += drawn(module, module.SECONDS)
     for module in reloads, takeovers, takes, swarm:

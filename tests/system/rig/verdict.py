@@ -17,6 +17,8 @@ SPOILED = " (spoiled)"
 UNTESTED = "untested"
 # A run that delivers fewer messages has shown nothing.
 LEAST_DELIVERED = 100
+# With the proxies later than this, the machine may have held any node up.
+STARVED = 0.05
 # From best to worst, with their exit codes.
 VERDICTS = {"held": 0, "spoiled": 3, "BROKEN": 1, "ERROR": 2}
 

@@ -1,6 +1,6 @@
 //! Spares on real processes: a list that changes under running streams, a capacity, and a drain.
 
-use hawser_daemon::log::Event;
+use hawser_daemon::log::{Action, Event};
 use hawser_daemon::monitor::Target;
 use hawser_testkit::eventually;
 use rustix::process::Signal;
@@ -148,4 +148,42 @@ fn a_drain_leaves_the_console_alone_if_the_relay_is_stopped_or_dead() {
         scope.spawn(|| fixture.refuses("drain", &["no relay answers"]));
         fixture.refuses("drain --console", &[&format!("process {} does not answer", relay.pid())]);
     });
+}
+
+/// What north's drain says, with no standby, if `meanwhile` ends it. That must be a failure.
+fn failure_of_a_drain(meanwhile: impl FnOnce(&Fixture, [&Service; 2])) -> String {
+    let (fixture, [crane, north, south]) = start_guides(&["takeover_after"]);
+    drop(south);
+    let mut drain = fixture.command(&format!("drain --pid {} --wait 60s", north.pid()));
+    let drain = std::thread::spawn(move || drain.output().unwrap());
+    north.wait_for(|it| matches!(it, Event::Command(it) if it.action == Action::Drain));
+    meanwhile(&fixture, [&crane, &north]);
+    let said = drain.join().unwrap();
+    assert!(said.status.code() == Some(1) && said.stdout.is_empty(), "{said:?}");
+    String::from_utf8(said.stderr).unwrap()
+}
+
+/// `release --all` and `take --all` go by that list too.
+#[test]
+fn a_console_that_is_stopping_never_lists_fewer_cranes_and_its_drain_fails() {
+    let Some(()) = in_own_network() else { return };
+    failure_of_a_drain(|_, [crane, north]| {
+        let own = target(north);
+        // The stop then waits for the crane.
+        crane.signal(Signal::STOP);
+        north.signal(Signal::TERM);
+        while let Ok(cranes) = own.cranes() {
+            assert_eq!(cranes.names.len(), 1);
+        }
+    });
+}
+
+#[test]
+fn a_drain_that_is_undone_fails_even_if_the_crane_then_goes() {
+    let Some(()) = in_own_network() else { return };
+    let said = failure_of_a_drain(|fixture, [_, north]| {
+        fixture.run(&format!("drain --pid {} --undo", north.pid()));
+        fixture.run(&format!("release --all --pid {}", north.pid()));
+    });
+    assert!(said.contains("undone"), "{said}");
 }

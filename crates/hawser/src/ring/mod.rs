@@ -59,6 +59,11 @@ pub use self::queue::{Corrupt, Reader, Ring, Writer};
 pub use self::spells::{PeerReaders, SpellReaders, SpellTable, SpellWord, Stamp};
 use crate::config::{DEFAULT_DEADLINE, Direction};
 
+/// A receive stream's misses still count for so long after its end and its deadline, since a reader may keep a message.
+pub const ENDED_RING_LASTS: TimeDelta = TimeDelta::from_secs(10);
+/// That holds for so many streams of one name at once.
+pub const MOST_ENDED_RINGS: usize = 4;
+
 /// A send stream's ring of messages is full with so many bytes: over 150 ms at 50 Mbit/s.
 pub const SEND_RING: usize = 1 << 20;
 /// The same for its ring of events.

@@ -8,6 +8,7 @@ mod names;
 mod outcomes;
 mod settings;
 mod spells;
+mod turns;
 mod uses;
 
 use std::io::{BufRead, BufReader};

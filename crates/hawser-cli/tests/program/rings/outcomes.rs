@@ -1,4 +1,4 @@
-//! The reader's own record, the log and the counters of both ends must say the same of each message.
+//! The outcomes of messages at the edges of epochs and rings. `accounts` has the random test.
 
 use hawser_daemon::log::Event as Logged;
 
@@ -12,101 +12,6 @@ fn outcomes_at_sender(pair: &Pair, sent: u64) -> [u64; 2] {
     };
     eventually("all are settled", || counts().iter().sum::<u64>() == sent);
     counts()
-}
-
-/// What all the readers of one epoch were given.
-#[derive(Default)]
-struct Record {
-    taken: Vec<u64>,
-    lost: Vec<u64>,
-    late: u64,
-}
-
-impl Record {
-    fn note(&mut self, event: Event) {
-        match event {
-            Event::Message(it) => self.taken.push(it.seq()),
-            Event::Lost(these) => self.lost.extend(these),
-            Event::Late { numbers, .. } => self.late += numbers.count() as u64,
-            _ => {}
-        }
-    }
-}
-
-fn all_agree(kind: Kind, seed: u64) {
-    let mut rng = fastrand::Rng::with_seed(seed);
-    let mut pair = Pair::new(&[("video", "deadline = '100ms'")]);
-    if !rng.bool() {
-        pair.rewrite(CRANE, &[("video", "deadline = '100ms'\ndelivery = 'unordered'")]);
-        // In the other order, the crane could begin an epoch with the console that is about to end.
-        pair.restart(CONSOLE);
-        pair.restart(CRANE);
-    }
-    let (mut crane, (_console, sender, _)) = (pair.open(CRANE, kind), pair.sender("video"));
-    let open = |crane: &Endpoint| crane.peer("peer").unwrap().receiver("video").unwrap();
-    let mut receiver = open(&crane);
-    let (epoch, mut record, mut sent) = (meet(&sender, &mut receiver), Record::default(), 0);
-    let mut has_died = false;
-    for _ in 0..60 {
-        let count = rng.u64(1..40);
-        send(&sender, sent..sent + count, 0);
-        sent += count;
-        if rng.u8(..10) == 0 {
-            drop(receiver);
-            if kind == Kind::Attached {
-                (crane, has_died) = (pair.attach(CRANE), true);
-            }
-            thread::sleep(Duration::from_millis(rng.u64(..150)));
-            receiver = open(&crane);
-        }
-        let longest = if rng.u8(..6) == 0 { 150 } else { 20 };
-        thread::sleep(Duration::from_millis(rng.u64(..longest)));
-        (0..rng.u64(..30)).map_while(|_| receiver.try_recv().ok()).for_each(|it| record.note(it));
-    }
-    while ((record.taken.len() + record.lost.len()) as u64) < sent {
-        record.note(receiver.recv_timeout(TIMEOUT).unwrap());
-    }
-    std::iter::from_fn(|| receiver.try_recv().ok()).for_each(|it| record.note(it));
-
-    let case = format!("{kind:?}, seed {seed}");
-    let mut all = [&record.taken[..], &record.lost].concat();
-    all.sort_unstable();
-    assert!(all.into_iter().eq(0..sent), "{case}");
-    let (lost, [_, missed]) = (record.lost.len() as u64, outcomes_at_sender(&pair, sent));
-    let [counted_lost, counted_late] = match kind {
-        Kind::Linked => {
-            receiver.stream().stats().map(|it| [it.lost + it.expired, it.late]).unwrap()
-        }
-        Kind::Attached => {
-            let counts = status(&pair.crane).messages;
-            [counts.lost + counts.undelivered + counts.unreachable, counts.late]
-        }
-    };
-    assert_eq!(counted_lost, lost, "{case}");
-    // A reader may die before it has read that a message was late. And that is found after the read, which the sender
-    // may have heard of already.
-    assert!(counted_late == record.late || (has_died && counted_late > record.late), "{case}");
-    assert!((lost..=lost + counted_late).contains(&missed), "{case}: {missed} and {lost}");
-    if kind == Kind::Attached {
-        pair.crane.stop(Signal::TERM);
-        let mut logged =
-            Vec::from_iter(pair.crane.last_events().into_iter().flat_map(|it| match it {
-                Logged::Lost(it) if it.epoch == epoch => it.first..it.first + it.count,
-                _ => 0..0,
-            }));
-        [&mut logged, &mut record.lost].into_iter().for_each(|it| it.sort_unstable());
-        assert_eq!(logged, record.lost, "{case}");
-    }
-}
-
-#[test]
-fn every_record_agrees_with_linked_readers_that_stall_end_and_start_late() {
-    (0..3).for_each(|seed| all_agree(Kind::Linked, seed));
-}
-
-#[test]
-fn every_record_agrees_with_attached_readers_that_stall_end_and_start_late() {
-    (0..3).for_each(|seed| all_agree(Kind::Attached, seed));
 }
 
 #[test]
@@ -212,4 +117,48 @@ fn a_loan_that_is_kept_too_long_is_lost_once_and_hides_no_later_loss() {
         assert!(fresh.into_loan().0.hand_over(false));
         assert_eq!(outcomes_at_sender(&pair, 21), [1, 20], "{kind:?}");
     }
+}
+
+#[test]
+fn what_a_reader_misses_after_a_reload_has_ended_its_ring_is_logged_and_counted() {
+    let pair = Pair::new(&[("video", "")]);
+    let ((_console, sender, _), (_crane, mut receiver)) =
+        (pair.sender("video"), pair.receiver("video"));
+    let epoch = meet(&sender, &mut receiver);
+    receiver.stream().lend_for(TIMEOUT);
+    send(&sender, 0..3, 0);
+    arrive(&pair.crane, 3);
+    pair.rewrite(CRANE, &[("video", "deadline = '19s'")]);
+    pair.crane.reload().unwrap();
+    eventually("it has the next ring", || {
+        ![None, Some(epoch)].contains(&receiver.stream().epoch().unwrap())
+    });
+    let [taken, lost, late] = [(); 3].map(|()| match next(&mut receiver) {
+        Event::Message(it) => it.into_loan().0,
+        other => panic!("{other:?}"),
+    });
+    let only = |first| hawser_daemon::log::Numbers { epoch, first, count: 1 };
+    assert!(taken.hand_over(false));
+    lost.lose();
+    pair.crane.wait_for(|it| *it == Logged::LostEarlier { among: only(1), lost: 1 });
+    assert!(late.hand_over(true));
+    pair.crane.wait_for(|it| *it == Logged::LateEarlier { among: only(2), late: 1 });
+    eventually("they are counted", || {
+        let counts = status(&pair.crane).messages;
+        [counts.undelivered, counts.late] == [1, 1]
+    });
+}
+
+#[test]
+fn a_service_that_stops_names_what_it_leaves_in_a_ring() {
+    let mut pair = Pair::new(&[("video", "")]);
+    let ((_console, sender, _), (_crane, mut receiver)) =
+        (pair.sender("video"), pair.receiver("video"));
+    let epoch = meet(&sender, &mut receiver);
+    carries(&sender, &mut receiver, 0..2);
+    send(&sender, 2..5, 0);
+    arrive(&pair.crane, 5);
+    pair.crane.stop(Signal::TERM);
+    let among = hawser_daemon::log::Numbers { epoch, first: 2, count: 3 };
+    assert!(pair.crane.last_events().contains(&Logged::LeftUnread { among, unread: 3 }));
 }

@@ -6,6 +6,7 @@
 //! | `outflow` | a stream's events on their way to the application, and what the next one is told |
 //! | `client` | what one application has been given, and what it has taken |
 //! | `taken` | what applications have taken, for the corrections that come after their end |
+//! | `ended` | the rings that are still read after their streams have ended |
 //! | `inflow` | a send stream's messages |
 //! | `lines` | which applications have sent something |
 //! | `places` | how a session finds a stream's worker, and what it may ask |
@@ -18,6 +19,7 @@
 
 mod ahead;
 mod client;
+mod ended;
 mod inflow;
 mod lines;
 mod marks;
@@ -27,6 +29,7 @@ mod server;
 mod session;
 mod taken;
 
+use std::cell::Cell;
 use std::io;
 use std::sync::{Arc, mpsc};
 
@@ -79,6 +82,8 @@ struct Entry {
     place: Arc<Place>,
     outflow: Outflow,
     inflow: Option<Box<Inflow>>,
+    /// What its counters had when they were last read.
+    counted: Cell<Failures>,
 }
 
 /// What goes to another worker.
@@ -254,9 +259,14 @@ impl Adapter for RingAdapter {
         };
         let (name, location) =
             ((peer.name.clone(), stream.name.clone()), Some((self.mailbox.clone(), key)));
-        let place = Arc::new(Place { name, stream: stream.clone(), location: location.into() });
+        let place = Arc::new(Place {
+            name,
+            stream: stream.clone(),
+            location: location.into(),
+            inherited: Default::default(),
+        });
         self.places.add(place.clone());
-        self.streams.insert(key, Entry { place, outflow, inflow });
+        self.streams.insert(key, Entry { place, outflow, inflow, counted: Cell::default() });
         Ok(())
     }
 
@@ -275,6 +285,10 @@ impl Adapter for RingAdapter {
         if let Some(entry) = self.streams.get_mut(&key) {
             self.places.remove(&entry.place);
             entry.outflow.close();
+            if entry.inflow.is_none() {
+                let outflow = std::mem::replace(&mut entry.outflow, Outflow::of_send_stream());
+                self.places.follow_ended(entry.place.clone(), outflow, entry.counted.get());
+            }
             self.detach(key);
             self.take_out(key);
         }
@@ -370,8 +384,16 @@ impl Adapter for RingAdapter {
     }
 
     fn failures(&self, key: StreamKey) -> Failures {
-        let Entry { outflow, inflow, .. } = &self.streams[&key];
-        inflow.as_ref().map_or_else(|| outflow.failures(), |it| it.failures())
+        let Entry { place, outflow, inflow, counted } = &self.streams[&key];
+        let receiving = || place.with_inherited(outflow.failures());
+        counted.set(inflow.as_ref().map_or_else(receiving, |it| it.failures()));
+        counted.get()
+    }
+}
+
+impl Drop for RingAdapter {
+    fn drop(&mut self) {
+        self.places.finish_ended();
     }
 }
 

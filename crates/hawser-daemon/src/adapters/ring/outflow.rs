@@ -48,6 +48,8 @@ struct Receiving {
     last_taken: Option<(Epoch, Seq)>,
     lost_earlier: Earlier,
     late_earlier: Earlier,
+    /// A successor may have begun another epoch.
+    has_ended: bool,
 }
 
 /// The misses of earlier epochs that are not in the log yet: their span, and their count.
@@ -89,6 +91,7 @@ impl Outflow {
                 last_taken: None,
                 lost_earlier: Earlier::default(),
                 late_earlier: Earlier::default(),
+                has_ended: false,
                 taken: Taken::default(),
             }),
             ..Self::of_send_stream()
@@ -120,7 +123,30 @@ impl Outflow {
         self.settle(hawser::now());
         if let Some(client) = &mut self.client {
             client.finish(&mut self.backlog);
-            while client.pop_before(u64::MAX).is_some() {}
+            client.close();
+        }
+        if let Some(receiving) = &mut self.receiving {
+            receiving.has_ended = true;
+            receiving.ledger.maintain();
+            receiving.ledger.log.flush();
+        }
+    }
+
+    /// Nobody will follow the closed ring any more. The log names the messages whose outcome is not known.
+    pub fn abandon(&mut self) {
+        self.settle(hawser::now());
+        let Some(receiving) = &mut self.receiving else { return };
+        let mut left = Earlier::default();
+        while let Some(listed) = self.client.as_mut().and_then(|it| it.pop_before(u64::MAX)) {
+            if let Listed::Message(epoch, seq) = listed
+                && receiving.ledger.outcomes.settle(epoch, seq)
+            {
+                left.add(epoch, only(seq), 1);
+            }
+        }
+        receiving.log_earlier();
+        for (among, unread) in left.drain() {
+            receiving.ledger.log.write_earlier(Logged::LeftUnread { among, unread });
         }
     }
 
@@ -313,7 +339,7 @@ impl Receiving {
     fn lose(&mut self, epoch: Epoch, seq: Seq) {
         let is_open = self.ledger.outcomes.settle(epoch, seq)
             || self.last_taken.take_if(|it| *it == (epoch, seq)).is_some();
-        match (is_open, epoch == self.ledger.epoch()) {
+        match (is_open, self.is_latest(epoch)) {
             (false, _) => {}
             (true, true) => self.ledger.lose(seq),
             (true, false) => {
@@ -321,6 +347,10 @@ impl Receiving {
                 self.lost_earlier.add(epoch, only(seq), 1);
             }
         }
+    }
+
+    fn is_latest(&self, epoch: Epoch) -> bool {
+        epoch == self.ledger.epoch() && !self.has_ended
     }
 
     fn log_earlier(&mut self) {
@@ -334,7 +364,7 @@ impl Receiving {
     fn name_late(&mut self, epoch: Epoch, numbers: Range<Seq>, count: u64) {
         self.ledger.failures.late += count;
         self.ledger.outcomes.miss(epoch, count);
-        if epoch == self.ledger.epoch() {
+        if self.is_latest(epoch) {
             self.ledger.report(StreamEvent::Late(numbers));
         } else {
             self.late_earlier.add(epoch, numbers, count);

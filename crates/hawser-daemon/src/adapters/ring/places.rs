@@ -8,17 +8,22 @@ use std::sync::{Arc, mpsc};
 use hawser::config::StreamSettings;
 use hawser::ring::{Bell, SpellWord, StreamMemory};
 use hawser::runtime::StreamKey;
+use hawser::stats::Failures;
 use hawser_io::Waker;
 use parking_lot::Mutex;
 
+use super::ended::EndedRings;
 use super::session::Session;
 
 /// A peer's name, and that of one of its streams.
 pub(super) type Name = (String, String);
 
-/// The streams that run.
+/// The streams that run, and those that have just ended.
 #[derive(Clone, Default)]
-pub(super) struct Places(Arc<Mutex<HashMap<Name, Arc<Place>>>>);
+pub(super) struct Places {
+    running: Arc<Mutex<HashMap<Name, Arc<Place>>>>,
+    pub ended: Arc<EndedRings>,
+}
 
 /// One stream, from its start to its end.
 pub(super) struct Place {
@@ -26,6 +31,8 @@ pub(super) struct Place {
     pub stream: StreamSettings,
     /// Its worker, which may change, and its key there. There is none once it has ended.
     pub location: Mutex<Option<(Arc<Mailbox>, StreamKey)>>,
+    /// How many messages of its predecessors were lost, and late, after their end.
+    pub inherited: Mutex<[u64; 2]>,
 }
 
 /// How the sessions reach one worker.
@@ -84,16 +91,24 @@ pub(super) struct WorkerBell {
 
 impl Places {
     pub fn add(&self, place: Arc<Place>) {
-        self.0.lock().insert(place.name.clone(), place);
+        self.running.lock().insert(place.name.clone(), place);
     }
 
     pub fn find(&self, name: &Name) -> Option<Arc<Place>> {
-        self.0.lock().get(name).cloned()
+        self.running.lock().get(name).cloned()
+    }
+
+    /// Adds to what the stream of this name has inherited. Returns false if none runs.
+    pub fn charge(&self, name: &Name, misses: [u64; 2]) -> bool {
+        let running = self.running.lock();
+        let Some(place) = running.get(name) else { return false };
+        place.inherited.lock().iter_mut().zip(misses).for_each(|(sum, more)| *sum += more);
+        true
     }
 
     /// It leaves a successor of the same name.
     pub fn remove(&self, place: &Arc<Place>) {
-        let mut places = self.0.lock();
+        let mut places = self.running.lock();
         if places.get(&place.name).is_some_and(|it| Arc::ptr_eq(it, place)) {
             places.remove(&place.name);
         }
@@ -101,6 +116,11 @@ impl Places {
 }
 
 impl Place {
+    pub fn with_inherited(&self, own: Failures) -> Failures {
+        let [lost, late] = *self.inherited.lock();
+        Failures { lost: own.lost + lost, late: own.late + late, ..own }
+    }
+
     /// Asks the worker that had it last. `question` is given that worker.
     pub fn ask(
         self: &Arc<Self>,

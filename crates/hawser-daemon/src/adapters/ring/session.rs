@@ -93,7 +93,7 @@ impl Session {
         let Server { session, mut held, bells, .. } = server;
         // The workers have gone then, and the application may still be reading their last records.
         held.retain(|_, _| !directory.is_stopping.load(SeqCst));
-        let_go(&session, held.into_values());
+        let_go(directory, &session, held.into_values());
         bells.values().for_each(|it| it.0.send(Command::Leave(session.id)));
         drop(bells);
         while session.has_unread() && !directory.is_stopping.load(SeqCst) {
@@ -163,7 +163,7 @@ impl Server<'_> {
             Request::Detach { slot, restart } => {
                 for (_, held) in Vec::from_iter(self.held.extract_if(|_, it| it.slot == slot)) {
                     let place = held.place.clone();
-                    let_go(&self.session, [held]);
+                    let_go(self.directory, &self.session, [held]);
                     if restart {
                         self.restart(&place);
                     }
@@ -218,7 +218,7 @@ impl Server<'_> {
         streams.truncate(if is_permitted { MOST_AT_ONCE } else { 0 });
         let (mut asked, mut names) = (Vec::new(), HashSet::new());
         streams.retain(|(peer, stream, _)| names.insert((peer.clone(), stream.name.clone())));
-        let_go(&self.session, names.iter().filter_map(|it| self.held.remove(it)));
+        let_go(self.directory, &self.session, names.iter().filter_map(|it| self.held.remove(it)));
         for (peer, stream, slot) in streams {
             self.directory.wait_for_turn(self.uid);
             let Ok((place, attachment, file)) = self.make_rings(peer, &stream, slot) else {
@@ -268,7 +268,7 @@ impl Server<'_> {
             return Ok((Reply::Attached, vec![file]));
         }
         self.ahead.bindings.remove(&slot);
-        let_go(&self.session, self.held.remove(&name));
+        let_go(self.directory, &self.session, self.held.remove(&name));
         let (place, attachment, file) = self.make_rings(name.0.clone(), &stream, slot)?;
         let Answer::Attached = ask(&place, |_| Ok(Question::Attach(attachment.clone())))? else {
             return Ok((Reply::Taken, Vec::new()));
@@ -358,13 +358,13 @@ fn ask(
 
 /// Waits until the workers have let go of these streams, and frees their pages. Those count against the service's
 /// memory, and the application could keep them for ever.
-fn let_go(session: &Session, held: impl IntoIterator<Item = Held>) {
+fn let_go(directory: &Directory, session: &Session, held: impl IntoIterator<Item = Held>) {
     let detach = |_: &_| Ok(Question::Detach(session.id));
     let asked = Vec::from_iter(held.into_iter().map(|it| (it.place.ask(detach), it)));
     for (answered, Held { place, memory, .. }) in asked {
         if let Ok(Ok(Answer::Elsewhere)) = answered.map(|it| it.recv()) {
             ask(&place, detach).ok();
         }
-        memory.discard();
+        directory.places.discard(&place, session.id, memory);
     }
 }

@@ -155,15 +155,15 @@ impl Feed {
 
     /// Tells the service what has failed, and then what the application has been given. What is released and was not
     /// named first counts as taken.
-    pub fn confirm(&mut self, unread: &mut Unread) {
-        let is_all_told = unread.account.tell(|it| self.misses.push(&Label::Miss(it.clone()), &[]));
+    pub fn confirm(&mut self, unread: &mut Unread, ring: u64) {
+        let Some(account) = unread.account_of(ring) else { return };
+        let is_all_told = account.tell(|it| self.misses.push(&Label::Miss(it.clone()), &[]));
         self.misses.publish();
-        if let Some((position, time)) = unread.loans() {
+        if let Some((position, time)) = unread.loans(ring, self.reader.position()) {
             self.memory.word(Word::LentFor).store(time.as_nanos(), SeqCst);
             self.memory.word(Word::LentTo).store(position, SeqCst);
         }
-        // A message from an earlier ring has no position in this one.
-        let position = unread.handed_over_to(self.reader.position()).min(self.reader.position());
+        let position = unread.handed_over_to(ring, self.reader.position());
         if is_all_told && position > self.released {
             self.released = position;
             self.reader.release(position);
@@ -187,8 +187,8 @@ impl Feed {
     }
 
     /// The events that end the epoch, if the service has not. `sent` is a send stream's next number.
-    pub fn last_events(self, sent: Option<Seq>) -> Vec<StreamEvent> {
-        let Some(Tally { epoch, mut next, beyond }) = self.tally else { return Vec::new() };
+    pub fn last_events(&mut self, sent: Option<Seq>) -> Vec<StreamEvent> {
+        let Some(Tally { epoch, mut next, beyond }) = self.tally.take() else { return Vec::new() };
         let gap = |(start, end)| StreamEvent::lost(std::mem::replace(&mut next, end)..start);
         let mut events = Vec::from_iter(beyond.into_iter().map(gap));
         let (next, confirmed) = sent.map_or((next, next), |sent| (sent, Seq(0)));
@@ -334,7 +334,7 @@ mod tests {
     fn take(feed: &mut Feed, unread: &mut Unread, now: u64) -> Result<u64, StreamEvent> {
         feed.fill(unread, at(now), false).unwrap();
         let item = unread.pop(at(now));
-        feed.confirm(unread);
+        feed.confirm(unread, 0);
         match item.unwrap() {
             Item::Message(header, _) => Ok(header.seq.0),
             Item::Record(record) => Err(record.event),

@@ -135,6 +135,7 @@ impl Keeper {
             self.service.spells.disconnect(has_gone);
             for (_, stream) in self.service.wanted() {
                 stream.end_rings();
+                stream.forget_ended_rings();
                 if !has_gone {
                     stream.give_up_messages();
                 }

@@ -64,6 +64,8 @@ struct State {
     /// At an attached endpoint: its slot in the bell once the application wants it, and what the service writes.
     slot: Option<u32>,
     feed: Option<Feed>,
+    /// The last rings that the service has closed, each with its number. It still reads there what is missed.
+    ended_feeds: VecDeque<(u64, Feed)>,
     /// At a linked endpoint: the deadline of a receive stream's latest epoch.
     agreed_deadline: Option<TimeDelta>,
     /// The epochs that ended because this end closed, oldest first.

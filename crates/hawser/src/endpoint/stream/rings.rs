@@ -10,7 +10,7 @@ use crate::config::{Direction, StreamSettings};
 use crate::endpoint::Peer;
 use crate::endpoint::attached::{Feed, Outlet};
 use crate::endpoint::sender::Outgoing;
-use crate::ring::Corrupt;
+use crate::ring::{Corrupt, MOST_ENDED_RINGS};
 use crate::runtime::backlog::StreamEvent;
 use crate::{Error, now};
 
@@ -124,9 +124,19 @@ impl Stream {
 
     /// Tells the service what a receive stream has handed over.
     pub(super) fn confirm(&self, state: &mut State) {
-        if let Some(feed) = state.feed.as_mut().filter(|_| self.outgoing().is_none()) {
-            feed.confirm(&mut state.unread);
+        let State { feed, ended_feeds, unread, .. } = state;
+        let present =
+            feed.as_mut().filter(|_| self.outgoing().is_none()).map(|it| (unread.ring, it));
+        for (ring, feed) in ended_feeds.iter_mut().map(|(ring, it)| (*ring, it)).chain(present) {
+            feed.confirm(unread, ring);
         }
+    }
+
+    /// Nobody follows the rings that have ended, since their service has gone.
+    pub(in crate::endpoint) fn forget_ended_rings(&self) {
+        let mut state = self.lock();
+        state.ended_feeds.clear();
+        state.unread.ended.clear();
     }
 
     pub(super) fn end_feed(&self, state: &mut State) {
@@ -136,10 +146,18 @@ impl Stream {
             }
             _ => _ = self.read_changes(state),
         }
-        let Some(feed) = state.feed.take() else { return };
+        let Some(mut feed) = state.feed.take() else { return };
         let sent = self.outgoing().map(|outgoing| outgoing.set_outlet(None).unwrap_or(Seq(0)));
         state.note_ended_here(feed.ended_here());
         feed.last_events(sent).into_iter().for_each(|event| state.unread.push_event(now(), event));
+        if sent.is_none() && feed.is_closed() {
+            state.unread.keep_account();
+            state.ended_feeds.push_back((state.unread.ring, feed));
+            if state.ended_feeds.len() > MOST_ENDED_RINGS {
+                state.ended_feeds.pop_front();
+                state.unread.ended.pop_first();
+            }
+        }
         state.unread.end_ring();
     }
 

@@ -1,0 +1,279 @@
+//! The reader's own record, the log and the counters of both ends must say the same of each message, in every epoch.
+//!
+//! Readers stall, die and start late at random, while both ends reload and the peer moves between threads. No rule
+//! depends on how many messages get through.
+
+mod crane;
+mod judge;
+mod reader;
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use fastrand::Rng;
+use hawser::{Endpoint, Epoch, Sender};
+use hawser_daemon::monitor::{EndpointStatus, Target};
+use hawser_testkit::{TIMEOUT, eventually};
+
+use self::crane::Crane;
+use self::reader::Reader;
+use crate::background::Background;
+use crate::direct::{peer, write_end};
+use crate::fixture::{Fixture, Service};
+use crate::namespace::{is_permitted, on_own_host, shell};
+use crate::test_network::CONSOLE;
+
+const PATH: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7300);
+const READER: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7310);
+const DEADLINE_MS: u64 = 150;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Adapter {
+    Bare,
+    Framed,
+    TwoWay,
+    Tunnel,
+    Ring,
+    Linked,
+}
+
+/// A console that sends through a ring, and so knows each message's number, and a crane.
+struct Run {
+    adapter: Adapter,
+    rng: Rng,
+    delivery: &'static str,
+    readers_die: bool,
+    reader: Reader,
+    sender: Sender,
+    _program: Endpoint,
+    console: Service,
+    crane: Crane,
+    fixture: Fixture,
+}
+
+impl Adapter {
+    fn write_console(self, fixture: &Fixture, deadline_ms: u64) {
+        let name = match self {
+            Self::TwoWay => "plc.requests",
+            Self::Tunnel => "tunnel.all",
+            _ => "video",
+        };
+        let stream =
+            format!("[[peer.send]]\nname = '{name}'\nring = true\ndeadline = '{deadline_ms}ms'\n");
+        let peer = peer(CONSOLE, "peer", 1, PATH, &[stream]).replace("connect =", "listen =");
+        write_end(fixture, "console.toml", CONSOLE, &peer);
+    }
+
+    fn write_crane(self, fixture: &Fixture, deadline_ms: u64, delivery: &str) {
+        let keys = format!("deadline = '{deadline_ms}ms'\ndelivery = '{delivery}'");
+        crane::write_file(fixture, self, &keys);
+    }
+
+    /// What to send, so that the reader gets `index`.
+    fn message(self, index: usize) -> Vec<u8> {
+        let [high, low] = READER.port().to_be_bytes();
+        let ipv4 = [0x45, 0, 0, 36, 0, 0, 0, 0, 64, 17, 0x66, 0x17, 10, 88, 0, 1, 10, 88, 0, 2];
+        let header = match self {
+            Self::TwoWay => (index as u64 % 3).to_be_bytes().into(),
+            Self::Tunnel => [&ipv4[..], &[high, low, high, low, 0, 16, 0, 0]].concat(),
+            _ => Vec::new(),
+        };
+        [&header[..], &index.to_be_bytes()].concat()
+    }
+}
+
+fn status(pid: u32) -> EndpointStatus {
+    let own = Target::local().unwrap().into_iter().find(|it| it.pid() == Some(pid));
+    crate::watch::endpoint_status(&own.unwrap())
+}
+
+impl Run {
+    fn new(adapter: Adapter, seed: u64) -> Self {
+        let (fixture, mut rng) = (Fixture::in_memory(), Rng::with_seed(seed));
+        let (delivery, readers_die) =
+            (if rng.bool() { "ordered" } else { "unordered" }, !seed.is_multiple_of(3));
+        adapter.write_console(&fixture, DEADLINE_MS);
+        adapter.write_crane(&fixture, DEADLINE_MS, delivery);
+        let can_move = ![Adapter::TwoWay, Adapter::Tunnel].contains(&adapter);
+        let crane = Crane::start(&fixture, adapter, can_move && seed % 2 == 1);
+        let console = fixture.start("endpoint console.toml");
+        let _program = Endpoint::attach(fixture.runtime_directory().join("console.sock")).unwrap();
+        let sender = _program.peers()[0].streams()[0].sender().unwrap();
+        let mut reader = Reader::new(adapter, fixture.path("crane.sock"));
+        reader.records.hears_of_all = match adapter {
+            Adapter::Ring | Adapter::Linked => [true, !readers_die],
+            Adapter::Framed => [!readers_die; 2],
+            _ => [false; 2],
+        };
+        if !readers_die {
+            reader.start(&crane);
+        }
+        Self {
+            adapter,
+            rng,
+            delivery,
+            readers_die,
+            reader,
+            sender,
+            _program,
+            console,
+            crane,
+            fixture,
+        }
+    }
+
+    fn send(&mut self, count: usize) {
+        for _ in 0..count {
+            let sent = self.sender.send(&self.adapter.message(self.reader.sent.len())).unwrap();
+            self.reader.sent.push((sent.epoch, sent.seq));
+        }
+    }
+
+    fn step(&mut self) {
+        let count = self.rng.usize(1..40);
+        self.send(count);
+        match self.rng.u8(..12) {
+            0 | 1 if self.readers_die => self.reader.die(),
+            2 => self.crane.reload(&self.fixture),
+            3..8 => self.reader.start(&self.crane),
+            _ => {}
+        }
+        self.stall_and_read();
+    }
+
+    fn stall_and_read(&mut self) {
+        let longest = if self.rng.u8(..6) == 0 { 2 * DEADLINE_MS } else { 20 };
+        thread::sleep(Duration::from_millis(self.rng.u64(..longest)));
+        self.reader.read(self.rng.usize(..30));
+    }
+
+    /// So that every epoch shows something.
+    fn get_one_through(&mut self, epoch: Epoch) {
+        self.reader.start(&self.crane);
+        eventually("a message is read", || {
+            self.reader.read(usize::MAX);
+            let has_none = self.reader.records.of(epoch).taken.is_empty();
+            self.send(has_none.into());
+            !has_none
+        });
+    }
+
+    /// What the console counts in all epochs, once it has settled each message.
+    fn outcomes_at_sender(&self) -> [u64; 3] {
+        let mut outcomes = [0; 3];
+        eventually("the sender settles each message", || {
+            let counts = status(self.console.pid()).messages;
+            outcomes = [counts.peer_received, counts.peer_lost, counts.unconfirmed];
+            outcomes.iter().sum::<u64>() == counts.sent
+                && counts.sent + counts.refused == self.reader.sent.len() as u64
+        });
+        outcomes
+    }
+
+    /// A reload at one end ends it, either with messages on their way or once all are settled.
+    fn play_epoch(&mut self, deadline_ms: u64, ends_at_crane: bool, is_calm: bool) {
+        let epoch = self.sender.wait_for_epoch(TIMEOUT).unwrap();
+        let before = self.outcomes_at_sender();
+        (0..self.rng.u8(4..12)).for_each(|_| self.step());
+        self.get_one_through(epoch);
+        (0..self.rng.u8(4..12)).for_each(|_| self.step());
+        self.send(20);
+        if is_calm {
+            assert_eq!(self.outcomes_at_sender()[2], before[2]);
+        }
+        if ends_at_crane {
+            self.adapter.write_crane(&self.fixture, deadline_ms, self.delivery);
+            self.crane.reload(&self.fixture);
+        } else {
+            self.adapter.write_console(&self.fixture, deadline_ms);
+            self.console.reload().unwrap();
+        }
+        self.stall_and_read();
+        eventually("the next begins", || self.sender.wait_for_epoch(TIMEOUT).unwrap() != epoch);
+        let after = self.outcomes_at_sender();
+        self.reader.records.of(epoch).at_sender = std::array::from_fn(|it| after[it] - before[it]);
+    }
+}
+
+fn play(adapter: Adapter, seed: u64) {
+    println!("{adapter:?}, seed {seed}");
+    let mut run = Run::new(adapter, seed);
+    let mover = run.crane.control().map(|control| {
+        run.sender.wait_for_epoch(TIMEOUT).unwrap();
+        eventually("it moves", || control.move_peer("peer", 1).unwrap());
+        let mut threads = 0..;
+        Background::repeat(move || {
+            control.move_peer("peer", threads.next().unwrap()).ok();
+            thread::sleep(Duration::from_millis(30));
+        })
+    });
+    let mut endings = [(true, true), (true, false), (false, true), (false, false)];
+    run.rng.shuffle(&mut endings);
+    for (deadline_ms, (ends_at_crane, is_calm)) in (DEADLINE_MS + 1..).zip(endings) {
+        run.play_epoch(deadline_ms, ends_at_crane, is_calm);
+    }
+    drop(mover);
+
+    // Lines and counts may be on their way. None that comes after they agree may spoil that.
+    let Run { mut reader, crane, fixture, .. } = run;
+    reader.start(&crane);
+    reader.read(usize::MAX);
+    let give_up = Instant::now() + TIMEOUT;
+    loop {
+        reader.read(usize::MAX);
+        let counts = status(crane.pid()).messages;
+        reader.records.counted =
+            [counts.lost + counts.undelivered + counts.unreachable, counts.late];
+        crane::read_log(&fixture, &mut reader.records);
+        let has_read_all = |it: &judge::OfEpoch| it.told.end.is_some();
+        let verdict = reader.records.judge().and_then(|()| {
+            let is_told =
+                !reader.records.hears_of_all[1] || reader.records.epochs.iter().all(has_read_all);
+            is_told.then_some(()).ok_or("the reader lacks an epoch's end".into())
+        });
+        let Err(words) = verdict else { break };
+        assert!(Instant::now() < give_up, "{adapter:?}, seed {seed}: {words}");
+        thread::sleep(Duration::from_millis(50));
+    }
+    crane.stop();
+    reader.read(usize::MAX);
+    crane::read_log(&fixture, &mut reader.records);
+    assert_eq!(reader.records.judge(), Ok(()), "{adapter:?}, seed {seed}");
+}
+
+/// `HAWSER_FIRST_SEED` chooses others, to look for more faults.
+fn all_agree(adapter: Adapter) {
+    let Some(()) = on_own_host() else { return };
+    if adapter == Adapter::Tunnel && !is_permitted(shell("ip tuntap add trial mode tun")) {
+        return;
+    }
+    hawser_testkit::outlast_boot();
+    let first = std::env::var("HAWSER_FIRST_SEED").map_or(0, |it| it.parse().unwrap());
+    (first..first + 4).for_each(|seed| play(adapter, seed));
+}
+
+#[test]
+fn every_record_agrees_at_a_bare_gateway() {
+    all_agree(Adapter::Bare);
+}
+
+#[test]
+fn every_record_agrees_at_a_framed_gateway() {
+    all_agree(Adapter::Framed);
+}
+
+#[test]
+fn every_record_agrees_at_a_two_way_server() {
+    all_agree(Adapter::TwoWay);
+}
+
+#[test]
+fn every_record_agrees_in_a_tunnel() {
+    all_agree(Adapter::Tunnel);
+}
+
+#[test]
+fn every_record_agrees_on_a_ring() {
+    all_agree(Adapter::Ring);
+}
