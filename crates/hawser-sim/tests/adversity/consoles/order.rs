@@ -115,3 +115,18 @@ fn a_release_that_fails_still_ends_the_earlier_takes_of_its_console_and_no_later
     assert_eq!(port.controller_at(CRANE), Some(A));
     assert_eq!(take_given_at(&mut port, B, after), Ok(()));
 }
+
+#[test]
+fn an_older_take_does_not_undo_the_release_of_a_crane_that_waits() {
+    let mut port = Port::open(lossless(1), 2, None);
+    port.partition(A, CUT);
+    port.boot();
+    port.run(SECOND);
+    let given_at = port.now();
+    port.run(100 * MS);
+    port.start_release(A).unwrap();
+    port.partition(A, WHOLE);
+    assert_eq!(port.await_outcome(A), Ok(()));
+    assert_eq!(take_given_at(&mut port, B, given_at), Err(HandoverError::Overtaken));
+    assert_eq!(port.take(B), Ok(()));
+}
