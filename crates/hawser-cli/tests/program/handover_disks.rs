@@ -157,6 +157,20 @@ fn a_console_that_has_restarted_writes_its_release_again_when_its_disk_loses_it(
 }
 
 #[test]
+fn a_console_keeps_its_release_when_its_generation_is_raised() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = with_unconfirmed_release();
+    fixture.edit("north.toml", "id = 17", "id = 17\ngeneration = 1");
+    start(&fixture, ["crane", "north"])[0].wait_for(|it| {
+        assert!(!matches!(it, Event::NewEpoch { .. }), "it obeys");
+        *it == Event::Controller { console: None }
+    });
+    give(&fixture, &["take"]);
+    fixture.boot();
+    assert!(is_obeyed(&fixture, "crane"));
+}
+
+#[test]
 fn a_console_keeps_its_release_through_a_rotation_of_the_cranes_key() {
     let Some(()) = in_own_network() else { return };
     let fixture = with_unconfirmed_release();

@@ -28,13 +28,14 @@ struct List {
 
 impl Authorities {
     pub fn load(file: &Path) -> Result<Self, String> {
+        let found = pem::revocation_lists(file)?;
         let (all, name) = (pem::certificates(file)?, file.display());
         let roots = roots(file, &all)?;
         let all: Option<Vec<_>> = all.iter().map(|it| Certificate::parse(it)).collect();
         let all =
             all.ok_or_else(|| format!("a certificate in {name} is damaged; copy it again"))?;
         let mut lists = Vec::new();
-        for list in pem::revocation_lists(file)? {
+        for list in found {
             let entries = OwnedCertRevocationList::from_der(&list).map_err(|error| {
                 let remedy = "it must be of version 2, with a CRL number";
                 format!(

@@ -16,11 +16,13 @@ pub fn revocation_lists(file: &Path) -> Result<Vec<CertificateRevocationListDer<
             "only a part of {name} is in UTF-16; save each part as UTF-8, and join them again"
         ));
     }
-    let lists = match text.contains("-----BEGIN X509 CRL-----") {
-        true => sections(file, &text, "X509 CRL")?,
-        false => Vec::new(),
-    };
     let markers = |word| text.lines().filter(|it| it.contains(word) && it.contains(" CRL")).count();
+    // A list with no last line runs into the next section.
+    let lists =
+        match text.contains("-----BEGIN X509 CRL-----") && markers("BEGIN ") == markers("END ") {
+            true => sections(file, &text, "X509 CRL")?,
+            false => Vec::new(),
+        };
     if markers("BEGIN ").max(markers("END ")) > lists.len() {
         return Err(format!(
             "a list of revoked certificates in {name} lacks its line `-----BEGIN X509 CRL-----` or its last; copy it again"

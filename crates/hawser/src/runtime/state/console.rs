@@ -15,7 +15,7 @@ use std::sync::Arc;
 use hawser_proto::{Connection, ControlRecord, CraneControl, Standing};
 use parking_lot::Mutex;
 
-use super::file::StateFile;
+use super::file::{self, StateFile};
 use super::line::{Line, List, hash};
 use super::merge::{generations_of, merge};
 use super::trace::Trace;
@@ -39,11 +39,9 @@ impl ConsoleState {
     /// This waits for the disk, so a worker must not call it.
     pub fn open(peer: &PeerSettings) -> Result<Self, ConfigError> {
         let (list, id, directory) = (List::of(peer), peer.config.id, peer.state_directory.as_ref());
-        // A higher generation stands for a new host. Others may have taken the crane since this one had it.
-        let unit = format!("{} {}", unit_of(peer), peer.config.generation);
         let files = directory.map(|it| {
             let of_id = StateFile::open_shared(it.join(format!("generation-{id}")));
-            [of_id, StateFile::open(it.join(format!("console-{id}-{:016x}", hash(unit))))]
+            [of_id, StateFile::open(it.join(own_file(peer)))]
         });
         (files.iter().flatten())
             .try_for_each(|it| it.check_version())
@@ -57,7 +55,11 @@ impl ConsoleState {
         let read = |line: Option<Line>| Some(list.record(&line.filter(|it| list.is_named_in(it))?));
         let [of_id, own] = [0, 1].map(|it| read(files.as_ref()?[it].line()?.ok()));
         let traced = traces.iter().map(|it| read(it.read()));
-        let kept = merge(traced.chain([own, of_id.map(generations_of)]).flatten());
+        let mut records = Vec::from_iter(traced.chain([own]).flatten());
+        if records.is_empty() {
+            records.extend(release_of_lower_generation(peer, &list));
+        }
+        let kept = merge(records.into_iter().chain(of_id.map(generations_of)));
         let mut state =
             Self { list, files, traces, kept, retry: Retry::default(), is_saving: false };
         // Even a file that has this record needs a guard, and may name the crane by a key that is on its way out.
@@ -157,6 +159,35 @@ impl ConsoleState {
         let failures = self.traces.iter().filter(|it| it.write(&line).is_err()).count();
         self.retry = Retry::unless(failures == 0);
     }
+}
+
+/// A higher generation stands for a new host. Others may have taken the crane since this one had it.
+fn own_file(peer: &PeerSettings) -> String {
+    let unit = format!("{} {}", unit_of(peer), peer.config.generation);
+    format!("console-{}-{:016x}", peer.config.id, hash(unit))
+}
+
+/// What this console had released before its generation was raised. A release with no term would undo any later take,
+/// so it counts only if no other host can have had a generation between.
+fn release_of_lower_generation(peer: &PeerSettings, list: &List) -> Option<ControlRecord> {
+    const LOOK_BACK: usize = 16;
+    let of_generation = |generation| {
+        let mut peer = peer.clone();
+        peer.config.generation = generation;
+        let traces = [Trace::of_key(&peer), Trace::of_file(&peer)].map(|it| it?.read());
+        let saved = peer
+            .state_directory
+            .as_ref()
+            .and_then(|it| file::read(&it.join(own_file(&peer)))?.ok());
+        let lines = traces.into_iter().chain([saved]).flatten().filter(|it| list.is_named_in(it));
+        let mut records = lines.map(|it| list.record(&it)).peekable();
+        records.peek().is_some().then(|| (generation, merge(records)))
+    };
+    let (generation, record) =
+        (0..peer.config.generation).rev().take(LOOK_BACK).find_map(of_generation)?;
+    let is_last = generation + 1 == peer.config.generation;
+    (record.standing == Standing::Released || (is_last && record.standing.forbids()))
+        .then_some(record)
 }
 
 /// After a downgrade, this file of version 1 would grant control that is out of date.

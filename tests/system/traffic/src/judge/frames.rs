@@ -15,8 +15,10 @@ impl<'a> Judge<'a> {
         let has_holes = |life| {
             self.lines(life, sink.stream, sink.crane)
                 .flat_map(Line::unmerged)
-                .any(|line| line.text("event") == "lost_among")
-                || life.lines.iter().any(|line| line.text("event") == "lines_dropped")
+                .any(|line| ["lost_among", "lines_dropped"].contains(&line.text("event")))
+                || life.lines.iter().any(|line| {
+                    line.text("event") == "lines_dropped" && line.text("stream").is_empty()
+                })
         };
         sink.overflows == 0
             && !(self.case.is_bare(sink.stream, sink.crane) && self.lives(sink.node).any(has_holes))
