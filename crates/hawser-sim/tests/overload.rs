@@ -285,3 +285,22 @@ fn filler_does_not_swamp_a_thread_that_had_a_light_load() {
         run.share("on_time", outcome.report.on_time, 0.997);
     });
 }
+
+/// The first flood takes about a twentieth of the thread, and the second a fifth.
+#[test]
+fn a_flood_on_one_path_does_not_keep_an_overloaded_thread_from_pausing() {
+    at_both_ends(|run, end, capacity| {
+        let [light, heavy] = [700, 3_000].map(|pps| {
+            let flood = |hop| format!("[[faults]]\ndo = 'garbage'\npath = 'microwave'\nhop = '{hop}'\nat_s = 0\npps = {pps}\n");
+            let mut scenario = port(end, capacity * 3 / 2, "", &(flood("near") + &flood("far")));
+            (scenario.expect.from_s, scenario.seconds) = (Some(1.0), 1.5);
+            play_safely(run, &scenario)
+        });
+        run.at_least("alarms", alarms(&light, "this host") as f64, 1.0);
+        run.at_least("whole", light.report.whole_streams as f64, capacity as f64 / 3.0);
+        let second = run.at_least("alarms in the second", alarms(&heavy, "this host") as f64, 1.0);
+        if end == End::Sender {
+            second.known_bug("Z26", 0.0);
+        }
+    });
+}

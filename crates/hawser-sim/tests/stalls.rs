@@ -189,11 +189,7 @@ fn a_stream_that_takes_all_of_a_connections_time_does_not_delay_anothers_loss_re
             steady(20_000, 32)
         );
         let report = play(run, Receiver, &streams, (0.0, 1.0), "batch_us = 6000").report;
-        demands::state(run, &report, |key, figure| {
-            if key == "loss_overdue" {
-                figure.known_bug("D13", 2.0).on_at_most(5);
-            }
-        });
+        demands::state(run, &report, |_, _| {});
     });
 }
 
@@ -752,5 +748,15 @@ fn a_stream_that_never_fits_is_tried_ever_more_seldom() {
         run.at_most("the share of the time in tries", tried, 0.28);
         run.at_least("the same, to show that it is tried", tried, 0.12);
         run.share("the worst neighbour", outcome.report.worst_stream_on_time, 0.999);
+    });
+}
+
+/// Its application is so slow that the queue stands in the streams, and not in the sockets.
+#[test]
+fn a_receiver_that_cannot_deliver_fast_enough_keeps_a_stream_whole() {
+    on_seeds([1], |run| {
+        let streams = format!("[[streams]]\ncount = 6\n{}", steady(8_000, 32));
+        let outcome = play(run, Receiver, &streams, (1.5, 2.5), "batch_us = 2500");
+        run.at_least("whole", outcome.report.whole_streams as f64, 1.0);
     });
 }

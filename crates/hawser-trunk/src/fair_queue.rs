@@ -147,6 +147,11 @@ impl<K: Copy + Eq + Hash, L> FairQueue<K, L> {
         (intake.time, self.total_intake) = (intake.time + time, self.total_intake + time);
     }
 
+    /// The same for a flood of datagrams that belong to no connection.
+    pub fn charge_strangers(&mut self, time: TimeDelta) {
+        self.total_intake = self.total_intake + time;
+    }
+
     /// Counts a deferred connection's repair, and says whether this turn takes it in. Even to queue or shed a flood
     /// of short ones is too much for a thread that shares its core.
     pub fn admits_repair(&mut self, connection: K, path: usize) -> bool {
@@ -233,6 +238,11 @@ impl<K: Copy + Eq + Hash, L> FairQueue<K, L> {
     /// Whether any connection is deferred.
     pub fn is_busy(&self) -> bool {
         !self.order.is_empty()
+    }
+
+    /// The connections that are deferred.
+    pub fn deferred(&self) -> impl Iterator<Item = K> {
+        self.order.iter().copied()
     }
 
     /// How many connections are deferred.

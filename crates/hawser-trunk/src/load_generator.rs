@@ -170,7 +170,8 @@ impl LoadGenerator {
         let header = Header::parse(datagram)?;
         let End { context, client, .. } = end_of(&mut self.ends, header.connection)?;
         if header.kind != DatagramType::Trunk {
-            return client.handle_reply(now, context, (header.kind, datagram), &mut self.trunks);
+            client.screen_reply(now, context, (header.kind, datagram), &mut self.trunks)?;
+            return client.handle_reply(now, context, datagram, &mut self.trunks);
         }
         let (arrival, content) =
             self.trunks.open(now, client.trunk, Received::new(client.address, now, datagram))?;

@@ -156,6 +156,11 @@ impl Budgets {
         self.this_poll >= WORK_PER_POLL
     }
 
+    /// A round that is over may do as much again to report losses. Those of an unordered stream are many short ranges.
+    pub fn has_room_for_losses(&self) -> bool {
+        self.this_poll < WORK_PER_POLL + WORK_PER_POLL
+    }
+
     /// Records that a round of polling has ended.
     pub fn finish_poll(&mut self) {
         (self.this_poll, self.unfinished) = (Work(0), std::mem::take(&mut self.stopped_early));

@@ -81,7 +81,7 @@ impl Connection {
         trunks: &mut Trunks,
     ) -> Result<(), DropReason> {
         let hop = self.hops.get_mut(path).ok_or(DropReason::UnknownConnection)?;
-        let console = hop.link.handle_record(now, arrival, record, trunks)?;
+        let console = hop.link.handle_record(now, (arrival, envelope.from), record, trunks)?;
         if console.is_some_and(|it| self.is_peer(it)) {
             return Ok(());
         }

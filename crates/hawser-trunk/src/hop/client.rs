@@ -120,32 +120,35 @@ impl HopClient {
         }
     }
 
-    pub fn leave(mut self, context: &ClientContext, trunks: &mut Trunks) {
-        self.leave_former(None, context, trunks);
+    pub fn leave(self, context: &ClientContext, trunks: &mut Trunks) {
+        self.former.into_iter().for_each(|(former, _)| trunks.leave(context, former));
         trunks.leave(context, self.trunk);
     }
 
-    /// Joins a trunk on the context's new socket, and sends in the old one until the server has answered there.
-    pub fn change_socket(&mut self, now: Time, context: &ClientContext, trunks: &mut Trunks) {
-        self.leave_former(None, context, trunks);
-        let former = std::mem::replace(&mut self.trunk, trunks.join(context, self.address));
-        // A server moves no attachment to a trunk that is older than its present one.
-        trunks.get_mut(self.trunk).renew();
-        let keep = KEEP_FORMER[usize::from(!self.heard_within(now, ABANDON_AFTER))];
-        self.former = Some((former, now + keep));
-        (self.attached_in, self.asked_in, self.renew_asked_in) = (0, 0, None);
+    /// If the context has another socket, joins a trunk on that, and sends in the old one until the server has answered
+    /// there. One change ends before the next begins, so call this at each tick too.
+    pub fn follow_socket(&mut self, now: Time, context: &ClientContext, trunks: &mut Trunks) {
+        let is_elsewhere = |trunks: &Trunks, trunk| trunks.get(trunk).socket != context.socket;
+        if let Some((mut left, _)) = self.former.take_if(|it| now >= it.1) {
+            // The new trunk has never worked, and is no longer wanted.
+            if self.attached_in == 0 && is_elsewhere(trunks, self.trunk) {
+                left = self.take_trunk(left, trunks);
+            }
+            trunks.leave(context, left);
+        }
+        if self.former.is_none() && is_elsewhere(trunks, self.trunk) {
+            let keep = KEEP_FORMER[usize::from(!self.heard_within(now, ABANDON_AFTER))];
+            let former = self.take_trunk(trunks.join(context, self.address), trunks);
+            self.former = Some((former, now + keep));
+        }
     }
 
-    /// Leaves the former trunk if its time is over by `now`, or in any case.
-    pub fn leave_former(
-        &mut self,
-        now: Option<Time>,
-        context: &ClientContext,
-        trunks: &mut Trunks,
-    ) {
-        if let Some((former, _)) = self.former.take_if(|it| now.is_none_or(|now| now >= it.1)) {
-            trunks.leave(context, former);
-        }
+    /// Returns the one that it had.
+    fn take_trunk(&mut self, trunk: TrunkIndex, trunks: &mut Trunks) -> TrunkIndex {
+        // A server moves no attachment to a trunk that is older than its present one.
+        trunks.get_mut(trunk).renew();
+        (self.attached_in, self.asked_in, self.renew_asked_in) = (0, 0, None);
+        std::mem::replace(&mut self.trunk, trunk)
     }
 
     pub fn has_settled(&self) -> bool {
@@ -189,8 +192,8 @@ impl HopClient {
         self.report_at = Time::default();
     }
 
-    /// Handles a CookieReply or a WrongVersion.
-    pub fn handle_reply(
+    /// Refuses any answer to an Initial but an authentic CookieReply.
+    pub fn screen_reply(
         &mut self,
         now: Time,
         context: &ClientContext,
@@ -199,14 +202,24 @@ impl HopClient {
     ) -> Result<(), DropReason> {
         let trunk = trunks.get_mut(self.trunk);
         match kind {
-            // An idle end would not use a deferred cookie until its next keep-alive.
-            DatagramType::CookieReply => {
-                self.status.wake |= trunk.handle_cookie_reply(now, context, datagram)?;
-                Ok(())
-            }
+            DatagramType::CookieReply => trunk.check_cookie_reply(now, context, datagram).map(drop),
             DatagramType::WrongVersion => trunk.handle_wrong_version(now, datagram),
             _ => Err(DropReason::Malformed),
         }
+    }
+
+    /// Handles a CookieReply.
+    pub fn handle_reply(
+        &mut self,
+        now: Time,
+        context: &ClientContext,
+        datagram: &[u8],
+        trunks: &mut Trunks,
+    ) -> Result<(), DropReason> {
+        // An idle end would not use a deferred cookie until its next keep-alive.
+        self.status.wake |=
+            trunks.get_mut(self.trunk).handle_cookie_reply(now, context, datagram)?;
+        Ok(())
     }
 
     /// Takes note of a new record from this `opening` of a trunk that it uses, and handles it if it is a Status.

@@ -170,7 +170,31 @@ impl FirstHop {
         }
     }
 
-    /// Handles a datagram that opens a trunk, or that answers such a one.
+    /// Refuses a datagram that opens a trunk, or that answers such a one, if anyone could have sent it.
+    pub fn screen_opening(
+        &mut self,
+        now: Time,
+        header: Header,
+        received @ Received { envelope, bytes }: Received<'_>,
+        trunks: &mut Trunks,
+    ) -> Result<(), DropReason> {
+        match &mut self.side {
+            Side::Client(pool) => {
+                pool.screen_reply(now, envelope.from, (header.kind, bytes), trunks)
+            }
+            Side::Server(listener) => {
+                let envelope = Envelope { socket: self.socket, ..envelope };
+                listener.screen_initial(
+                    now,
+                    header,
+                    Received { envelope, ..received },
+                    &mut trunks.outbox,
+                )
+            }
+        }
+    }
+
+    /// Handles one that has passed that.
     pub fn handle_opening(
         &mut self,
         now: Time,
@@ -179,9 +203,7 @@ impl FirstHop {
         trunks: &mut Trunks,
     ) -> Result<(), DropReason> {
         match &mut self.side {
-            Side::Client(pool) => {
-                pool.handle_reply(now, envelope.from, (header.kind, bytes), trunks)
-            }
+            Side::Client(pool) => pool.handle_reply(now, envelope.from, bytes, trunks),
             Side::Server(listener) => {
                 // The path's socket may have changed while the datagram was queued.
                 let envelope = Envelope { socket: self.socket, ..envelope };
@@ -219,7 +241,7 @@ impl FirstHop {
     pub fn handle_record(
         &mut self,
         now: Time,
-        arrival: Arrival,
+        (arrival, from): (Arrival, SocketAddr),
         record: Record<'_>,
         trunks: &mut Trunks,
     ) -> Result<Option<Console>, DropReason> {
@@ -228,7 +250,7 @@ impl FirstHop {
         }
         let console = match (&mut self.side, arrival.via) {
             (Side::Client(pool), Via::Client { trunk, opening }) => {
-                pool.handle_record(now, (trunk, opening), arrival.is_duplicate, record)?;
+                pool.handle_record(now, (trunk, opening), from, arrival.is_duplicate, record)?;
                 record.head.console
             }
             (Side::Server(listener), Via::Listener(trunk)) => {

@@ -70,8 +70,8 @@ impl Listener {
         self.attachments.get(usize::from(console.number()))?.as_ref()
     }
 
-    /// Handles an Initial or an InitialWithCookie.
-    pub fn handle_initial(
+    /// Refuses an Initial or an InitialWithCookie that is forged, or replayed in a flood.
+    pub fn screen_initial(
         &mut self,
         now: Time,
         header: Header,
@@ -85,7 +85,19 @@ impl Listener {
         if let Err(DropReason::WrongVersion) = caller {
             self.wrong_version_until = now + super::WRONG_VERSION_FOR;
         }
-        let caller = caller?;
+        caller.map(drop)
+    }
+
+    /// Handles one that has passed that.
+    pub fn handle_initial(
+        &mut self,
+        now: Time,
+        header: Header,
+        received: Received<'_>,
+        outbox: &mut Outbox,
+    ) -> Result<(), DropReason> {
+        // The secrets may have changed while it was queued.
+        let caller = self.server.authenticate(ANY_DATE, header, received)?;
         let console = caller.initial.claims.console;
         let attachment = self.attachments[usize::from(console.number())].as_ref();
         match self.server.answer(now, &caller, attachment, outbox)? {

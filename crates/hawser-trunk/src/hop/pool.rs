@@ -186,7 +186,7 @@ impl Pool {
         let old = std::mem::replace(&mut self.context, context);
         let new = &self.context;
         for client in clients(&mut self.members) {
-            if (old.socket, old.is_relayed) != (new.socket, new.is_relayed) {
+            if old.is_relayed != new.is_relayed {
                 let moved = HopClient::new(now, client.address, new, trunks);
                 std::mem::replace(client, moved).leave(&old, trunks);
             } else if old.token != new.token {
@@ -194,13 +194,13 @@ impl Pool {
                 trunks.get_mut(client.trunk).renew();
             }
         }
+        self.change_socket(now, self.context.socket, trunks);
     }
 
-    /// Takes another socket. See [`HopClient::change_socket`].
+    /// Takes another socket. See [`HopClient::follow_socket`].
     pub fn change_socket(&mut self, now: Time, socket: usize, trunks: &mut Trunks) {
-        if std::mem::replace(&mut self.context.socket, socket) != socket {
-            clients(&mut self.members).for_each(|it| it.change_socket(now, &self.context, trunks));
-        }
+        self.context.socket = socket;
+        clients(&mut self.members).for_each(|it| it.follow_socket(now, &self.context, trunks));
     }
 
     pub fn has_settled(&self) -> bool {
@@ -267,12 +267,25 @@ impl Pool {
         Some(self.members.get(self.member_at(from))?.client.as_ref()?.trunk)
     }
 
+    /// See [`HopClient::screen_reply`].
+    pub fn screen_reply(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        reply: (DatagramType, &[u8]),
+        trunks: &mut Trunks,
+    ) -> Result<(), DropReason> {
+        let index = self.member_at(from);
+        let client = self.members.get_mut(index).and_then(|member| member.client.as_mut());
+        client.ok_or(DropReason::UnknownConnection)?.screen_reply(now, &self.context, reply, trunks)
+    }
+
     /// Handles the answer to an Initial.
     pub fn handle_reply(
         &mut self,
         now: Time,
         from: SocketAddr,
-        reply: (DatagramType, &[u8]),
+        reply: &[u8],
         trunks: &mut Trunks,
     ) -> Result<(), DropReason> {
         self.last = self.member_at(from);
@@ -292,27 +305,34 @@ impl Pool {
         &mut self,
         now: Time,
         (trunk, opening): (TrunkIndex, u64),
+        from: SocketAddr,
         is_duplicate: bool,
         record: Record<'_>,
     ) -> Result<(), DropReason> {
         let uses_trunk = |member: &Member| member.client.as_ref().is_some_and(|it| it.uses(trunk));
         if !self.members.get(self.last).is_some_and(uses_trunk) {
-            self.last =
-                self.members.iter().position(uses_trunk).ok_or(DropReason::UnknownConnection)?;
+            self.last = match self.members.iter().position(uses_trunk) {
+                Some(index) => index,
+                // It has left that trunk while the record was queued. The peer's packets are as good as before.
+                None if record.head.kind.has_symbols() || record.head.kind == Kind::Control => {
+                    self.member_at(from)
+                }
+                None => return Err(DropReason::UnknownConnection),
+            };
         }
         if record.head.kind == Kind::Initiation {
             let relay = self.members[self.last].relay.address;
             self.spares.hear(now, record.head.console, relay, self.last < self.searched);
         }
-        let client = self.members[self.last].client.as_mut().filter(|_| !is_duplicate);
+        let member = self.members.get_mut(self.last).filter(|_| !is_duplicate);
+        let client = member.and_then(|it| it.client.as_mut());
         client.map_or(Ok(()), |client| client.handle_record(now, (trunk, opening), record))
     }
 
     pub fn poll(&mut self, now: Time, tick: bool, report: HopReport, trunks: &mut Trunks) -> usize {
         let mut bytes = 0;
         if tick {
-            clients(&mut self.members)
-                .for_each(|it| it.leave_former(Some(now), &self.context, trunks));
+            clients(&mut self.members).for_each(|it| it.follow_socket(now, &self.context, trunks));
             if self.context.role == Role::Initiator {
                 self.choose(now, report.hears_peer);
             }

@@ -115,6 +115,18 @@ pub enum Answer {
     Opened(Box<Request>),
 }
 
+/// Also returns what follows.
+fn read_initial(
+    header: Header,
+    signed: &[u8],
+) -> Result<(Initial, Option<InitialWithCookie>, Reader<'_>), DropReason> {
+    let mut reader = Reader::after_header(signed)?;
+    let initial = Initial::read(&mut reader)?;
+    let has_cookie = header.kind == DatagramType::InitialWithCookie;
+    let with_cookie = has_cookie.then(|| InitialWithCookie::read(&mut reader)).transpose()?;
+    Ok((initial, with_cookie, reader))
+}
+
 impl TrunkServer {
     pub fn new(secrets: Vec<PoolSecret>, cookie_key: Secret, cookie_rate: Option<Rate>) -> Self {
         Self {
@@ -162,12 +174,10 @@ impl TrunkServer {
         {
             return Err(DropReason::OverRate);
         }
-        let mut reader = Reader::after_header(signed)?;
-        let initial = Initial::read(&mut reader)?;
-        let has_cookie = header.kind == DatagramType::InitialWithCookie;
-        let with_cookie = has_cookie.then(|| InitialWithCookie::read(&mut reader)).transpose()?;
-        let date =
-            (!has_cookie && self.cookie_replies.is_some()).then(|| reader.u64()).transpose()?;
+        let (initial, with_cookie, mut reader) = read_initial(header, signed)?;
+        let date = (with_cookie.is_none() && self.cookie_replies.is_some())
+            .then(|| reader.u64())
+            .transpose()?;
         let console = initial.claims.console;
         if let (Some(limit), Some(date)) = (&self.cookie_replies, date)
             && (self.replays.is_outdated(console, date) || now < self.next_overtaking)
@@ -175,17 +185,30 @@ impl TrunkServer {
         {
             return Err(DropReason::OverRate);
         }
-        let holder = (header.connection, header.towards.peer());
-        let checked = self.check_token(unix_seconds, initial.claims, holder, |key| {
-            key.verifies("initial", &[signed], mac)
-        });
-        if checked == Err(DropReason::WrongToken) {
+        let checked = self.authenticate(unix_seconds, header, Received { envelope, bytes });
+        if matches!(checked, Err(DropReason::WrongToken)) {
             return Err(self.bad_tokens.note_failure(now, initial.claims));
         }
-        let secret = checked?;
+        let caller = checked?;
         self.bad_tokens.note_success(initial.claims);
         self.replays.note(now, mac);
         date.into_iter().for_each(|date| self.replays.note_date(console, date));
+        Ok(caller)
+    }
+
+    /// The part of that which checks the token. It counts nothing.
+    pub fn authenticate(
+        &self,
+        unix_seconds: u64,
+        header: Header,
+        Received { envelope, bytes }: Received<'_>,
+    ) -> Result<Caller, DropReason> {
+        let (signed, mac) = split_tag(bytes)?;
+        let (initial, with_cookie, _) = read_initial(header, signed)?;
+        let holder = (header.connection, header.towards.peer());
+        let secret = self.check_token(unix_seconds, initial.claims, holder, |key| {
+            key.verifies("initial", &[signed], mac)
+        })?;
         Ok(Caller { header, envelope, initial, with_cookie, secret })
     }
 

@@ -33,6 +33,8 @@ const DOUBT_COOKIE_AFTER: TimeDelta = TimeDelta::from_millis(40);
 /// old address follows. A real NAT rebinding is delayed by this much. It is longer than the lead
 /// that an attacker's copy of an Initial can gain on the slowest hop.
 const DEFER_COOKIE_FOR: TimeDelta = TimeDelta::from_millis(60);
+/// A repeated answer that comes later than this after the last Initial is a stranger's replay.
+const ANSWERS_WITHIN: TimeDelta = TimeDelta::from_secs(1);
 
 pub struct Trunk {
     pub socket: usize,
@@ -229,19 +231,12 @@ impl Trunk {
         context: &ClientContext,
         datagram: &[u8],
     ) -> Result<bool, DropReason> {
-        let (signed, mac) = split_tag(datagram)?;
-        let mut reader = Reader::after_header(signed)?;
-        let cookie @ (_, observed) = (Cookie::read(&mut reader)?, reader.array()?);
-        let is_for =
-            |key: &ClientKey| context.token.key.verifies("cookie reply", &[key, signed], mac);
-        if !self.key.as_ref().is_some_and(|key| is_for(&key.public)) {
-            // It is usually the answer to an Initial that was repeated while the first was in flight.
-            if self.answered_key.as_ref().is_some_and(is_for) {
-                self.own_address.note_answer(now, observed);
-            }
+        let (cookie @ (_, observed), is_awaited) =
+            self.check_cookie_reply(now, context, datagram)?;
+        self.own_address.note_answer(now, observed);
+        if !is_awaited {
             return Err(DropReason::Replayed);
         }
-        self.own_address.note_answer(now, observed);
         let rank = self.own_address.rank(now, observed);
         let is_deferred = rank > 0;
         if is_deferred {
@@ -254,6 +249,31 @@ impl Trunk {
             self.accept_cookie(now, context, cookie);
         }
         Ok(is_deferred)
+    }
+
+    /// Refuses it unless it is the authentic answer to an Initial that is recent, or that still waits for one. Says whether it does.
+    pub fn check_cookie_reply(
+        &mut self,
+        now: Time,
+        context: &ClientContext,
+        datagram: &[u8],
+    ) -> Result<((Cookie, ObservedAddress), bool), DropReason> {
+        let (signed, mac) = split_tag(datagram)?;
+        let mut reader = Reader::after_header(signed)?;
+        let cookie @ (_, observed) = (Cookie::read(&mut reader)?, reader.array()?);
+        let is_for =
+            |key: &ClientKey| context.token.key.verifies("cookie reply", &[key, signed], mac);
+        if self.key.as_ref().is_some_and(|key| is_for(&key.public)) {
+            return Ok((cookie, true));
+        }
+        // It is usually the answer to an Initial that was repeated while the first was in flight.
+        if self.answered_key.as_ref().is_some_and(is_for) {
+            if self.last_initial.is_some_and(|(at, _)| now - at < ANSWERS_WITHIN) {
+                return Ok((cookie, false));
+            }
+            self.own_address.note_answer(now, observed);
+        }
+        Err(DropReason::Replayed)
     }
 
     /// It has no MAC, so it changes only what the operator is told.

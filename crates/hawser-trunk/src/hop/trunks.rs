@@ -18,6 +18,11 @@ use super::{Arrival, Via};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TrunkIndex(usize);
 
+impl TrunkIndex {
+    /// Stands for a trunk of another thread.
+    pub const FOREIGN: Self = Self(usize::MAX);
+}
+
 /// Connections share a trunk if they have the same group, path, role and relay, and the same socket.
 type Key = (Group, usize, Role, SocketAddr);
 

@@ -10,6 +10,8 @@ const LAGS_AFTER: TimeDelta = TimeDelta::from_millis(200);
 /// the second, so that a stream which fits again is back within 2 s.
 const SHORTEST_HOLD: TimeDelta = TimeDelta::from_millis(400);
 const LONGEST_HOLD: TimeDelta = TimeDelta::from_millis(1_600);
+/// One that has put its whole thread behind is a *suspect* for this long. Each try may cost its neighbours 0.1 s.
+const SUSPECT_FOR: TimeDelta = TimeDelta::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Lag {
@@ -18,6 +20,7 @@ pub(super) struct Lag {
     hold: TimeDelta,
     held_until: Time,
     on_trial_until: Time,
+    suspect_until: Time,
 }
 
 impl Lag {
@@ -37,6 +40,14 @@ impl Lag {
             self.hold = (self.hold * 2 * u64::from(is_relapse)).clamp(SHORTEST_HOLD, LONGEST_HOLD);
             (self.deferred_since, self.held_until) = (None, now + self.hold);
         }
+    }
+
+    pub fn suspect(&mut self, now: Time) {
+        self.suspect_until = now + SUSPECT_FOR;
+    }
+
+    pub fn is_suspect(&self, now: Time) -> bool {
+        now < self.suspect_until
     }
 
     pub fn is_held(&self, now: Time) -> bool {

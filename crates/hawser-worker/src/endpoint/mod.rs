@@ -27,7 +27,7 @@ use hawser_trunk::Rush;
 use hawser_trunk::fair_queue::FairQueue;
 use hawser_trunk::hop::Trunks;
 use hawser_trunk::line::Line;
-use hawser_wire::{ConnectionId, Drops, Role, StreamId, Time, WallOffset};
+use hawser_wire::{ConnectionId, Drops, Role, StreamId, Time, TimeDelta, WallOffset};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
@@ -104,6 +104,8 @@ pub struct Endpoint {
     meter: Meter,
     line: Line,
     order: Order,
+    /// How long the oldest message that could be delivered had waited at the end of the last turn.
+    delivery_wait: TimeDelta,
     /// How many connections have a stream of normal priority paused.
     resting: usize,
     trunks: Trunks,
@@ -120,6 +122,8 @@ struct Slot {
     fills_a_path: bool,
     slack_until: Time,
     strain: Strain,
+    /// The first [place](hawser_proto::for_worker::Place) of its running streams, when they were last measured.
+    place: Option<f64>,
     lag: Lag,
 }
 
@@ -152,6 +156,7 @@ impl Endpoint {
             fills_a_path: false,
             slack_until: Time::default(),
             strain: Strain::default(),
+            place: None,
             lag: Lag::default(),
         });
         self.list(handle);

@@ -4,15 +4,17 @@
 //! moment, and neither its peer nor its relays notice.
 
 use hawser_proto::Connection;
-use hawser_trunk::hop::Trunks;
+use hawser_trunk::hop::{TrunkIndex, Trunks, Via};
 use hawser_wire::Time;
 
+use super::route::Input;
 use super::{ConnectionHandle, Endpoint};
 
-/// A connection with its trunks, between two endpoints.
+/// A connection with its trunks and its queued records, between two endpoints.
 pub struct Moving {
     connection: Box<Connection>,
     trunks: Trunks,
+    queued: Vec<(Input, Vec<u8>)>,
 }
 
 impl Endpoint {
@@ -23,22 +25,37 @@ impl Endpoint {
         self.slots[handle.0].connection.change_sockets(now, sockets, &mut self.trunks);
     }
 
-    /// Takes out a connection that has settled on sockets which no other uses. Its queued packets are lost, if the thread
-    /// has deferred it.
+    /// Takes out a connection that has settled on sockets which no other uses.
     pub fn take(&mut self, handle: ConnectionHandle) -> Moving {
+        let queued = Vec::from_iter(std::iter::from_fn(|| self.fair_queue.pop(handle)));
         let (mut connection, mut trunks) = (self.unlist(handle), Trunks::default());
         let sockets = Vec::from_iter(connection.sockets());
         connection.move_trunks([&mut self.trunks, &mut trunks], &sockets);
-        Moving { connection, trunks }
+        Moving { connection, trunks, queued }
     }
 
     /// Takes it in. `sockets` are this thread's numbers for the sockets that came with it. What its last thread had
     /// paused is resumed.
     pub fn put(&mut self, now: Time, moving: Moving, sockets: &[usize]) -> ConnectionHandle {
-        let Moving { mut connection, mut trunks } = moving;
+        let Moving { mut connection, mut trunks, queued } = moving;
         connection.move_trunks([&mut trunks, &mut self.trunks], sockets);
         connection.resume_streams(now);
         connection.transmit_at_once();
-        self.insert(connection)
+        let handle = self.insert(connection);
+        for (mut input, bytes) in queued {
+            match &mut input {
+                Input::Opening(header, envelope) => {
+                    let Some(&socket) = sockets.get(header.path) else { continue };
+                    envelope.socket = socket;
+                }
+                Input::Record((path, arrival, envelope), _) => {
+                    let Some(&socket) = sockets.get(*path) else { continue };
+                    envelope.socket = socket;
+                    arrival.via = Via::Client { trunk: TrunkIndex::FOREIGN, opening: 0 };
+                }
+            }
+            self.queue(handle, input, &bytes);
+        }
+        handle
     }
 }

@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 
 use hawser_proto::for_worker::{Place, StreamLoad};
+use hawser_trunk::line::MOST_GROWTH;
 use hawser_wire::{ConnectionId, Priority};
 use rustc_hash::FxHashMap;
 
@@ -21,7 +22,11 @@ const LARGE_FROM: f64 = 1.25;
 /// The streams of a connection with so many times the median rate go last among their equals.
 const HUGE_FROM: f64 = 2.5;
 /// Large streams keep the high priority that their peers claim, while together they are at most this share of all.
+/// Those on trial keep their tier while they are at most this share of what runs.
 const TRUSTED_SHARE: f64 = 0.25;
+/// A suspect's stream is not tried while it would add so many times the room that has just been measured. Fixed costs
+/// can hide room, but not as much as the second figure.
+const HOPELESS_FROM: (f64, f64) = (2.0, 10.0 * MIN_FULL_RATE);
 
 /// A stream that has enough packets to be worth giving up.
 #[derive(Clone, Copy)]
@@ -33,6 +38,7 @@ pub(super) struct Entry {
     pub lags: bool,
     pub is_held: bool,
     pub is_on_trial: bool,
+    pub is_suspect: bool,
     pub load: StreamLoad,
 }
 
@@ -86,6 +92,8 @@ impl Order {
         // The one more keeps rounding from pausing the last stream that runs.
         let room = (running + credit + 1.0) * growth;
         let safe_room = running.midpoint((running + 1.0) * growth);
+        let measured = if growth < MOST_GROWTH { running * (growth - 1.0) } else { f64::INFINITY };
+        let hopeless = (measured * HOPELESS_FROM.0).max(HOPELESS_FROM.1);
         let before = self.entries.iter().filter(|it| it.runs()).count();
         // A step is a rough guess, so high priority is paused only once all else has been.
         let is_high = |it: &&Entry| it.runs() && it.load.priority == Priority::High;
@@ -99,7 +107,8 @@ impl Order {
             let resumes_huge = !it.runs() && huge.contains_key(&it.handle);
             let room =
                 if resumes_huge && (it.is_held || has_resumed_huge) { safe_room } else { room };
-            let fits = *index < spared || carried + margin * it.load.rate <= room;
+            let is_hopeless = resumes_huge && it.is_suspect && it.load.rate > hopeless;
+            let fits = *index < spared || (carried + margin * it.load.rate <= room && !is_hopeless);
             carried += if fits { it.load.rate } else { 0.0 };
             has_resumed_huge |= fits && resumes_huge;
             fits
@@ -152,12 +161,15 @@ impl Order {
             it.lags && it.load.priority != Priority::High && huge.contains_key(&it.handle)
         };
         let is_trusted = claimed <= TRUSTED_SHARE * rate(&self.entries);
+        let is_tried = |it: &Entry| it.is_on_trial && huge.contains_key(&it.handle);
+        let tried = rate(self.entries.iter().filter(|it| is_tried(it)));
+        let is_harmless = tried <= TRUSTED_SHARE * running_rate(&self.entries);
         self.entries.sort_unstable_by_key(|it| {
             let tier = match it.load.priority {
                 _ if is_barred(it) => Tier::Barred,
                 Priority::High if claims_much(it) && !is_trusted => Tier::Overclaimed,
                 Priority::High => Tier::High,
-                _ if it.is_on_trial && huge.contains_key(&it.handle) => Tier::OnTrial,
+                _ if is_tried(it) && !is_harmless => Tier::OnTrial,
                 Priority::Normal => Tier::Normal,
                 Priority::Low => Tier::Low,
             };
@@ -237,6 +249,7 @@ mod tests {
             lags: false,
             is_held: false,
             is_on_trial: false,
+            is_suspect: false,
             load: StreamLoad { stream, priority, is_received: true, place, rate },
         }
     }
@@ -267,10 +280,34 @@ mod tests {
     }
 
     #[test]
+    fn a_video_that_lagged_returns_before_uploads_if_it_is_a_small_part_of_the_load() {
+        let mut streams = Vec::from_iter((1..40).map(|it| (it, (Priority::Low, 0, 600.0))));
+        streams.push((0, (Priority::Normal, 1, 1_800.0)));
+        let [barred, _, later] = paused_after_a_lag(&streams);
+        assert!(barred == [1_800.0] && !later.contains(&1_800.0), "{barred:?} {later:?}");
+    }
+
+    #[test]
     fn an_upload_that_lags_does_not_take_its_own_video_with_it() {
         let (upload, video) = ((Priority::Low, 0, 60_000.0), (Priority::Normal, 0, 2_000.0));
         let paused = paused_after_a_lag(&[(0, upload), (0, video), (1, video), (2, video)]);
         assert_eq!(paused, [[60_000.0]; 3]);
+    }
+
+    #[test]
+    fn a_suspect_is_tried_only_if_it_may_fit() {
+        let is_tried = |rate, factor| {
+            let mut suspect = Entry { is_suspect: true, ..entry(0, (Priority::Normal, 0, rate)) };
+            suspect.load.place = Place::Paused;
+            let mut order = Order::default();
+            (0..50).any(|_| {
+                order.entries.push(suspect);
+                order.entries.extend((1..6).map(|it| entry(it, (Priority::Normal, 0, 3_000.0))));
+                order.place(factor).all(|(_, place)| place != Place::Paused)
+            })
+        };
+        assert!(!is_tried(80_000.0, 2.0));
+        assert!(is_tried(25_000.0, 1.1) && is_tried(80_000.0, MOST_GROWTH));
     }
 
     /// The ids that run after each factor, of connections with one stream each.

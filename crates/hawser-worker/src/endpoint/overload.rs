@@ -4,7 +4,7 @@
 //! A paused stream's sender only numbers its messages, so they are reported as lost in time and cost little.
 
 use hawser_proto::for_worker::Place;
-use hawser_trunk::line::{LONGEST_HORIZON, Worked};
+use hawser_trunk::line::{CAUGHT_UP, FRONT, LONGEST_HORIZON, Worked};
 use hawser_wire::{Priority, Time, TimeDelta};
 
 use super::load::WATCH_FROM;
@@ -17,6 +17,8 @@ const FULL_TURN: TimeDelta = TimeDelta::from_millis(5);
 /// A connection raises the alarm once it has lost input for so long, with no break of the second length.
 const ALARM_AFTER: TimeDelta = TimeDelta::from_millis(500);
 const BREAK: TimeDelta = TimeDelta::from_millis(200);
+/// While deliveries are behind, the connections at the front get this long for theirs in each slice.
+const HEAD_START: TimeDelta = TimeDelta::from_millis(1);
 
 /// A thread that is this busy is *starved* while some of its input waits this long.
 const STARVED_BUSY: f64 = 0.98;
@@ -46,7 +48,8 @@ impl Endpoint {
     pub(super) fn follow_line(&mut self) {
         let length = self.clock - self.turn_began;
         self.reads.unread_from().into_iter().for_each(|at| self.line.note_wait(self.clock - at));
-        let has_queue = self.reads.has_unread() || !self.feeds.is_empty() || self.defers_most();
+        let has_queue =
+            self.reads.unread_from().is_some() || !self.feeds.is_empty() || self.defers_most();
         let worked = Worked {
             until: self.clock,
             busy: self.meter.end_turn(length),
@@ -80,18 +83,37 @@ impl Endpoint {
         }
     }
 
+    /// Short messages cost far more to deliver than to take in, so their queue stands in the streams.
+    pub(super) fn measure_deliveries(&mut self) {
+        let deferred = self.fair_queue.deferred().take_while(|_| self.defers_most());
+        let waits = deferred.map(|it| self.connection(it).delivery_wait(self.clock));
+        self.delivery_wait = waits.max().unwrap_or_default();
+        if self.delivery_wait > TimeDelta::ZERO {
+            self.line.note_wait(self.delivery_wait);
+        }
+    }
+
+    /// For how long a deferred connection may go on delivering. With equal slices, all would be late together.
+    pub(super) fn head_start(&self, handle: ConnectionHandle) -> TimeDelta {
+        let is_in_front = self.slots[handle.0].place.is_some_and(|it| it < FRONT);
+        if is_in_front && self.delivery_wait > CAUGHT_UP { HEAD_START } else { TimeDelta::ZERO }
+    }
+
     fn measure_streams(&mut self) {
-        for (slot, Slot { connection, lag, .. }) in &mut self.slots {
+        for (slot, Slot { connection, lag, place, .. }) in &mut self.slots {
+            *place = None;
             let (handle, config) = (ConnectionHandle(slot), connection.config());
             let (id, importance) = (config.id, config.importance);
             let lags = self.fair_queue.is_deferred(handle)
                 && lag.note_deferral(self.clock, self.line.stall());
             let (is_held, is_on_trial) = (lag.is_held(self.clock), lag.is_on_trial(self.clock));
+            let is_suspect = lag.is_suspect(self.clock);
             // A dead peer's messages are hardly sent. If they counted, a live peer would be paused in its place.
             let weight = f64::from(connection.has_peer(self.turn_began));
             connection.measure_streams(self.clock, |mut load| {
                 load.rate *= weight;
-                let entry = Entry { handle, id, importance, lags, is_held, is_on_trial, load };
+                let entry =
+                    Entry { handle, id, importance, lags, is_held, is_on_trial, is_suspect, load };
                 self.order.entries.push(entry);
             });
         }
@@ -108,6 +130,12 @@ impl Endpoint {
                 let backlog = self.line.load.wait.min(LONGEST_HORIZON * 2);
                 self.line.note_step(self.clock, backlog * 2);
                 self.slots[handle.0].lag.begin_hold(self.clock);
+                if self.line.load.is_behind {
+                    self.slots[handle.0].lag.suspect(self.clock);
+                }
+            }
+            if let Place::Running(place) = place {
+                self.slots[handle.0].place.get_or_insert(place);
             }
             if self.slots[handle.0].connection.set_place(self.clock, load.stream, place) {
                 self.connection_mut(handle);
@@ -137,7 +165,7 @@ impl Endpoint {
     /// Whether the thread's queue is in the fair queue. A minority there may only be costly, or hostile.
     pub(super) fn defers_most(&self) -> bool {
         let deferred = self.fair_queue.deferred_count();
-        deferred > (self.running_count() / 2).max(2) || deferred == self.slots.len().max(1)
+        deferred > (self.running_count() / 2).max(2) || deferred >= self.running_count()
     }
 
     /// Notes that a connection has lost input for want of time.

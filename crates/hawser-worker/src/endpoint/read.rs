@@ -26,6 +26,8 @@ pub(super) struct Reads {
     fed_for: TimeDelta,
     /// The last turn stopped for want of time.
     is_pressed: bool,
+    /// The last batch of the socket that is being read was a flood.
+    pub is_in_flood: bool,
 }
 
 struct Unread {
@@ -34,13 +36,15 @@ struct Unread {
     read_to: Option<Time>,
     /// How many batches this turn has read.
     batches: usize,
+    /// Its last batch was a flood. So its queue says nothing of the connections' load.
+    is_flooded: bool,
 }
 
 impl Endpoint {
     /// Says that a path's socket has datagrams. `key` is whatever the host knows it by.
     pub(super) fn note_readable(&mut self, key: usize) {
         if self.reads.unread.iter().all(|it| it.key != key) {
-            self.reads.unread.push(Unread { key, read_to: None, batches: 0 });
+            self.reads.unread.push(Unread { key, read_to: None, batches: 0, is_flooded: false });
         }
     }
 
@@ -48,9 +52,11 @@ impl Endpoint {
     /// [`handle_datagrams`](Self::handle_datagrams), and then call [`note_read`](Self::note_read).
     pub(super) fn next_to_read(&mut self) -> Option<usize> {
         let reads = &mut self.reads;
-        let open = reads.unread.iter().filter(|it| it.batches < BATCHES);
+        let most = |it: &Unread| if it.is_flooded && reads.is_pressed { 1 } else { BATCHES };
+        let open = reads.unread.iter().filter(|it| it.batches < most(it));
         let next = open.min_by_key(|it| it.read_to);
         if next.is_some() && reads.spent < READ_TIME.max(reads.fed_for) {
+            reads.is_in_flood = next.is_some_and(|it| it.is_flooded);
             return next.map(|it| it.key);
         }
         (reads.is_pressed, reads.ended) = (next.is_some(), self.clock);
@@ -59,9 +65,10 @@ impl Endpoint {
 
     /// Says when the last datagram of a socket's batch arrived, or that the socket is now empty.
     pub(super) fn note_read(&mut self, key: usize, unread_from: Option<Time>) {
+        let is_flooded = std::mem::take(&mut self.reads.is_in_flood);
         self.reads.unread.retain_mut(|it| {
             if it.key == key {
-                (it.read_to, it.batches) = (unread_from, it.batches + 1);
+                (it.read_to, it.batches, it.is_flooded) = (unread_from, it.batches + 1, is_flooded);
             }
             it.key != key || unread_from.is_some()
         });
@@ -84,9 +91,9 @@ impl Reads {
         self.fed_for = now - self.ended;
     }
 
-    /// When the oldest datagram that it has left in a socket arrived, as far as that is known.
+    /// When the oldest datagram that it has left in a socket arrived, as far as that is known. Floods do not count.
     pub fn unread_from(&self) -> Option<Time> {
-        self.unread.iter().filter_map(|it| it.read_to).min()
+        self.unread.iter().filter(|it| !it.is_flooded).filter_map(|it| it.read_to).min()
     }
 
     pub fn has_unread(&self) -> bool {

@@ -10,12 +10,15 @@ use hawser_trunk::fair_queue::TinyRecords;
 use hawser_trunk::hop::{Arrival, TrunkIndex, Via};
 use hawser_wire::format::trunk::{Record, RecordHead, Records};
 use hawser_wire::format::{DatagramType, Header, Kind};
-use hawser_wire::{DropReason, Envelope, Group, Received, Role, Time};
+use hawser_wire::{DropReason, Envelope, Group, Received, Role, Time, TimeDelta};
 
 use super::{ConnectionHandle, Driver, Endpoint};
 
 /// The most records in a run. They take a small part of a connection's slice.
 const MAX_RUN: usize = 32;
+/// A batch shows a *flood* if refused datagrams are most of it, by count and by time. A shorter one counts as this long.
+/// The flood lasts while they are a quarter.
+const FLOOD_FROM: u64 = 16;
 
 /// Something for one connection, without its bytes.
 #[derive(Clone, Copy)]
@@ -81,20 +84,35 @@ impl Endpoint {
         driver: &mut impl Driver,
         datagrams: impl IntoIterator<Item = Received<'a>>,
     ) -> Result<(), DropReason> {
-        self.read_clock(driver);
+        let began = self.read_clock(driver);
+        let (reading, mut count, mut refused, mut wasted) =
+            (self.clock - began, 0, 0, TimeDelta::ZERO);
         self.absence.begin_batch(self.clock, self.reads.is_pressed() && !self.line.load.is_flooded);
         let (intake, run) =
             (&mut Intake { driver, last_trunk: None, outcome: Ok(()) }, &mut Run::default());
         for received in datagrams {
-            self.line.note_wait(self.clock - received.envelope.arrived);
+            if !self.reads.is_in_flood {
+                self.line.note_wait(self.clock - received.envelope.arrived);
+            }
             self.meter.bytes += received.bytes.len();
+            count += 1;
             if let Err(reason) = self.route(intake, run, received) {
-                self.refuse(intake, reason);
+                self.drops.count(Err(reason));
+                intake.outcome = intake.outcome.and(Err(reason));
                 // Anyone can send such a datagram, so no connection is charged for it.
-                self.read_clock(intake.driver);
+                let before = self.read_clock(intake.driver);
+                (refused, wasted) = (refused + 1, wasted + (self.clock - before));
             }
         }
         self.end_run(intake, run);
+        let wasted = wasted + reading * refused / count.max(1);
+        let begins_flood = refused * 2 > count.max(FLOOD_FROM) && wasted * 2 > self.clock - began;
+        self.reads.is_in_flood = begins_flood || (self.reads.is_in_flood && refused * 4 > count);
+        self.line.inputs.flooded_for = self.line.inputs.flooded_for + wasted;
+        if self.reads.is_in_flood {
+            self.meter.spare = self.meter.spare + wasted;
+            self.fair_queue.charge_strangers(wasted);
+        }
         intake.outcome
     }
 
@@ -124,6 +142,8 @@ impl Endpoint {
         if header.kind != DatagramType::Trunk {
             let handle = opener(self)?;
             self.end_run(intake, run);
+            let connection = &mut self.slots[handle.0].connection;
+            connection.screen_opening(self.clock, header, received, &mut self.trunks)?;
             self.offer(intake, handle, Input::Opening(header, envelope), bytes);
             return Ok(());
         }
@@ -298,10 +318,7 @@ impl Endpoint {
     ) {
         intake.last_trunk = None;
         if self.fair_queue.is_deferred(handle) {
-            let socket = input.envelope().socket;
-            let is_data = matches!(input, Input::Record(_, head) if head.kind.has_symbols());
-            let dropped = self.fair_queue.push(handle, socket, input, bytes, is_data);
-            self.drop_excess(dropped);
+            self.queue(handle, input, bytes);
             self.read_clock(intake.driver);
             return;
         }
@@ -315,6 +332,12 @@ impl Endpoint {
             None => self.list(handle),
         }
         self.charge(intake.driver, handle);
+    }
+
+    pub(super) fn queue(&mut self, handle: ConnectionHandle, input: Input, bytes: &[u8]) {
+        let is_data = matches!(input, Input::Record(_, head) if head.kind.has_symbols());
+        let dropped = self.fair_queue.push(handle, input.envelope().socket, input, bytes, is_data);
+        self.drop_excess(dropped);
     }
 
     pub(super) fn handle_input(
@@ -348,5 +371,53 @@ impl Endpoint {
         self.drops.count(outcome);
         self.line.inputs.junk += u64::from(outcome.is_err());
         outcome
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_proto::Connection;
+    use hawser_proto::testing::example_config;
+    use hawser_trunk::Route;
+    use hawser_wire::Outbox;
+
+    use super::*;
+    use crate::Io;
+    use crate::testing::TestEnd;
+
+    /// A host on which each step takes a microsecond.
+    struct Slow(Time);
+
+    impl Io for Slow {
+        fn now(&mut self) -> Time {
+            self.0 += TimeDelta::from_micros(1);
+            self.0
+        }
+
+        fn send(&mut self, _: &Outbox) {}
+    }
+
+    impl Driver for Slow {
+        fn take_events(&mut self, _: ConnectionHandle, _: &mut Connection) {}
+    }
+
+    /// A connection that stays deferred is paused, on all its paths.
+    #[test]
+    fn forged_initials_do_not_defer_the_connection_that_they_name() {
+        let (now, address) = (Time::from_nanos(1_000_000_000), ([192, 0, 2, 1], 7000).into());
+        let [mut caller, mut listener] = [Role::Initiator, Role::Responder].map(example_config);
+        caller.paths.iter_mut().for_each(|it| it.route = Route::Connect(address));
+        listener.paths.iter_mut().for_each(|it| it.route = Route::Listen);
+        let mut sent = Outbox::default();
+        TestEnd::new(caller, [1; 32], now).poll_transmit(now, &mut sent);
+        let mut forgery = sent.iter().next().unwrap().1.to_vec();
+        *forgery.last_mut().unwrap() ^= 1;
+
+        let mut endpoint = Endpoint::default();
+        let handle = endpoint.add(now, listener, &[0, 1], [2; 32]);
+        endpoint.begin_turn(now);
+        let flood = std::iter::repeat_n(Received::new(address, now, &forgery), 10_000);
+        assert!(endpoint.handle_datagrams(&mut Slow(now), flood).is_err());
+        assert!(!endpoint.fair_queue.is_deferred(handle));
     }
 }

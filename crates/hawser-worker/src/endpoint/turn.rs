@@ -45,7 +45,9 @@ impl<Host: Driver> Node<Host> for Endpoint {
         };
         let mut unread_from = None;
         host.read(socket, |host, batch| {
-            self.note_overflow(batch.dropped);
+            if !self.reads.is_in_flood {
+                self.note_overflow(batch.dropped);
+            }
             _ = self.handle_datagrams(host, batch.datagrams);
             let last = batch.arrived.map_or(self.clock, |[_, last]| last);
             unread_from = batch.has_more.then_some(last);
@@ -261,6 +263,7 @@ impl Endpoint {
             }
         }
         self.flush(driver);
+        self.measure_deliveries();
     }
 
     /// If a connection's packets use all of its slice, the next slice starts by serving it, so that
@@ -269,6 +272,7 @@ impl Endpoint {
     fn give_slice(&mut self, driver: &mut impl Driver, handle: ConnectionHandle) {
         let (slice, share) =
             (self.fair_queue.slice(), self.fair_queue.intake_of(handle) / INTAKE_PARTS);
+        let share = share.max(self.head_start(handle));
         let mut until = self.clock + slice.max(share) + self.fair_queue.owed(handle);
         if !std::mem::take(&mut self.slots[handle.0].needs_serving) {
             while let Some((input, bytes)) = self.fair_queue.pop(handle) {
@@ -292,8 +296,14 @@ impl Endpoint {
                 }
             }
         }
-        let is_finished = self.serve_connection(driver, handle);
-        self.end_step(driver, handle);
+        let serve_until = self.clock + self.head_start(handle);
+        let is_finished = loop {
+            let is_finished = self.serve_connection(driver, handle);
+            self.end_step(driver, handle);
+            if is_finished || self.clock >= serve_until {
+                break is_finished;
+            }
+        };
         if is_finished && self.clock < until {
             self.fair_queue.remove_if_empty(handle);
             self.slots[handle.0]

@@ -27,6 +27,8 @@ struct Network {
     /// Each datagram with its arrival, and the sockets that it is from and for.
     in_flight: VecDeque<(Time, usize, usize, Vec<u8>)>,
     delivered: usize,
+    /// The time that each packet takes.
+    cost: TimeDelta,
 }
 
 fn address(socket: usize) -> SocketAddr {
@@ -65,7 +67,12 @@ impl Port {
         });
         Self {
             threads,
-            network: Network { now, in_flight: VecDeque::new(), delivered: 0 },
+            network: Network {
+                now,
+                in_flight: VecDeque::new(),
+                delivered: 0,
+                cost: TimeDelta::ZERO,
+            },
             ends,
             sent: 0,
         }
@@ -83,31 +90,71 @@ impl Port {
                     .unwrap();
                 self.sent += 1;
             }
-            while let Some((_, from, socket, bytes)) =
-                self.network.in_flight.pop_front_if(|it| it.0 <= now)
-            {
-                let mut received = Received::new(address(from), now, &bytes);
-                received.envelope.socket = socket;
-                let thread = (socket == CRANE)
-                    .then_some(CRANE)
-                    .or(open.contains(&socket).then_some(self.ends[0].0));
-                thread.into_iter().for_each(|it| {
-                    _ = self.threads[it].handle_datagrams(&mut self.network, [received])
-                });
-            }
+            self.receive(open);
             self.threads.iter_mut().for_each(|thread| _ = Turn::run(thread, &mut self.network));
         }
     }
 
-    fn change_socket(&mut self, old: usize, new: usize) {
-        let (thread, handle, _) = self.ends[0];
-        self.threads[thread].change_sockets(self.network.now, handle, &[new]);
-        let began = self.network.now;
-        while !self.threads[thread].connection(handle).has_settled() {
-            self.run(1, true, &[old, new]);
+    fn receive(&mut self, open: &[usize]) {
+        let now = self.network.now;
+        while let Some((_, from, socket, bytes)) =
+            self.network.in_flight.pop_front_if(|it| it.0 <= now)
+        {
+            let mut received = Received::new(address(from), now, &bytes);
+            received.envelope.socket = socket;
+            let thread = (socket == CRANE)
+                .then_some(CRANE)
+                .or(open.contains(&socket).then_some(self.ends[0].0));
+            if let Some(thread) = thread {
+                _ = self.threads[thread].handle_datagrams(&mut self.network, [received]);
+            }
         }
-        assert!(self.network.now - began < TimeDelta::from_millis(300));
-        self.run(50, true, &[new]);
+    }
+
+    /// One whose streams have run for a while.
+    fn running() -> Self {
+        let mut port = Self::new();
+        port.run(1_000, false, &[0]);
+        port.run(500, true, &[0]);
+        port
+    }
+
+    fn begin_change(&mut self, socket: usize) {
+        let (thread, handle, _) = self.ends[0];
+        self.threads[thread].change_sockets(self.network.now, handle, &[socket]);
+    }
+
+    fn reroute(&mut self, socket: usize) {
+        let ((thread, handle, _), route) = (self.ends[0], Route::Connect(address(CRANE)));
+        self.threads[thread].set_route(self.network.now, handle, 0, socket, route);
+    }
+
+    /// Returns how long it takes until only the last of the `open` sockets is needed.
+    fn settle(&mut self, open: &[usize]) -> TimeDelta {
+        let ((thread, handle, _), began) = (self.ends[0], self.network.now);
+        while !self.threads[thread].connection(handle).has_settled() {
+            self.run(1, true, open);
+            assert!(self.network.now - began < TimeDelta::from_secs(2));
+        }
+        let took = self.network.now - began;
+        self.run(50, true, &open[open.len() - 1..]);
+        took
+    }
+
+    fn change_socket(&mut self, old: usize, new: usize) {
+        self.begin_change(new);
+        assert!(self.settle(&[old, new]) < TimeDelta::from_millis(300));
+    }
+
+    fn change_thread(&mut self, socket: usize) {
+        let moving = self.threads[0].take(self.ends[0].1);
+        self.ends[0].0 = 1;
+        self.ends[0].1 = self.threads[1].put(self.network.now, moving, &[socket]);
+    }
+
+    fn expect_no_loss(mut self, socket: usize) {
+        self.run(100, false, &[socket]);
+        assert_eq!(self.network.delivered, self.sent);
     }
 }
 
@@ -125,6 +172,10 @@ impl Io for Network {
 }
 
 impl Driver for Network {
+    fn count_step(&mut self, _: ConnectionHandle, _: hawser_codec::Work) {
+        self.now += self.cost;
+    }
+
     fn take_events(&mut self, _: ConnectionHandle, connection: &mut Connection) {
         while let Some((_, event)) = connection.poll_event(self.now) {
             self.delivered += usize::from(matches!(event, Event::Delivered { .. }));
@@ -134,13 +185,44 @@ impl Driver for Network {
 
 #[test]
 fn a_move_loses_nothing_in_either_direction() {
-    let mut port = Port::new();
-    port.run(1_000, false, &[0]);
-    port.run(500, true, &[0]);
+    let mut port = Port::running();
     port.change_socket(0, 10);
-    let moving = port.threads[0].take(port.ends[0].1);
-    (port.ends[0].0, port.ends[0].1) = (1, port.threads[1].put(port.network.now, moving, &[10]));
+    port.change_thread(10);
     port.change_socket(10, 1);
-    port.run(100, false, &[1]);
-    assert_eq!(port.network.delivered, port.sent);
+    port.expect_no_loss(1);
+}
+
+#[test]
+fn a_deferred_connection_takes_its_queued_packets_along() {
+    let mut port = Port::running();
+    port.change_socket(0, 10);
+    port.network.now += STEP * 12;
+    port.network.cost = TimeDelta::from_micros(100);
+    port.receive(&[10]);
+    port.network.cost = TimeDelta::ZERO;
+    port.change_thread(10);
+    port.change_socket(10, 1);
+    port.expect_no_loss(1);
+}
+
+#[test]
+fn a_route_with_another_socket_loses_nothing_at_any_moment_of_a_move() {
+    for (after, socket) in (0..300).step_by(20).flat_map(|after| [(after, 0), (after, 11)]) {
+        let mut port = Port::running();
+        port.begin_change(10);
+        port.run(after, true, &[0, 10]);
+        port.reroute(socket);
+        port.settle(&[0, 10, socket]);
+        port.expect_no_loss(socket);
+    }
+}
+
+#[test]
+fn a_move_that_is_given_up_because_its_socket_gets_nothing_loses_nothing() {
+    let mut port = Port::running();
+    port.begin_change(10);
+    port.run(800, true, &[0]);
+    port.begin_change(0);
+    port.settle(&[0]);
+    port.expect_no_loss(0);
 }

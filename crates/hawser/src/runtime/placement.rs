@@ -20,8 +20,9 @@ use crate::Error;
 
 /// The threads' loads are measured over this time.
 const INTERVAL: Duration = Duration::from_millis(400);
-/// How often a move looks whether its connections have settled on their sockets, and the most times.
-const SETTLING: (Duration, usize) = (Duration::from_millis(50), 30);
+/// How often a move looks whether its connections have settled on their sockets, and the longest that it waits.
+/// A path leaves its former socket after a second, so the move must be given up sooner if the new one does not work.
+const SETTLING: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(800)];
 
 /// Where the connections are.
 #[derive(Default)]
@@ -76,17 +77,14 @@ impl EndpointControl {
 
     /// Returns how many have moved. One that is removed or rerouted meanwhile stays where it is.
     fn move_all(&self, moves: Vec<(Key, usize)>) -> Result<usize, Error> {
-        let (mut leaving, mut count) = (Vec::new(), 0);
+        let (mut leaving, mut count, began) = (Vec::new(), 0, Instant::now());
         for (key, to) in moves {
             if self.call(key, move |worker| worker.prepare_move(key))? {
                 leaving.push((key, to));
             }
         }
-        for _ in 0..SETTLING.1 {
-            if leaving.is_empty() {
-                break;
-            }
-            thread::sleep(SETTLING.0);
+        while !leaving.is_empty() && began.elapsed() < SETTLING[1] {
+            thread::sleep(SETTLING[0]);
             for (key, to) in std::mem::take(&mut leaving) {
                 match self.carry(key, to)? {
                     true => count += 1,

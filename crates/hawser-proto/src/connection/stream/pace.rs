@@ -10,6 +10,10 @@ const BURST: TimeDelta = TimeDelta::from_secs(1);
 const SMALL_BURST: TimeDelta = TimeDelta::from_millis(150);
 /// The time over which rates are averaged. Frames make a shorter one uneven.
 const MEMORY: TimeDelta = TimeDelta::from_millis(100);
+/// A message costs at least this share of a packet, although short ones share theirs.
+const MESSAGE_COST: f64 = 0.5;
+/// A peer can claim any numbers, so no more messages than this count for each packet.
+const MOST_IN_A_PACKET: f64 = 256.0;
 
 /// Where a stream stands in its thread's order.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -127,14 +131,16 @@ impl Pace {
         // A long gap may have begun before the stream did, so the next measurement replaces its mean.
         rates.span = if since > MEMORY * 2 { TimeDelta::ZERO } else { rates.span + since };
         let average = |mean: &mut f64, latest: f64| *mean += weight * (latest - *mean);
+        let load = |packets: f64, messages: f64| packets.max(messages * MESSAGE_COST);
         // After a pause, a received stream's packets take a round trip to come.
-        if self.is_paused || packets < messages / 2.0 {
+        if self.is_paused || packets * MOST_IN_A_PACKET < messages {
             let going_on = (messages / rates.messages.max(1.0)).min(1.25);
-            average(&mut rates.demand, (rates.packets * going_on).max(packets));
+            let believed = messages.min(rates.packets * MOST_IN_A_PACKET);
+            average(&mut rates.demand, load((rates.packets * going_on).max(packets), believed));
         } else {
             average(&mut rates.packets, packets);
             average(&mut rates.messages, messages);
-            rates.demand = rates.packets;
+            rates.demand = load(rates.packets, rates.messages);
         }
         rates.demand
     }
@@ -160,6 +166,20 @@ mod tests {
         assert_eq!(paused_after(1, 10), None);
         assert_eq!(paused_after(99, 1_000), None);
         assert_eq!(paused_after(2, 1), Some(52));
+    }
+
+    #[test]
+    fn short_messages_that_share_their_packets_count_while_it_runs_and_while_it_is_paused() {
+        let (mut pace, mut now, mut messages) = (Pace::default(), Time::default(), 0);
+        for (place, packets, more) in [(Place::default(), 100, 2_000), (Place::Paused, 0, 8_000)] {
+            pace.set_place(now, place);
+            let demands = [(); 40].map(|()| {
+                (now, messages) = (now + TimeDelta::from_millis(25), messages + more);
+                pace.count(now, packets);
+                pace.measure(now, messages, None)
+            });
+            assert!((demands[39] / (20.0 * more as f64) - 1.0).abs() < 0.01, "{demands:?}");
+        }
     }
 
     #[test]

@@ -90,13 +90,21 @@ impl Worker {
 
     /// Returns false, and changes nothing, if a socket cannot be opened or shared.
     fn change_sockets(&mut self, handle: ConnectionHandle, sharing: Sharing) -> bool {
-        let Host { adapters, sockets, peers, .. } = &mut self.host;
+        let Host { adapters, sockets, .. } = &mut self.host;
         let old = Vec::from_iter(self.endpoint.connection(handle).sockets());
         let Ok(new) = sockets.acquire_like(&old, sharing, &adapters.poller) else { return false };
         self.endpoint.change_sockets(now(), handle, &new);
-        peers.get_mut(handle).former_sockets.extend(old);
-        self.settling.push(handle);
+        self.leave_sockets(handle, old);
         true
+    }
+
+    /// Gives up sockets that a connection has had, as soon as it has settled on its new ones.
+    pub(super) fn leave_sockets(&mut self, handle: ConnectionHandle, old: Vec<usize>) {
+        if self.endpoint.connection(handle).has_settled() {
+            return self.host.sockets.release(&old);
+        }
+        self.host.peers.get_mut(handle).former_sockets.extend(old);
+        self.settling.push(handle);
     }
 
     pub(super) fn release_former_sockets(&mut self) {

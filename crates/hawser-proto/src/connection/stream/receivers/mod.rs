@@ -305,9 +305,11 @@ impl Receivers {
 
     pub fn paces(&mut self) -> impl Iterator<Item = Paced<'_>> {
         self.receivers.iter_mut().map(|it| {
+            // With a long deadline, the losses are counted long after their marks.
+            let unreported = it.stream.as_deref().map_or(0, RecvStream::unreported);
             let (tag, messages) = (
                 Some(it.number().map_or(0, StreamNumber::tag)),
-                it.stats.received.saturating_add(it.stats.lost),
+                it.stats.received.saturating_add(it.stats.lost).saturating_add(unreported),
             );
             Paced {
                 stream: it.stats.stream,
@@ -455,6 +457,9 @@ impl Receivers {
                 let step = match blocked_until {
                     None => stream.step(now, &session.clock),
                     // A more urgent stream may use up every round, and this one's losses must not wait for that.
+                    Some(_) if stream.has_losses() && budgets.has_room_for_losses() => {
+                        stream.report_expired(now, &session.clock)
+                    }
                     Some(_) if budgets.round_is_over() && !stream.is_expiry_due(now) => Step::Wait,
                     Some(_) => stream.report_expired(now, &session.clock),
                 };
@@ -462,8 +467,16 @@ impl Receivers {
                 stream.take_verdict().apply(now, &mut session.paths, events);
                 match (step, blocked_until) {
                     (Step::Continue, _) => {}
-                    (Step::Wait, None) => self.ready.remove(index),
+                    (Step::Wait, None) => {
+                        stream.arrears.clear();
+                        self.ready.remove(index);
+                    }
                     (Step::Wait, Some(until)) => {
+                        match budgets.round_is_over() {
+                            true => stream.note_arrears(now),
+                            // It is over its own budget, which says nothing of the thread.
+                            false => stream.arrears.clear(),
+                        }
                         poll_at(until);
                         break;
                     }
@@ -481,6 +494,11 @@ impl Receivers {
         self.next_poll = next_poll;
         budgets.finish_poll();
         None
+    }
+
+    /// The longest that any stream's symbols have waited for a poll.
+    pub fn delivery_wait(&self, now: Time) -> TimeDelta {
+        self.open().map(|it| it.arrears.wait(now)).max().unwrap_or_default()
     }
 
     /// Whether a poll may have a step to take now.
