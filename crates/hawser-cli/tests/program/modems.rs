@@ -481,6 +481,9 @@ fn a_start_does_not_wait_for_a_silent_name_server() {
     let port = Port::start(&fixture, "", &[&[FIBRE, modem]]);
     port.assert_undisturbed();
     port.crane.wait_for_stderr(&["warning", "centre.example", "no answer yet"]);
+    // Nor does a reload, although a look-up is under way.
+    assert!(port.crane.reload().is_ok());
+    port.assert_undisturbed();
 }
 
 #[test]

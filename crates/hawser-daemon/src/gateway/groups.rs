@@ -45,13 +45,19 @@ struct Gateway {
 }
 
 impl Groups {
-    /// Joins the groups of these peers, and leaves all others.
-    pub fn set(&mut self, peers: &[PeerSettings], logger: &Logger) -> io::Result<()> {
-        let streams = peers.iter().flat_map(|it| &it.streams);
-        let wanted = Vec::from_iter(streams.flat_map(|it| uses(it).map(|at| (at, &it.interface))));
-        if self.0.is_none() && !wanted.is_empty() {
+    /// Starts the thread, if these peers need it.
+    pub fn prepare(&mut self, peers: &[PeerSettings], logger: &Logger) -> io::Result<()> {
+        let mut streams = peers.iter().flat_map(|it| &it.streams);
+        if self.0.is_none() && streams.any(|it| uses(it).next().is_some()) {
             self.0 = Some(Memberships::start(logger.clone())?);
         }
+        Ok(())
+    }
+
+    /// Joins the groups of the peers that it was prepared for, and leaves all others.
+    pub fn set(&self, peers: &[PeerSettings]) {
+        let streams = peers.iter().flat_map(|it| &it.streams);
+        let wanted = streams.flat_map(|it| uses(it).map(|at| (at, &it.interface)));
         if let Some(mut memberships) = self.0.as_deref().map(Mutex::lock) {
             let earlier = std::mem::take(&mut memberships.gateways);
             for (key, named) in wanted {
@@ -63,7 +69,6 @@ impl Groups {
             }
             memberships.renew();
         }
-        Ok(())
     }
 }
 

@@ -5,5 +5,6 @@ mod gateway;
 mod library;
 mod moving;
 mod relay;
+mod reloads;
 mod tasks;
 mod test_network;

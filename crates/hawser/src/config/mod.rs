@@ -74,7 +74,7 @@ pub use settings::{
     Direction, EndpointSettings, GatewaySettings, PathSocket, PeerSettings, RelaySettings,
     RingSettings, StreamSettings, TwoWayEnd,
 };
-pub use source::EndpointSource;
+pub use source::{Answers, EndpointSource};
 #[cfg(feature = "internals")]
 pub use switched::NOTE_DEADLINE;
 pub use switched::Switched;

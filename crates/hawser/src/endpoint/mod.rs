@@ -19,6 +19,7 @@ mod changing;
 mod event;
 mod events;
 mod instant;
+mod origin;
 mod peer;
 mod sender;
 mod stats;
@@ -42,6 +43,7 @@ use self::changing::Changing;
 pub use self::event::{Alarm, Event, Expiry, Message, TargetRate};
 use self::events::Queue;
 pub use self::events::{Events, Receiver, RecvError};
+use self::origin::Origin;
 pub use self::peer::Peer;
 pub use self::sender::{SendError, Sender, Sent};
 pub use self::stats::{PathStats, PeerStats, StreamStats};
@@ -64,17 +66,10 @@ pub struct Endpoint {
     attachment: Option<Threads>,
     registry: Arc<Registry>,
     /// It is locked before a change of all peers begins, and never during any other.
-    origin: Mutex<Origin>,
+    origin: Arc<Mutex<Origin>>,
 }
 
 /// Where the settings came from.
-#[derive(Default)]
-struct Origin {
-    file: Option<EndpointSource>,
-    warnings: Vec<ConfigError>,
-}
-
-/// What an endpoint shares with its workers and its handles.
 #[derive(Default)]
 struct Registry {
     peers: Mutex<BTreeMap<String, Peer>>,
@@ -102,11 +97,13 @@ impl Endpoint {
     }
 
     /// Starts the peers of a file, as `hawser endpoint` does. The file's `gateway`, `ring` and `metrics` keys
-    /// are ignored. It blocks while DNS names are looked up, but does not wait for the peers.
+    /// are ignored. It does not wait for the peers, nor over 200 ms for DNS names: a path that needs a slower one follows.
     pub fn open(file: impl AsRef<Path>) -> Result<Self, Error> {
         let mut source = EndpointSource::read(file)?;
-        let endpoint = Self::with_settings(source.resolve()?)?;
+        let settings = source.resolve_promptly()?;
+        let (peers, endpoint) = (settings.peers.clone(), Self::with_settings(settings)?);
         endpoint.origin.lock().file = Some(source);
+        endpoint.follow_slow_names(&endpoint.origin.lock(), peers);
         Ok(endpoint)
     }
 
@@ -120,7 +117,7 @@ impl Endpoint {
         let service = Service::new(socket.as_ref())?;
         let registry = Arc::new(Registry { service: Some(service.clone()), ..Registry::default() });
         let attachment = Some(service.start(&registry)?);
-        Ok(Self { _engine: None, attachment, registry, origin: Mutex::default() })
+        Ok(Self { _engine: None, attachment, registry, origin: Arc::default() })
     }
 
     #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
@@ -134,7 +131,7 @@ impl Endpoint {
         let adapters = || Ok(vec![Box::new(LibraryAdapter::new(&registry)?) as Box<dyn Adapter>]);
         let engine = Engine::start(threads, peers, OnPanic::Unwind, adapters)?;
         registry.control.get_or_init(|| engine.control.clone());
-        let origin = Mutex::new(Origin { file: None, warnings });
+        let origin = Arc::new(Mutex::new(Origin { file: None, warnings }));
         Ok(Self { _engine: Some(engine), attachment: None, registry, origin })
     }
 
@@ -189,7 +186,8 @@ impl Endpoint {
     /// not changed is not disturbed, and new relays, tokens or addresses end no epoch.
     ///
     /// A stream or a peer with any other change is closed and started again, so it needs new handles.
-    /// A wrong setting changes nothing. After any other error, the changes already made stay.
+    /// A wrong setting or a port that is taken changes nothing. After any other error the old peers run too, but
+    /// some may have been started again.
     pub fn set_peers(
         &self,
         peers: impl IntoIterator<Item = PeerBuilder>,
@@ -202,9 +200,8 @@ impl Endpoint {
             warnings.extend(more);
         }
         let mut origin = self.origin.lock();
-        origin.warnings = warnings;
         let _change = self.registry.changing.begin(&[]);
-        self.registry.control()?.reload(&wanted)
+        self.registry.control()?.reload_or_keep(&wanted).inspect(|_| origin.warnings = warnings)
     }
 
     /// Reads the file of [`open`](Self::open) again, looks up its DNS names again, and applies it as
@@ -213,10 +210,12 @@ impl Endpoint {
         self.registry.control()?;
         let mut origin = self.origin.lock();
         let mut source = origin.file.as_ref().ok_or(Error::NoFile)?.read_again()?;
-        let EndpointSettings { peers, warnings, .. } = source.resolve()?;
-        *origin = Origin { file: Some(source), warnings };
+        let EndpointSettings { peers, warnings, .. } = source.resolve_promptly()?;
         let _change = self.registry.changing.begin(&[]);
-        self.registry.control()?.reload(&peers)
+        let changes = self.registry.control()?.reload_or_keep(&peers)?;
+        *origin = Origin { file: Some(source), warnings };
+        self.follow_slow_names(&origin, peers);
+        Ok(changes)
     }
 
     /// What the last `open`, `add_peer`, `set_peers` or `reload` accepted, but an operator should look

@@ -34,6 +34,7 @@ mod spell;
 mod state;
 mod stream;
 mod uplinks;
+mod verdict;
 mod worker;
 
 pub use adapter::{Adapter, Luggage, PeerKey, PeerNames, SendStream, Sink, StreamKey, Watcher};
@@ -45,3 +46,4 @@ pub use outcomes::Outcomes;
 pub use sockets::try_socket;
 pub use spell::{Bond, Holder, Spell, SpellCause};
 pub use uplinks::uplinks;
+pub use verdict::Verdict;

@@ -10,7 +10,7 @@ use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock, Weak, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -55,6 +55,8 @@ pub(crate) struct Listener {
     identity: (u64, u64),
     socket: Arc<OwnedFd>,
     marks: Marks,
+    /// Its thread answers from when this is dropped.
+    gate: Option<mpsc::Sender<()>>,
 }
 
 /// What the sessions share.
@@ -110,7 +112,7 @@ impl RingServer {
         match &settings.socket {
             _ if !has_rings(&settings.peers) => Ok(None),
             Some(path) if is_open(path.as_path()) => Ok(None),
-            Some(path) => Listener::bind(path).map(Some).map_err(|cause| {
+            Some(path) => self.listen(path).map(Some).map_err(|cause| {
                 ConfigError::new(
                     "socket",
                     format!("cannot open {}: {cause}{}", path.display(), remedy(&cause)),
@@ -126,29 +128,31 @@ impl RingServer {
         }
     }
 
+    fn listen(&self, path: &Path) -> io::Result<Listener> {
+        let (mut listener, (gate, opened)) = (Listener::bind(path)?, mpsc::channel());
+        listener.gate = Some(gate);
+        let (socket, marks) = (listener.socket.clone(), listener.marks.clone());
+        let directory = self.directory.clone();
+        thread::Builder::new().name("rings".into()).spawn(move || {
+            opened.recv().ok();
+            directory.accept(&socket, &marks);
+        })?;
+        Ok(listener)
+    }
+
     /// Tells every application that these peers run now, and begins to answer at a `new` socket.
-    pub fn apply(
-        &mut self,
-        peers: &[PeerSettings],
-        new: Option<Listener>,
-        logger: &Logger,
-    ) -> io::Result<()> {
+    pub fn apply(&mut self, peers: &[PeerSettings], new: Option<Listener>, logger: &Logger) {
         *self.directory.listing.lock() = Listing::new(peers).into();
         let sessions = Vec::from_iter(
             self.directory.connections.lock().iter().filter_map(|it| it.2.upgrade()),
         );
         sessions.iter().for_each(|session| session.bell.ring(CHANGES_SLOT, true));
-        if let Some(listener) = new {
-            let (socket, directory) = (listener.socket.clone(), self.directory.clone());
-            let marks = listener.marks.clone();
-            thread::Builder::new()
-                .name("rings".into())
-                .spawn(move || directory.accept(&socket, &marks))?;
+        if let Some(mut listener) = new {
+            listener.gate = None;
             logger.write(None, Event::RingsReady { socket: listener.path.display().to_string() });
             self.listener = Some(listener);
         }
         self.listener.take_if(|_| !has_rings(peers));
-        Ok(())
     }
 }
 
@@ -188,7 +192,8 @@ impl Listener {
         rustix::net::bind(&socket, &address)?;
         rustix::net::listen(&socket, 4096)?;
         let (identity, marks) = (identity(path)?, Marks::new(path));
-        let listener = Self { path: path.to_owned(), identity, socket: socket.into(), marks };
+        let listener =
+            Self { path: path.to_owned(), identity, socket: socket.into(), marks, gate: None };
         fs::set_permissions(path, Permissions::from_mode(0o666))?;
         Ok(listener)
     }

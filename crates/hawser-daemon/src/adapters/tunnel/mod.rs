@@ -239,9 +239,7 @@ impl Table {
         let by_end = FxHashMap::from_iter(running.values().map(|it| (end(it), it)));
         let heirs = wanted.iter().filter_map(|new| {
             let old = *by_end.get(&end(new))?;
-            let keeps_a_key =
-                old.peer_keys().any(|old| new.peer_keys().any(|it| it.key == old.key));
-            (keeps_a_key || old.goes_on_as(new)).then_some((new, old))
+            (old.verdict(new) != hawser::runtime::Verdict::Replace).then_some((new, old))
         });
         // The reload may fail, and the old settings then go on.
         let all = running.values().map(|it| (it, it)).chain(heirs);
