@@ -126,7 +126,7 @@ The rule now allows none of those. What that showed:
 - 11 ceilings were over three times today's figure, one of them 12,000 for 8. They are tightened. 17 more, of figures that pass on all eight seeds, are gone. That does not show that their bugs are fixed.
 - The cuts at 0 and 50 ms are back, and lose up to 38 messages (Z33). A narrow hop is judged from its start again, and passes. So do the pauses' seeds 20,129 and 20,256, with no excuse.
 
-The fix of [GD5](../bugs/open/GD5-junk-at-one-path-stops-the-others.md) broke four of the tightened figures. They were first given more room, which a second reader (a model) refused. So that fix was taken back, and they stand.
+The fix of [GD5](../bugs/fixed/GD5-junk-at-one-path-stops-the-others.md) broke four of the tightened figures. They were first given more room, which a second reader (a model) refused. So that fix was taken back, and they stand.
 S8's ECN case was first tightened from only one of its four figures. Another was 48 all along, so it keeps a worst run of 50, and is broken on its own seed.
 
 Still loose: the edge files at full size, the swarm's excuse for threads (Z7), the relay's warm-up, the formula of `random_pauses.rs`, the ceilings of N20, O9 and `k9-network-901043`, three ceilings of zero, and the ignored bars of the survey and of incidents.

@@ -12,7 +12,12 @@ Status: fixed
 
 **The first case.** In `host.py silent_dns` the last miss is 251 ms after the restart.
 
-**The cost.** A name that takes over 200 ms gives a warning, and its path comes up 200 ms later than before. A reload, and a program that links the library, still wait for their names.
+**The cost.** A name that takes over 200 ms gives a warning, and its path comes up 200 ms later than before.
+
+## Reloads and the library
+
+Both still waited for their names, and a reload also waited behind a periodic look-up. Both now have the start's 200 ms, or 2 s for a name that the file did not have before, since that may replace an address that works.
+The service's look-ups have a thread of their own, and the library follows a slow name on a passing one. The same test now reloads too. The library's part has no test, and `add_peer` and `set_peers` still wait, as they say.
 
 ## The attack
 

@@ -1,13 +1,16 @@
 # A2. Move drops queued packets
 
-Status: open
+Status: fixed in part
 
 **Found by** the outside test of the core (a model).
 
-**The case that fails.** Four connections send bursts to a thread that is about 60% busy, so that some move to the idle threads. The path is clean, so nothing may be lost. The receiver is started 20 times, to get more moves. The control has one thread, which carries the same load alone. Set RATE so that it takes 55 to 75% of a core.
+**How it showed.** On a clean path, 60 moves left 30 to 39 gaps.
 
-**Cause.** A reload or a move rebuilds the stream, and only part of its state is carried over. That is from reading.
+**Causes.** A move dropped the packets that its connection had in the fair queue, and a packet was refused if its trunk was left while it waited there.
 
-**Fix.** Not tried yet.
+**Fix, in part.** The queue travels with the connection, and the peer's packets count whichever trunk brought them. See also [A3](../fixed/A3-token-renewed-during-a-move.md).
 
-**Test.** [Its script](../../../tests/open-bugs/core/a2-move-drops-queued-packets.py) is expected to fail. [The README](../../../README.md#known-issues) lists it.
+**Left.** The script has not held. At its own rate the first thread was overloaded on this machine, and lost messages half a second from any move. At 80,000 messages a second, one run had 2 gaps in 57 moves, both within 90 ms of one.
+A later one had 26 in 59, of which the last six lay 176 to 431 ms from a move. Neither was traced. A trunk with one member packs no short messages together, which may add to the load.
+
+**Test.** `a_deferred_connection_takes_its_queued_packets_along` failed before the fix. [Its script](../../../tests/open-bugs/core/a2-move-drops-queued-packets.py) is expected to fail. [The README](../../../README.md#known-issues) lists it.

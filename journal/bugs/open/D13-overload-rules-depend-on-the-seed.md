@@ -30,6 +30,10 @@ A relay that was back at 0.8 of its capacity had a stream that was not whole on 
 The new check of the clocks shifted the samples, and two ceilings then broke. With the fix and the same ceilings, the fifth row keeps its limit, and the fourth has 92.9% in place of 90.2%.
 That is near its ceiling of 92%: the thread still needs over a second to pause enough.
 
+## Losses beside a costly stream
+
+The fix of [A5](../fixed/A5-unordered-losses-wait-in-overload.md) gives losses room of their own in a round of polling. `a_stream_that_takes_all_of_a_connections_time_does_not_delay_anothers_loss_reports` now passes on all eight seeds, and is no longer expected to fail.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

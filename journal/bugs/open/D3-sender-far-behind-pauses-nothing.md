@@ -214,6 +214,12 @@ That overloaded the host: all were spoiled, and missed 40 to 100% of the command
 The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
 It changed little here. With a quarter of its core, a sender still misses 0.7% of its commands, reports 35 losses late, and keeps no video whole. A turn of 4 ms, a rest of 6 ms, a target of 95% and strict order each kept none whole either. A path sends only one burst each time that the thread has its core, and no line can mend that.
 
+## Shorter late turns, tried and taken out
+
+- A late turn with commands read paused streams for 2 ms in place of 6. With a quarter of the core, the worst of eight seeds kept 99.8% of the commands in place of 99.4%. But `a_sender_that_loses_most_of_its_core_reports_the_first_losses_in_time` then had up to 260 late reports, where its ceiling is 20.
+- With a second look at the commands in a long turn too, 16 seeds kept 99.9%. But two seeds of eight then reported over 3,000 losses late.
+- It gained nothing to flush sooner, or to limit the time for reading.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

@@ -1,13 +1,18 @@
 # L3. Runaway crane is let back in
 
-Status: open
+Status: fixed in part
 
 **Found by** the outside test of stress (a model).
 
-**The case that fails.** D15. Six cranes send video to a thread that has a third of a core and is half full, and seven more are parked. For 8 s one of the six sends 150,000 short messages a second. From 1 s on, the other five must miss under 1%, and every loss must be reported within 100 ms of its deadline. In the control no crane runs away. Set RATE higher on a much quicker core.
+**How it showed.** One of six cranes sent 150,000 short messages a second. It was let back in about twice a second, and its neighbours missed 2 to 18%.
 
-**Cause.** Not confirmed yet.
+**Causes.** The rate of a stream with many messages in each packet was never measured, so it seemed to fit. And the line's unused credit multiplies, so any stream was tried within 1.6 s. Each try filled the shared sockets.
 
-**Fix.** Not tried yet.
+**Fix, in part.** A message counts as half a packet at least, and a paused stream's messages are counted from its marks. With only the first, the neighbours still missed 6 to 16%.
+So a stream that has put its thread behind, and is far beyond the measured room, is tried only every 30 s.
 
-**Test.** [Its script](../../../tests/open-bugs/stress/l3-runaway-crane-is-let-back-in.py) is expected to fail. [The README](../../../README.md#known-issues) lists it.
+**Cost.** If the thread finds room for such a stream, and is still over 23% busy, the stream may wait for those 30 s.
+
+**Left.** Each try still costs the neighbours about 0.1 s. The script held in 3 runs of 5. In the others they missed up to 1.9 and 4.4%, and the second had 1,415 late reports, with a stall of 32 ms.
+
+**Test.** `a_suspect_is_tried_only_if_it_may_fit`. [Its script](../../../tests/open-bugs/stress/l3-runaway-crane-is-let-back-in.py) still fails at times. [The README](../../../README.md#known-issues) lists it.

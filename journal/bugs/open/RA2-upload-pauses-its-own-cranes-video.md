@@ -11,4 +11,7 @@ Status: open
 **Fix, in part.** If streams of low priority are over half of a lagging connection, only they are paused. So the video is no longer paused, and `an_upload_that_lags_does_not_take_its_own_video_with_it` shows that.
 But it shares the connection's slice with each new try of the upload. It missed 8% in one run, and over 10% in another.
 
+A paused stream's rate was also taken from its reported losses, which a long deadline delays, so it was tried every 0.6 s. It is now taken from its marks. The video then missed 3.0 and 4.5%, against 5.2% in one run before any of these changes.
+That is under the script's limit, but it is not whole.
+
 **Test.** [Its script](../../../tests/open-bugs/stress/ra2-upload-pauses-its-own-cranes-video.py) is expected to fail. [The README](../../../README.md#known-issues) lists it.

@@ -1,11 +1,15 @@
 # Z26. A flood switches the rules of overload off
 
-Status: open
+Status: fixed in part
 
 **Found by** a review of the manual, the tests and the journal (a model).
 
-**Fix.** Not tried yet.
+**Cause.** One refused datagram for four honest packets stopped the line, however little time those took.
 
-**Test.** None yet.
+**Fix, in part.** Strangers' datagrams are judged by their time, and stop the line only from 8% of the thread. A flooded socket's queue does not count as a wait, and a thread that is short of time reads one batch of it in a turn.
 
-[The README](../../../README.md#known-issues) lists it.
+**What failed.** With a limit of half of the thread, an overloaded one paused streams under a flood that took a fifth of it. But a receiver at 85% of its capacity then paused 13 to 16 cranes under a larger flood, where it must pause none.
+
+**Left.** A flood that takes over 8% still stops the line, and so does junk from a peer or a relay.
+
+**Test.** `a_flood_on_one_path_does_not_keep_an_overloaded_thread_from_pausing`. Its second flood is expected to fail at a sender. [The README](../../../README.md#known-issues) lists it.
