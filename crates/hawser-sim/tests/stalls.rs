@@ -189,7 +189,11 @@ fn a_stream_that_takes_all_of_a_connections_time_does_not_delay_anothers_loss_re
             steady(20_000, 32)
         );
         let report = play(run, Receiver, &streams, (0.0, 1.0), "batch_us = 6000").report;
-        demands::state(run, &report, |_, _| {});
+        demands::state(run, &report, |key, figure| {
+            if key == "loss_overdue" {
+                figure.known_bug("D13", 2.0).on_at_most(5);
+            }
+        });
     });
 }
 

@@ -32,7 +32,7 @@ That is near its ceiling of 92%: the thread still needs over a second to pause e
 
 ## Losses beside a costly stream
 
-The fix of [A5](../fixed/A5-unordered-losses-wait-in-overload.md) gives losses room of their own in a round of polling. `a_stream_that_takes_all_of_a_connections_time_does_not_delay_anothers_loss_reports` now passes on all eight seeds, and is no longer expected to fail.
+The fix of [A5](../fixed/A5-unordered-losses-wait-in-overload.md) gives losses room of their own in a round of polling. `a_stream_that_takes_all_of_a_connections_time_does_not_delay_anothers_loss_reports` then passed on all eight seeds in one build, and on seven in a later one. So its ceiling stays.
 
 [The README](../../../README.md#known-issues) lists it.
 
