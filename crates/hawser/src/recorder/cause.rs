@@ -157,7 +157,14 @@ impl<'a> Evidence<'a> {
                 (longest.ms, (longest.ms >= enough).then(|| self.of_silence(&longest)).flatten())
             }
         };
+        let around = self.loss_around(&longest);
         match (of_pause, self.of_losses(longest.ms)) {
+            (Some(Cause::PathsDown), _) if pause_ms < NO_CHANCE_MS && around > LOSSY => {
+                Cause::Unknown
+            }
+            (Some(Cause::PathsDown), _) if pause_ms >= NO_CHANCE_MS / 2 && around < LOSSY / 2.0 => {
+                Cause::PathsDown
+            }
             // The pause may be only a part of the loss around it.
             (Some(_), Cause::PathsLossy) if pause_ms < NO_CHANCE_MS => Cause::Unknown,
             (of_pause, of_losses) => of_pause.unwrap_or(of_losses),
@@ -166,9 +173,8 @@ impl<'a> Evidence<'a> {
 
     /// Packet numbers tell packets that were dropped from those that were never sent, and timestamps tell those from
     /// packets that were held up. It gives none if the silence is only a part of heavy loss.
-    fn of_silence(&self, &Silence { direction, ms, end }: &Silence) -> Option<Cause> {
-        let steps = &self.trace.steps;
-        let start = (0..=end).rfind(|&it| sum(&steps[it..=end], |it| it.ms) >= ms).unwrap_or(0);
+    fn of_silence(&self, silence @ &Silence { direction, ms, end }: &Silence) -> Option<Cause> {
+        let (steps, start) = (&self.trace.steps, self.start_of(silence));
         let usual_ms = sum(steps, |it| it.ms).saturating_sub(ms).max(1);
         let (mut lacking, mut were_dark, mut are_late) = (Vec::new(), true, true);
         for path in self.working(direction) {
@@ -200,6 +206,24 @@ impl<'a> Evidence<'a> {
             Direction::Receive if absent_ms * 2 > ms => Some(Cause::PeerStalled),
             _ => (ms >= self.deadline_ms).then_some(Cause::PathsSlow),
         }
+    }
+
+    /// The share of packets that were lost before and after a silence. Single steps of a slow stream have too few to tell.
+    fn loss_around(&self, silence: &Silence) -> f64 {
+        let during = self.start_of(silence)..silence.end + 3;
+        let paths = self.working(silence.direction);
+        let all = paths.flat_map(|path| {
+            self.within.clone().filter(|it| !during.contains(it)).map(move |it| path[it])
+        });
+        let (missing, arrived) = all.fold((0.0, 0.0), |(missing, arrived), it| {
+            (missing + f64::from(it.missing), arrived + f64::from(it.arrived))
+        });
+        missing / (missing + arrived).max(1.0)
+    }
+
+    /// The index of the step in which it began.
+    fn start_of(&self, &Silence { ms, end, .. }: &Silence) -> usize {
+        (0..=end).rfind(|&it| sum(&self.trace.steps[it..=end], |it| it.ms) >= ms).unwrap_or(0)
     }
 
     /// The cause of losses while packets arrived, but for so short a silence.
@@ -245,7 +269,7 @@ impl<'a> Evidence<'a> {
         } else if is_upstream {
             Cause::Upstream
         } else if self.total(|it| it.peer_full.into()) > 0 {
-            Cause::PeerOverloaded
+            if self.has_surge(direction) { Cause::Unknown } else { Cause::PeerOverloaded }
         } else if direction == Direction::Receive && self.is_switched {
             // A loss that was passed on looks like a message that was shed.
             Cause::Unknown

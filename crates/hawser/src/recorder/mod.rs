@@ -4,6 +4,7 @@
 //! connection costs next to nothing, and a call that comes late shows a stall of the thread.
 
 mod cause;
+mod incident;
 mod meter;
 mod paths;
 mod period;
@@ -13,23 +14,22 @@ mod tape;
 #[cfg(test)]
 mod tests;
 
-use std::ops::Range;
-
 use hawser_proto::{
-    Console, Contact, Counters, MAX_PATHS, PathVitals, StreamVitals, Time, TimeDelta, Vitals,
+    Contact, Counters, MAX_PATHS, PathVitals, StreamVitals, Time, TimeDelta, Vitals,
 };
 
 pub use self::cause::Cause;
-use self::cause::Evidence;
+pub use self::incident::Incident;
+use self::incident::{Open, Streams};
 pub(crate) use self::meter::StreamMeter;
-use self::meter::{Look, Outage, Seen, USUAL_START};
+use self::meter::{Look, Outage, USUAL_START};
 pub use self::paths::PathChange;
 use self::paths::PathWatch;
 pub use self::period::Period;
 use self::seconds::Seconds;
 pub use self::seconds::ServiceSeconds;
+use self::step::millis;
 pub use self::step::{Packets, PathStep, Step, Trace};
-use self::step::{increase, millis};
 use self::tape::Tape;
 use crate::stats::Failures;
 
@@ -39,14 +39,10 @@ const STEP: TimeDelta = TimeDelta::from_millis(50);
 const STALL: TimeDelta = TimeDelta::from_millis(15);
 /// Packets that go unanswered for so long begin an incident, although their losses are not known yet.
 const UNANSWERED: TimeDelta = TimeDelta::from_millis(50);
-/// A sender may hear of the last losses of a gap so long after its end.
-const LATE_NEWS: TimeDelta = TimeDelta::from_millis(300);
 /// An incident ends after so long with no trouble.
 const QUIET: TimeDelta = TimeDelta::from_millis(700);
 /// Losses that go on while the peer is heard are reported this often.
 const LONGEST: TimeDelta = TimeDelta::from_secs(10);
-/// A connection whose streams are all left out is judged as if they had this deadline.
-const NO_DEADLINE: TimeDelta = TimeDelta::from_millis(200);
 /// An incident is told of once it has lasted so long, in case this process does not live to see its end.
 const LASTING: TimeDelta = TimeDelta::from_millis(300);
 /// However long an incident is, so much of the time before it is kept.
@@ -61,31 +57,6 @@ pub enum News {
     Lasting(Box<Incident>),
     /// A gap is over, or its connection is.
     Incident(Box<Incident>),
-}
-
-/// Losses or an outage, with under a second between any two parts.
-#[derive(Clone, Debug)]
-pub struct Incident {
-    /// From its first sign to its last.
-    pub times: Range<Time>,
-    /// The longest time in it for which one direction's messages did not get through.
-    pub gap_ms: u64,
-    /// Why.
-    pub cause: Cause,
-    /// The peer's messages that the application did not get in time.
-    pub lost: u64,
-    /// This end's messages that were lost, refused or never confirmed.
-    pub sent_lost: u64,
-    /// Who was in control when it began.
-    pub controller: Option<Console>,
-    /// The indices of the paths that were down before it began.
-    pub already_down: Vec<usize>,
-    /// The shortest deadline of the streams.
-    pub deadline_ms: u64,
-    /// The seconds around it.
-    pub trace: Trace,
-    /// When their last step ended.
-    pub traced_until: Time,
 }
 
 /// One connection's recorder.
@@ -117,33 +88,6 @@ pub(crate) struct Reading<'a> {
     pub vitals: StreamVitals<'a>,
     pub failures: Failures,
     pub is_closing: bool,
-}
-
-/// One step of all the streams that count.
-#[derive(Default)]
-struct Streams {
-    /// Indexed by [`Direction`](crate::Direction).
-    sums: [Period; 2],
-    deadline: Option<TimeDelta>,
-    outage: Option<Outage>,
-    down_since: Option<Time>,
-    losing_since: Option<Time>,
-}
-
-/// An incident that is not over yet.
-struct Open {
-    times: Range<Time>,
-    before: Vitals,
-    deadline: TimeDelta,
-    already_down: Vec<usize>,
-    sums: [Period; 2],
-    was_down: bool,
-    longest_loss: TimeDelta,
-    /// Its last sign other than a stream with no epoch. That can last for days, and must not hide the other streams' gaps.
-    last_fault: Option<Time>,
-    /// Since when messages have got through, perhaps with further gaps.
-    flows_since: Option<Time>,
-    is_told: bool,
 }
 
 impl Recorder {
@@ -252,6 +196,10 @@ impl Recorder {
             });
             open.add(now, &streams);
             open.was_down |= is_down || lacks_epoch || has_restarted;
+            let is_losing = streams.losing_since.is_some_and(|since| since < now);
+            if is_down || has_restarted || is_unanswered || is_losing {
+                open.last_outage = Some(now);
+            }
             open.last_fault = if is_fault { Some(now) } else { open.last_fault };
         }
         if vitals.contact != Contact::Up && self.open.is_none() {
@@ -267,7 +215,7 @@ impl Recorder {
         let Some(open) = &mut self.open else { return };
         let flows = vitals.contact == Contact::Up && !is_down && vitals.unanswered < UNANSWERED;
         let flows = flows && (open.last_fault.is_some() || !lacks_epoch);
-        if now - open.last_fault.unwrap_or(open.times.end) >= QUIET
+        if now - open.last_outage.or(open.last_fault).unwrap_or(open.times.end) >= QUIET
             || (flows && now - *open.flows_since.get_or_insert(now) >= LONGEST)
         {
             self.close(&mut tell);
@@ -275,7 +223,7 @@ impl Recorder {
             && open.is_gap()
             && !std::mem::replace(&mut open.is_told, true)
         {
-            self.open.iter().for_each(|open| tell(News::Lasting(self.explain(open).into())));
+            tell(News::Lasting(open.explain(now, &vitals, &self.tape).into()));
         }
     }
 
@@ -343,111 +291,7 @@ impl Recorder {
     fn close(&mut self, tell: &mut impl FnMut(News)) {
         if let Some(open) = self.open.take().filter(|it| it.is_gap()) {
             (self.incidents, self.told_until) = (self.incidents + 1, open.times.end);
-            tell(News::Incident(self.explain(&open).into()));
-        }
-    }
-
-    fn explain(&self, open: &Open) -> Incident {
-        let Open { times, before, sums: [sent, received], .. } = open;
-        let (now, after) = (self.stepped, &self.last);
-        let (trace, deadline_ms) = (self.tape.trace(), millis(open.deadline).into());
-        let ages = [times.start, times.end].map(|time| millis(now - time).into());
-        let mut evidence = Evidence::new(&trace, ages, deadline_ms);
-        evidence.is_switched = before.is_switched || after.is_switched;
-        evidence.lost_upstream = sent.lost_upstream;
-        evidence.is_undelivered = received.undelivered / 9
-            >= received.lost.saturating_add(sent.missed())
-            && received.undelivered > 0;
-        let whole = times.end - times.start;
-        let blocked =
-            if open.last_fault.is_none() && open.was_down { whole } else { open.longest_loss };
-        evidence.blocked_ms = millis(blocked).into();
-        let is_same_session = after.last_session_ended == before.last_session_ended;
-        // Only what comes after a silence shows its cause.
-        let is_still_down = trace.steps.last().is_some_and(|it| it.down_ms > 0);
-        let cause = match after.contact {
-            _ if before.contact == Contact::Searching => Cause::Unknown,
-            _ if is_same_session && open.last_fault.is_none() && open.was_down => Cause::NoEpoch,
-            _ if is_same_session && (open.last_fault.is_none() || is_still_down) => Cause::Unknown,
-            _ if is_same_session => evidence.cause(),
-            Contact::Waiting => Cause::PeerRestarted,
-            Contact::Up if after.controller == before.controller => Cause::PeerRestarted,
-            _ if after.controller != before.controller => Cause::Handover,
-            _ => Cause::Unknown,
-        };
-        Incident {
-            times: times.clone(),
-            gap_ms: evidence.gap_ms(),
-            cause,
-            lost: received.missed(),
-            sent_lost: sent.missed(),
-            controller: before.controller,
-            already_down: open.already_down.clone(),
-            deadline_ms,
-            trace,
-            traced_until: now,
-        }
-    }
-}
-
-impl Streams {
-    fn add(&mut self, seen: &Seen) {
-        self.sums[seen.direction as usize].add(&seen.period);
-        let (why, since) = seen.outage.unzip();
-        self.outage = self.outage.max(why);
-        self.down_since = self.down_since.into_iter().chain(since).min();
-        self.losing_since = self.losing_since.into_iter().chain(seen.losing_since).min();
-    }
-}
-
-impl Open {
-    fn new(start: Time, before: Vitals, deadline: Option<TimeDelta>, down: Vec<usize>) -> Self {
-        Self {
-            times: start..start,
-            before,
-            deadline: deadline.unwrap_or(NO_DEADLINE),
-            already_down: down,
-            sums: Default::default(),
-            was_down: false,
-            longest_loss: TimeDelta::ZERO,
-            last_fault: None,
-            flows_since: None,
-            is_told: false,
-        }
-    }
-
-    fn add(&mut self, now: Time, streams: &Streams) {
-        self.times.end = now;
-        self.sums.iter_mut().zip(&streams.sums).for_each(|(sum, more)| sum.add(more));
-        let losing_for = streams.losing_since.map(|since| now - since.max(self.times.start));
-        self.longest_loss = self.longest_loss.max(losing_for.unwrap_or_default() - LATE_NEWS);
-    }
-
-    /// There is no incident if the link stayed up and every message got through.
-    fn is_gap(&self) -> bool {
-        self.was_down || self.sums.iter().any(|it| it.missed() > 0)
-    }
-}
-
-impl Step {
-    fn between(last: &Vitals, now: &Vitals, sums: &[Period; 2], length: TimeDelta) -> Self {
-        let ([sent, received], count) = (sums, |count| increase(0, count));
-        let unanswered = (now.unanswered - last.unanswered).min(length);
-        Self {
-            ms: millis(length),
-            unheard_ms: millis(now.silences.unheard - last.silences.unheard),
-            absent_ms: millis(now.silences.absent - last.silences.absent),
-            unanswered_ms: if sent.sent > 0 || !now.has_path { millis(unanswered) } else { 0 },
-            received: count(received.taken()),
-            lost: count(received.missed()),
-            peer_shed: count(received.lost.saturating_sub(received.given_up)),
-            sent: count(sent.sent),
-            shed: count(sent.shed),
-            sent_lost: count(sent.lost),
-            paused: count(sent.paused.saturating_add(received.paused)),
-            upstream_down: now.is_upstream_down.into(),
-            peer_full: now.peer_is_full.into(),
-            ..Self::default()
+            tell(News::Incident(open.explain(self.stepped, &self.last, &self.tape).into()));
         }
     }
 }

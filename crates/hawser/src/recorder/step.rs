@@ -1,7 +1,9 @@
 //! A connection's last seconds, as a row of small steps.
 
-use hawser_proto::{Flow, TimeDelta};
+use hawser_proto::{Flow, TimeDelta, Vitals};
 use serde::{Deserialize, Serialize};
+
+use super::period::Period;
 
 /// The steps of one connection, oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +81,32 @@ pub struct Packets {
 }
 
 impl Step {
+    pub(super) fn between(
+        last: &Vitals,
+        now: &Vitals,
+        sums: &[Period; 2],
+        length: TimeDelta,
+    ) -> Self {
+        let ([sent, received], count) = (sums, |count| increase(0, count));
+        let unanswered = (now.unanswered - last.unanswered).min(length);
+        Self {
+            ms: millis(length),
+            unheard_ms: millis(now.silences.unheard - last.silences.unheard),
+            absent_ms: millis(now.silences.absent - last.silences.absent),
+            unanswered_ms: if sent.sent > 0 || !now.has_path { millis(unanswered) } else { 0 },
+            received: count(received.taken()),
+            lost: count(received.missed()),
+            peer_shed: count(received.lost.saturating_sub(received.given_up)),
+            sent: count(sent.sent),
+            shed: count(sent.shed),
+            sent_lost: count(sent.lost),
+            paused: count(sent.paused.saturating_add(received.paused)),
+            upstream_down: now.is_upstream_down.into(),
+            peer_full: now.peer_is_full.into(),
+            ..Self::default()
+        }
+    }
+
     pub(super) fn has_losses(&self) -> bool {
         self.lost > 0 || self.shed > 0 || self.sent_lost > 0
     }

@@ -1,4 +1,4 @@
-use hawser_proto::{ConnectionEvent, Epoch, Flow, Priority, RecvStats, SendStats, Seq};
+use hawser_proto::{ConnectionEvent, Console, Epoch, Flow, Priority, RecvStats, SendStats, Seq};
 
 use super::*;
 use crate::config::{Direction, Rtp, StreamSettings};
@@ -395,4 +395,28 @@ fn an_outage_is_told_while_it_lasts_and_when_its_connection_ends() {
         (last.times.start, last.gap_ms, last.cause),
         (first.times.start, 6_000, Cause::Unknown)
     );
+}
+
+#[test]
+fn stray_losses_do_not_join_two_outages_under_one_cause() {
+    let mut bench = Bench::new();
+    bench.silence(20, 1_000);
+    for _ in 0..8 {
+        (bench.video.lost, bench.video.given_up) = (bench.video.lost + 1, bench.video.given_up + 1);
+        bench.flow(5, |_| ());
+    }
+    bench.silence(12, 0);
+    assert_eq!(bench.verdicts(), [(Cause::PathsDown, 1_000), (Cause::PeerStalled, 600)]);
+}
+
+#[test]
+fn a_full_peer_is_not_blamed_for_the_losses_of_a_surge() {
+    for (more, cause) in [(0, Cause::PeerOverloaded), (500, Cause::Unknown)] {
+        let mut bench = Bench::new();
+        bench.vitals.peer_is_full = true;
+        bench.flow(10, |it| {
+            (it.commands.sent, it.commands.lost) = (it.commands.sent + more, it.commands.lost + 20)
+        });
+        assert_eq!(bench.verdicts()[0].0, cause);
+    }
 }

@@ -123,7 +123,7 @@ fn accounts_at_a_site(seed: u64) -> Vec<Account> {
 }
 
 #[test]
-#[ignore = "a measurement, which needs a quiet machine"]
+#[ignore = "scripts/test runs it alone, since it needs a quiet machine"]
 fn most_random_faults_get_the_right_cause_and_hardly_any_a_wrong_one() {
     let first = fastrand::u32(..).into();
     let mut accounts = Vec::new();
