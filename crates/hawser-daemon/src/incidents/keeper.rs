@@ -35,7 +35,8 @@ struct Counts {
 }
 
 enum Task {
-    Lasting(GapId, Box<Record>),
+    /// With whether its gap still grows.
+    Lasting(GapId, bool, Box<Record>),
     /// It has no record if there was no room for that.
     Over(GapId, Option<Box<Record>>),
     Stop(mpsc::Sender<()>),
@@ -60,12 +61,12 @@ impl Drop for Keeper {
 }
 
 impl Queue {
-    pub fn add(&self, id: GapId, record: Record, is_over: bool) {
+    pub fn add(&self, id: GapId, record: Record, is_over: bool, grows: bool) {
         let waiting = self.counts.waiting.load(Relaxed);
         let has_room = waiting < if record.is_long() { WAITING } else { WAITING / 2 };
         self.counts.dropped.fetch_add((is_over && !has_room).into(), Relaxed);
         let task = match (is_over, has_room) {
-            (false, true) => Task::Lasting(id, record.into()),
+            (false, true) => Task::Lasting(id, grows, record.into()),
             (true, _) if waiting < 2 * WAITING => Task::Over(id, has_room.then(|| record.into())),
             _ => return,
         };
@@ -95,7 +96,9 @@ fn keep(store: &Store, tasks: &mpsc::Receiver<Task>, counts: &Counts) {
             .waiting
             .fetch_sub(matches!(task, Some(Task::Lasting(..) | Task::Over(..))).into(), Relaxed);
         match task {
-            Some(Task::Lasting(id, record)) => check(store.add_lasting(&mut lasting, id, *record)),
+            Some(Task::Lasting(id, grows, record)) => {
+                check(store.add_lasting(&mut lasting, id, grows, *record))
+            }
             Some(Task::Over(id, record)) => {
                 check(record.map_or(Ok(()), |it| store.add(*it)));
                 lasting.iter_mut().for_each(|it| it.remove(&id));

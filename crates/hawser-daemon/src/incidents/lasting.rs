@@ -16,8 +16,8 @@ use super::Record;
 
 const ALIVE: &str = "alive";
 
-/// A gap's peer and its start.
-pub(super) type GapId = (String, Time);
+/// A gap's peer, its start, and whether it is of a closed stream.
+pub(super) type GapId = (String, Time, bool);
 
 /// This process's directory.
 pub(super) struct Lasting {
@@ -39,10 +39,14 @@ impl Lasting {
         Ok(Self { directory, _lock: lock, alive, files: HashMap::new(), written: 0 })
     }
 
-    pub fn add(&mut self, id: GapId, line: &str) -> io::Result<()> {
+    /// It replaces what was known of the gap. Only the file of one that `grows` is named by its start.
+    pub fn add(&mut self, id: GapId, grows: bool, line: &str) -> io::Result<()> {
         self.written += 1;
-        let file = self.directory.join(format!("{}-{}.json", millis(id.1), self.written));
-        fs::write(self.files.entry(id).or_insert(file), line)
+        let start = if grows { millis(id.1).to_string() } else { "losses".into() };
+        let file = self.directory.join(format!("{start}-{}.json", self.written));
+        let written = fs::write(&file, line);
+        self.files.insert(id, file).map(fs::remove_file);
+        written
     }
 
     pub fn remove(&mut self, id: &GapId) {
@@ -62,19 +66,16 @@ impl Lasting {
     }
 }
 
-/// The gaps in any process's directory, each up to the time when that was last alive.
+/// The gaps in any process's directory, each outage up to the time when that was last alive.
 pub(super) fn read(directory: &Path) -> impl Iterator<Item = Record> + use<> {
     let alive =
         fs::read_to_string(directory.join(ALIVE)).ok().and_then(|it| it.parse::<u64>().ok());
     entries(directory).filter_map(move |file| {
-        let began = file.file_name()?.to_str()?.split_once('-')?.0.parse().ok()?;
+        let began = file.file_name()?.to_str()?.split_once('-')?.0.parse().unwrap_or(u64::MAX);
         let mut record = Record::parse(&fs::read(file).ok()?)?;
         let incident = &mut record.incident;
         let more = alive.unwrap_or(0).saturating_sub(began).saturating_sub(incident.lasted_ms);
-        // Otherwise it was of scattered losses.
-        if incident.gap_ms >= incident.lasted_ms / 2 {
-            incident.gap_ms = incident.gap_ms.saturating_add(more);
-        }
+        incident.gap_ms = incident.gap_ms.saturating_add(more);
         incident.lasted_ms += more;
         Some(record)
     })

@@ -99,7 +99,8 @@ impl Reporter {
                 traced_ms: since_start(seen.traced_until),
                 trace: seen.trace.clone(),
             };
-            records.add((record.peer.clone(), seen.times.start), record, is_over);
+            let id = (record.peer.clone(), seen.times.start, seen.is_of_closed_stream);
+            records.add(id, record, is_over, seen.grows);
         }
         incident
     }
@@ -179,6 +180,8 @@ mod tests {
             let incident = recorder::Incident {
                 times: now()..now(),
                 gap_ms,
+                grows: false,
+                is_of_closed_stream: false,
                 cause: Cause::Unknown,
                 lost: 1,
                 sent_lost: 0,

@@ -43,12 +43,13 @@ impl Store {
         &self,
         own: &mut Option<Lasting>,
         id: GapId,
+        grows: bool,
         record: Record,
     ) -> io::Result<()> {
         let _lock = self.lock()?;
         let lasting =
             own.take().map_or_else(|| Lasting::create(&self.directory.join(LASTING)), Ok)?;
-        own.insert(lasting).add(id, &line(record)?)
+        own.insert(lasting).add(id, grows, &line(record)?)
     }
 
     /// Stores the gaps in which processes have died.
@@ -158,7 +159,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let (store, mut own) = (Store::in_state_directory(directory.path()), None);
         let began = hawser::now() - hawser_proto::TimeDelta::from_secs(9);
-        store.add_lasting(&mut own, ("a".into(), began), record("a", 300)).unwrap();
+        store.add_lasting(&mut own, ("a".into(), began, false), true, record("a", 300)).unwrap();
         own.as_ref().unwrap().note_alive().unwrap();
         for is_stored in [false, true, true] {
             store.recover().unwrap();

@@ -87,7 +87,7 @@ pub(super) struct Evidence<'a> {
     pub is_switched: bool,
     /// This end's messages that it never got from its other side, as a switchboard.
     pub lost_upstream: u64,
-    /// The longest time for which one stream missed most of its messages.
+    /// The longest time for which one stream surely carried nothing or little.
     pub blocked_ms: u64,
     /// Nine in ten of the missed messages had arrived here in time.
     pub is_undelivered: bool,
@@ -137,9 +137,12 @@ impl<'a> Evidence<'a> {
             self.longest_run(|it| it.down_ms).max(self.silence(Direction::Send).ms),
             inwards.max(outwards).min(losing),
             self.upstream_outage_ms(),
-            self.blocked_ms,
         ];
-        measures.into_iter().fold(0, |gap, next| if next > gap * 2 { next } else { gap }).max(1)
+        measures
+            .into_iter()
+            .fold(0, |gap, next| if next > gap * 2 { next } else { gap })
+            .max(self.blocked_ms)
+            .max(1)
     }
 
     /// The cause within one session.

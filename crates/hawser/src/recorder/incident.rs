@@ -5,12 +5,18 @@ use std::ops::Range;
 use hawser_proto::{Console, Contact, Time, TimeDelta, Vitals};
 
 use super::cause::{Cause, Evidence};
-use super::meter::{Outage, Seen};
+use super::meter::Seen;
 use super::period::Period;
 use super::step::{Trace, millis};
 use super::tape::Tape;
 
-/// A sender may hear of the last losses of a gap so long after its end.
+/// An incident ends after so long with no trouble.
+const QUIET: TimeDelta = TimeDelta::from_millis(700);
+/// Losses that go on while the peer is heard are reported this often.
+const LONGEST: TimeDelta = TimeDelta::from_secs(10);
+/// An incident is told of once it has lasted so long, in case this process does not live to see its end.
+pub(super) const LASTING: TimeDelta = TimeDelta::from_millis(300);
+/// A sender may hear of the last losses of a gap, or that its paths work again, so long after its end.
 const LATE_NEWS: TimeDelta = TimeDelta::from_millis(300);
 /// A connection whose streams are all left out is judged as if they had this deadline.
 const NO_DEADLINE: TimeDelta = TimeDelta::from_millis(200);
@@ -22,6 +28,10 @@ pub struct Incident {
     pub times: Range<Time>,
     /// The longest time in it for which one direction's messages did not get through.
     pub gap_ms: u64,
+    /// It is an outage that has not ended, so that time still grows.
+    pub grows: bool,
+    /// It is of a stream that had no epoch or refused its messages. Any other gap meanwhile is an incident of its own.
+    pub is_of_closed_stream: bool,
     /// Why.
     pub cause: Cause,
     /// The peer's messages that the application did not get in time.
@@ -46,8 +56,8 @@ pub(super) struct Streams {
     /// Indexed by [`Direction`](crate::Direction).
     pub sums: [Period; 2],
     pub deadline: Option<TimeDelta>,
-    pub outage: Option<Outage>,
-    pub down_since: Option<Time>,
+    /// Since when a stream has been down, for each [`Outage`](super::meter::Outage).
+    pub down_since: [Option<Time>; 2],
     pub losing_since: Option<Time>,
 }
 
@@ -59,22 +69,25 @@ pub(super) struct Open {
     pub already_down: Vec<usize>,
     pub sums: [Period; 2],
     pub was_down: bool,
-    pub longest_loss: TimeDelta,
-    /// Its last sign other than a stream with no epoch. That can last for days, and must not hide the other streams' gaps.
-    pub last_fault: Option<Time>,
+    pub is_of_closed_stream: bool,
+    /// The longest time for which a stream carried nothing or little, and the time up to its last sign.
+    pub longest_outage: TimeDelta,
+    pub out_for: TimeDelta,
     /// Its last sign that nothing got through. Stray losses after that must not join it to the next outage.
     pub last_outage: Option<Time>,
     /// Since when messages have got through, perhaps with further gaps.
     pub flows_since: Option<Time>,
-    pub is_told: bool,
+    /// If it has been told as lasting: whether as an outage.
+    pub told: Option<bool>,
 }
 
 impl Streams {
     pub fn add(&mut self, seen: &Seen) {
         self.sums[seen.direction as usize].add(&seen.period);
-        let (why, since) = seen.outage.unzip();
-        self.outage = self.outage.max(why);
-        self.down_since = self.down_since.into_iter().chain(since).min();
+        if let Some((why, since)) = seen.outage {
+            let earliest = self.down_since[why as usize].get_or_insert(since);
+            *earliest = since.min(*earliest);
+        }
         self.losing_since = self.losing_since.into_iter().chain(seen.losing_since).min();
     }
 }
@@ -88,19 +101,34 @@ impl Open {
             already_down: down,
             sums: Default::default(),
             was_down: false,
-            longest_loss: TimeDelta::ZERO,
-            last_fault: None,
+            is_of_closed_stream: false,
+            longest_outage: TimeDelta::ZERO,
+            out_for: TimeDelta::ZERO,
             last_outage: None,
             flows_since: None,
-            is_told: false,
+            told: None,
         }
     }
 
-    pub fn add(&mut self, now: Time, streams: &Streams) {
+    /// Takes in a step that shows a sign of it.
+    pub fn add(&mut self, now: Time, sums: &[Period; 2], out_since: Option<Time>) {
         self.times.end = now;
-        self.sums.iter_mut().zip(&streams.sums).for_each(|(sum, more)| sum.add(more));
-        let losing_for = streams.losing_since.map(|since| now - since.max(self.times.start));
-        self.longest_loss = self.longest_loss.max(losing_for.unwrap_or_default() - LATE_NEWS);
+        self.sums.iter_mut().zip(sums).for_each(|(sum, more)| sum.add(more));
+        self.out_for = now - out_since.unwrap_or(now).max(self.times.start);
+        self.longest_outage = self.longest_outage.max(self.out_for);
+    }
+
+    /// Whether it ends with this step, in which messages may `flow`.
+    pub fn is_over(&mut self, now: Time, flows: bool) -> bool {
+        now - self.last_outage.unwrap_or(self.times.end) >= QUIET
+            || (flows && now - *self.flows_since.get_or_insert(now) >= LONGEST)
+    }
+
+    /// Whether to tell that it lasts. That is so once for its losses, and once for an outage.
+    pub fn has_news(&mut self) -> bool {
+        let lasts = self.times.end - self.times.start >= LASTING && self.is_gap();
+        let news = self.told.max(lasts.then_some(self.out_for >= LASTING));
+        std::mem::replace(&mut self.told, news) != news
     }
 
     /// There is no incident if the link stayed up and every message got through.
@@ -119,17 +147,15 @@ impl Open {
         evidence.is_undelivered = received.undelivered / 9
             >= received.lost.saturating_add(sent.missed())
             && received.undelivered > 0;
-        let whole = times.end - times.start;
-        let blocked =
-            if self.last_fault.is_none() && self.was_down { whole } else { self.longest_loss };
-        evidence.blocked_ms = millis(blocked).into();
+        let unsure = if self.is_of_closed_stream { TimeDelta::ZERO } else { LATE_NEWS };
+        evidence.blocked_ms = millis(self.longest_outage - unsure).into();
         let is_same_session = after.last_session_ended == before.last_session_ended;
         // Only what comes after a silence shows its cause.
         let is_still_down = trace.steps.last().is_some_and(|it| it.down_ms > 0);
         let cause = match after.contact {
-            _ if before.contact == Contact::Searching => Cause::Unknown,
-            _ if is_same_session && self.last_fault.is_none() && self.was_down => Cause::NoEpoch,
-            _ if is_same_session && (self.last_fault.is_none() || is_still_down) => Cause::Unknown,
+            _ if self.is_of_closed_stream && self.was_down => Cause::NoEpoch,
+            _ if self.is_of_closed_stream || before.contact == Contact::Searching => Cause::Unknown,
+            _ if is_same_session && is_still_down => Cause::Unknown,
             _ if is_same_session => evidence.cause(),
             Contact::Waiting => Cause::PeerRestarted,
             Contact::Up if after.controller == before.controller => Cause::PeerRestarted,
@@ -138,7 +164,13 @@ impl Open {
         };
         Incident {
             times: times.clone(),
-            gap_ms: evidence.gap_ms(),
+            gap_ms: if self.is_of_closed_stream {
+                evidence.blocked_ms.max(1)
+            } else {
+                evidence.gap_ms()
+            },
+            grows: self.out_for >= LASTING && times.end == now,
+            is_of_closed_stream: self.is_of_closed_stream,
             cause,
             lost: received.missed(),
             sent_lost: sent.missed(),

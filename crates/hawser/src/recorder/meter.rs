@@ -13,8 +13,6 @@ use crate::stats::Failures;
 /// A stream may lack an epoch or a path for a round trip and this much more, as when an epoch is renewed or an idle end
 /// wakes. Any message that it misses meanwhile still counts. It is longer than the interval between two tallies.
 const BRIEF: TimeDelta = TimeDelta::from_millis(300);
-/// Messages that go unanswered for so long show an outage of their direction.
-const ONE_WAY: TimeDelta = TimeDelta::from_millis(200);
 /// A longer wait for the first epoch is an outage like any other.
 pub(super) const USUAL_START: TimeDelta = TimeDelta::from_secs(3);
 /// After a change of control, the streams have so long to open.
@@ -248,7 +246,6 @@ impl StreamMeter {
         let blocked_for = now - *self.blocked_since.get_or_insert(now);
         vitals.contact != Contact::Up
             || (self.has_epoch.get() && self.is_link_down.get())
-            || (new.sent > 0 && vitals.unanswered >= ONE_WAY)
             || blocked_for >= BRIEF + vitals.rtt
     }
 }

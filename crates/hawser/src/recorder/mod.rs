@@ -20,7 +20,7 @@ use hawser_proto::{
 
 pub use self::cause::Cause;
 pub use self::incident::Incident;
-use self::incident::{Open, Streams};
+use self::incident::{LASTING, Open, Streams};
 pub(crate) use self::meter::StreamMeter;
 use self::meter::{Look, Outage, USUAL_START};
 pub use self::paths::PathChange;
@@ -31,6 +31,7 @@ pub use self::seconds::ServiceSeconds;
 use self::step::millis;
 pub use self::step::{Packets, PathStep, Step, Trace};
 use self::tape::Tape;
+use crate::Direction;
 use crate::stats::Failures;
 
 /// A step ends at the first visit after this time.
@@ -39,12 +40,6 @@ const STEP: TimeDelta = TimeDelta::from_millis(50);
 const STALL: TimeDelta = TimeDelta::from_millis(15);
 /// Packets that go unanswered for so long begin an incident, although their losses are not known yet.
 const UNANSWERED: TimeDelta = TimeDelta::from_millis(50);
-/// An incident ends after so long with no trouble.
-const QUIET: TimeDelta = TimeDelta::from_millis(700);
-/// Losses that go on while the peer is heard are reported this often.
-const LONGEST: TimeDelta = TimeDelta::from_secs(10);
-/// An incident is told of once it has lasted so long, in case this process does not live to see its end.
-const LASTING: TimeDelta = TimeDelta::from_millis(300);
 /// However long an incident is, so much of the time before it is kept.
 const LEAD_IN: TimeDelta = TimeDelta::from_secs(1);
 
@@ -75,8 +70,11 @@ pub(crate) struct Recorder {
     parted: Option<Box<Streams>>,
     tape: Tape,
     open: Option<Box<Open>>,
-    /// The end of the last incident.
+    /// The same for streams that have no epoch. That can last for days, and must not hide the gaps of the others.
+    closed: Option<Box<Open>>,
+    /// The end of the last incident of the first kind, and the last step at whose end the peer was not heard.
     told_until: Time,
+    unheard_at: Time,
     seconds: Seconds,
     /// How many it has told of.
     pub incidents: u64,
@@ -103,7 +101,9 @@ impl Recorder {
             parted: None,
             tape: Tape::default(),
             open: None,
+            closed: None,
             told_until: now,
+            unheard_at: now,
             seconds: Seconds::default(),
             incidents: 0,
         }
@@ -135,9 +135,9 @@ impl Recorder {
         self.seconds.add_stream(meter.end_second());
     }
 
-    /// Ends the incident that is open, since the connection ends. Call it after a last step.
+    /// Ends the incidents that are open, since the connection ends. Call it after a last step.
     pub fn finish(&mut self, mut tell: impl FnMut(News)) {
-        self.close(&mut tell);
+        [self.open.take(), self.closed.take()].into_iter().for_each(|it| self.close(it, &mut tell));
     }
 
     /// Ends a step at the time of the last visit. The one before that was `away` ago.
@@ -152,7 +152,7 @@ impl Recorder {
         let (began, now, last) = (self.stepped, self.visited, self.last);
         let is_stall = away >= last.tick.max(vitals.tick) + STALL;
         let stalled = if is_stall { away } else { TimeDelta::ZERO };
-        let streams = self.measure(&vitals, stalled, streams);
+        let mut streams = self.measure(&vitals, stalled, streams);
 
         let is_new_session = vitals.last_session_ended != last.last_session_ended;
         let was_in_use = matches!(last.contact, Contact::Up | Contact::Silent);
@@ -163,10 +163,9 @@ impl Recorder {
             Contact::Searching => {
                 was_in_use || self.open.as_ref().is_some_and(|it| it.times.end == began)
             }
-            Contact::Up => streams.outage == Some(Outage::NoPath),
+            Contact::Up => streams.down_since[Outage::NoPath as usize].is_some(),
             Contact::Waiting | Contact::Standby => false,
         };
-        let lacks_epoch = vitals.contact == Contact::Up && streams.outage.is_some();
         let mut step = Step::between(&last, &vitals, &streams.sums, now - began);
         step.down_ms = if is_down { step.ms } else { 0 };
         step.stalled_ms = millis(stalled);
@@ -178,29 +177,24 @@ impl Recorder {
             && is_new_session
             && vitals.contact != Contact::Standby
             && vitals.controller == last.controller;
-        let is_fault = step.has_losses() || is_down || is_unanswered || has_restarted;
-        let is_other = |it: &Open| it.last_fault.is_none() && now - it.times.start >= QUIET;
-        if is_fault && self.open.as_deref().is_some_and(is_other) {
-            self.close(&mut tell);
-        }
 
         (self.stepped, self.last) = (now, vitals);
         let packets = self.follow_paths(now - began, is_new_session, paths, &mut tell);
-        if is_fault || lacks_epoch || streams.sums.iter().any(|it| it.refused > 0) {
-            let down = (0..self.paths.len()).filter(|&index| self.paths[index].is_down());
-            let open = self.open.get_or_insert_with(|| {
-                // An outage counts only once it has lasted, but then from its start.
-                let start = if self.has_met { streams.down_since } else { Some(self.opened) };
-                let start = start.map_or(began, |it| it.max(self.told_until).min(began));
-                Open::new(start, last, streams.deadline, down.collect()).into()
-            });
-            open.add(now, &streams);
-            open.was_down |= is_down || lacks_epoch || has_restarted;
-            let is_losing = streams.losing_since.is_some_and(|since| since < now);
-            if is_down || has_restarted || is_unanswered || is_losing {
+        self.follow_closed_streams(&mut streams, began, is_down || has_restarted, &mut tell);
+        let is_refusing = streams.sums[Direction::Send as usize].refused > 0;
+        if step.has_losses() || is_down || is_unanswered || has_restarted || is_refusing {
+            let down_since = streams.down_since[Outage::NoPath as usize];
+            let down_since = if self.has_met { down_since } else { Some(self.opened) };
+            // An outage counts only once it has lasted, but then from its start.
+            let start = down_since.map_or(began, |it| it.max(self.told_until).min(began));
+            let mut open = self.open.take().unwrap_or_else(|| self.begin(start, last, &streams));
+            let down_since = is_down.then(|| down_since.unwrap_or(began - open.out_for));
+            open.add(now, &streams.sums, down_since.into_iter().chain(streams.losing_since).min());
+            open.was_down |= is_down || has_restarted;
+            if is_down || has_restarted || is_unanswered || open.out_for > TimeDelta::ZERO {
                 open.last_outage = Some(now);
             }
-            open.last_fault = if is_fault { Some(now) } else { open.last_fault };
+            self.open = Some(open);
         }
         if vitals.contact != Contact::Up && self.open.is_none() {
             self.tape = Tape::default();
@@ -212,19 +206,62 @@ impl Recorder {
         let kept = self.open.as_ref().map(|open| now - open.times.start + LEAD_IN);
         self.tape.push(step, &packets[..self.paths.len()], kept.map_or(0, millis).into());
 
-        let Some(open) = &mut self.open else { return };
         let flows = vitals.contact == Contact::Up && !is_down && vitals.unanswered < UNANSWERED;
-        let flows = flows && (open.last_fault.is_some() || !lacks_epoch);
-        if now - open.last_outage.or(open.last_fault).unwrap_or(open.times.end) >= QUIET
-            || (flows && now - *open.flows_since.get_or_insert(now) >= LONGEST)
-        {
-            self.close(&mut tell);
-        } else if open.times.end - open.times.start >= LASTING
-            && open.is_gap()
-            && !std::mem::replace(&mut open.is_told, true)
-        {
-            tell(News::Lasting(open.explain(now, &vitals, &self.tape).into()));
+        self.open = self.open.take().and_then(|it| self.keep_open(it, flows, &mut tell));
+    }
+
+    /// Takes the step's refusals, unless they belong to an outage of the whole link.
+    fn follow_closed_streams(
+        &mut self,
+        streams: &mut Streams,
+        began: Time,
+        is_outage: bool,
+        tell: &mut impl FnMut(News),
+    ) {
+        let (now, vitals) = (self.stepped, self.last);
+        if vitals.contact != Contact::Up {
+            self.unheard_at = now;
         }
+        let wait = if self.closed.is_some() { TimeDelta::ZERO } else { LASTING + vitals.rtt };
+        let since =
+            streams.down_since[Outage::NoEpoch as usize].filter(|_| now - self.unheard_at > wait);
+        let is_outage = is_outage || self.open.as_ref().is_some_and(|it| it.was_down);
+        let refused = &mut streams.sums[Direction::Send as usize].refused;
+        let mut closed = self.closed.take();
+        if since.is_some() || (*refused > 0 && !is_outage) {
+            let sums = [
+                Period { refused: std::mem::take(refused), ..Period::default() },
+                Period::default(),
+            ];
+            let start = since.map_or(began, |it| it.max(self.unheard_at).min(began));
+            let open = closed.get_or_insert_with(|| self.begin(start, vitals, streams));
+            open.add(now, &sums, since);
+            open.was_down |= since.is_some();
+            open.is_of_closed_stream = true;
+        }
+        self.closed = closed.and_then(|it| self.keep_open(it, since.is_none(), tell));
+    }
+
+    fn begin(&self, start: Time, before: Vitals, streams: &Streams) -> Box<Open> {
+        let down = (0..self.paths.len()).filter(|&index| self.paths[index].is_down());
+        Open::new(start, before, streams.deadline, down.collect()).into()
+    }
+
+    /// Tells what is new of an incident, and gives it back unless it is over.
+    fn keep_open(
+        &mut self,
+        mut open: Box<Open>,
+        flows: bool,
+        tell: &mut impl FnMut(News),
+    ) -> Option<Box<Open>> {
+        if open.is_over(self.stepped, flows) {
+            self.close(Some(open), tell);
+            return None;
+        }
+        if open.has_news() {
+            tell(News::Lasting(open.explain(self.stepped, &self.last, &self.tape).into()));
+        }
+        Some(open)
     }
 
     /// Gives each stream its part of a step, and counts the seconds.
@@ -288,9 +325,12 @@ impl Recorder {
         packets
     }
 
-    fn close(&mut self, tell: &mut impl FnMut(News)) {
-        if let Some(open) = self.open.take().filter(|it| it.is_gap()) {
-            (self.incidents, self.told_until) = (self.incidents + 1, open.times.end);
+    fn close(&mut self, open: Option<Box<Open>>, tell: &mut impl FnMut(News)) {
+        if let Some(open) = open.filter(|it| it.is_gap()) {
+            self.incidents += 1;
+            if !open.is_of_closed_stream {
+                self.told_until = open.times.end;
+            }
             tell(News::Incident(open.explain(self.stepped, &self.last, &self.tape).into()));
         }
     }

@@ -333,7 +333,9 @@ fn a_stream_with_no_epoch_is_an_outage_that_hides_no_other() {
     assert_eq!(bench.judge(|it| it.failures[0].refused += 5), ([0, 0, 10], [true, false]));
     bench.flow(400, |_| ());
     bench.silence(4, 200);
-    assert_eq!(bench.verdicts(), [(Cause::NoEpoch, 30_000), (Cause::PathsDown, 200)]);
+    assert_eq!(bench.verdicts(), [(Cause::PathsDown, 200)]);
+    bench.begin_epochs();
+    assert_eq!(bench.verdicts(), [(Cause::NoEpoch, 31_150)]);
 }
 
 #[test]
@@ -388,7 +390,7 @@ fn an_outage_is_told_while_it_lasts_and_when_its_connection_ends() {
     bench.vitals.contact = Contact::Silent;
     (0..120).for_each(|_| bench.step(TICK));
     bench.recorder.finish(|it| bench.news.push(it));
-    let [News::Lasting(first), News::Incident(last)] = &bench.news[..] else {
+    let [.., News::Lasting(first), News::Incident(last)] = &bench.news[..] else {
         panic!("{:?}", bench.news)
     };
     assert_eq!(
@@ -419,4 +421,22 @@ fn a_full_peer_is_not_blamed_for_the_losses_of_a_surge() {
         });
         assert_eq!(bench.verdicts()[0].0, cause);
     }
+}
+
+#[test]
+fn an_outage_that_follows_scattered_losses_is_told_too_while_it_lasts() {
+    let mut bench = Bench::new();
+    bench.flow(20, |it| it.video.lost += 1);
+    bench.vitals.contact = Contact::Silent;
+    (0..120).for_each(|_| bench.step(TICK));
+    let grows = bench.news.iter().map(|it| matches!(it, News::Lasting(it) if it.grows));
+    assert!(grows.eq([false, true]));
+}
+
+#[test]
+fn an_idle_end_that_wakes_is_not_down_while_it_waits_for_its_first_answer() {
+    let mut bench = Bench::new();
+    (bench.vitals.has_path, bench.confirms, bench.vitals.unanswered) = (false, false, STEP * 5);
+    bench.flow(2, |_| ());
+    assert_eq!(bench.meters[0].total.miss_ratio(), 0.0);
 }

@@ -2,8 +2,10 @@
 //!
 //! A busy machine only loses more messages, so it cannot make this fail.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::thread::{self, sleep};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use fastrand::Rng;
 use hawser_daemon::monitor::{PeerStatus, Target};
@@ -138,19 +140,27 @@ impl Trial {
         endpoint_status(&target(&self.site, end)).peers.remove(0)
     }
 
-    /// The sum of the gaps that `hawser explain` lists.
-    fn stored_s(&self, end: usize) -> f64 {
-        let words = format!("explain {} --state {}.state", ["console", "crane"][end], ENDS[end]);
-        let listed = self.site.quickstart.fixture.command(&words).output().unwrap().stdout;
-        let listed = String::from_utf8(listed).unwrap();
-        let gaps = listed.lines().map(|it| it.split_whitespace().nth(1).unwrap().parse::<f64>());
-        gaps.map(Result::unwrap).sum::<f64>() / 1e3
+    /// The sum of the gaps that `hawser explain` lists when it is asked about each second of this time.
+    fn stored_s(&self, end: usize, times: Range<Instant>) -> f64 {
+        let (first, mut gaps) = (SystemTime::now() - times.start.elapsed(), BTreeMap::new());
+        for second in 0..=(times.end - times.start).as_secs() {
+            let at = humantime::format_rfc3339_millis(first + Duration::from_secs(second));
+            let (peer, own) = (["console", "crane"][end], ENDS[end]);
+            let words = format!("explain {peer} --state {own}.state --at {at} --report page.html");
+            let listed = self.site.quickstart.fixture.command(&words).output().unwrap().stdout;
+            gaps.extend(String::from_utf8(listed).unwrap().lines().filter_map(|line| {
+                let ((began, ms), cause) =
+                    line.split_once(" ms ").and_then(|it| Some((it.0.split_once(' ')?, it.1)))?;
+                Some((format!("{began}{cause}"), ms.trim().parse::<f64>().unwrap()))
+            }));
+        }
+        gaps.values().sum::<f64>() / 1e3
     }
 
     /// Plays a fault, and names each view of it that is too kind.
     fn kinder_views(&mut self, fault: Fault) -> Vec<String> {
         let (start, at) = (Instant::now(), self.rng.usize(..2));
-        let before = [0, 1].map(|end| (self.peer(end).seconds, self.stored_s(end)));
+        let before = [0, 1].map(|end| self.peer(end).seconds);
         let began = Instant::now();
         self.play(fault, at);
         let ended = Instant::now();
@@ -159,7 +169,7 @@ impl Trial {
         let (truth, mut kinder) = (self.truth(began, ended), Vec::new());
         assert!(truth.spoiled_s > EDGES_S, "{fault:?} did no harm: {truth:?}");
 
-        for (end, (mut before, stored_before_s)) in before.into_iter().enumerate() {
+        for (end, mut before) in before.into_iter().enumerate() {
             let is_new =
                 end == at && matches!(fault, Fault::Death | Fault::StopInACut | Fault::KillInACut);
             before = if is_new { Default::default() } else { before };
@@ -172,7 +182,7 @@ impl Trial {
             let life_s = peer.seconds.good + peer.seconds.bad + peer.seconds.unavailable;
             let share_of_life = (ended - began).as_secs_f64() / life_s;
             let is_stored = || {
-                let stored_s = self.stored_s(end) - stored_before_s;
+                let stored_s = self.stored_s(end, began..ended);
                 stored_s > 0.0 && stored_s >= truth.gap_s - EDGES_S
             };
             // A new process knows only what its predecessor has stored, and a dead one has seen nothing.
@@ -194,7 +204,7 @@ impl Trial {
                 kinder.push(format!(
                     "{fault:?} at the {}: the {view} of the {}. {truth:?} in {elapsed_s} s, from {before:?} to {:?}, \
                      {missed} missed, {} s stored",
-                    ENDS[at], ENDS[end], peer.seconds, self.stored_s(end) - stored_before_s,
+                    ENDS[at], ENDS[end], peer.seconds, self.stored_s(end, began..ended),
                 ));
             }
         }
@@ -245,8 +255,9 @@ fn a_direction_that_is_cut_is_an_outage_although_nothing_is_sent_in_it() {
     let mut trial = Trial::start(0);
     trial.flows[0].source = None;
     sleep(Duration::from_secs(1));
-    let (before, stored_s) = (trial.peer(0).seconds.unavailable, trial.stored_s(0));
+    let (before, began) = (trial.peer(0).seconds.unavailable, Instant::now());
     trial.site.links.lock().iter_mut().for_each(|path| path[0].loss = 1.0);
     eventually("it is unavailable", || trial.peer(0).seconds.unavailable > before + 3.0);
-    eventually("it is listed while it lasts", || trial.stored_s(0) > stored_s + 3.0);
+    let times = began..Instant::now();
+    eventually("it is listed while it lasts", || trial.stored_s(0, times.clone()) > 3.0);
 }
