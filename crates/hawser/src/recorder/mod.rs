@@ -238,6 +238,7 @@ impl Recorder {
             open.add(now, &sums, since);
             open.was_down |= since.is_some();
             open.is_of_closed_stream = true;
+            open.flows_since.take_if(|_| since.is_some());
         }
         self.closed = closed.and_then(|it| self.keep_open(it, since.is_none(), tell));
     }
