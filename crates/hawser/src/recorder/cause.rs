@@ -213,10 +213,11 @@ impl<'a> Evidence<'a> {
 
     /// The share of packets that were lost before and after a silence. Single steps of a slow stream have too few to tell.
     fn loss_around(&self, silence: &Silence) -> f64 {
-        let during = self.start_of(silence)..silence.end + 3;
-        let paths = self.working(silence.direction);
-        let all = paths.flat_map(|path| {
-            self.within.clone().filter(|it| !during.contains(it)).map(move |it| path[it])
+        let all = self.working(silence.direction).flat_map(|path| {
+            // A path shows what the silence took only when it is heard again, and relays come back one by one.
+            let heard = (silence.end..path.len()).find(|&it| path[it].arrived > 0);
+            let during = self.start_of(silence)..heard.unwrap_or(silence.end) + 3;
+            self.within.clone().filter(move |it| !during.contains(it)).map(move |it| path[it])
         });
         let (missing, arrived) = all.fold((0.0, 0.0), |(missing, arrived), it| {
             (missing + f64::from(it.missing), arrived + f64::from(it.arrived))

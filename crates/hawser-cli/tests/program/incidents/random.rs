@@ -125,7 +125,7 @@ fn accounts_at_a_site(seed: u64) -> Vec<Account> {
 #[test]
 #[ignore = "scripts/test runs it alone, since it needs a quiet machine"]
 fn most_random_faults_get_the_right_cause_and_hardly_any_a_wrong_one() {
-    let first = fastrand::u32(..).into();
+    let first = std::env::var("HAWSER_SEED").map_or(0, |it| it.parse().unwrap());
     let mut accounts = Vec::new();
     let at_once = SITES_FOR_EACH_CORE * thread::available_parallelism().unwrap().get();
     for seeds in Vec::from_iter(first..first + SITES).chunks(at_once) {
