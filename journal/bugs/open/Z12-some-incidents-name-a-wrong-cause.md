@@ -6,6 +6,7 @@ Status: open
 
 **Fixed in part.** An incident now ends after its outage, although stray losses go on, so those no longer join two outages under one cause. A short silence amid heavy loss, and a full peer during a surge, are `unknown`.
 On seed 0, on quiet cores, 372 of 376 accounts then had the right cause and 4 were unknown.
+The first rule for heavy loss took the late return of killed relays for that, and left 26 of 370 unknown on seed 949592626. With that mended, 368 of 371 were right there, and none wrong.
 
 **What is left.** On a starved host 19 of 378 were wrong before this change, 13 of them floods. That was not measured again, and a flood that also delays the packets is still called `paths_slow`.
 An end that is cut off while its peer restarts says `peer_restarted` for the whole silence.
