@@ -15,7 +15,7 @@ All 288 files were played on the eight seeds, and the 253 that take under 4 s on
 The failures were of three kinds.
 
 - **Noise around a good mean.** `jitter-spells`, `shared-radios` and others miss by a hair on one seed in eight. The mean of eight keeps the limit.
-- **A fix that holds mainly on its own seed.** These are open bugs now: [K14](../bugs/open/K14-fixes-that-hold-on-most-seeds.md), [D13](../bugs/open/D13-overload-rules-depend-on-the-seed.md), [X8](../bugs/open/X8-stream-returns-to-a-liar.md), and the table below.
+- **A fix that holds mainly on its own seed.** These are open bugs now: [K14](../bugs/open/K14-fixes-that-hold-on-most-seeds.md), [D13](../bugs/open/D13-overload-rules-depend-on-the-seed.md), [X8](../bugs/fixed/X8-stream-returns-to-a-liar.md), and the table below.
 - **Rare events.** Five files broke a limit that is no share on exactly one seed of 66. Each was another file, so more such files must be unseen.
 
 | bug | file or test | figure | limit | seeds that break it | worst |

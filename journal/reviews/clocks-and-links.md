@@ -1,7 +1,7 @@
 # A separate review of the clock's second check, and of the MTU of each hop
 
 It covers 42d52334, and bfbbf155 to 468bd809. It found one wrong answer ([N19](../bugs/fixed/N19-slower-path-confirms-a-pause.md)), one lasting loss ([X9](../bugs/fixed/X9-probes-pass-a-link-that-compresses.md)),
-and one regression that a changed test had hidden ([X10](../bugs/open/X10-probes-pass-and-symbols-do-not.md)). All runs on real processes were in network namespaces on a busy machine, and were judged from what was sent and received.
+and one regression that a changed test had hidden ([X10](../bugs/fixed/X10-probes-pass-and-symbols-do-not.md)). All runs on real processes were in network namespaces on a busy machine, and were judged from what was sent and received.
 
 ## The clocks
 

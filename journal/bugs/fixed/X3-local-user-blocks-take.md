@@ -16,7 +16,7 @@ sockets, and with `--pid` to those of that process's user. `drain`, `status` and
 
 **The first cases** (`x3_local_user_blocks_take.py`, `forged_lines.py`, `cases.py H14`): `take` works in 0.02 s, `release` in 0.12 s, and `drain` in 5.1 s.
 
-**Cost and limits.** A stranger can still delay `drain` and `status` by their five seconds, since a relay may belong to any user. A kernel before 5.3, or one without
+**Cost and limits.** A relay may belong to any user, so `drain` and `status` ask strangers too. Those have 250 ms more than the trusted processes take, or the whole five seconds if none of those runs (`neither_a_drain_nor_the_status_waits_until_a_stranger_times_out`). A kernel before 5.3, or one without
 `CONFIG_UNIX_DIAG`, names no owners, and there the commands ask every name as before. That was not run.
 
 **After H2.** The three `strangers::` tests failed in their set-up: it lists a standby and never started it, so the new crane waited to hear it. The set-up now runs the standby until the first console has the crane.
@@ -26,6 +26,7 @@ The tests' own steps, limits and assertions are unchanged.
 
 **Another user could still make `take` fail, 6 times in 836.** It opened and closed 600 sockets in the true one's bucket of the kernel's table. The kernel's list comes in parts and resumes by position, so it skipped the true socket.
 Eight lists are joined now, and 680 of 680 takes worked. That is a matter of chance and no proof: all eight must miss the socket. Test: `a_name_is_listed_while_others_beside_it_come_and_go`, which failed 6 of 6 runs before.
+A socket in a directory of root's would leave nothing to chance. It was not built, since a process that is run by hand has no such directory.
 Not tried: a kernel with no `sock_diag`.
 
 **A third review** read the joined lists, and found no fault. The tests of `strangers.rs` are as strict as before: their standby ends before any assertion.

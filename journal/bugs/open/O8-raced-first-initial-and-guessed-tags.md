@@ -1,6 +1,6 @@
 # O8. A raced first Initial becomes the path, and guesses at a 64-bit tag are not limited
 
-Status: a limit. The guesses and the nonces are fixed; the races, the stolen token and the restored receiver cannot be
+Status: open in part. The guesses and the nonces are fixed. No end can tell a racer from a NAT, or know of a hidden restore
 
 ## The race
 
@@ -87,6 +87,16 @@ An end with no NAT could compare the observed address with its own. That was not
 A separate review changed a crane's port three times, 0.3 and 2 s apart, with the checks and without them. There were one and eight connections, 0 to 60% of loss, and 0.25 and 45 Mbit/s, with ten seeds each.
 The checks cost no message and no epoch, and opened no more trunks, beyond chance. `an_address_that_was_left_is_preferred_once_and_not_for_long` fails without either of its two rules.
 The two tests whose set-up moved into helpers are as strict as before. A NAT that changes between two ports for each datagram was not tried.
+
+## What these proofs do not cover
+
+They show that no rule can *choose* the true address, or the true holder of a token, from what it has today. These remedies avoid that choice. They were weighed on paper, and none was built.
+
+| remedy | it would mend | it would not mend, or would cost |
+| --- | --- | --- |
+| `hawser fleet` seals each token to its host's key. The wire stays as it is | a stolen file of a host that has its own key | By default the key is in the same file, so the thief is that end in every way. Hosts of 0.3 could not read such a token |
+| A relay sends to every address that has answered | a racer's drops, while the true address is among them | Any bound on the addresses can be filled, and with none the relay multiplies a stream for whoever copies one datagram |
+| The inventory pins each end's addresses | racers against ends with fixed addresses | a crane behind its carrier's NAT |
 
 [The README](../../../README.md#known-issues) lists it.
 

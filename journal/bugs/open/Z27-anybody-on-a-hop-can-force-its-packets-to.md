@@ -4,9 +4,21 @@ Status: open
 
 **Found by** a review of the manual, the tests and the journal (a model).
 
-**Fix.** Not tried yet.
+**How it shows.** 32 streams share a busy thread and two paths that lose 5%. Both hops of one path then fall to 530 bytes. With a clean wide path, the same threads lose nothing.
 
-**Test.** None yet.
+**An attempt, taken back.** A full thread leaves a narrow path out, but only once its MTU is known to the byte. So the hop reported the search's upper bound after three lost probes. These shares were on time over 3.5 s, with one seed:
+
+| the busy thread | with a cut | with the narrow hops | with the attempt |
+| --- | --- | --- | --- |
+| sends; a packet costs twice the usual | 99.97% | 99.91% | 99.97% |
+| sends; 2.5 times | 99.98% | 96.6% | 99.4% |
+| receives; twice | 99.74% | 91.6% | 93.0% |
+| receives; 2.5 times | 99.70% | 72.7% | 73.3% |
+
+So the wait is not what harms a receiver, and its cause was not traced. By reading, three probes that a fade takes would also make a wide hop seem narrow.
+Shorter symbols were the design of 0.2, and let one path multiply the packets of all ([X1](../fixed/X1-narrow-path-multiplies-packets.md)).
+
+**Test.** `a_hop_that_becomes_narrow_beside_a_lossy_path_does_not_overload_the_receiver` is the third row, as an expected failure.
 
 [The README](../../../README.md#known-issues) lists it.
 

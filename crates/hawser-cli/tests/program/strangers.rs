@@ -8,7 +8,7 @@ use std::os::fd::AsFd;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram, UnixListener, UnixStream};
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use hawser_daemon::log::Event;
@@ -107,6 +107,20 @@ fn a_strangers_silent_name_does_not_make_take_all_fail() {
     assert!(!errors.contains("process 1 "), "{errors}");
     // On a busy machine the console itself may be too slow for `--all`.
     assert!(outcome.status.success() == printed.contains("is in control of"), "{printed}{errors}");
+}
+
+#[test]
+fn neither_a_drain_nor_the_status_waits_until_a_stranger_times_out() {
+    let Some((fixture, _services)) = start() else { return };
+    let _held = as_nobody(|| listen_in_silence("hawser/1-silent"));
+    for words in ["drain --undo", "status"] {
+        hawser_testkit::eventually("it takes under five seconds", || {
+            let began = Instant::now();
+            let printed = fixture.command(words).output().unwrap().stdout;
+            String::from_utf8_lossy(&printed).contains("7301")
+                && began.elapsed() < Duration::from_secs(4)
+        });
+    }
 }
 
 #[test]

@@ -59,6 +59,28 @@ fn with_two_paths_it_overloads_neither_end() {
     }
 }
 
+/// With a cut in its place, 99.7% are on time.
+#[test]
+fn a_hop_that_becomes_narrow_beside_a_lossy_path_does_not_overload_the_receiver() {
+    let text = "about = 'A hop becomes narrow.'\nseed = 1\nseconds = 5\ndeadline_ms = 60
+        streams = [{ count = 32, traffic = 'steady', pps = 2000, bytes = 1200 }]
+        receiver_thread = { connections = 32, read_us = 1.6, packet_us = 1.2, send_us = 3 }
+        paths = [
+            { name = 'fibre', rate_mbit = 45, near = { delay_ms = 2 }, far = { delay_ms = 6, loss = 0.05, burst_packets = 20 } },
+            { name = '5g', rate_mbit = 40, near = { delay_ms = 5 }, far = { delay_ms = 20, loss = 0.05, burst_packets = 20 } },
+        ]
+        faults = [
+            { do = 'degrade', path = '5g', hop = 'near', at_s = 2, set = { real_mtu = 530 } },
+            { do = 'degrade', path = '5g', hop = 'far', at_s = 2, set = { real_mtu = 530 } },
+        ]
+        expect = { from_s = 1.5 }";
+    let report = hawser_sim::run(&text.parse::<Scenario>().unwrap()).report;
+    assert_eq!(report.breaches, 0);
+    hawser_testkit::known_bug("Z27", "are on time", || {
+        assert!(report.on_time >= 0.997, "only {} are on time", report.on_time);
+    });
+}
+
 /// The bytes of the longest source that a path's relay sends in the next second.
 fn longest_source(rig: &mut Rig, path: usize) -> usize {
     let heard = rig.overhear(SECOND);

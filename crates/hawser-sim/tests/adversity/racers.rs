@@ -347,9 +347,9 @@ fn control_packets_that_an_outsider_passes_on_do_not_keep_an_end_from_its_new_po
     );
 }
 
-/// Probes and parts pass, and whole symbols do not. So each fall of the MTU is undone at once.
+/// Probes and parts pass, and whole symbols do not.
 #[test]
 fn an_outsider_who_withholds_only_whole_symbols_costs_no_message() {
     let missed = missed_after_a_change_of_port(|it| !it.has(kind::DATA));
-    hawser_testkit::known_bug("X10", "are missed", || assert_eq!(missed, 0, "are missed"));
+    assert_eq!(missed, 0);
 }

@@ -177,3 +177,34 @@ fn a_crane_whose_fibre_is_cut_gets_past_two_relays_that_are_too_slow() {
         assert!(used.len() == 1 && ![first, second].contains(&used[0]), "{used:?}");
     });
 }
+
+#[test]
+fn a_relay_that_is_slow_from_the_start_is_left() {
+    let setup = || on_radios(1).losing(0.0).streams(1, 200);
+    let first = relays_used(&setup().open(), MAIN, OPENED - 50 * MS)[0];
+    let mut rig = setup().build();
+    rig.make_sick(first, SLOW);
+    let mut rig = rig.open();
+    rig.run(5 * SECOND);
+    hawser_testkit::known_bug("Z31", "it stays", || {
+        assert!(
+            !relays_used(&rig, MAIN, rig.now() - SECOND).contains(&first),
+            "it stays at the slow relay"
+        );
+    });
+}
+
+#[test]
+fn a_relay_that_was_slow_only_at_the_opening_is_kept() {
+    let setup = || on_radios(1).losing(0.0).streams(1, 200);
+    let first = relays_used(&setup().open(), MAIN, OPENED - 50 * MS)[0];
+    for millis in [100, 150, 200] {
+        let mut rig = setup().open();
+        rig.make_sick(first, SLOW);
+        rig.start(CONSOLE);
+        rig.run(millis * MS);
+        rig.make_sick(first, Sickness { delay: 0, loss: 0.0 });
+        rig.run(5 * SECOND);
+        assert_eq!(relays_used(&rig, MAIN, rig.now() - SECOND), [first], "{millis} ms");
+    }
+}

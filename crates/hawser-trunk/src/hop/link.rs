@@ -335,7 +335,7 @@ impl Link {
             OwnRecord::Ack(ack) => {
                 let longest = wire_len(self.address, ack.longest.into());
                 let newest = ack.expand_newest(self.packet_number);
-                self.discovery.handle_ack(newest, longest);
+                self.discovery.handle_ack(self.heard, newest, longest);
                 self.ecn.handle_ack(newest, ack.has_seen_ecn);
                 if self.heard >= self.confirmation.1 {
                     self.confirmation = (true, self.heard + CONFIRM_INTERVAL);

@@ -32,6 +32,11 @@ const MAX_DOUBLINGS: u32 = 7;
 /// The most datagrams that wait for an Ack. That covers an RTT of a second.
 const MAX_AWAITED: usize = 64;
 
+/// After so many black holes with no longer record arriving between them, probes do not show what passes. They then
+/// count for nothing above a lower size, for a time that doubles with each further one.
+const MAX_FALLS: u32 = 3;
+const FIRST_HOLD: TimeDelta = TimeDelta::from_secs(30);
+
 /// What a connection is configured to send on a hop, at most.
 #[derive(Clone, Copy, Debug)]
 pub struct HopLimits {
@@ -63,6 +68,10 @@ pub struct MtuDiscovery {
     too_long: Option<Lost>,
     /// The least size within it that was lost, with none as long arriving since. It may show a black hole.
     in_doubt: Option<Lost>,
+    /// The size of the last black hole, and how many there have been since a record as long has arrived.
+    falls: Option<Lost>,
+    /// The most that the MTU may be after [`MAX_FALLS`], and until when.
+    hold: Option<(usize, Time)>,
     /// A record has been split since the last probe.
     is_wanted: bool,
     /// The longest datagram of each [`ACK_INTERVAL`] that no Ack has covered yet. Oldest first.
@@ -95,6 +104,8 @@ impl Default for MtuDiscovery {
             is_trusted: true,
             too_long: None,
             in_doubt: None,
+            falls: None,
+            hold: None,
             is_wanted: false,
             awaited: VecDeque::new(),
             newest_awaited: Default::default(),
@@ -155,7 +166,9 @@ impl MtuDiscovery {
     }
 
     /// Of the datagrams up to the number `newest`, the `longest` that has arrived since the last Ack has this size.
-    pub fn handle_ack(&mut self, newest: u64, longest: usize) {
+    pub fn handle_ack(&mut self, now: Time, newest: u64, longest: usize) {
+        self.hold.take_if(|it| it.1 <= now);
+        let longest = self.within_hold(longest);
         if longest > self.mtu {
             if self.limit().is_some() {
                 self.probe_at = Time::default();
@@ -172,6 +185,9 @@ impl MtuDiscovery {
             self.unanswered = 0;
         }
         let covered = self.awaited.partition_point(|it| it.number <= newest);
+        let has_record_passed = self.awaited.iter().take(covered).any(|it| it.size == longest)
+            && probe.is_none_or(|it| it.size != longest);
+        self.falls.take_if(|it| has_record_passed && it.size <= longest);
         let untried = self.awaited.iter().take(covered).filter(|_| self.is_trusted).chain(&probe);
         if let Some(size) = untried.map(|it| it.size).filter(|&size| size > self.mtu).min() {
             self.is_trusted = false;
@@ -187,7 +203,22 @@ impl MtuDiscovery {
         if let Some(lost) = self.in_doubt.take_if(|it| it.times >= MAX_LOSSES) {
             (self.mtu, self.too_long) = (longest.max(BASE_MTU), Some(Lost { times: 1, ..lost }));
             (self.is_trusted, self.probe, self.probe_at) = (false, None, Time::default());
+            self.note_fall(now, lost.size);
         }
+    }
+
+    fn note_fall(&mut self, now: Time, size: usize) {
+        let times = self.falls.map_or(1, |it| it.times.saturating_add(1));
+        self.falls = Some(Lost { size, times });
+        if let Some(more) = times.checked_sub(MAX_FALLS) {
+            // Records that are a little shorter may be dropped too. All of them still fit in two parts.
+            let most = (size * 3 / 4).max(self.mtu);
+            self.hold = Some((most, now + FIRST_HOLD * (1 << more.min(MAX_DOUBLINGS))));
+        }
+    }
+
+    fn within_hold(&self, size: usize) -> usize {
+        self.hold.map_or(size, |(most, _)| size.min(most))
     }
 
     /// The size of the probe that is due, if one is. It must be sent with this packet `number`.
@@ -208,7 +239,7 @@ impl MtuDiscovery {
     }
 
     fn next_size(&self, limits: HopLimits) -> Option<usize> {
-        let ceiling = usize::from(limits.mtu);
+        let ceiling = self.within_hold(limits.mtu.into());
         // One loss is usual. After two, a probe stands in for a stream that has nothing more to send.
         if let Some(Lost { size, times: 2.. }) = self.in_doubt.filter(|_| self.awaited.is_empty()) {
             return Some(size).filter(|&size| size <= ceiling);
@@ -243,6 +274,7 @@ mod tests {
         rng: fastrand::Rng,
         loss: f64,
         probes: usize,
+        passes_all_probes: bool,
         /// The records that were sent whole, and were too long.
         swallowed: usize,
     }
@@ -258,6 +290,7 @@ mod tests {
                 rng: fastrand::Rng::with_seed(seed),
                 loss,
                 probes: 0,
+                passes_all_probes: false,
                 swallowed: 0,
             }
         }
@@ -276,10 +309,11 @@ mod tests {
                 let sizes = [size, 100].into_iter().chain(probe);
                 let longest =
                     sizes.filter(|&it| it <= real_mtu && self.rng.f64() >= self.loss).max();
+                let longest = longest.max(probe.filter(|_| self.passes_all_probes));
                 let longest = longest.filter(|_| self.rng.f64() >= self.loss);
                 self.acks.push_back(longest.map(|it| (self.number, it)));
                 if let Some((newest, longest)) = self.acks.pop_front().flatten() {
-                    self.discovery.handle_ack(newest, longest);
+                    self.discovery.handle_ack(self.now, newest, longest);
                 }
             }
         }
@@ -319,6 +353,15 @@ mod tests {
         assert_eq!((hop.swallowed, hop.discovery.limit()), (3 + 2, Some(1_280)));
         assert!(hop.probes < 25, "{}", hop.probes);
         hop.run(700, 1_500, 1_409);
+        assert_eq!(hop.discovery.mtu, 1_500);
+    }
+
+    #[test]
+    fn probes_that_pass_where_no_record_does_are_believed_ever_more_rarely_until_the_hop_heals() {
+        let mut hop = Hop { passes_all_probes: true, ..Hop::new(FAST, 0.0, 0) };
+        hop.run(50_000, 1_280, 1_409);
+        assert!(hop.swallowed < 50, "{}", hop.swallowed);
+        hop.run(50_000, 1_500, 1_409);
         assert_eq!(hop.discovery.mtu, 1_500);
     }
 

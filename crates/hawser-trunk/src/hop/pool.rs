@@ -7,17 +7,23 @@
 //! Unless the active relay has failed, the initiator migrates only after the next relay has reserved
 //! capacity for it. So no packet is lost when many connections try to move to the same relay.
 
+mod blame;
+mod member;
+mod search;
+
 use std::net::SocketAddr;
 
 use hawser_wire::format::hop::{HopReport, RelayStatus};
 use hawser_wire::format::trunk::{Record, RecordHead};
 use hawser_wire::format::{DatagramType, Kind};
-use hawser_wire::{Console, DropReason, Role, TICK, Time, TimeDelta};
+use hawser_wire::{DropReason, Role, TICK, Time, TimeDelta};
 
+pub use self::blame::PathHealth;
+use self::member::Member;
 use super::client::{ClientContext, HopClient};
 use super::order;
 use super::scout::Scout;
-use super::sickness::{Finding, PathReading, Sickness};
+use super::sickness::Sickness;
 use super::spares::Spares;
 use super::trunks::{TrunkIndex, Trunks, unscoped};
 use crate::{Obstacle, RelayAddress};
@@ -26,9 +32,6 @@ use crate::{Obstacle, RelayAddress};
 const WANTED_RELAYS: usize = 2;
 /// An end that misses its peer waits at this many live relays. Its [`Scout`] visits the others.
 const MAX_SEARCHED_RELAYS: usize = 4;
-/// The relays that are called in each [`FAILOVER_AFTER`] of silence. With half of 32 dead, all of the first ten are
-/// for one group in 8,000.
-const CALLED_IN_SILENCE: [usize; 4] = [0, 6, 10, 10];
 /// A silent relay further down the order is called only this often. While an end's own link is down, the
 /// whole pool is silent.
 const DISTANT_RETRY: TimeDelta = TimeDelta::from_millis(400);
@@ -41,44 +44,11 @@ const STANDBY_SILENCE_LIMIT: TimeDelta = TimeDelta::from_millis(110);
 const FAILOVER_AFTER: TimeDelta = TimeDelta::from_millis(130);
 /// Silence after which a relay no longer counts as a standby.
 const REPLACE_AFTER: TimeDelta = TimeDelta::from_millis(400);
-/// How long packets are still accepted from a relay that is no longer wanted. Until that relay
-/// notices the silence, it tells the initiator that the responder is present, and the initiator may
-/// migrate to it.
-const LINGER: TimeDelta = TimeDelta::from_secs(1);
-/// How long a relay that answers but does not deliver is the last choice. The time doubles with
-/// each failure, up to [`LONGEST_BACK_OFF`].
-const FIRST_BACK_OFF: TimeDelta = TimeDelta::from_secs(30);
-const LONGEST_BACK_OFF: TimeDelta = TimeDelta::from_secs(1_000);
-/// The least for one that has proved to be sick. Each return to it costs a second or more on a bad path.
-const SICK_BACK_OFF: TimeDelta = TimeDelta::from_secs(300);
-/// For this long after a migration, the responder's reports may still describe the previous relay.
-const MIGRATION_SETTLES_AFTER: TimeDelta = TimeDelta::from_millis(250);
-/// A relay that answers is blamed once its path has failed for this long while another path works.
-const BLAME_AFTER: TimeDelta = TimeDelta::from_millis(280);
-/// If no path works, the responder may be away or cut off. An honest relay says so within 600 ms, so
-/// only one that goes on saying that the responder is present is blamed.
-const BLAME_LAST_PATH_AFTER: TimeDelta = TimeDelta::from_millis(700);
 /// A relay is on probation for this long after the initiator has left a working one for it. If the path
 /// fails meanwhile, the move is the likely cause, so the relay is blamed sooner.
 const PROBATION: TimeDelta = TimeDelta::from_millis(500);
-const BLAME_ON_PROBATION_AFTER: TimeDelta = TimeDelta::from_millis(60);
 /// An idle end tries a silent standby only once in so many ticks, so that a cut path stays quiet too.
 const IDLE_RETRY_TICKS: u32 = 5;
-
-/// What the responder's reports say of the path through the active relay.
-#[derive(Clone, Copy, Debug)]
-pub struct PathHealth {
-    pub failing: bool,
-    /// A report of its packets is overdue. A path that only loses or delays them is still reported.
-    pub unreported: bool,
-    /// This end receives streams, and nothing from the peer arrives on this path.
-    pub unheard: bool,
-    pub another_works: bool,
-    /// The relay has sent false recoded packets.
-    pub polluted: bool,
-    /// There is none while the connection is idle, or a thread on the path is full.
-    pub reading: Option<PathReading>,
-}
 
 /// One end's view of the relays that a path can use.
 pub struct Pool {
@@ -99,6 +69,8 @@ pub struct Pool {
     /// When the active relay will be blamed, if the path goes on failing.
     blame_at: Option<Time>,
     sickness: Sickness,
+    /// The path was in quarantine when it was last checked.
+    is_polluted: bool,
     /// Neither this path nor any other delivers.
     nothing_works: bool,
     /// The relay that sent the last record.
@@ -116,37 +88,6 @@ pub struct Pool {
     scout: Option<Scout>,
 }
 
-struct Member {
-    relay: RelayAddress,
-    wanted: bool,
-    /// Present while this relay is wanted, and for [`LINGER`] after that.
-    client: Option<Box<HopClient>>,
-    /// When the client was made, and the last tick at which it was wanted.
-    wanted_since: Time,
-    wanted_until: Time,
-    /// When it was last called while it was silent.
-    called_at: Time,
-    /// Whether the configuration still lists this relay. An unlisted relay is kept while it is the
-    /// active one.
-    listed: bool,
-    back_off_until: Time,
-    back_off_for: TimeDelta,
-    sick_until: Time,
-    /// Until when it carries no Initiation, because the peer fell silent when the initiator moved to it.
-    doubted_until: Time,
-}
-
-/// What is wrong with a relay. The most serious fault comes first, so the derived order sorts the
-/// best relay first.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Faults {
-    silent: bool,
-    peer_absent: bool,
-    refusing: bool,
-    refusing_urgent: bool,
-    back_off_left: TimeDelta,
-}
-
 impl Pool {
     pub fn new(context: ClientContext, relays: Vec<RelayAddress>, trunks: &mut Trunks) -> Self {
         let mut pool = Self {
@@ -161,6 +102,7 @@ impl Pool {
             migrating_to: None,
             blame_at: None,
             sickness: Sickness::default(),
+            is_polluted: false,
             nothing_works: false,
             last: 0,
             has_pending_packets: false,
@@ -234,19 +176,7 @@ impl Pool {
         for (index, relay) in relays.into_iter().enumerate() {
             let member = match old.iter().position(|it| it.relay.address == relay.address) {
                 Some(index) => Member { relay, ..old.swap_remove(index) },
-                None => Member {
-                    relay,
-                    wanted: false,
-                    client: None,
-                    wanted_since: Time::default(),
-                    called_at: Time::default(),
-                    wanted_until: Time::default(),
-                    listed: true,
-                    back_off_until: Time::default(),
-                    back_off_for: TimeDelta::ZERO,
-                    sick_until: Time::default(),
-                    doubted_until: Time::default(),
-                },
+                None => Member::new(relay),
             };
             self.members.push(Member { listed: index < listed, ..member });
         }
@@ -382,90 +312,6 @@ impl Pool {
         client.map_or(0, |client| client.repeat_request(now, &mut self.context, report, trunks))
     }
 
-    /// Connects to relays in order of preference until enough of them are usable. The client keeps
-    /// trying the unusable ones before those, so that the connection returns to them when they recover.
-    ///
-    /// With no `controller`, the console that is present may not be the one that will take a responder, so it goes on looking.
-    fn update_wanted(&mut self, now: Time, controller: Option<Console>, trunks: &mut Trunks) {
-        let knows_peer = self.context.role == Role::Initiator || controller.is_some();
-        let (mut good, mut live, mut searched, least) = (0, 0, 0, self.least_called(now));
-        // The responder knows nothing of back-offs. It attaches to another standby only once this end has gone.
-        let active = self.members.get(self.active).filter(|_| self.members.len() > WANTED_RELAYS);
-        let is_content = active.is_some_and(|it| it.is_trusted(now));
-        // It is at a blamed relay for want of a better one, and another waits for the responder.
-        let is_trapped = active.is_some_and(|it| it.has_peer(now) && it.back_off_until > now)
-            && now - self.reported_at < REPLACE_AFTER
-            && self
-                .members
-                .iter()
-                .any(|it| it.listed && it.is_open(now) && it.back_off_until <= now);
-        let blamed_until = active.map(|it| it.back_off_until);
-        // One that has been left stays so when the active relay is blamed again, or the responder would have no time to notice.
-        let is_no_better = |it: &Member| {
-            now < it.back_off_until && (!it.wanted || Some(it.back_off_until) > blamed_until)
-        };
-        let is_shunned =
-            |it: &Member| (is_content && now < it.sick_until) || (is_trapped && is_no_better(it));
-        for member in self.members.iter_mut().take_while(|member| member.listed) {
-            if searched >= least && (good >= WANTED_RELAYS || live >= MAX_SEARCHED_RELAYS) {
-                break;
-            }
-            searched += 1;
-            if is_shunned(member) {
-                continue;
-            }
-            member.want(now, &self.context, trunks);
-            live += usize::from(member.is_new(now) || member.is_open(now));
-            let usable = member.is_new(now) || (knows_peer && member.has_peer(now));
-            good += usize::from(usable && member.back_off_until <= now);
-        }
-        self.searched = searched;
-        let has_spares = self.spares.relays(now, controller).all(|it| it.is_some());
-        let visited = self.visit(now, knows_peer, has_spares);
-        let leads_to_spare = |it: &Member| {
-            self.spares.relays(now, controller).any(|relay| relay == Some(it.relay.address))
-        };
-        for (index, member) in self.members.iter_mut().enumerate() {
-            if index < searched && !is_shunned(member) {
-                continue;
-            } else if visited == Some(index) || (member.listed && leads_to_spare(member)) {
-                member.want(now, &self.context, trunks);
-                continue;
-            }
-            member.wanted = index == self.active;
-            // A relay may have this end's attachment although its answer has not come yet.
-            let lingers = member.wanted || now - member.wanted_until <= LINGER;
-            let gone = member.client.take_if(|it| !lingers && !it.heard_within(now, LINGER));
-            gone.into_iter().for_each(|client| client.leave(&self.context, trunks));
-        }
-    }
-
-    /// How many relays to call at least. Many may have died together, so if all that had the peer have just fallen silent,
-    /// it calls the next few at once, and does not wait for each to fail.
-    fn least_called(&self, now: Time) -> usize {
-        let clients = self.members.iter().filter_map(|member| member.client.as_deref());
-        let heard = clients.filter(|it| it.status.peer_present).filter_map(|it| it.heard).max();
-        let rounds = heard.map_or(0, |at| (now - at).as_nanos() / FAILOVER_AFTER.as_nanos());
-        CALLED_IN_SILENCE.get(rounds as usize).copied().unwrap_or(0)
-    }
-
-    /// The relay to visit, if neither the active one nor any of the first `searched` leads to the peer, or if a spare is missing.
-    fn visit(&mut self, now: Time, knows_peer: bool, has_spares: bool) -> Option<usize> {
-        let mut held = self.members[..self.searched].iter().chain(self.members.get(self.active));
-        let listed = self.members.iter().filter(|member| member.listed).count();
-        let has_peer = knows_peer && held.any(|it| it.is_trusted(now));
-        let first = if has_peer { WANTED_RELAYS } else { MAX_SEARCHED_RELAYS };
-        // The search for the peer begins afresh, since both ends make their first round in step.
-        let has_changed = std::mem::replace(&mut self.had_peer, has_peer) != has_peer;
-        if listed <= first || has_changed || (has_peer && has_spares) {
-            self.scout = None;
-            return None;
-        }
-        let scout = self.scout.get_or_insert_with(|| Scout::new(now));
-        let place = scout.tick(now, listed - first, &mut self.context.entropy)?;
-        Some(first + place)
-    }
-
     /// Initiator only: chooses the active relay, or starts a migration to a better one.
     fn choose(&mut self, now: Time, hears_peer: bool) {
         let asked = self.migrating_to.take();
@@ -574,85 +420,6 @@ impl Pool {
         self.members.get_mut(self.last).into_iter().for_each(|member| member.back_off(now));
     }
 
-    /// Initiator only, at each tick: makes the active relay the last choice for a while, if it has lied
-    /// or if it is to blame for the path's failure or sickness. Returns a relay that has just proved to be sick.
-    pub fn handle_path_health(
-        &mut self,
-        now: Time,
-        health: PathHealth,
-        trunks: &mut Trunks,
-    ) -> Option<SocketAddr> {
-        self.nothing_works = health.failing && !health.another_works;
-        self.is_reported = !health.unreported;
-        if self.is_reported && health.reading.is_some() && !health.unheard && !health.polluted {
-            self.reported_at = now;
-        }
-        self.adopt_verdicts(now, health.reading.is_none(), trunks);
-        let others = self.members.iter().enumerate().filter(|&(index, it)| {
-            index != self.active && it.has_peer(now) && it.sick_until <= now
-        });
-        let next_is_free_at = others.map(|(_, it)| it.back_off_until).min();
-        let member = self.members.get_mut(self.active)?;
-        // A silent relay is replaced anyway, and the fault may be in the link to it.
-        let faults = member.faults(now).filter(|faults| !faults.silent);
-        let withholds = health.unheard && faults.as_ref().is_some_and(|it| !it.peer_absent);
-        let health = PathHealth { failing: health.failing || withholds, ..health };
-        let has_settled = now - self.migrated_at >= MIGRATION_SETTLES_AFTER;
-        let finding = member.client.as_ref().filter(|_| has_settled).and_then(|client| {
-            let witnesses = &mut trunks.get_mut(client.trunk).witnesses;
-            self.sickness.update(now, health.reading, (client.address, witnesses))
-        });
-        if let (Some(Finding::Suspect), Some(free_at)) = (&finding, next_is_free_at) {
-            member.back_off(now);
-            member.back_off_until = member.back_off_until.max(free_at + TICK);
-        }
-        let patience = match faults {
-            // The responder that is present at the new relay may be a rival, who has no session. It would
-            // answer an Initiation before the true one is heard again through the relay that was left.
-            Some(_) if !has_settled && self.left_a_working_relay && health.unreported => {
-                member.doubted_until = now + MIGRATION_SETTLES_AFTER;
-                Some(TICK)
-            }
-            _ if !has_settled => None,
-            Some(_) if health.polluted => Some(TimeDelta::ZERO),
-            Some(_) if health.failing && now < self.probation_until => {
-                Some(BLAME_ON_PROBATION_AFTER)
-            }
-            // One long fade must not send the connection back to a relay that has failed it.
-            Some(_) if health.failing && health.another_works && next_is_free_at > Some(now) => {
-                Some(BLAME_LAST_PATH_AFTER)
-            }
-            Some(_) if health.failing && health.another_works => Some(BLAME_AFTER),
-            Some(faults) if health.failing && !faults.peer_absent => Some(BLAME_LAST_PATH_AFTER),
-            _ => None,
-        };
-        let blame_at = patience.map(|patience| now + patience);
-        self.blame_at = blame_at.map(|at| self.blame_at.map_or(at, |earlier| earlier.min(at)));
-        if self.blame_at.take_if(|at| *at <= now).is_some() {
-            member.back_off(now);
-        }
-        let Some(Finding::Sick(address)) = finding else { return None };
-        let sick = self.members.iter_mut().find(|it| it.relay.address == address)?;
-        sick.back_off_for = sick.back_off_for.max(SICK_BACK_OFF);
-        sick.back_off_until = now + sick.back_off_for;
-        sick.sick_until = sick.back_off_until;
-        if let Some(client) = &sick.client {
-            trunks.get_mut(client.trunk).witnesses.sick_until = now + SICK_BACK_OFF;
-        }
-        Some(address)
-    }
-
-    /// Takes a relay for sick if another connection of its trunk has proved that, and this one has blamed it too or
-    /// `is_blind`, having no figures of its own.
-    fn adopt_verdicts(&mut self, now: Time, is_blind: bool, trunks: &Trunks) {
-        for member in self.members.iter_mut().filter(|it| is_blind || it.back_off_until > now) {
-            let Some(client) = &member.client else { continue };
-            let until = trunks.get(client.trunk).witnesses.sick_until;
-            member.sick_until = member.sick_until.max(until);
-            member.back_off_until = member.back_off_until.max(until);
-        }
-    }
-
     /// Why no relay leads to the other end, if none does.
     pub fn obstacle(&self, now: Time) -> Option<Obstacle> {
         let silence = if self.context.is_relayed { Obstacle::NoRelay } else { Obstacle::NoContact };
@@ -714,55 +481,6 @@ impl Pool {
         let send =
             |it: &mut HopClient| it.send(&self.context, head, trunks, |out| out.extend(body));
         trusted.filter_map(|member| member.client.as_deref_mut()).map(send).sum()
-    }
-}
-
-impl Member {
-    fn want(&mut self, now: Time, context: &ClientContext, trunks: &mut Trunks) {
-        (self.wanted, self.wanted_until) = (true, now);
-        self.client.get_or_insert_with(|| {
-            self.wanted_since = now;
-            Box::new(HopClient::new(now, self.relay.address, context, trunks))
-        });
-    }
-
-    /// Whether it was first called so lately that it may yet prove usable.
-    fn is_new(&self, now: Time) -> bool {
-        now - self.wanted_since < REPLACE_AFTER
-            && self.client.as_ref().is_some_and(|it| !it.status.refusing)
-    }
-
-    /// Whether it answers, and has room.
-    fn is_open(&self, now: Time) -> bool {
-        self.client
-            .as_ref()
-            .is_some_and(|it| it.heard_within(now, REPLACE_AFTER) && !it.status.refusing)
-    }
-
-    fn has_peer(&self, now: Time) -> bool {
-        self.is_open(now) && self.client.as_ref().is_some_and(|it| it.status.peer_present)
-    }
-
-    fn is_trusted(&self, now: Time) -> bool {
-        self.has_peer(now) && self.back_off_until <= now
-    }
-
-    fn back_off(&mut self, now: Time) {
-        if self.back_off_until <= now {
-            self.back_off_for = (self.back_off_for * 2).clamp(FIRST_BACK_OFF, LONGEST_BACK_OFF);
-        }
-        self.back_off_until = now + self.back_off_for;
-    }
-
-    fn faults(&self, now: Time) -> Option<Faults> {
-        let client = self.client.as_ref()?;
-        Some(Faults {
-            silent: !client.heard_within(now, FAILOVER_AFTER),
-            peer_absent: !client.status.peer_present,
-            refusing: client.status.refusing || !self.listed,
-            refusing_urgent: (client.status.refusing || !self.listed) && !client.status.only_urgent,
-            back_off_left: self.back_off_until - now,
-        })
     }
 }
 

@@ -12,6 +12,8 @@ mod remote;
 mod table;
 mod view;
 
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use anyhow::Context;
@@ -47,10 +49,36 @@ fn local() -> anyhow::Result<Vec<Target>> {
 }
 
 /// Asks all at once, so that those that do not answer are waited for together.
+///
+/// Any user can listen under a name like Hawser's, and never answer. So once the processes that may be trusted have
+/// answered, the others have only a short time more.
 fn ask(targets: Vec<Target>, peers: usize) -> Vec<Answer> {
-    let asking = targets.into_iter().map(|target| thread::spawn(move || ask_one(target, peers)));
-    let asking: Vec<_> = asking.collect();
-    asking.into_iter().map(|thread| thread.join().expect("asking does not panic")).collect()
+    const FOR_STRANGERS: Duration = Duration::from_millis(250);
+    let trusted = Target::local_to_trust(None).unwrap_or_default();
+    let is_stranger =
+        |it: &Target| it.pid().is_some() && !trusted.is_empty() && !trusted.contains(it);
+    let start = |target: &Target| {
+        let ((answer, answers), target) = (mpsc::channel(), target.clone());
+        thread::spawn(move || answer.send(target.status(peers)).is_ok());
+        answers
+    };
+    let asking = Vec::from_iter(targets.iter().map(start));
+    let wait = |(target, answers): (_, &mpsc::Receiver<_>)| {
+        (!is_stranger(target)).then(|| answers.recv().ok())?
+    };
+    let first = Vec::from_iter(targets.iter().zip(&asking).map(wait));
+    let until = Instant::now() + FOR_STRANGERS;
+    let silent = || {
+        Err(io::Error::new(
+            io::ErrorKind::TimedOut,
+            "it is another user's, and has not answered at once; ask as that user",
+        ))
+    };
+    let statuses = first.into_iter().zip(asking).map(|(status, answers)| {
+        let late = || answers.recv_timeout(until.saturating_duration_since(Instant::now())).ok();
+        status.or_else(late).unwrap_or_else(silent)
+    });
+    targets.into_iter().zip(statuses).collect()
 }
 
 fn ask_one(target: Target, peers: usize) -> Answer {

@@ -112,11 +112,28 @@ fn a_stream_leaves_a_liar_for_an_honest_relay_of_the_same_pool() {
                 assert!(!rig.streams_since(2 * path + 1 - liar, rig.now() - SECOND).is_empty());
             }
         }
-        run.at_most("sent to the liar", most_trusted as f64, 0.0)
-            .known_bug("X8", 1_000.0)
-            .on_at_most(4)
-            .not_on_own_seeds();
+        assert_eq!(most_trusted, 0, "sent to the liar");
     });
+}
+
+#[test]
+fn a_proved_liar_stays_behind_a_relay_that_has_only_faded() {
+    let setup = || storm(2).via(FIVE_G, Via::Relays(2));
+    let honest = setup().open();
+    let liar = (FIVE_G..FIVE_G + 2).find(|&it| !honest.tap().forwarded[it].is_empty()).unwrap();
+    let mut rig = with_liar(setup(), liar);
+    turn(&mut rig, liar, lies::named("false equations").unwrap());
+    rig.run(3 * SECOND);
+    let mut trusted = 0;
+    for (loss, span) in [(1.0, 300 * MS), (0.0, SECOND), (0.0, 40 * SECOND)] {
+        rig.make_sick(2 * FIVE_G + 1 - liar, hawser_sim::world::Sickness { delay: 0, loss });
+        let heard = rig.overhear(span);
+        trusted = heard
+            .iter()
+            .filter(|it| it.to == rig.relays[liar].address && it.has(kind::DATA))
+            .count();
+    }
+    assert_eq!(trusted, 0, "sent to the liar after the fade");
 }
 
 #[test]

@@ -56,3 +56,30 @@ fn a_rotation_that_is_one_step_behind_the_other_ends_loses_no_message() {
         }
     }
 }
+
+#[test]
+fn no_walk_of_two_rotations_forwards_and_back_loses_a_message() {
+    for seed in 0..60 {
+        let (mut ends, mut rng) = (Ends::new(2, 1), fastrand::Rng::with_seed(seed));
+        let mut keys = [vec![1], vec![2]];
+        ends.expect_delivery();
+        for edit in 2..20 {
+            for (end, keys) in (0..).zip(&mut keys) {
+                match (keys.len(), rng.u8(..4)) {
+                    (_, 0) => {}
+                    (1, _) => keys.push(2 * edit + end),
+                    (_, 1) => keys.truncate(1),
+                    _ => keys.reverse(),
+                }
+            }
+            let first = rng.usize(..2);
+            for end in [first, 1 - first] {
+                ends.set_keys(end, &keys[end], &keys[1 - end]);
+                let before = ends.delivered;
+                ends.run(1, true);
+                ends.run(100, false);
+                assert_eq!(ends.delivered - before, 1, "seed {seed}: {keys:?}");
+            }
+        }
+    }
+}
