@@ -46,7 +46,8 @@ impl Desk {
         self.0.is_draining.store(is_draining, Relaxed);
     }
 
-    pub(crate) fn is_draining(&self) -> bool {
+    /// Whether it [drains](Self::set_draining).
+    pub fn is_draining(&self) -> bool {
         self.0.is_draining.load(Relaxed)
     }
 

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 
 use super::remote::Remote;
 use super::{ask, local};
@@ -18,6 +18,7 @@ use crate::{errln, outln};
 const ASK_EVERY: Duration = Duration::from_millis(300);
 /// The exit code if only cranes that are not heard are left. Some may be switched off, so a script may accept it.
 pub(super) const SOME_UNHEARD: u8 = 3;
+const UNDONE: &str = "somebody has undone the draining";
 
 /// Move a relay's connections to the rest of its pool, or a console's cranes to their standbys, so that it can be stopped
 ///
@@ -61,16 +62,18 @@ pub fn run(Args { relay, console, pid, undo, wait, remote }: Args) -> anyhow::Re
 }
 
 fn drain_console(target: &Target, undo: bool, wait: Duration) -> anyhow::Result<ExitCode> {
-    let Cranes { controlled, unheard, .. } = target.cranes()?;
-    let mut left = BTreeSet::from_iter(controlled.into_iter().chain(unheard));
-    target.set_draining(!undo)?;
     if undo {
+        target.set_draining(false)?;
         outln!("{target} keeps its cranes, and takes others over again")?;
         return Ok(ExitCode::SUCCESS);
     }
+    let Cranes { controlled, unheard, .. } = target.cranes()?;
+    let mut left = BTreeSet::from_iter(controlled.into_iter().chain(unheard));
+    target.set_draining(true)?;
     let started = Instant::now();
     loop {
-        let Cranes { names, controlled, unheard, .. } = target.cranes()?;
+        let Cranes { names, controlled, unheard, draining, .. } = target.cranes()?;
+        ensure!(draining != Some(false), UNDONE);
         names.iter().for_each(|(name, _)| _ = left.remove(name));
         if let Some(name) = left.first() {
             bail!("it has stopped or dropped `{name}`, which no standby has taken");
@@ -138,7 +141,7 @@ fn drain_relay(
     loop {
         thread::sleep(ASK_EVERY);
         match as_relay(target.status(0).with_context(about)?).with_context(about)? {
-            RelayStatus { draining: false, .. } => bail!("somebody has undone the draining"),
+            RelayStatus { draining: false, .. } => bail!(UNDONE),
             RelayStatus { active_connections: 0, .. } => break,
             RelayStatus { active_connections, .. } if started.elapsed() >= wait => bail!(
                 "{} is draining, but still carries connections ({active_connections}); see that the rest \

@@ -148,7 +148,7 @@ impl Cranes {
         for (index, process) in processes.iter().cloned().enumerate() {
             let (answer, pid) = (answer.clone(), *pid);
             thread::spawn(move || {
-                cranes_of(&process, pid).map(|cranes| answer.send((index, cranes)))
+                cranes_of(&process, pid).map(|cranes| answer.send((index, cranes)).ok())
             });
         }
         drop(answer);

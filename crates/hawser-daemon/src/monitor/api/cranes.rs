@@ -28,6 +28,9 @@ pub(super) struct Listing(Arc<Mutex<Option<Arc<List>>>>);
 pub struct List {
     /// The endpoint's own clock, which a command gives back to show its age.
     pub listed_at: u64,
+    /// A process that is drained for an upgrade may not say.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub draining: Option<bool>,
     /// Sorted by name.
     pub cranes: Vec<Crane>,
 }
@@ -93,11 +96,11 @@ pub(super) async fn list(
     Options(Limit { limit }): Options<Limit>,
 ) -> Result<Response, Problem> {
     if limit == Some(0) {
-        return Ok(json(&List { listed_at: now().as_nanos(), cranes: Vec::new() }));
+        return Ok(json(&List { listed_at: now().as_nanos(), ..List::default() }));
     }
     let list = listed(&api, &caller).await?;
     Ok(aside(move || match limit.and_then(|limit| list.cranes.get(..limit)) {
-        Some(first) => json(&List { listed_at: list.listed_at, cranes: first.into() }),
+        Some(first) => json(&List { cranes: first.into(), ..*list }),
         None => json(&*list),
     })
     .await)
@@ -277,7 +280,8 @@ impl List {
             let (state, may_be_own) = (state.into(), Some(may_be_own));
             Crane { name, id: id.0, lists_consoles, state, may_be_own, controller, desk }
         };
-        Ok(Self { listed_at, cranes: control.cranes()?.into_iter().map(crane).collect() })
+        let cranes = control.cranes()?.into_iter().map(crane).collect();
+        Ok(Self { listed_at, draining: Some(control.is_draining()), cranes })
     }
 }
 
