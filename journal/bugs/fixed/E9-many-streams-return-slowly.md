@@ -12,4 +12,4 @@ Found by the outside test of clients (a model).
 
 **Cost.** Four sessions of each user may each keep 64 more descriptors open for a moment.
 
-**Test.** `many_streams_come_and_return_in_a_few_turns_of_their_worker` counts, and times nothing. It holds the worker during every request but the announcements, and 160 streams may need three of those. It fails if the program announces nothing.
+**Test.** `many_streams_come_and_return_in_a_few_turns_of_their_worker` counts, and times nothing. It holds the worker during every request but the announcements, and 160 streams may need three of those. It was written after the fix, and was not played without it.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by the outside test of the operator's tools (a model).
+Found by the third outside test of the operator's tools (a model).
 
 **How it showed.** After a drain, a restart and `take --all`, a crane that had been released was driven again.
 

@@ -163,6 +163,21 @@ fn failure_of_a_drain(meanwhile: impl FnOnce(&Fixture, [&Service; 2])) -> String
     String::from_utf8(said.stderr).unwrap()
 }
 
+/// `release --all` and `take --all` go by that list too.
+#[test]
+fn a_console_that_is_stopping_never_lists_fewer_cranes_and_its_drain_fails() {
+    let Some(()) = in_own_network() else { return };
+    failure_of_a_drain(|_, [crane, north]| {
+        let own = target(north);
+        // The stop then waits for the crane.
+        crane.signal(Signal::STOP);
+        north.signal(Signal::TERM);
+        while let Ok(cranes) = own.cranes() {
+            assert_eq!(cranes.names.len(), 1);
+        }
+    });
+}
+
 #[test]
 fn a_drain_that_is_undone_fails_even_if_the_crane_then_goes() {
     let Some(()) = in_own_network() else { return };

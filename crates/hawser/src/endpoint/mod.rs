@@ -79,6 +79,7 @@ struct Registry {
     control: OnceLock<EndpointControl>,
     service: Option<Arc<Service>>,
     readers: SpellReaders,
+    accounts: account::Accounts,
     changing: Changing,
     process: Process,
 }

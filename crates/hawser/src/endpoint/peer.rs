@@ -6,12 +6,13 @@ use std::sync::Arc;
 use hawser_proto::Console;
 use parking_lot::Mutex;
 
+use super::account::Account;
 use super::attached::Service;
 use super::changing::Change;
 use super::events::Queue;
 use super::{Event, Events, PeerStats, Receiver, Registry, Sender, Stream};
 use crate::Error;
-use crate::config::{ConsoleNames, Direction, StreamBuilder};
+use crate::config::{ConsoleNames, Direction, StreamBuilder, StreamSettings};
 use crate::ring::SpellWord;
 use crate::ring::socket::ListedPeer;
 use crate::runtime::EndpointControl;
@@ -143,6 +144,14 @@ impl Peer {
     /// The service, if its endpoint is attached to one.
     pub(super) fn service(&self) -> Option<&Arc<Service>> {
         self.0.registry.service.as_ref()
+    }
+
+    pub(super) fn open_account(&self, stream: &StreamSettings) -> Account {
+        match (self.service(), stream.direction) {
+            (Some(_), _) => Account::Attached(Default::default()),
+            (None, Direction::Receive) => self.0.registry.accounts.open(self.name(), &stream.name),
+            (None, Direction::Send) => Account::default(),
+        }
     }
 
     /// What each read of its messages compares with.

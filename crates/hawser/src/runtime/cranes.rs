@@ -35,8 +35,9 @@ pub(super) struct Listed {
 
 impl EndpointControl {
     /// Sorted by name. That includes those that a reload is restarting. It takes one turn of each worker.
+    /// It fails once the endpoint has begun to stop.
     pub fn cranes(&self) -> Result<Vec<Crane>, Error> {
-        let all = self.cranes_by_name();
+        let all = self.cranes_by_name()?;
         let ids: Arc<[_]> = all.values().map(|it| it.id).collect();
         let states = WorkerHandle::call_all(&self.workers, move |worker| {
             Vec::from_iter(ids.iter().map(|&id| worker.crane_control((id, Role::Initiator))))

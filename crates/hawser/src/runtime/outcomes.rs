@@ -33,6 +33,11 @@ impl Outcomes {
         self.held.remove(&(epoch.0, seq))
     }
 
+    /// How many messages wait, of any epoch.
+    pub fn held(&self) -> u64 {
+        self.held.len() as u64
+    }
+
     /// So many more messages were late or lost. An epoch that has ended has no sender to tell.
     pub fn miss(&mut self, epoch: Epoch, count: u64) {
         self.missed += if epoch.0 == self.epoch { count } else { 0 };

@@ -277,3 +277,8 @@ fn every_record_agrees_in_a_tunnel() {
 fn every_record_agrees_on_a_ring() {
     all_agree(Adapter::Ring);
 }
+
+#[test]
+fn every_record_agrees_in_the_linked_library() {
+    all_agree(Adapter::Linked);
+}

@@ -15,7 +15,6 @@ use hawser_proto::{ConnectionEvent, Epoch, Seq, Time, TimeDelta, Undelivered};
 use parking_lot::{Mutex, MutexGuard};
 
 pub use self::loan::Loan;
-use super::account::Account;
 use super::attached::Feed;
 use super::events::Queue;
 use super::sender::Outgoing;
@@ -316,8 +315,7 @@ impl Stream {
         settings: &StreamSettings,
         outgoing: Option<Outgoing>,
     ) -> Self {
-        let account = peer.service().map(|_| Account::Attached(VecDeque::new()));
-        let unread = Unread::new(account.unwrap_or_default(), peer.spell().clone());
+        let unread = Unread::new(peer.open_account(settings), peer.spell().clone());
         let state = Mutex::new(State { unread, ..State::default() });
         let (settings, process) = (settings.clone(), Process::default());
         let deadline = settings.deadline.as_nanos().into();
