@@ -32,6 +32,8 @@ pub struct StreamParameters {
     pub deadline: TimeDelta,
     /// The longest symbol at the configured MTUs.
     pub max_symbol: usize,
+    /// Its sender passes messages on as they come, so its symbols may have them in any order.
+    pub is_forwarded: bool,
     secret: Secret,
 }
 
@@ -47,11 +49,22 @@ impl StreamParameters {
         let secret = agreement.secret.derive("stream", &[&direction, &number.0.to_be_bytes()]);
         // Some interfaces use zero for "no epoch".
         let epoch = Epoch(u64::from_be_bytes(secret.derive("epoch", &[]).prefix()).max(1));
-        Self { number, epoch, deadline, max_symbol: agreement.offer.max_symbol(), secret }
+        Self {
+            number,
+            epoch,
+            deadline,
+            max_symbol: agreement.offer.max_symbol(),
+            is_forwarded: false,
+            secret,
+        }
     }
 
     pub fn with_origin(self, origin: Option<u16>) -> Self {
-        Self { epoch: origin.map_or(self.epoch, |it| self.epoch.with_origin(it)), ..self }
+        Self {
+            epoch: origin.map_or(self.epoch, |it| self.epoch.with_origin(it)),
+            is_forwarded: origin.is_some(),
+            ..self
+        }
     }
 
     /// The keys that encrypt its symbols.

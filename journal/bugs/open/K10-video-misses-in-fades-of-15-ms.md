@@ -77,6 +77,18 @@ It was found when `frames_keep_their_spacing_through_a_fibre_cut` failed. That t
 **A second reading** of that change (55cb4062) found it right, and added its case to `long_fades_get_more_repairs_only_once_a_cut_has_had_time_to_show_a_queue`.
 By reading: `failing_for` is also zero at the very instant of a failure, so a plan that is made then has the added repairs, until the next one. That was not measured, and was left.
 
+## One camera with large frames
+
+These are percent missed in the simulator, with the fibre cut, far relays and fades of 10 ms, for six streams of 20 s on one seed. Frames vary by half around their mean. The first two rows are over `largest_burst` (Z34).
+
+| packets and frames a second | as it is | a frame's repairs one packet's time apart, not two | and never early | and a third of the target, with no turn to dense repairs |
+| --- | --- | --- | --- | --- |
+| 1,400 and 30 | 0.334 | 0.287 | 0.286 | 0.251 |
+| 2,000 and 30 | 0.686 | 0.667 | 0.668 | 0.902 |
+| 2,000 and 60 | 0.113 | 0.116 | 0.116 | 0.111 |
+
+None reaches 0.1%, so none was kept. With `target_miss = 0.00001`, which fills both radios, the first row missed 0.20% and the last 0.096%. Such a frame takes much of the encoding window to send, so its repeat probably leaves within the same fade.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

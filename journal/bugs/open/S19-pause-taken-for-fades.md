@@ -27,6 +27,8 @@ Source files are under `crates/hawser-proto/src/connection/`, and scenario files
 
 A separate review covered the fix and found no fault. No case of it was run.
 
+**Tried since.** To forget the overflow once a path can send 1.3 or 2 times as much within its window changed nothing on 200 seeds of `open/S19-*`: 7 misses on average. `hawser sim` failed none of those seeds with or without it, so it was not kept.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

@@ -47,6 +47,7 @@ impl Ends {
     /// Stops all that goes to it, and leaves its epochs as they are.
     pub fn unplug(&mut self) {
         self.outputs.values_mut().for_each(Output::unplug);
+        self.sources.values().for_each(|it| it.set_controller(None));
     }
 
     /// The same, with new epochs.
@@ -64,6 +65,9 @@ impl Ends {
 
     /// For a crane whose epochs are this desk's already: gives it those that the desk begins for it from now on.
     pub fn obey(&mut self, desk: &Self) {
+        for (name, source) in &self.sources {
+            source.set_controller(desk.outputs.get(name).map(|it| it.queue.clone()));
+        }
         for (name, output) in &mut self.outputs {
             desk.sources.get(name).into_iter().for_each(|it| output.plug(it, Some(self.number)));
         }

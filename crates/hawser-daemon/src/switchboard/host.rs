@@ -10,7 +10,7 @@ use hawser::runtime::{Adapter, Luggage, PeerKey, SendStream, StreamKey, Watcher}
 use hawser::stats::Failures;
 use hawser::{Direction, Error, now};
 use hawser_io::Waker;
-use hawser_proto::{ConnectionEvent, Event, Time};
+use hawser_proto::{ConnectionEvent, Event, Time, TimeDelta};
 use rustc_hash::FxHashMap;
 
 use super::Switchboard;
@@ -28,8 +28,17 @@ pub(crate) struct HostAdapter {
     streams: FxHashMap<StreamKey, Stream>,
     hurries: bool,
     batch: Packed<Item>,
-    /// Whose items are in the batch, and since when. It has no source if no desk wants them.
-    unflushed: Option<(StreamKey, Option<Arc<Source>>, Time)>,
+    unflushed: Option<Unflushed>,
+}
+
+/// Whose items are in the batch.
+struct Unflushed {
+    key: StreamKey,
+    /// There is none if no desk wants them.
+    source: Option<Arc<Source>>,
+    queued_at: Time,
+    /// The stream's own, after these items.
+    next: u64,
 }
 
 struct Stream {
@@ -40,6 +49,9 @@ struct Stream {
     log: StreamLog,
     /// It is closing, so its last events are no news of its peer.
     has_left: bool,
+    /// For a source: one past the highest number of its epoch so far, and the time that its sender is to leave.
+    next: u64,
+    onward: Option<TimeDelta>,
 }
 
 enum Role {
@@ -64,17 +76,21 @@ impl HostAdapter {
 
     /// Adds to the batch, if that is this stream's. Returns whether it is.
     fn gather(&mut self, key: StreamKey, event: &Event<'_>) -> bool {
-        let Some((_, source, queued_at)) = self.unflushed.as_ref().filter(|it| it.0 == key) else {
+        let Some(Unflushed { source, queued_at, next, .. }) =
+            self.unflushed.as_mut().filter(|it| it.key == key)
+        else {
             return false;
         };
         let (item, bytes) = match *event {
-            Event::Delivered { payload, sent_at, valid_until, .. } => {
-                (Item::Message { sent_at, valid_until, queued_at: *queued_at }, payload)
+            Event::Delivered { seq, payload, sent_at, valid_until, .. } => {
+                let ahead = seq.0.wrapping_sub(*next).cast_signed();
+                (Item::Message { ahead, sent_at, valid_until, queued_at: *queued_at }, payload)
             }
-            Event::Lost(ref numbers) => (Item::Lost(numbers.end.0 - numbers.start.0), &[][..]),
+            Event::Lost(ref numbers) => (Item::Lost(numbers.end.0.saturating_sub(*next)), &[][..]),
             _ => return false,
         };
-        if source.is_some() {
+        *next += item.numbers();
+        if source.is_some() && !matches!(item, Item::Lost(0)) {
             self.batch.push(item, |out| out.extend_from_slice(bytes));
         }
         true
@@ -116,6 +132,8 @@ impl Adapter for HostAdapter {
             },
             log: StreamLog::of_stream(&self.logger, peer, settings, Losses::Summarised),
             has_left: false,
+            next: 0,
+            onward: None,
         };
         stream.join(&mut self.board.0.lock(), peer, settings);
         self.insert(key, stream);
@@ -177,7 +195,9 @@ impl Adapter for HostAdapter {
             (Event::Corrected(correction), Role::Source(source, _)) => source.correct(correction),
             (event, Role::Source(source, _)) => {
                 self.batch.clear();
-                self.unflushed = Some((key, source.is_wanted().then(|| source.clone()), now()));
+                let source = source.is_wanted().then(|| source.clone());
+                self.unflushed =
+                    Some(Unflushed { key, source, queued_at: now(), next: stream.next });
                 self.gather(key, &event);
             }
             (Event::Delivered { seq, payload, .. }, Role::Answers(reader)) => {
@@ -190,8 +210,9 @@ impl Adapter for HostAdapter {
     }
 
     fn flush(&mut self) {
-        if let Some((_, Some(source), _)) = self.unflushed.take() {
-            source.pass_on(&self.batch);
+        if let Some(Unflushed { key, source, next, .. }) = self.unflushed.take() {
+            self.streams.entry(key).and_modify(|it| it.next = next);
+            source.iter().for_each(|it| it.pass_on(&self.batch));
         }
     }
 
@@ -203,6 +224,10 @@ impl Adapter for HostAdapter {
         }
     }
 
+    fn onward(&self, key: StreamKey) -> Option<TimeDelta> {
+        self.streams.get(&key)?.onward
+    }
+
     fn note_session_end(&mut self, key: StreamKey) {
         let Some(stream) = self.streams.get(&key) else { return };
         let mut board = self.board.0.lock();
@@ -212,8 +237,11 @@ impl Adapter for HostAdapter {
     }
 
     fn maintain(&mut self, waiting: &mut Vec<StreamKey>) {
-        for (&key, Stream { peer, role, log, .. }) in &mut self.streams {
+        for (&key, Stream { peer, role, log, onward, .. }) in &mut self.streams {
             log.poll();
+            if let Role::Source(source, _) = role {
+                *onward = source.onward().or(onward.and(Some(TimeDelta::ZERO)));
+            }
             let is_due = match role {
                 Role::Output(queue) => queue.has_news(),
                 Role::Offers(_) => {
@@ -300,6 +328,9 @@ impl Stream {
         self.log.write(StreamEvent::Connection(event));
         if let (LinkDown, Role::Offers(_)) = (event, &self.role) {
             board.0.lock().doubt(&self.peer);
+        }
+        if let NewEpoch(_) = event {
+            self.next = 0;
         }
         let is_end = matches!(event, EpochEnded { .. });
         // Held throughout, so that no assignment starts between an epoch's end and its consequence.

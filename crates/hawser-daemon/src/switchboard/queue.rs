@@ -23,6 +23,9 @@ const LONGEST_CORRECTION: TimeDelta = TimeDelta::from_secs(120);
 /// A stream with no epoch is not told of its link. So its peer counts as heard only for so long after it was asked for one.
 const ANSWERS_WITHIN: TimeDelta = TimeDelta::from_millis(500);
 
+/// The time from one worker to the next, and for a frame to leave.
+const TIME_AT_HOST: TimeDelta = TimeDelta::from_millis(1);
+
 /// Wakes one worker, and tells it which streams to feed.
 pub(super) struct Bell {
     pub waker: Waker,
@@ -55,6 +58,7 @@ struct State {
     wants_keyframe: bool,
     is_refused: bool,
     is_heard: bool,
+    needs: Option<(TimeDelta, TimeDelta)>,
 }
 
 /// What waits of one epoch.
@@ -78,8 +82,20 @@ enum Phase {
 
 #[derive(Clone, Copy)]
 pub(super) enum Item {
-    Message { sent_at: Time, valid_until: Time, queued_at: Time },
+    /// Its number is `ahead` of the next one. It has overtaken others if that is positive, and was overtaken if negative.
+    Message { ahead: i64, sent_at: Time, valid_until: Time, queued_at: Time },
+    /// So many of the next numbers.
     Lost(u64),
+}
+
+impl Item {
+    /// By how much it raises the next number.
+    pub fn numbers(self) -> u64 {
+        match self {
+            Self::Message { ahead, .. } => u64::try_from(ahead).map_or(0, |it| it + 1),
+            Self::Lost(count) => count,
+        }
+    }
 }
 
 impl Queue {
@@ -144,6 +160,11 @@ impl Queue {
         state.is_heard && state.left_at.is_none_or(|it| now() - it < ANSWERS_WITHIN)
     }
 
+    /// How much of the deadline a message needs from here on, and that deadline.
+    pub fn needs(&self) -> Option<(TimeDelta, TimeDelta)> {
+        self.state.lock().needs
+    }
+
     pub fn push<'a>(&self, items: impl Iterator<Item = (Item, &'a [u8])>) {
         let mut state = self.state.lock();
         if state.joins_late && state.phase != Phase::Open {
@@ -154,8 +175,7 @@ impl Queue {
             if waiting.size() < MOST_WAITING {
                 waiting.push(item, |out| out.extend_from_slice(bytes));
             } else {
-                let count = if let Item::Lost(count) = item { count } else { 1 };
-                *overflow = overflow.saturating_add(count);
+                *overflow = overflow.saturating_add(item.numbers());
             }
         }
         state.ring();
@@ -234,13 +254,19 @@ impl Queue {
             state.check_until = None;
             return;
         };
+        state.needs = sink.delay().map(|it| (it + TIME_AT_HOST, deadline));
         batch.clear();
         let oldest = state.oldest();
         swap(&mut oldest.items, batch);
         let (overflow, upstream) = (take(&mut oldest.overflow), oldest.upstream);
         if state.is_open() && take(&mut state.wants_keyframe) {
             batch.push(
-                Item::Message { sent_at: now, valid_until: now + deadline, queued_at: now },
+                Item::Message {
+                    ahead: 0,
+                    sent_at: now,
+                    valid_until: now + deadline,
+                    queued_at: now,
+                },
                 |_| (),
             );
         }
@@ -263,9 +289,16 @@ impl Queue {
         let overflow = (overflow > 0).then_some((Item::Lost(overflow), &[][..]));
         for (item, bytes) in batch.iter().chain(overflow) {
             match item {
-                Item::Message { sent_at, valid_until, queued_at } => {
+                Item::Message { ahead, sent_at, valid_until, queued_at } => {
                     // The first connection may have agreed on a shorter deadline than this one.
                     let sent_at = sent_at.min(valid_until - deadline);
+                    if ahead < 0 {
+                        sink.send_passed_over(now, ahead.unsigned_abs(), sent_at, bytes);
+                        continue;
+                    }
+                    if ahead > 0 {
+                        sink.pass_over(now, ahead.unsigned_abs(), sent_at);
+                    }
                     sink.send_queued(now, sent_at, queued_at, bytes).ok();
                 }
                 Item::Lost(count) => _ = sink.skip(now, count),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hawser::runtime::packed::Packed;
-use hawser_proto::{ConnectionEvent, Correction, Time};
+use hawser_proto::{ConnectionEvent, Correction, Time, TimeDelta};
 use parking_lot::Mutex;
 
 use super::queue::{Item, Queue};
@@ -14,6 +14,8 @@ pub(super) struct Source(Mutex<State>);
 #[derive(Default)]
 struct State {
     queues: Vec<Arc<Queue>>,
+    /// For a crane's stream, that of the desk which controls the crane.
+    controller: Option<Arc<Queue>>,
     /// A desk's epoch is passed on only if it began for this crane.
     wanted: Option<u16>,
     /// It has an epoch that is passed on.
@@ -45,6 +47,19 @@ impl Source {
 
     pub fn is_wanted(&self) -> bool {
         !self.0.lock().queues.is_empty()
+    }
+
+    pub fn set_controller(&self, queue: Option<Arc<Queue>>) {
+        self.0.lock().controller = queue;
+    }
+
+    /// The time that its sender should leave for the way onward: to the controlling desk, or else to the farthest. That
+    /// gets at most a quarter of the deadline, or too little would be left for the repairs that the nearer ones can use.
+    pub fn onward(&self) -> Option<TimeDelta> {
+        let state = self.0.lock();
+        let all =
+            state.live().filter_map(|it| it.needs()).map(|(time, deadline)| time.min(deadline / 4));
+        state.controller.as_ref().and_then(|it| Some(it.needs()?.0)).or_else(|| all.max())
     }
 
     pub fn pass_on(&self, batch: &Packed<Item>) {

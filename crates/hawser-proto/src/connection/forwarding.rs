@@ -1,9 +1,10 @@
 //! The calls with which an application passes one connection's messages on to another, and keeps their promises.
 //!
 //! A message keeps its deadline by its `sent_at`, and a loss its number by [`skip`](Connection::skip). These calls
-//! add the rest: whose messages an epoch has, and what the first connection finds out later.
+//! add the rest: whose messages an epoch has, those that come out of turn, the time that each hop needs,
+//! and what the first connection finds out later.
 
-use hawser_wire::{StreamId, Time, TimeDelta, Upstream};
+use hawser_wire::{MAX_MESSAGE, StreamId, Time, TimeDelta, Upstream};
 
 use super::{BUSY_AFTER_CHANGE, Connection};
 
@@ -20,6 +21,38 @@ impl Connection {
     pub fn finish(&mut self, now: Time, stream: StreamId, origin: u16) {
         self.senders.finish(now, stream, origin, &mut self.events);
         self.tell_soon(now);
+    }
+
+    /// Keeps the next `count` numbers of a [renewed](Self::renew) stream for messages that have not come yet, and were
+    /// sent by the given time. Those that do not come by their deadline are losses.
+    pub fn pass_over(&mut self, now: Time, stream: StreamId, count: u64, sent_by: Time) {
+        self.note_message(now, stream);
+        self.senders.pass_over(stream, count, sent_by.min(now));
+    }
+
+    /// Sends the message whose number is `back` before the next one, if that number is still kept.
+    pub fn send_passed_over(
+        &mut self,
+        now: Time,
+        stream: StreamId,
+        back: u64,
+        sent_at: Time,
+        message: &[u8],
+    ) {
+        if message.len() <= MAX_MESSAGE {
+            self.note_message(now, stream);
+            self.senders.send_passed_over(now, stream, back, sent_at.min(now), message);
+        }
+    }
+
+    /// How long a send stream's messages take on its quickest path.
+    pub fn send_delay(&self, stream: StreamId) -> Option<TimeDelta> {
+        self.senders.least_delay(stream)
+    }
+
+    /// Tells a receive stream's sender how much of the deadline its messages need after they have arrived here.
+    pub fn set_onward(&mut self, stream: StreamId, time: TimeDelta) {
+        self.receivers.set_onward(stream, time);
     }
 
     /// The deadline of a send stream's epoch, which is the shorter of the two ends'.

@@ -14,6 +14,8 @@ pub struct Goal {
     pub share: f64,
     /// Its symbols in a second.
     pub symbol_rate: f64,
+    /// The mean for its recent messages. A message is lost if any of its symbols is.
+    pub symbols_per_message: f64,
     /// See [`is_rate_test`](super::is_rate_test).
     pub tests_rate: bool,
     pub allowance: Allowance,
@@ -36,6 +38,7 @@ impl Goal {
             is_minority: false,
             share: 1.0,
             symbol_rate: 2_000.0,
+            symbols_per_message: 1.0,
             tests_rate: false,
             allowance: Allowance::UNLIMITED,
         }

@@ -162,7 +162,9 @@ impl Planner<'_> {
             !it.is_active() && has_just_failed && it.delay < paths[0].delay
         };
         let excess = if self.paths.iter().any(is_new) { 1.0 } else { paths[0].fade_excess() };
-        let margin = excess.powi(MARGIN_GROWTH);
+        // The promise counts messages. The
+        // power is from `journal/bugs/fixed/MS3-packets-of-1400-bytes-miss.md`.
+        let margin = excess.powi(MARGIN_GROWTH) * self.goal.symbols_per_message.powi(2);
         let repairs = match self.goal.redundancy.target_miss {
             Some(target) => repairs_for(paths, target),
             None => repairs_for(paths, DEFAULT_TARGET)

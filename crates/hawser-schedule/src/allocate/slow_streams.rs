@@ -11,7 +11,7 @@ use super::estimate::PathEstimate;
 use super::planner::Planner;
 use super::protection::CHEAP_CAPACITY;
 
-/// A stream is slow with fewer symbols than this in a second.
+/// A stream is slow with fewer symbols than this in a second. Those of one message count as one, since they leave together.
 const SLOW_SYMBOLS: f64 = 1_200.0;
 /// With no `target_miss`, nothing is added while plain copies on three or more paths would miss less than this.
 const TARGET: f64 = 2e-4;
@@ -29,7 +29,7 @@ const DOUBLING_CAPACITY: f64 = 2.7;
 impl Planner<'_> {
     /// The time within which filler must end a burst, if the stream needs any.
     pub fn filler_window(&self) -> Option<TimeDelta> {
-        let is_needed = self.goal.symbol_rate < SLOW_SYMBOLS
+        let is_needed = self.goal.symbol_rate / self.goal.symbols_per_message < SLOW_SYMBOLS
             && self.goal.redundancy.budget.is_none()
             && self.has_cut()
             && self.loses_too_much();

@@ -37,6 +37,10 @@ pub struct Symbol {
     pub sent_at: Time,
 }
 
+/// A sender and its relay each follow the least age of a stream's sources. That rises by one part in this many of the
+/// time that passes, which follows any clock's drift, and a longer route within seconds.
+pub const LEAST_AGE_RISE: u64 = 1_000;
+
 /// The ages at which one path can still deliver a symbol in time (RFC 8681, section 3.3).
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct EncodingWindow {
@@ -84,6 +88,13 @@ impl EncodingWindow {
     #[inline]
     pub fn duration_for(last_chance: TimeDelta) -> TimeDelta {
         last_chance + (last_chance / 15).max(Self::MIN_MARGIN)
+    }
+
+    /// What is left of it if this much of the deadline is spent elsewhere. That is at least a quarter.
+    pub fn shortened(self, by: TimeDelta) -> Self {
+        let by = by.min(self.last_chance * 3 / 4);
+        let (duration, last_chance) = (self.duration - by, self.last_chance - by);
+        Self { duration, last_chance, batching: self.batching.min(duration / 4), ..self }
     }
 
     /// The same window with less batching. Repairs that are the last chance against a long fade lose most by leaving early.

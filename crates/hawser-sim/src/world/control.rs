@@ -258,6 +258,11 @@ impl World {
         self.drive_senders(stream);
     }
 
+    /// From now on, a stream's messages have spent `age` of their deadline when they are sent, as at a switchboard.
+    pub fn set_age(&mut self, stream: usize, age: Nanos) {
+        self.streams[stream].age = age;
+    }
+
     /// Puts a datagram straight into its addressee's socket, as an attacker next to it can.
     pub fn inject(&mut self, datagram: &Datagram) -> Result<(), DropReason> {
         let (route, bytes) = (Route::new(datagram.from, datagram.to), &datagram.bytes);

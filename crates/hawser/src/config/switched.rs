@@ -61,6 +61,12 @@ impl StreamSettings {
         port(self) == port(other)
     }
 
+    /// How its connection delivers. A host passes each message on as it comes, and the far end restores the order.
+    pub(crate) fn delivery_here(&self) -> Delivery {
+        let is_passed_on = self.switched.is_some_and(|it| it != Switched::Host);
+        if is_passed_on { Delivery::Unordered } else { self.delivery }
+    }
+
     /// Whether it is one of the two in which a host and a desk agree on an assignment.
     pub fn carries_notes(&self) -> bool {
         self.switched.is_some_and(|it| it != Switched::Crane) && NOTES.contains(&&*self.name)
@@ -138,7 +144,8 @@ fn check_at_host(peers: &[&PeerSettings]) -> Result<(), ConfigError> {
         let mut passed_on =
             peer.streams.iter().filter(|it| it.switched.is_some() && !it.carries_notes());
         if let Some(stream) = passed_on.find(|it| it.delivery != Delivery::Ordered) {
-            let message = "a switchboard keeps the order; set this at the desk or the crane";
+            let message =
+                "a switchboard passes messages on as they come; set this at the desk or the crane";
             return Err(stream.table(&table).error("delivery", message));
         }
     }

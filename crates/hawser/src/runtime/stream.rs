@@ -70,7 +70,9 @@ impl Stream {
     pub fn settle(&self, connection: &mut Connection, adapters: &mut Adapters, now: Time) {
         if self.is_passed_on {
             let since = connection.unchecked_since(now, self.id);
-            adapters.all[self.adapter].note_unchecked(self.key, since);
+            let adapter = &mut adapters.all[self.adapter];
+            adapter.note_unchecked(self.key, since);
+            adapter.onward(self.key).into_iter().for_each(|it| connection.set_onward(self.id, it));
         }
         if now >= self.settle_at.get() {
             self.tell_outcomes(connection, adapters, now);

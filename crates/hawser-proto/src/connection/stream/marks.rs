@@ -18,28 +18,30 @@ const SPACING: TimeDelta = TimeDelta::from_millis(80);
 
 #[derive(Debug, Default)]
 pub struct MarkHistory {
-    /// One from each tick at which there were new messages, oldest first.
-    marks: VecDeque<HighWaterMark>,
+    /// One from each tick at which there were new messages, oldest first. Each has the next number of that time, which is
+    /// above its own while a message is awaited.
+    marks: VecDeque<(HighWaterMark, Seq)>,
 }
 
 impl MarkHistory {
-    pub fn tick(&mut self, mark: HighWaterMark, deadline: TimeDelta) {
+    pub fn tick(&mut self, mark: HighWaterMark, next: Seq, deadline: TimeDelta) {
         let oldest = mark.at - deadline - REPORT_LOSS_WITHIN;
-        while self.marks.pop_front_if(|old| old.at < oldest).is_some() {}
-        if deadline > REPORT_LOSS_WITHIN && self.marks.back().is_none_or(|last| last.seq < mark.seq)
+        while self.marks.pop_front_if(|(old, _)| old.at < oldest).is_some() {}
+        if deadline > REPORT_LOSS_WITHIN
+            && self.marks.back().is_none_or(|(last, _)| last.seq < mark.seq)
         {
-            self.marks.push_back(mark);
+            self.marks.push_back((mark, next));
         }
     }
 
     /// A symbol before which all symbols have only messages numbered below `seq`.
     pub fn symbols_before(&self, seq: Seq) -> u64 {
-        self.marks.iter().rfind(|mark| mark.seq <= seq).map_or(0, |mark| mark.symbol)
+        self.marks.iter().rfind(|(_, next)| *next <= seq).map_or(0, |(mark, _)| mark.symbol)
     }
 
     /// The marks that were made after the message `seq`, oldest first.
     pub fn after(&self, seq: Seq) -> impl Iterator<Item = &HighWaterMark> {
-        self.marks.range(self.marks.partition_point(|mark| mark.seq <= seq)..)
+        self.marks.range(self.marks.partition_point(|(mark, _)| mark.seq <= seq)..).map(|it| &it.0)
     }
 
     /// The marks to repeat on a path whose delay leaves `slack` of the deadline. The oldest arrives
@@ -52,7 +54,7 @@ impl MarkHistory {
         let mut repeats = ArrayVec::new();
         for step in 0..MAX_EARLIER_MARKS as u64 {
             let age = slack + TICK - SPACING * step;
-            let mark = self.marks.iter().rfind(|mark| now - mark.at >= age);
+            let mark = self.marks.iter().map(|it| &it.0).rfind(|mark| now - mark.at >= age);
             repeats.extend(mark.filter(|&mark| repeats.last() != Some(mark)).copied());
         }
         repeats

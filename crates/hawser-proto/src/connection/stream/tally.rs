@@ -19,11 +19,13 @@ pub struct Account {
     /// The losses that the protocol has reported to the driver.
     pub lost: u64,
     undelivered: Undelivered,
+    /// The time that the driver needs to pass a message on, if it does that.
+    pub onward: Option<TimeDelta>,
 }
 
 impl Account {
     pub fn new(epoch: Epoch) -> Self {
-        Self { lost: 0, undelivered: Undelivered::none(epoch) }
+        Self { lost: 0, undelivered: Undelivered::none(epoch), onward: None }
     }
 
     /// It is ignored if it is about another epoch.

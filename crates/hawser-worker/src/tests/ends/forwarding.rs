@@ -97,3 +97,25 @@ fn the_link_is_down_while_the_forwarder_does_not_hear_the_first_sender() {
         assert_eq!(ends.told, [Event::Connection(event)]);
     }
 }
+
+#[test]
+fn a_number_that_was_passed_over_is_kept_until_its_deadline_and_is_then_a_loss() {
+    let mut ends = Ends::forwarding();
+    ends.run(500, true);
+    ends.run(100, false);
+    let (stream, sent_at, before) = (ends.streams[0], ends.now, ends.delivered);
+    ends.ends[0].pass_over(sent_at, stream, 2, sent_at);
+    ends.run(1, true);
+    ends.run(30, false);
+    assert_eq!(ends.delivered, before);
+    // Only the first of these is awaited.
+    for back in [3, 3, 1, 4, 9_999] {
+        ends.ends[0].send_passed_over(ends.now, stream, back, sent_at, b"up");
+    }
+    ends.run(12, false);
+    assert_eq!(ends.delivered, before + 1);
+    ends.run(100, false);
+    assert_eq!(ends.delivered, before + 2);
+    assert_eq!(ends.ends[1].stats().receivers[0].lost, 1);
+    assert_eq!(ends.ends[0].stats().senders[0].lost_upstream, 1);
+}

@@ -1,7 +1,9 @@
-//! Messages that wait for a steady latency, and for which the decoder has no more room.
+//! Messages that wait for a steady latency, and for which the decoder has no more room, or that a forwarder has sent
+//! before their turn.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 
+use hawser_wire::Seq;
 use hawser_wire::format::symbol::Label;
 
 /// The most memory for one stream. It is 13 s at 40 Mbit/s.
@@ -9,28 +11,31 @@ const CAPACITY: usize = 64 << 20;
 /// What a message costs beside its bytes.
 const OVERHEAD: usize = 64;
 
-/// In ascending order.
 #[derive(Default)]
 pub struct Held {
-    messages: VecDeque<(Label, Vec<u8>)>,
+    messages: BTreeMap<Seq, (Label, Vec<u8>)>,
     size: usize,
 }
 
 impl Held {
     pub fn first(&self) -> Option<Label> {
-        self.messages.front().map(|&(label, _)| label)
+        self.messages.values().next().map(|&(label, _)| label)
+    }
+
+    pub fn contains(&self, seq: Seq) -> bool {
+        self.messages.contains_key(&seq)
     }
 
     /// Drops the message if there is no room. It is then a loss, since it must not be early.
     pub fn push(&mut self, label: Label, bytes: Vec<u8>) {
         if self.size + OVERHEAD + bytes.len() <= CAPACITY {
             self.size += OVERHEAD + bytes.len();
-            self.messages.push_back((label, bytes));
+            self.messages.insert(label.seq, (label, bytes));
         }
     }
 
     pub fn pop(&mut self) -> Option<Vec<u8>> {
-        let (_, bytes) = self.messages.pop_front()?;
+        let (_, (_, bytes)) = self.messages.pop_first()?;
         self.size -= OVERHEAD + bytes.len();
         Some(bytes)
     }

@@ -230,6 +230,12 @@ impl Receivers {
             }
             frame
         }));
+        frames.extend(self.answers.iter().filter_map(|(frame, _)| {
+            let &StreamFrame::Tally { number, .. } = frame else { return None };
+            let time =
+                self.receivers.iter().find(|it| it.number() == Some(number))?.account.onward?;
+            Some(StreamFrame::Onward { number, time })
+        }));
         let paused = self.receivers.iter().filter(|receiver| receiver.pace.is_paused());
         frames.extend(paused.filter_map(|it| Some(StreamFrame::Pause { number: it.number()? })));
     }

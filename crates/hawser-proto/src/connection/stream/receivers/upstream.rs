@@ -78,6 +78,12 @@ impl Receivers {
         }
     }
 
+    pub fn set_onward(&mut self, stream: StreamId, time: TimeDelta) {
+        self.position(stream)
+            .into_iter()
+            .for_each(|it| self.receivers[it].account.onward = Some(time));
+    }
+
     pub fn has_origin(&self, stream: StreamId) -> bool {
         self.position(stream).is_some_and(|it| self.receivers[it].has_origin)
     }

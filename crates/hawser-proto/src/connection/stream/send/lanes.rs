@@ -11,6 +11,7 @@ use hawser_schedule::hop_repair::Source;
 use hawser_schedule::interleaving::Symbols;
 use hawser_schedule::lane::{Lane, Room};
 use hawser_wire::format::Kind;
+use hawser_wire::format::symbol::Label;
 use hawser_wire::{MAX_PATHS, Time, TimeDelta, prefetch};
 
 use super::SendStream;
@@ -20,26 +21,20 @@ use crate::connection::window::SOURCE_OVERHEAD;
 pub type Competing = [usize; MAX_PATHS];
 
 impl SendStream {
-    /// Numbers a message. Returns whether it will be sent. If no path could deliver it in time, it
+    /// Takes the next message, or one that is awaited. Returns whether it will be sent. If no path could deliver it in time, it
     /// is shed, so that it does not make later messages late too. So is one that the window has no room for.
-    pub fn send(
-        &mut self,
-        now: Time,
-        sent_at: Time,
-        message: &[u8],
-        competing: &Competing,
-    ) -> bool {
+    pub fn send(&mut self, now: Time, label: Label, message: &[u8], competing: &Competing) -> bool {
         let mut lanes = self.lanes.iter().zip(competing);
         let displaced = self.window.displaced_by(message.len());
-        if !lanes.any(|(lane, &competing)| has_room(lane, now - sent_at, competing))
+        if !lanes.any(|(lane, &competing)| has_room(lane, now - label.sent_at, competing))
             || self.would_displace_unsent(displaced.clone())
         {
-            self.window.skip(1);
+            self.window.skip((label.seq == self.next_seq()).into());
             self.budget.add_shed(message.len() + SOURCE_OVERHEAD);
             return false;
         }
         self.retire_before(displaced.end);
-        self.window.push(sent_at, message);
+        self.window.push(label, message);
         self.budget.add_message(message.len());
         // With fewer packets, a burst that is counted in packets lasts longer and costs more misses.
         // So messages share a symbol only when the operator is short of bytes.
@@ -248,7 +243,9 @@ mod tests {
             redundancy: Default::default(),
         };
         let mut stream = SendStream::new(at(0), StreamParameters::example(), &config, 1, 0);
-        [0, 20, 45].into_iter().for_each(|time| stream.window.push(at(time), &[0; 1_000]));
+        for sent_at in [0, 20, 45].map(at) {
+            stream.window.push(Label { seq: stream.next_seq(), sent_at }, &[0; 1_000]);
+        }
         stream.prepare(at(50));
         let mut sent_with = |copies| {
             let window = EncodingWindow::new(ms(40), zero, zero);

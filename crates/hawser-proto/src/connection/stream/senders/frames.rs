@@ -85,6 +85,12 @@ impl Senders {
                 sender.handle_tally(now, tally);
                 false
             }
+            (StreamFrame::Onward { time, .. }, _) => {
+                if let Some(stream) = sender.stream_mut() {
+                    stream.elsewhere.onward = time.min(stream.parameters.deadline);
+                }
+                false
+            }
             (StreamFrame::Close { .. }, State::Open(_)) if sender.closing_until.is_none() => {
                 let name = sender.name;
                 let Some(stream) = sender.stream_mut() else { return false };

@@ -12,6 +12,7 @@ use hawser_wire::format::FIRST_NUMBER;
 use hawser_wire::format::control::{HighWaterMark, NameHash, StreamFrame, Tally};
 use hawser_wire::format::hop::HopReport;
 use hawser_wire::format::packet::StreamNumber;
+use hawser_wire::format::symbol::Label;
 use hawser_wire::{
     LINK_DOWN_AFTER, MAX_PATHS, MAX_STREAMS, Priority, Seq, StreamId, TICK, Time, TimeDelta,
 };
@@ -212,6 +213,7 @@ impl Senders {
         now: Time,
         stream: StreamId,
         sent_at: Time,
+        queued_at: Time,
         message: &[u8],
     ) -> Result<Accepted, SendError> {
         let index = self.position(stream).ok_or(SendError::NoEpoch)?;
@@ -223,7 +225,8 @@ impl Senders {
         let competing = self.competing_bytes(index, message.len());
         let (stream, stats) = self.senders[index].accepting()?;
         let (seq, max_symbol) = (stream.next_seq(), stream.parameters.max_symbol);
-        let shed = has_no_time || !stream.send(now, sent_at, message, &competing);
+        stream.elsewhere.note_age(now, queued_at - sent_at);
+        let shed = has_no_time || !stream.send(now, Label { seq, sent_at }, message, &competing);
         if has_no_time {
             stream.skip(1);
         }
@@ -380,6 +383,7 @@ impl Senders {
             let is_changing = sender.closing_until.is_some() || sender.awaits_accept;
             let id = sender.stats.stream;
             let Some(stream) = sender.stream_mut() else { continue };
+            let never_came = stream.awaited.expire(now);
             stream.tick(now);
             if let Some(target) = stream.target.poll(now) {
                 events.push(id, ConnectionEvent::TargetRate(target));
@@ -387,6 +391,8 @@ impl Senders {
             if stream.is_idle() && !is_changing {
                 self.awake.remove(index);
             }
+            sender.stats.shed += never_came;
+            sender.stats.lost_upstream += never_came;
         }
         self.idle_turn = self.idle_turn.wrapping_add(1);
     }

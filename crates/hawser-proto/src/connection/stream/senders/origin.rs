@@ -2,7 +2,8 @@
 
 use hawser_wire::format::control::StreamFrame;
 use hawser_wire::format::packet::StreamNumber;
-use hawser_wire::{StreamId, Time, TimeDelta, Upstream};
+use hawser_wire::format::symbol::Label;
+use hawser_wire::{GUARD, Seq, StreamId, Time, TimeDelta, Upstream};
 
 use super::{Sender, Senders};
 use crate::event_queue::EventQueue;
@@ -40,6 +41,42 @@ impl Senders {
         sender.end_epoch(true, events);
         closed.into_iter().for_each(|it| self.remember(it));
         self.awake.insert(index);
+    }
+
+    /// See [`Connection::pass_over`](crate::Connection::pass_over).
+    pub fn pass_over(&mut self, stream: StreamId, count: u64, sent_by: Time) {
+        let sender = self.position(stream).map(|it| self.senders[it].accepting());
+        let Some(Ok((open, stats))) = sender else { return };
+        let first = open.next_seq();
+        open.skip(count);
+        open.awaited.add(first..open.next_seq(), sent_by + open.parameters.deadline - GUARD);
+        stats.sent += count;
+    }
+
+    /// See [`Connection::send_passed_over`](crate::Connection::send_passed_over).
+    pub fn send_passed_over(
+        &mut self,
+        now: Time,
+        stream: StreamId,
+        back: u64,
+        sent_at: Time,
+        message: &[u8],
+    ) {
+        let Some(index) = self.position(stream) else { return };
+        let is_paused = self.is_paused(now, stream);
+        let competing = self.competing_bytes(index, message.len());
+        let Ok((open, stats)) = self.senders[index].accepting() else { return };
+        let seq = open.next_seq().0.checked_sub(back).map(Seq);
+        if let Some(seq) = seq.filter(|&it| open.awaited.remove(it)) {
+            let is_sent = !is_paused && open.send(now, Label { seq, sent_at }, message, &competing);
+            stats.shed += u64::from(!is_sent);
+            stats.lost_upstream += u64::from(!is_sent && !is_paused);
+            stats.message_bytes += message.len() as u64;
+        }
+    }
+
+    pub fn least_delay(&self, stream: StreamId) -> Option<TimeDelta> {
+        self.senders[self.position(stream)?].stream()?.least_delay()
     }
 
     pub fn agreed_deadline(&self, stream: StreamId) -> Option<TimeDelta> {
