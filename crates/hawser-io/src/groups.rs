@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{Ipv6Addr, SocketAddr, SocketAddrV6, UdpSocket};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 
@@ -33,6 +33,9 @@ impl GroupInterface {
     /// An index that no interface has, so that the kernel refuses each send.
     pub const MISSING: u32 = i32::MAX as u32;
 
+    /// Marks an index that is only [expected](Self::expect).
+    const IS_ROUTED: u32 = 1 << 31;
+
     /// That of all the sockets with this use, also of those that are opened later.
     pub fn of(key: GroupUse) -> Self {
         let mut all = lock(&ALL);
@@ -55,7 +58,30 @@ impl GroupInterface {
 
     /// The index that was chosen.
     pub fn get(&self) -> Option<u32> {
-        Some(self.0.load(Relaxed)).filter(|&it| it != 0)
+        Some(self.0.load(Relaxed)).filter(|it| (1..Self::IS_ROUTED).contains(it))
+    }
+
+    /// Lets the routes choose, as long as this interface is up. The group's route goes with it.
+    pub fn expect(&self, index: u32) {
+        self.0.store(index | Self::IS_ROUTED, Relaxed);
+    }
+
+    /// Whether the interface that is expected is down or missing.
+    pub fn has_lost_route(&self, socket: impl AsFd) -> bool {
+        self.0.load(Relaxed).checked_sub(Self::IS_ROUTED).is_some_and(|it| !is_up(socket, it))
+    }
+}
+
+/// Whether the interface with this index is there, and is set up. Any socket will do.
+pub fn is_up(socket: impl AsFd, index: u32) -> bool {
+    let socket = socket.as_fd().as_raw_fd();
+    // SAFETY: all zeros are a valid `ifreq`, and each request reads and writes one. They wait for no lock.
+    unsafe {
+        let mut request: libc::ifreq = std::mem::zeroed();
+        request.ifr_ifru.ifru_ifindex = index as libc::c_int;
+        libc::ioctl(socket, libc::SIOCGIFNAME as _, &mut request) == 0
+            && libc::ioctl(socket, libc::SIOCGIFFLAGS as _, &mut request) == 0
+            && libc::c_int::from(request.ifr_ifru.ifru_flags) & libc::IFF_UP != 0
     }
 }
 

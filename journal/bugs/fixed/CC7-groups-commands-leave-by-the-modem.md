@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The group's route went with its interface, and the default route took its place. G18 had mended only the listening side.
 
-**Fix.** One rule now chooses the interface for both directions: `interface`, an IPv6 number, or the longest route that the group has had.
+**Fix.** One rule now chooses the interface for both directions: `interface`, an IPv6 number, or the group's route. For a route, see [VF2](VF2-group-is-sent-to-against-the-hosts-routes.md).
 
 **Limit.** With none of these, the host's routes choose, as they did. That includes a start while the routed interface is down.
 

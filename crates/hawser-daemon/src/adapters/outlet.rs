@@ -399,6 +399,10 @@ impl Outlet {
         match index {
             Some(it) if first.to.is_ipv6() => sockopt::set_ipv6_multicast_if(socket, it)?,
             Some(it) => sockopt::set_ip_multicast_if_with_ifindex(socket, any, any, it)?,
+            None if self.interface.as_ref().is_some_and(|it| it.has_lost_route(socket)) => {
+                ledger.note_error(IcmpError::RefusedHere);
+                return Err(io::ErrorKind::NetworkUnreachable.into());
+            }
             None => {}
         }
         // An error that comes later must stand for one datagram.

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::os::unix::net::UnixDatagram;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io, thread};
@@ -90,12 +91,15 @@ impl Memberships {
         let mut earlier = std::mem::take(&mut self.joined);
         for (key, gateway) in &mut self.gateways {
             let (&GroupUse::Listens(address) | &GroupUse::Sends(address, _)) = key;
-            let listens = matches!(key, GroupUse::Listens(_));
-            let index = gateway.interface(address, listens, &routes);
+            if let GroupUse::Sends(SocketAddr::V4(group), None) = key {
+                gateway.follow_route(route_to(&routes, *group.ip()));
+                continue;
+            }
+            let index = gateway.interface(address, &routes);
             gateway
                 .chosen
                 .set(index.as_ref().map(|it| *it.as_ref().unwrap_or(&GroupInterface::MISSING)));
-            if !listens {
+            if let GroupUse::Sends(..) = key {
                 continue;
             }
             let index = index
@@ -120,21 +124,31 @@ impl Memberships {
 }
 
 impl Gateway {
+    /// For a sender with no `interface`. No other route takes the place of one that has gone with its interface.
+    fn follow_route(&mut self, route: Option<(u32, &str)>) {
+        let index = |name: &str| if_nametoindex(name).unwrap_or(GroupInterface::MISSING);
+        let is_up =
+            |name| UnixDatagram::unbound().is_ok_and(|it| hawser_io::is_up(it, index(name)));
+        match (route, &self.routed) {
+            (_, Some((_, name))) if !is_up(name) => {}
+            (Some((mask, name)), _) => {
+                self.chosen.expect(index(name));
+                self.routed = Some((mask, name.into()));
+            }
+            (None, Some(_)) => self.chosen.expect(GroupInterface::MISSING),
+            (None, None) => {}
+        }
+    }
+
     /// There is none if neither its file nor a route names one.
-    fn interface(
-        &mut self,
-        group: SocketAddr,
-        listens: bool,
-        routes: &str,
-    ) -> Option<io::Result<u32>> {
+    fn interface(&mut self, group: SocketAddr, routes: &str) -> Option<io::Result<u32>> {
         match group {
             _ if self.named.is_some() => {}
             SocketAddr::V6(group) if group.scope_id() != 0 => return Some(Ok(group.scope_id())),
             SocketAddr::V6(_) => {}
             SocketAddr::V4(group) => {
                 // The route for all groups is their default route, and a restart may find no other.
-                let widest = if listens { u32::MAX << 27 } else { 0 };
-                let least = self.routed.as_ref().map_or(widest, |it| it.0);
+                let least = self.routed.as_ref().map_or(u32::MAX << 27, |it| it.0);
                 let route = route_to(routes, *group.ip()).filter(|it| it.0 >= least);
                 self.routed = route.map(|(mask, name)| (mask, name.into())).or(self.routed.take());
             }

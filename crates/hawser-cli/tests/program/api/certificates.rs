@@ -202,6 +202,16 @@ fn a_revoked_authority_lets_nobody_in_whoever_has_its_certificate() {
 }
 
 #[test]
+fn an_authority_is_revoked_although_its_signature_cannot_be_checked() {
+    let script = "make middle ca basicConstraints=CA:TRUE $ec; make own middle $leaf $ec
+        openssl x509 -in middle.crt -CA ca.crt -CAkey ca.key -set_serial 7 -sha224 >odd.crt; revoke ca odd";
+    let Some((port, relay)) = start_with_lists(script) else { return };
+    port.shell("cat ca.crt odd.crt ca.crl >clients.crt");
+    relay.reload().unwrap();
+    port.0.refuses(&format!("status {}", as_client("own", RELAY)), &["Revoked"]);
+}
+
+#[test]
 fn two_authorities_of_one_name_revoke_only_their_own_clients() {
     let script = r#"for by in old new; do
             $ec >$by.key; openssl req -x509 -key $by.key -subj /CN=port >$by.crt

@@ -336,3 +336,14 @@ fn a_reload_is_not_refused_for_a_gateway_whose_address_is_absent_as_before() {
     ends.fixture.edit("console.toml", "10.5.0.1", "10.5.0.2");
     assert!(ends.console.reload().is_err(), "a new address may be misspelt");
 }
+
+#[test]
+fn a_gateway_with_no_interface_sends_from_the_address_of_the_groups_route() {
+    let Some(()) = network() else { return };
+    switch_plc_on();
+    run("ip address add 10.9.0.7/24 dev near && ip route add 239.1.1.1 dev near src 10.9.0.7");
+    let group = "239.1.1.1:7301";
+    let (plc, ends) = (member(group.parse().unwrap()), Ends::towards(ONE_WAY, group, "5s"));
+    ends.send(0, 8);
+    assert_eq!(plc.recv_from(&mut []).unwrap().1.ip().to_string(), "10.9.0.7");
+}

@@ -5,7 +5,7 @@
 //! for their handshakes, so those use only a part of the thread.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,18 +37,21 @@ type Turn = Arc<tokio::sync::Mutex<()>>;
 pub struct Connections {
     entries: Arc<Mutex<Vec<(Client, Deadline, Turn)>>>,
     capacity: usize,
+    /// The last clients that have proved who they are, oldest first. They take no turns.
+    known: Arc<Mutex<VecDeque<Client>>>,
 }
 
 /// One connection, which leaves its table when this is dropped.
 pub struct Connection {
     table: Connections,
     deadline: Deadline,
+    client: Client,
     turn: Turn,
 }
 
 impl Connections {
     pub fn new(capacity: usize) -> Self {
-        Self { entries: Arc::default(), capacity }
+        Self { entries: Arc::default(), capacity, known: Arc::default() }
     }
 
     pub fn admit(&self, client: Client) -> Connection {
@@ -67,14 +70,27 @@ impl Connections {
         let turn =
             entries.iter().rfind(|it| it.0 == client).map(|it| it.2.clone()).unwrap_or_default();
         entries.push((client, deadline.clone(), turn.clone()));
-        Connection { table: self.clone(), deadline, turn }
+        Connection { table: self.clone(), deadline, client, turn }
     }
 }
 
 impl Connection {
+    /// Its client has proved who it is.
+    pub fn note_proof(&self) {
+        let mut known = self.table.known.lock();
+        known.retain(|&it| it != self.client);
+        if known.len() == self.table.capacity {
+            known.pop_front();
+        }
+        known.push_back(self.client);
+    }
+
     /// Waits until its handshake may begin.
     pub async fn take_turn(&self) {
         let turn = self.turn.clone().lock_owned().await;
+        if self.table.known.lock().contains(&self.client) {
+            return;
+        }
         tokio::spawn(async move {
             tokio::time::sleep(HANDSHAKE_EVERY).await;
             drop(turn);
@@ -121,6 +137,18 @@ impl Drop for Connection {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_client_that_has_not_proved_itself_waits_between_its_handshakes() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let (_entered, table) = (runtime.enter(), Connections::new(16));
+        table.admit(Client::User(1)).note_proof();
+        let all = [1, 1, 2, 2].map(|it| table.admit(Client::User(it)));
+        let context = &mut std::task::Context::from_waker(std::task::Waker::noop());
+        let begins =
+            all.each_ref().map(|it| std::pin::pin!(it.take_turn()).poll(context).is_ready());
+        assert_eq!(begins, [true, true, true, false]);
+    }
 
     #[test]
     fn a_flood_evicts_only_its_own_connections_and_never_a_busy_one() {

@@ -205,8 +205,9 @@ impl Service {
             Some(Ok(socket)) => {
                 let chain = socket.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
                 let caller = Caller::certified(chain, ports, from, [made_after, began], stalled_at);
-                if let Err(problem) = caller.may_call() {
-                    self.api.log_refusal(from, problem.message);
+                match caller.may_call() {
+                    Ok(_) => connection.note_proof(),
+                    Err(problem) => self.api.log_refusal(from, problem.message),
                 }
                 exchange(socket, connection, caller, self.router).await;
             }

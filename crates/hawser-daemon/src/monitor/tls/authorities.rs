@@ -71,7 +71,8 @@ impl Authorities {
         let mut chain = path.intermediate_certificates().chain([&**path.end_entity()]);
         !roots.any(|(root, is_revoked)| root == path.anchor() && !is_revoked)
             || chain.any(|it| {
-                Certificate::parse(&it.der()).is_none_or(|it| is_listed(&it, &self.lists))
+                Certificate::parse(&it.der())
+                    .is_none_or(|it| is_listed(&it, &self.lists, |key| is_signed_by(it.whole, key)))
             })
     }
 }
@@ -89,12 +90,16 @@ pub fn roots(file: &Path, all: &[CertificateDer<'static>]) -> Result<Arc<RootCer
 /// An authority may have several certificates. Those that it has issued fall with the last of them.
 fn revoked_among(all: &[Certificate<'_>], lists: &[List]) -> Vec<bool> {
     let issuers_of = |own: &Certificate<'_>| {
-        let is_issuer =
-            |it: &Certificate<'_>| it.subject == own.issuer && is_signed_by(own.whole, it.key);
-        Vec::from_iter((0..all.len()).filter(|&it| is_issuer(&all[it])))
+        let named = (0..all.len()).filter(|&it| all[it].subject == own.issuer);
+        let proved =
+            Vec::from_iter(named.clone().filter(|&it| is_signed_by(own.whole, all[it].key)));
+        // Nothing else checks an authority's signature, so it may be of an unknown kind.
+        if proved.is_empty() { named.collect() } else { proved }
     };
     let issuers = Vec::from_iter(all.iter().map(issuers_of));
-    let mut is_revoked = Vec::from_iter(all.iter().map(|it| is_listed(it, lists)));
+    let mut is_revoked = Vec::from_iter(all.iter().zip(&issuers).map(|(own, issuers)| {
+        is_listed(own, lists, |key| issuers.iter().any(|&it| all[it].key == key))
+    }));
     while let Some(next) = (0..all.len()).find(|&it| {
         !is_revoked[it] && !issuers[it].is_empty() && issuers[it].iter().all(|&it| is_revoked[it])
     }) {
@@ -103,10 +108,14 @@ fn revoked_among(all: &[Certificate<'_>], lists: &[List]) -> Vec<bool> {
     is_revoked
 }
 
-fn is_listed(certificate: &Certificate<'_>, lists: &[List]) -> bool {
+fn is_listed(
+    certificate: &Certificate<'_>,
+    lists: &[List],
+    is_issuer: impl Fn(&[u8]) -> bool,
+) -> bool {
     lists.iter().any(|List { entries, signer }| {
         entries.issuer() == certificate.issuer
             && !matches!(entries.find_serial(certificate.serial), Ok(None))
-            && signer.as_ref().is_none_or(|key| is_signed_by(certificate.whole, key))
+            && signer.as_deref().is_none_or(&is_issuer)
     })
 }
