@@ -25,7 +25,6 @@ use serde::Serialize;
 pub use self::against_copies::{Comparison, Worse, against_copies};
 pub use self::draw::{draw, draw_with_room};
 pub use self::networks::draw_network;
-use crate::checker::Offence;
 use crate::scenario::Scenario;
 
 /// The time after which one failing scenario is shrunk no further.
@@ -69,11 +68,7 @@ struct Trial {
 impl Trial {
     fn of(scenario: &Scenario) -> Self {
         match catch_unwind(|| crate::run(scenario).report) {
-            Ok(mut report) => {
-                // An overloaded thread reports losses late (D3, D10). It must still report them all.
-                if threads::has_threads(scenario) {
-                    report.failures.retain(|it| !it.contains(&Offence::LossOverdue.to_string()));
-                }
+            Ok(report) => {
                 let on_time = report.sent - report.left_out - report.missed;
                 Self { sent: report.sent, on_time, failures: report.failures }
             }

@@ -29,7 +29,7 @@ pub(super) fn add_threads(mut scenario: Scenario) -> Scenario {
     scenario
 }
 
-pub(super) fn has_threads(scenario: &Scenario) -> bool {
+fn has_threads(scenario: &Scenario) -> bool {
     scenario.sender_thread.or(scenario.receiver_thread).or(scenario.relay_thread).is_some()
 }
 
