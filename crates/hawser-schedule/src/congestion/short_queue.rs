@@ -52,6 +52,8 @@ const SAME_RATE: f64 = 1.05;
 const MAX_DOUBTS: u32 = 8;
 /// A queue this long is one that the controller sees.
 const DEEP_QUEUE: TimeDelta = TimeDelta::from_millis(12);
+/// It must last for so many intervals. A link that holds everything back for a while shows the same delay in one.
+const DEEP_INTERVALS: usize = 2;
 /// A deep queue is remembered for so many intervals, which is about 10 s. So is a limit that is not needed.
 const MEMORY: u32 = 500;
 
@@ -87,8 +89,8 @@ impl ShortQueue {
         self.count = (self.count + 1).min(LOSS_FILTER);
         let (interval, evidence) = (history.last(), Evidence { history, count: self.count });
         let sustained = evidence.sustained_rate();
-        self.deep_for =
-            if interval.queue > DEEP_QUEUE { MEMORY } else { self.deep_for.saturating_sub(1) };
+        let is_deep = history.newest(DEEP_INTERVALS).all(|it| it.queue > DEEP_QUEUE);
+        self.deep_for = if is_deep { MEMORY } else { self.deep_for.saturating_sub(1) };
         self.best_rate = self.best_rate.max(sustained);
         let limit = match self.limit {
             Some(limit) => limit.after(interval, sustained),

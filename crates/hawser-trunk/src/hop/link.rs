@@ -251,7 +251,9 @@ impl Link {
                     ..Transmit::new(socket, self.address, self.local_ip, range)
                 }
             };
+        let mut packed = 0;
         self.packer.pack(is_shared, outbox, |datagram, range, has_symbols, scratch| {
+            packed += datagram.len();
             if datagram.len() > longest.0 {
                 longest = (datagram.len(), number);
             }
@@ -261,8 +263,9 @@ impl Link {
         let Outbox { bytes, transmits, scratch, .. } = outbox;
         let headers = wire_len(self.address, 0);
         self.discovery.handle_sent(self.heard, longest.1, headers + longest.0);
-        let probe =
-            self.limits.take().and_then(|it| self.discovery.poll_probe(self.heard, number, it));
+        let limits =
+            self.limits.take().filter(|&it| !self.discovery.is_crowded(self.heard, packed, it));
+        let probe = limits.and_then(|it| self.discovery.poll_probe(self.heard, number, it));
         if let Some(size) = probe {
             let range = bytes.len()..bytes.len() + size - headers;
             bytes.extend([0; trunk::HEAD_LEN]);

@@ -82,6 +82,8 @@ pub struct MtuDiscovery {
     /// How many probes in a row have had no Ack.
     unanswered: u32,
     probe_at: Time,
+    /// When a probe last had little ahead of it.
+    had_room_at: Time,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -112,6 +114,7 @@ impl Default for MtuDiscovery {
             probe: None,
             unanswered: 0,
             probe_at: Time::default(),
+            had_room_at: Time::default(),
         }
     }
 }
@@ -219,6 +222,16 @@ impl MtuDiscovery {
 
     fn within_hold(&self, size: usize) -> usize {
         self.hold.map_or(size, |(most, _)| size.min(most))
+    }
+
+    /// Notes that `bytes` have been sent. Returns whether a probe should wait for them to leave: the short queue of a
+    /// thin hop would drop it, and its size would seem too long. It waits for no longer than [`PROBE_TIMEOUT`].
+    pub fn is_crowded(&mut self, now: Time, bytes: usize, limits: HopLimits) -> bool {
+        let is_thin = limits.rate.time_for(limits.mtu.into()) > CHEAP_PROBE;
+        if !is_thin || bytes <= BASE_MTU {
+            self.had_room_at = now;
+        }
+        is_thin && bytes > BASE_MTU && now - self.had_room_at < PROBE_TIMEOUT
     }
 
     /// The size of the probe that is due, if one is. It must be sent with this packet `number`.
