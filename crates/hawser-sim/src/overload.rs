@@ -191,13 +191,18 @@ impl Thread {
             Case::Overload(times) => {
                 let seconds = if times == 2 { warm(2.0) } else { 1.0 };
                 let report = play([times.into(), 0.0], [0.3, seconds], "").report;
-                let counted = report.timeline.iter().filter(|it| it.at_s >= warm(0.3));
-                let [missed, sent] =
-                    counted.fold([0; 2], |sum, it| [sum[0] + it.missed, sum[1] + it.sent]);
-                let (video, commands) =
-                    (1.0 - missed as f64 / sent as f64, report.also["commands"].on_time);
-                let wanted = if node == Node::Receiver { 60.0 } else { 80.0 };
-                let video = least("video, % of capacity", 100.0 * video * f64::from(times), wanted);
+                let video = |figure, within: std::ops::Range<f64>| {
+                    let counted = report.timeline.iter().filter(|it| within.contains(&it.at_s));
+                    let [missed, sent] =
+                        counted.fold([0; 2], |sum, it| [sum[0] + it.missed, sum[1] + it.sent]);
+                    let share = (1.0 - missed as f64 / sent as f64) * f64::from(times);
+                    least(figure, 100.0 * share, if node == Node::Receiver { 60.0 } else { 80.0 })
+                };
+                let is_relay = node == Node::Relay;
+                let first = Bar { is_aim: is_relay, ..video("video, % of capacity", 0.3..2.0) };
+                let later = is_relay.then(|| video("the same after 2.3 s", warm(0.3)..seconds));
+                let video = [first].into_iter().chain(later).filter(|_| times == 2);
+                let commands = report.also["commands"].on_time;
                 let late = report.offences.values().sum::<u64>() as f64;
                 let is_aim = times > 2 && node != Node::Sender;
                 let bars = [
@@ -205,7 +210,7 @@ impl Thread {
                     most("losses reported late", late, 0.0),
                 ];
                 let bars = bars.into_iter().map(|bar| Bar { is_aim, ..bar });
-                (times == 2).then_some(video).into_iter().chain(bars).collect()
+                video.chain(bars).collect()
             }
             Case::Relief => {
                 let worst = play([0.8, 1.2], [1.5, 2.2].map(warm), "").report.worst_stream_on_time;

@@ -1,17 +1,15 @@
-//! The files of `scenarios/edge/`, with fewer streams. Each is judged by the rule of [`hawser_testkit::seeds`].
+//! The files of `scenarios/edge/`. Each is judged by the rule of [`hawser_testkit::seeds`].
 
 mod demands;
 
 use std::path::Path;
 
-use hawser_sim::scenario::{Overrides, Scenario};
+use hawser_sim::scenario::Scenario;
 use hawser_testkit::seeds::on_seeds;
 
-fn play(file: &str, streams: usize) {
+fn play(file: &str) {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/edge");
     let scenario = Scenario::load(&folder.join(file)).unwrap();
-    let scenario =
-        scenario.with(Overrides { streams: Some(streams), ..Overrides::default() }).unwrap();
     on_seeds([scenario.seed], |run| {
         let report = hawser_sim::run(&Scenario { seed: run.seed, ..scenario.clone() }).report;
         demands::state(run, &report, |_, _| {});
@@ -19,23 +17,22 @@ fn play(file: &str, streams: usize) {
 }
 
 macro_rules! files {
-    ($($name:ident = $file:literal with $streams:literal,)*) => {$(
+    ($($name:ident = $file:literal,)*) => {$(
         #[test]
         fn $name() {
-            play(concat!($file, ".toml"), $streams);
+            play(concat!($file, ".toml"));
         }
     )*};
 }
 
-// Twelve cranes share a radio.
 files! {
-    commands_alone = "commands-alone" with 24,
-    fades = "fades" with 4,
-    fades_of_20_ms = "fades-of-20-ms" with 4,
-    fades_uplink = "fades-uplink" with 4,
-    jitter_spells = "jitter-spells" with 8,
-    no_feedback = "no-feedback" with 4,
-    random_bursts = "random-bursts" with 4,
-    shared_radios = "shared-radios" with 12,
-    tight_radios = "tight-radios" with 12,
+    commands_alone = "commands-alone",
+    fades = "fades",
+    fades_of_20_ms = "fades-of-20-ms",
+    fades_uplink = "fades-uplink",
+    jitter_spells = "jitter-spells",
+    no_feedback = "no-feedback",
+    random_bursts = "random-bursts",
+    shared_radios = "shared-radios",
+    tight_radios = "tight-radios",
 }

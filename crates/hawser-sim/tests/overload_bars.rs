@@ -14,6 +14,11 @@ fn keeps_its_bars(node: Node) {
                 _ if is_aim && name.contains("100 ms: video lost") => {
                     run.at_most(&name, value, limit).known_bug("D1", 97.0);
                 }
+                _ if is_aim && name.contains("video, % of capacity") => {
+                    run.share_of_each_run(&name, value / 100.0, limit / 100.0)
+                        .known_bug("D13", 0.6)
+                        .at_worst(0.52);
+                }
                 _ if is_aim => {}
                 true => _ = run.share_of_each_run(&name, value / 100.0, limit / 100.0),
                 false => _ = run.at_most(&name, value, limit),

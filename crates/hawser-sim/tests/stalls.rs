@@ -371,6 +371,8 @@ fn a_sender_with_a_quarter_of_its_core_keeps_some_streams_whole() {
         let outcome = play(run, Sender, &with_commands(40), (0.5, 2.5), &stalls(9, 12));
         run.share("commands", commands(&outcome), 0.999);
         run.at_least("whole", outcome.report.whole_streams as f64, 1.0).known_bug("D3", 0.0);
+        // That ceiling bounds nothing, so this holds what it does carry.
+        run.share_of_each_run("video", outcome.report.on_time, 0.067);
     });
 }
 
@@ -556,7 +558,7 @@ fn a_receiver_keeps_the_commands_from_the_start_of_an_overload() {
 fn a_receiver_keeps_the_commands_from_the_start_of_a_fourfold_overload() {
     on_seeds([1], |run| {
         let outcome = play(run, Receiver, &with_commands(72), (0.0, 0.8), "");
-        run.share("commands", commands(&outcome), 0.999).known_bug("O9", 0.914);
+        run.share("commands", commands(&outcome), 0.999).known_bug("O9", 0.924).at_worst(0.92);
     });
 }
 
@@ -659,8 +661,10 @@ fn cranes_that_fill_a_thread_do_not_stop_a_neighbour_of_low_priority() {
         [[streams.also]]\nname = 'upload'\npriority = 'low'
         traffic = 'steady'\npps = 500\nbytes = 300\n";
         let streams = upload.to_owned() + &claimants(20, 3_000, 1_200);
-        let on_time = play(run, Receiver, &streams, (1.0, 1.5), "").report.also["upload"].on_time;
-        run.share("upload", on_time, 0.999).known_bug("O5", 0.0);
+        let report = play(run, Receiver, &streams, (1.0, 1.5), "").report;
+        run.share("upload", report.also["upload"].on_time, 0.999).known_bug("O5", 0.0);
+        // That ceiling bounds nothing. So this holds what the thread carries in the upload's place.
+        run.share_of_each_run("the others", report.also["claimed"].on_time, 0.6);
     });
 }
 

@@ -10,12 +10,17 @@ fn assert_losses_are_reported_within_100_ms(stand_still: impl Fn(&mut Rig, bool)
     on_seeds([1], |run| {
         let mut rig = Setup::kestrel(run.seed).losing(0.0).streams(1, 500).open();
         stand_still(&mut rig, true);
-        rig.run(300 * MS);
-        let reported = rig.losses()[MAIN];
-        stand_still(&mut rig, false);
+        let mut first_ms = None;
+        for ms in 1..=1_000 {
+            rig.run(MS);
+            first_ms = first_ms.or((rig.losses()[MAIN] > 0).then_some(ms));
+            if ms == 300 {
+                stand_still(&mut rig, false);
+            }
+        }
         rig.settle();
-        assert!(rig.losses()[MAIN] > 0);
-        run.at_least("reported", reported as f64, 1.0).known_bug("U4", 0.0);
+        run.at_most("ms to the first report", first_ms.unwrap().into(), 300.0)
+            .known_bug("U4", 340.0);
     });
 }
 
