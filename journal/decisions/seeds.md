@@ -129,4 +129,16 @@ The rule now allows none of those. What that showed:
 The fix of [GD5](../bugs/fixed/GD5-junk-at-one-path-stops-the-others.md) broke four of the tightened figures. They were first given more room, which a second reader (a model) refused. So that fix was taken back, and they stand.
 S8's ECN case was first tightened from only one of its four figures. Another was 48 all along, so it keeps a worst run of 50, and is broken on its own seed.
 
-Still loose: the edge files at full size, the swarm's excuse for threads (Z7), the relay's warm-up, the formula of `random_pauses.rs`, the ceilings of N20, O9 and `k9-network-901043`, three ceilings of zero, and the ignored bars of the survey and of incidents.
+These were put back later:
+
+| what | today |
+| --- | --- |
+| the edge files at full size | All pass, for about 1,000 core-seconds more. `recorded-5g` is not shipped, since its recording is not ours |
+| the swarm's excuse for threads | Gone. Seed 221 of CI's 600 then fails, and is bounded as a file (Z7) |
+| a relay's video from 0.3 s on | 53 to 88% of its capacity, for 80% (D13). The bar from 2.3 s on stays beside it |
+| O9's ceiling of 0.924 | The mean is 0.934, and the worst run 0.923. It is still played in one phase only |
+| that of 0.9928 for `k9-network-901043` | The mean is 0.9935, and the worst run 0.9918 |
+| U4's ceiling of zero | The figure is now the time to the first report: 301 to 333 ms, for a standstill of 300 |
+| those of D3 and O5 | Both figures are zero on every seed. Each test now also holds what the thread does carry |
+
+Still loose: the formula of `random_pauses.rs`, the ceiling of N20, and the ignored bar of incidents. The survey's bar is in CI only in virtual time.

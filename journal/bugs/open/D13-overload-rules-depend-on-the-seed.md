@@ -34,6 +34,11 @@ That is near its ceiling of 92%: the thread still needs over a second to pause e
 
 The fix of [A5](../fixed/A5-unordered-losses-wait-in-overload.md) gives losses room of their own in a round of polling. `a_stream_that_takes_all_of_a_connections_time_does_not_delay_anothers_loss_reports` then passed on all eight seeds in one build, and on seven in a later one. So its ceiling stays.
 
+## A relay's first seconds
+
+At twice its capacity, a relay should carry 80% of that in video from 0.3 s on. From 0.3 to 2 s it carries 53 to 88% on the eight seeds, and from 2.3 s on it keeps the bar.
+`a_relay_keeps_its_bars` judges both times again, and the first is expected to fail. No fix was tried.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see
@@ -41,5 +46,6 @@ The fix of [A5](../fixed/A5-unordered-losses-wait-in-overload.md) gives losses r
 | when | what happens | what to do |
 | --- | --- | --- |
 | A relay's socket fills in its stall | Cranes that have no other path also lose the last 20 ms of the stall, which could still have been in time | Use a second path |
+| A relay gets twice its capacity from the start | In the first two seconds, it may carry video for only half of its capacity | Use a second path |
 | A nearly full receiver stalls often | It pauses a few streams though it could catch up, and can miss up to 13% of commands | Give each token only the `rate` that it needs |
 | A sender's overload begins, or a full sender stalls | Video of high priority misses up to 0.4% at first, and with stalls up to a quarter | Give each token only the `rate` that it needs |

@@ -1,11 +1,30 @@
 # Z42. Some random scenarios fail, and are not traced
 
-Status: open
+Status: fixed in part
 
 **Found by** a review of the manual, the tests and the journal (a model).
 
-**Fix.** Not tried yet.
+**Fixed.** Both are in `crates/hawser-sim/tests/found/`.
 
-**Test.** Five such scenarios are in `tests/open-bugs/regressions`, for `hawser sim`. About one in 1,750 fails, none on safety.
+| seed | cause | fix | of 60 other seeds, those that fail before and after |
+| --- | --- | --- | --- |
+| 6100001849 | After a fall of the MTU, each probe left right behind a message's parts. The queue of 3 ms on a hop of 2 Mbit/s has room for neither | On a thin hop, a probe waits up to 100 ms for a turn with little data | 60, 1 |
+| 6100000336 | One report of held packets counted as a deep queue. That ended the pacing for a short queue, for 10 s | A deep queue must show in two intervals in a row | 55, 0 |
+
+**Left.** 30,000 seeds from 7300000000 on were played before those two fixes. None broke safety. 45 failed, and 37 of those only report losses late on a thread that is short of time (Z7).
+These are the rest, with three older seeds. All but the last two are expected failures in `crates/hawser-sim/tests/open/`.
+
+| seed | what the trace shows | bug |
+| --- | --- | --- |
+| 6100002952 | The restarted receiver's first cookie arrives after 1,044 ms, on an only path with bursts of 20 | S23 |
+| 6100001574, 7300002880 | The handshakes go over round trips of 92 and 172 ms | O10 |
+| 7300018202 | Under a budget, the only copy stays on a path that loses 6%, with no repairs | S11 |
+| 7300018573 | After a fall of the rate, a stream beside an upload gets almost no repairs | S11 |
+| 6100008767 | The commands just before a cut are named late, since no check confirms them. Beside another stream, that reaches back 20 ms further | this |
+| 7300001994 | After a pause of 1.6 s that begins 25 ms into the session, most messages that take 50 ms count as late for 404 ms. Why the clock's bound is so cautious was not found | this |
+| 7300013695 | 9 to 22 commands in a row are lost, although both paths carry them without loss. An upload's queue has just drained, and the round trip has halved. By reading, that is taken for a pause | this |
+| 7300021696 | Eight more misses after many brief faults. Not traced | this |
+| 7300026045 | With no `rate`, messages of 64 KB overflow a queue of 3 ms from the start. That loses 6% of the packets, which is too little to set a limit | S7 |
+| 7300027553 | Four commands are lost in the first 30 ms, while an upload of eleven times the path's rate begins | S10, by likeness |
 
 [The README](../../../README.md#known-issues) lists it.

@@ -6,6 +6,6 @@ Status: open
 
 **Fix.** Not tried yet.
 
-**Test.** None yet.
+**Test.** `edge.rs` now plays it at full size. The mean of its eight seeds keeps the limit, so that passes. A single seed can still miss it by a hair.
 
 [The README](../../../README.md#known-issues) lists it.

@@ -180,6 +180,7 @@ key = {{ file = "keys/{name}.key" }}
 name = "{peer}"
 
 # One end is the initiator, which starts the handshake, and the other is the responder.
+# Either may send. In a port, the centre is the initiator, as `hawser fleet` writes it.
 role = "{role}"
 
 # The same at both ends, and no other connection's on the same relays.
