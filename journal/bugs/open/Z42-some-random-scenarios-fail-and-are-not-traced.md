@@ -9,7 +9,7 @@ Status: fixed in part
 | seed | cause | fix | of 60 other seeds, those that fail before and after |
 | --- | --- | --- | --- |
 | 6100001849 | After a fall of the MTU, each probe left right behind a message's parts. The queue of 3 ms on a hop of 2 Mbit/s has room for neither | On a thin hop, a probe waits up to 100 ms for a turn with little data | 60, 1 |
-| 6100000336 | One report of held packets counted as a deep queue. That ended the pacing for a short queue, for 10 s | A deep queue must show in two intervals in a row | 55, 0 |
+| 6100000336 | One report of held packets counted as a deep queue. That ended the pacing for a short queue, for 10 s | To be remembered, a deep queue must show in two intervals in a row | 55; none of the eight played after |
 
 **Left.** 30,000 seeds from 7300000000 on were played before those two fixes. None broke safety. 45 failed, and 37 of those only report losses late on a thread that is short of time (Z7).
 These are the rest, with three older seeds. All but the last two are expected failures in `crates/hawser-sim/tests/open/`.

@@ -52,7 +52,7 @@ const SAME_RATE: f64 = 1.05;
 const MAX_DOUBTS: u32 = 8;
 /// A queue this long is one that the controller sees.
 const DEEP_QUEUE: TimeDelta = TimeDelta::from_millis(12);
-/// It must last for so many intervals. A link that holds everything back for a while shows the same delay in one.
+/// To be remembered, it must last for so many intervals. A link that holds everything back for a while shows the same delay in one.
 const DEEP_INTERVALS: usize = 2;
 /// A deep queue is remembered for so many intervals, which is about 10 s. So is a limit that is not needed.
 const MEMORY: u32 = 500;
@@ -100,6 +100,7 @@ impl ShortQueue {
         };
         let limit = limit.filter(|it| {
             self.deep_for == 0
+                && interval.queue <= DEEP_QUEUE
                 && it.rate < ceiling * SLOW_LINK
                 && self.best_rate <= it.measured * DIP
         });
