@@ -17,4 +17,4 @@ A liar that forwards the first copy too could be caught, but it can as well wait
 
 **Tests of the bounds.** `no_lie_about_receipts_is_worse_than_a_cut` and `a_receipt_counts_only_for_its_own_path_and_can_ask_for_only_so_much`. Both run the ends' own code in the simulator. No relay has lied on real processes.
 
-[The manual](../../../docs/security.md#who-is-trusted-with-what) lists it.
+[The manual](../../../docs/limits.md#what-no-transport-can-do) lists it.

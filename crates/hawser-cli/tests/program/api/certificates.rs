@@ -204,7 +204,8 @@ fn a_revoked_authority_lets_nobody_in_whoever_has_its_certificate() {
 #[test]
 fn an_authority_is_revoked_although_its_signature_cannot_be_checked() {
     let script = "make middle ca basicConstraints=CA:TRUE $ec; make own middle $leaf $ec
-        openssl x509 -in middle.crt -CA ca.crt -CAkey ca.key -set_serial 7 -sha224 >odd.crt; revoke ca odd";
+        openssl req -x509 -key middle.key -subj /CN=middle -CA ca.crt -CAkey ca.key -sha224 >odd.crt
+        revoke ca odd";
     let Some((port, relay)) = start_with_lists(script) else { return };
     port.shell("cat ca.crt odd.crt ca.crl >clients.crt");
     relay.reload().unwrap();
