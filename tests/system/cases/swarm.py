@@ -156,6 +156,11 @@ def judge(record: Record) -> Judgement:
                 began = None
         return spans
 
+    def down_cut(node: str, t: float) -> Note | None:
+        """The cut that kept a console from hearing at this time."""
+        links = [it for it in record if it["kind"] in ("cut", "heal") and it["node"] == node and it["t"] < t]
+        return links[-1] if links and "down" in links[-1].get("ways", []) else None
+
     takes, releases = of(record, "command", verb="take"), of(record, "command", verb="release")
     for before, it in zip(reigns[1:], reigns[2:]):
         old, new = before["console"], it["console"]
@@ -177,9 +182,8 @@ def judge(record: Record) -> Judgement:
             is_releasing = any(
                 c["node"] == old and not c["ok"] and c["began"] < it["t"] and c["t"] > before["t"] for c in releases
             )
-            links = [n for n in record if n["kind"] in ("cut", "heal") and n["node"] == old]
-            link = next((n for n in reversed(links) if n["t"] < it["t"] - SLACK), {})
-            is_deaf = "down" in link.get("ways", []) and link["t"] < it["t"] - TAKEOVER_AFTER
+            link, link_of_new = (down_cut(node, it["t"] - SLACK) for node in (old, new))
+            is_deaf = link and link["t"] < it["t"] - TAKEOVER_AFTER - SLACK and not link_of_new
             if not is_deaf and (heard or not (silent or is_releasing)):
                 fail("reason", it, f"{new} got the crane from {old} with no take, silence or deafness")
     for it in takes:

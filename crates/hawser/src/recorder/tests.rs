@@ -233,6 +233,7 @@ fn an_overload_is_reported_while_it_lasts_and_each_loss_once() {
         (it.video.lost, it.video.paused) = (it.video.lost + 9, it.video.paused + 9)
     });
     assert_eq!(bench.recorder.incidents, 2);
+    assert_eq!(bench.news.iter().filter(|it| matches!(it, News::Incident(_))).count(), 2);
     let incidents = bench.incidents();
     assert!(incidents.iter().all(|it| it.cause == Cause::Overloaded));
     assert_eq!(incidents.iter().map(|it| it.lost).sum::<u64>(), 4_500);
@@ -253,28 +254,28 @@ fn only_a_lasting_change_of_a_path_is_news() {
 #[test]
 fn each_second_is_good_bad_unavailable_or_on_standby() {
     let mut bench = Bench::new();
-    // The first second had the wait for the epochs.
-    bench.recorder.seconds.total = ServiceSeconds { good: 5.0, ..Default::default() };
     let seconds = |bench: &Bench| {
         let ServiceSeconds { good, bad, unavailable, standby } = bench.recorder.seconds();
         [good, bad, unavailable, standby].map(|it| it.round() as u32)
     };
+    // The first second had the wait for the epochs.
+    assert_eq!(seconds(&bench), [4, 1, 0, 0]);
     bench.commands.lost += 1;
     bench.flow(20, |_| ());
     bench.commands.lost += 2;
     bench.flow(20, |_| ());
-    assert_eq!(seconds(&bench), [6, 1, 0, 0]);
+    assert_eq!(seconds(&bench), [5, 2, 0, 0]);
     bench.silence(600, 0);
-    assert_eq!(seconds(&bench), [6, 1, 30, 0]);
+    assert_eq!(seconds(&bench), [5, 2, 30, 0]);
     // The peer is heard, but nothing reaches it.
     (bench.vitals.has_path, bench.confirms) = (false, false);
     bench.flow(60, |it| it.vitals.unanswered = it.vitals.unanswered + STEP);
-    assert_eq!(seconds(&bench), [6, 1, 33, 0]);
+    assert_eq!(seconds(&bench), [5, 2, 33, 0]);
     // A standby that loses its own links knows nothing of the crane.
     for contact in [Contact::Standby, Contact::Searching, Contact::Waiting] {
         bench.flow(40, |it| it.vitals.contact = contact);
     }
-    assert_eq!(seconds(&bench), [6, 1, 35, 4]);
+    assert_eq!(seconds(&bench), [5, 2, 35, 4]);
 }
 
 #[test]

@@ -63,8 +63,8 @@ impl Site {
         (0..2).map(|it| 1.0 - got[it] as f64 / sent[it] as f64).fold(0.0, f64::max)
     }
 
-    /// Returns the worst error of a rate, and whether the verdict agrees or is that the survey cannot tell.
-    fn check(&self, cores: &RwLock<()>) -> (f64, bool) {
+    /// Returns the worst error of a rate, and whether the verdict agrees, if the survey can tell.
+    fn check(&self, cores: &RwLock<()>) -> (f64, Option<bool>) {
         let (fixture, in_real_time) = (Fixture::new(), cores.read());
         let [fronts, centre] = [(); 2].map(|()| [(); 3].map(|()| reserve_address()));
         let real = self.scenario(self.seed, None);
@@ -120,7 +120,7 @@ impl Site {
             foretold * 100.0,
             missed * 100.0
         );
-        (error, verdict["is_close"] == true || fits == (missed <= 0.001))
+        (error, (verdict["is_close"] == false).then_some(fits == (missed <= 0.001)))
     }
 }
 
@@ -168,5 +168,7 @@ fn ten_sites_get_their_rates_and_a_verdict_that_real_runs_bear_out() {
         let check = |it| scope.spawn(move || Site::draw(first + it as u64).check(cores));
         std::array::from_fn::<_, 10, _>(check).map(|it| it.join().unwrap())
     });
-    assert!(results.iter().all(|&(error, agrees)| error <= 0.1 && agrees));
+    assert!(results.iter().all(|&(error, agrees)| error <= 0.1 && agrees != Some(false)));
+    let untold = results.iter().filter(|it| it.1.is_none()).count();
+    assert!(untold <= 4, "{untold} sites got no verdict");
 }
