@@ -75,3 +75,17 @@ tests:
         eval_time: 16m
         exp_samples:
           - { labels: "{}", value: 3 }
+
+  # A quarter of the seconds are bad, and the connection starts again as in the last test.
+  - interval: 30s
+    input_series:
+      - { series: 'up{job="hawser",instance="north"}', values: 1+0x40 }
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="north",role="initiator",id="4",peer="fading",quality="good"}'
+        values: _ 22.5 _ 67.5 _ 112.5 _ 157.5 _ 202.5 _ 247.5 _ 292.5 _ 337.5 _ 27 _ 72 _ 117 _ 162
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="north",role="initiator",id="4",peer="fading",quality="bad"}'
+        values: _ 7.5 _ 22.5 _ 37.5 _ 52.5 _ 67.5 _ 82.5 _ 97.5 _ 112.5 _ 9 _ 24 _ 39 _ 54
+    promql_expr_test:
+      - expr: round(1000 * peer:hawser_crane_available:ratio4m)
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{peer="fading"}', value: 875 }

@@ -17,7 +17,9 @@ groups:
       - record: instance_peer_quality:hawser_crane_seconds:ratio4m
         expr: |
           (
-            clamp(1 - (1 - rate(hawser_crane_seconds_total{quality=~"good|bad"}[5m])) * 5 / 4, 0, 1)
+            rate(hawser_crane_seconds_total{quality=~"good|bad"}[5m])
+              * ignoring (quality) group_left ()
+                clamp((5 - 1 / sum without (quality) (rate(hawser_crane_seconds_total{quality=~"good|bad"}[5m]))) / 4, 0, 1)
               and ignoring (quality) sum without (quality) (resets(hawser_crane_seconds_total[5m])) > 0
               and ignoring (quality) sum without (quality) (hawser_crane_seconds_total)
                 < max without (quality) (timestamp(hawser_crane_seconds_total) - timestamp(hawser_crane_seconds_total offset 4m))

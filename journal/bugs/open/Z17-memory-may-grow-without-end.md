@@ -4,7 +4,7 @@ Status: open
 
 **Found by** a review of the manual, the tests and the journal (a model).
 
-**Fix.** Not tried yet.
+**Fix.** Not tried yet. A soak of an hour at 4af150ae gave no figures: its load program ends itself after 3,600 s, just before the record is read.
 
 **Test.** None yet.
 
