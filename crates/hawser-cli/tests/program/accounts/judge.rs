@@ -55,33 +55,26 @@ impl Records {
 
     /// The first disagreement.
     pub fn judge(&self) -> Result<(), String> {
-        let (mut least, mut most, mut late) = (0, 0, 0);
+        let (mut missed, mut late) = (0, 0);
         for it in &self.epochs {
             it.judge(self.hears_of_all).map_err(|words| format!("{words}, in {it:?}"))?;
-            // A linked reader may end before it has read how far an epoch got.
-            let unknown = if it.end().is_some() { 0 } else { it.at_sender[2] };
-            least += it.missed().saturating_sub(unknown);
-            most += it.missed();
+            missed += it.missed();
             late += it.late().len() as u64;
         }
         let [counted_lost, counted_late] = self.counted;
         rule!(
-            (least..=most).contains(&counted_lost),
-            "the receiver counts {counted_lost} as lost, and the readers lack {least} to {most}"
+            counted_lost == missed,
+            "the receiver counts {counted_lost} as lost, and the readers lack {missed}"
         );
-        let knows_all = self.hears_of_all[1] || self.epochs.iter().all(|it| it.log.is_some());
         rule!(
-            counted_late == late || (counted_late > late && !knows_all),
+            counted_late == late,
             "the receiver counts {counted_late} as late, and {late} were named"
         );
         // A message can prove late after its sender has heard that it was read.
         let beyond =
             |it: &OfEpoch| it.at_sender[1].saturating_sub(it.missed() + it.late().len() as u64);
         let beyond: u64 = self.epochs.iter().map(beyond).sum();
-        rule!(
-            beyond <= counted_late - late,
-            "the sender counts {beyond} too many as lost: {self:?}"
-        );
+        rule!(beyond == 0, "the sender counts {beyond} too many as lost: {self:?}");
         Ok(())
     }
 }

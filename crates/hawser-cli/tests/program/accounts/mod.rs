@@ -12,7 +12,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
-use hawser::{Endpoint, Epoch, Sender};
+use hawser::{Endpoint, Epoch, Event, Sender};
 use hawser_daemon::monitor::{EndpointStatus, Target};
 use hawser_testkit::{TIMEOUT, eventually};
 
@@ -102,7 +102,8 @@ impl Run {
         let sender = _program.peers()[0].streams()[0].sender().unwrap();
         let mut reader = Reader::new(adapter, fixture.path("crane.sock"));
         reader.records.hears_of_all = match adapter {
-            Adapter::Ring | Adapter::Linked => [true, !readers_die],
+            Adapter::Linked => [true; 2],
+            Adapter::Ring => [true, !readers_die],
             Adapter::Framed => [!readers_die; 2],
             _ => [false; 2],
         };
@@ -172,13 +173,25 @@ impl Run {
     }
 
     /// A reload at one end ends it, either with messages on their way or once all are settled.
-    fn play_epoch(&mut self, deadline_ms: u64, ends_at_crane: bool, is_calm: bool) {
+    fn play_epoch(
+        &mut self,
+        deadline_ms: u64,
+        (ends_at_crane, is_calm): (bool, bool),
+        ends_with_reader: bool,
+    ) -> Epoch {
         let epoch = self.sender.wait_for_epoch(TIMEOUT).unwrap();
         let before = self.outcomes_at_sender();
         (0..self.rng.u8(4..12)).for_each(|_| self.step());
         self.get_one_through(epoch);
         (0..self.rng.u8(4..12)).for_each(|_| self.step());
         self.send(20);
+        if ends_with_reader {
+            self.reader.start(&self.crane);
+            eventually("the reader has the epoch", || {
+                self.reader.read(30);
+                self.reader.epoch == Some(epoch)
+            });
+        }
         if is_calm {
             assert_eq!(self.outcomes_at_sender()[2], before[2]);
         }
@@ -193,6 +206,7 @@ impl Run {
         eventually("the next begins", || self.sender.wait_for_epoch(TIMEOUT).unwrap() != epoch);
         let after = self.outcomes_at_sender();
         self.reader.records.of(epoch).at_sender = std::array::from_fn(|it| after[it] - before[it]);
+        epoch
     }
 }
 
@@ -210,9 +224,13 @@ fn play(adapter: Adapter, seed: u64) {
     });
     let mut endings = [(true, true), (true, false), (false, true), (false, false)];
     run.rng.shuffle(&mut endings);
-    for (deadline_ms, (ends_at_crane, is_calm)) in (DEADLINE_MS + 1..).zip(endings) {
-        run.play_epoch(deadline_ms, ends_at_crane, is_calm);
+    for (deadline_ms, ending) in (DEADLINE_MS + 1..).zip(endings) {
+        run.play_epoch(deadline_ms, ending, false);
     }
+    // A program on a ring hears nothing of an epoch that ended before it attached. Here one stays to the end, so it
+    // and its predecessors must have heard of every number.
+    let whole = (adapter == Adapter::Ring && run.readers_die)
+        .then(|| run.play_epoch(DEADLINE_MS + 5, endings[0], true));
     drop(mover);
 
     // Lines and counts may be on their way. None that comes after they agree may spoil that.
@@ -226,10 +244,11 @@ fn play(adapter: Adapter, seed: u64) {
         reader.records.counted =
             [counts.lost + counts.undelivered + counts.unreachable, counts.late];
         crane::read_log(&fixture, &mut reader.records);
-        let has_read_all = |it: &judge::OfEpoch| it.told.end.is_some();
+        let lacks_end = |it: &judge::OfEpoch| {
+            it.told.end.is_none() && (reader.records.hears_of_all[1] || whole == Some(it.epoch))
+        };
         let verdict = reader.records.judge().and_then(|()| {
-            let is_told =
-                !reader.records.hears_of_all[1] || reader.records.epochs.iter().all(has_read_all);
+            let is_told = !reader.records.epochs.iter().any(lacks_end);
             is_told.then_some(()).ok_or("the reader lacks an epoch's end".into())
         });
         let Err(words) = verdict else { break };
@@ -281,4 +300,28 @@ fn every_record_agrees_on_a_ring() {
 #[test]
 fn every_record_agrees_in_the_linked_library() {
     all_agree(Adapter::Linked);
+}
+
+#[test]
+fn the_next_queue_gets_what_a_reloaded_stream_has_left() {
+    let Some(()) = on_own_host() else { return };
+    hawser_testkit::outlast_boot();
+    let mut run = Run::new(Adapter::Linked, 0);
+    let epoch = run.sender.wait_for_epoch(TIMEOUT).unwrap();
+    run.get_one_through(epoch);
+    run.reader.die();
+    run.send(20);
+    run.adapter.write_crane(&run.fixture, DEADLINE_MS + 1, run.delivery);
+    run.crane.reload(&run.fixture);
+
+    let Crane::Linked { endpoint, .. } = &run.crane else { unreachable!() };
+    let (mut events, mut has_ended) = (endpoint.events().unwrap(), false);
+    loop {
+        match events.recv_timeout(TIMEOUT).unwrap().1 {
+            Event::EpochEnded { epoch: ended, .. } => has_ended |= ended == epoch,
+            Event::NewEpoch(_) => break,
+            _ => {}
+        }
+    }
+    hawser_testkit::known_bug("LE1", "had no end", || assert!(has_ended, "the epoch had no end"));
 }

@@ -5,8 +5,9 @@ use std::net::UdpSocket;
 use std::ops::Range;
 use std::path::PathBuf;
 
-use hawser::{Endpoint, Epoch, Event, Events, Message};
+use hawser::{Endpoint, Epoch, Event, Events, Message, Stream};
 use hawser_daemon::adapters::udp::frame::{Body, Frame};
+use hawser_testkit::TIMEOUT;
 use socket2::SockRef;
 
 use super::crane::Crane;
@@ -20,12 +21,16 @@ pub struct Reader {
     socket: UdpSocket,
     rings: PathBuf,
     events: Option<(Events, Option<Endpoint>)>,
+    /// Those that have given events, at a linked endpoint. The oldest is first.
+    streams: Vec<Stream>,
     /// It keeps its last message until the next read, so a stall makes that late.
     kept: Option<Message>,
-    /// The losses that earlier programs on a ring were told of. This one may hear of each, but only once.
+    /// The losses that this program heard of in a read that was cut short. A ring is released only once no report waits.
+    last_told: Vec<(Epoch, u64)>,
+    /// Those of a dead program's final read on a ring. Each may be told once more, before the next message.
     told_before: HashSet<(Epoch, u64)>,
-    /// That of the last event.
-    epoch: Epoch,
+    /// The last one that this program has seen begin.
+    pub epoch: Option<Epoch>,
     /// The epoch and the number of each message, by the index that it carries.
     pub sent: Vec<(Epoch, u64)>,
     pub records: Records,
@@ -39,16 +44,18 @@ impl Reader {
         // A stall must fill it, but a tunnel answers only for the way to the host.
         let room = if adapter == Adapter::Tunnel { 4 << 20 } else { 16 << 10 };
         SockRef::from(&socket).set_recv_buffer_size(room).unwrap();
-        let (events, kept, told_before, sent, records) = Default::default();
+        let (events, kept, last_told, told_before, sent, records) = Default::default();
         let mut reader = Self {
             adapter,
             is_alive: true,
             socket,
             rings,
             events,
+            streams: Vec::new(),
             kept,
+            last_told,
             told_before,
-            epoch: Epoch(0),
+            epoch: None,
             sent,
             records,
         };
@@ -60,15 +67,22 @@ impl Reader {
         match (self.adapter, crane) {
             _ if self.is_alive => {}
             (_, Crane::Linked { endpoint, .. }) => {
+                // A new queue lacks what a closed stream has left (LE1), so that is read through the stream's handle.
+                let open = endpoint.peers()[0].streams();
+                for closed in Vec::from_iter(self.streams.extract_if(.., |it| !open.contains(it))) {
+                    let mut rest = closed.events().unwrap();
+                    while let Ok(event) = rest.recv_timeout(TIMEOUT) {
+                        self.note_event(event);
+                        self.kept = None;
+                    }
+                }
                 self.events = Some((endpoint.events().unwrap(), None))
             }
             (Adapter::Ring, _) => {
                 let endpoint = Endpoint::attach(&self.rings).unwrap();
                 self.events = Some((endpoint.events().unwrap(), Some(endpoint)));
-                for it in &self.records.epochs {
-                    let numbers = it.told.lost.iter().flat_map(|(among, _)| among.clone());
-                    self.told_before.extend(numbers.map(|seq| (it.epoch, seq)));
-                }
+                self.told_before.extend(self.last_told.drain(..));
+                self.epoch = None;
             }
             (Adapter::Tunnel, _) => _ = run("ip link set crane up"),
             _ => rustix::net::connect_unspec(&self.socket).unwrap(),
@@ -91,7 +105,11 @@ impl Reader {
         self.kept = None;
         let mut buffer = [0; 2_048];
         for _ in 0..if self.adapter == Adapter::Tunnel { usize::MAX } else { most } {
-            if let Some((_, event)) = self.events.as_mut().and_then(|it| it.0.try_recv().ok()) {
+            if let Some((stream, event)) = self.events.as_mut().and_then(|it| it.0.try_recv().ok())
+            {
+                if self.adapter == Adapter::Linked && !self.streams.contains(&stream) {
+                    self.streams.push(stream);
+                }
                 self.note_event(event);
             } else if let Ok(len) = self.socket.recv(&mut buffer) {
                 match self.adapter {
@@ -99,6 +117,9 @@ impl Reader {
                     _ => _ = self.take(&buffer[..len]),
                 }
             } else {
+                if self.is_alive {
+                    self.last_told.clear();
+                }
                 return;
             }
         }
@@ -111,6 +132,7 @@ impl Reader {
     }
 
     fn lose(&mut self, epoch: Epoch, these: Range<u64>) {
+        self.last_told.extend(these.clone().map(|seq| (epoch, seq)));
         let lost = &mut self.records.of(epoch).told.lost;
         for seq in these.filter(|&it| !self.told_before.remove(&(epoch, it))) {
             match lost.last_mut().filter(|it| it.0.end == seq && it.0.start + it.1 == seq) {
@@ -122,14 +144,20 @@ impl Reader {
 
     fn note_event(&mut self, event: Event) {
         match event {
-            Event::NewEpoch(epoch) => self.epoch = epoch,
-            Event::Message(it) => {
-                assert_eq!(self.take(&it), (self.epoch, it.seq()));
-                self.kept = Some(it);
+            Event::NewEpoch(epoch) => {
+                if let Some(old) = self.epoch.replace(epoch).filter(|&it| it != epoch) {
+                    assert!(self.records.of(old).told.end.is_some(), "{old:?} had no end");
+                }
             }
-            Event::Lost(these) => self.lose(self.epoch, these),
+            Event::Message(it) => {
+                assert_eq!(self.take(&it), (self.epoch.unwrap(), it.seq()));
+                self.kept = Some(it);
+                self.told_before.clear();
+                self.last_told.clear();
+            }
+            Event::Lost(these) => self.lose(self.epoch.unwrap(), these),
             Event::LostAmong { among, count, .. } => {
-                self.records.of(self.epoch).told.lost.push((among, count))
+                self.records.of(self.epoch.unwrap()).told.lost.push((among, count))
             }
             Event::Late { epoch, numbers, .. } => self.records.of(epoch).told.late.push(numbers),
             Event::EpochEnded { epoch, next, clean, .. } => {
