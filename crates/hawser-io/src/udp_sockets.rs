@@ -33,12 +33,17 @@ impl HostSocket {
         find(from, to, Self::parse)
     }
 
+    /// The same for one that comes through this interface, to which the socket may be bound.
+    pub fn receiving_through(index: u32, from: SocketAddr, to: SocketAddr) -> io::Result<Self> {
+        find_through(Some(index), [from, to], Self::parse)
+    }
+
     /// All that have this port. It takes far longer, since the kernel goes through all its sockets.
     pub fn all_at(port: u16) -> io::Result<Vec<Self>> {
         let mut all = Vec::new();
         for any in [IpAddr::from(Ipv4Addr::UNSPECIFIED), Ipv6Addr::UNSPECIFIED.into()] {
             let ends = [port, 0].map(|port| SocketAddr::new(any, port));
-            ask(ends, libc::NLM_F_DUMP, |it| all.extend(Self::parse(&it)))?;
+            ask(ends, None, libc::NLM_F_DUMP, |it| all.extend(Self::parse(&it)))?;
         }
         Ok(all)
     }
@@ -55,13 +60,22 @@ pub(crate) fn find<T>(
     to: SocketAddr,
     parse: fn(&Body<&[u8]>) -> Option<T>,
 ) -> io::Result<T> {
+    find_through(None, [from, to], parse)
+}
+
+fn find_through<T>(
+    interface: Option<u32>,
+    ends: [SocketAddr; 2],
+    parse: fn(&Body<&[u8]>) -> Option<T>,
+) -> io::Result<T> {
     let mut found = None;
-    ask([from, to], 0, |it| found = parse(&it))?;
+    ask(ends, interface, 0, |it| found = parse(&it))?;
     found.ok_or(io::ErrorKind::InvalidData.into())
 }
 
 fn ask(
     ends @ [_, to]: [SocketAddr; 2],
+    interface: Option<u32>,
     flags: libc::c_int,
     visit: impl FnMut(Body<&[u8]>),
 ) -> io::Result<()> {
@@ -77,11 +91,11 @@ fn ask(
             IpAddr::V6(ip) => request.0.extend(ip.octets()),
         }
     }
-    let interface = match to {
+    let interface = interface.unwrap_or(match to {
         _ if to.ip().is_loopback() => LOOPBACK_INDEX,
         SocketAddr::V6(to) => to.scope_id(),
         SocketAddr::V4(_) => 0,
-    };
+    });
     // No cookie.
     request.0.extend([interface, u32::MAX, u32::MAX].map(u32::to_ne_bytes).concat());
     let kept = NETLINK.take();

@@ -65,7 +65,7 @@ impl Board {
     /// Starts an assignment. After a refusal, nothing has changed.
     pub fn assign(
         &mut self,
-        [given_at, now]: [Time; 2],
+        [given_at, given_by, now]: [Time; 3],
         name: &str,
         (assignment, if_free): (Assignment, bool),
         reply: SyncSender<Result<(), Refusal>>,
@@ -94,12 +94,13 @@ impl Board {
         if controls {
             self.crane(&crane).renew(number);
             self.crane(&crane).commanded_at = given_at;
+            self.crane(&crane).assigned_by = given_by;
         }
         self.last_ticket += 1;
         let pending = Pending { awaits: Step::Crane, fails_at: now + ASSIGN_WITHIN, reply };
         let desk = self.desks.get_mut(name).expect("it was found above");
         (desk.ticket, desk.cause) = (self.last_ticket, Cause::Assigned);
-        desk.ends.commanded_at = given_at;
+        (desk.ends.commanded_at, desk.ends.assigned_by) = (given_at, given_by);
         desk.held = Some(Held { assignment, pending: Some(pending) });
         self.advance(now, name);
         Ok(())

@@ -16,6 +16,8 @@ pub(super) struct Ends {
     pub number: u16,
     /// When the last command was given that has changed this desk, or has given control of this crane.
     pub commanded_at: Time,
+    /// The latest that such an assignment can have been given, which differs if it had no date and followed a stall.
+    pub assigned_by: Time,
     pub sources: BTreeMap<String, Arc<Source>>,
     pub outputs: BTreeMap<String, Output>,
 }
@@ -33,7 +35,7 @@ impl Ends {
     }
 
     pub fn has_command_after(&self, given_at: Time) -> bool {
-        self.commanded_at > given_at + SAME_TIME
+        self.commanded_at.max(self.assigned_by) > given_at + SAME_TIME
     }
 
     pub fn is_heard(&self) -> bool {

@@ -154,14 +154,14 @@ impl Switchboard {
         desk: &str,
         assignment: Assignment,
         if_free: bool,
-        [given_at, start_by]: [Time; 2],
+        [given_at, given_by, start_by]: [Time; 3],
     ) -> Result<(), Refusal> {
         let (reply, outcome) = mpsc::sync_channel(1);
         let (mut board, began) = (self.0.lock(), now());
         if began > start_by {
             return Err(Refusal::TooOld);
         }
-        board.assign([given_at, began], desk, (assignment, if_free), reply)?;
+        board.assign([given_at, given_by, began], desk, (assignment, if_free), reply)?;
         drop(board);
         let outcome = loop {
             match outcome.recv_timeout((began + ASSIGN_WITHIN - now()).into()) {
@@ -234,7 +234,8 @@ mod tests {
         let (own, never) = (board.clone(), Time::from_nanos(u64::MAX));
         let assignment = Assignment { crane: "crane".into(), mode: Mode::Watch, operator: None };
         let began = now();
-        let command = thread::spawn(move || own.assign("desk", assignment, false, [began, never]));
+        let command =
+            thread::spawn(move || own.assign("desk", assignment, false, [began, began, never]));
         hawser_testkit::eventually("it has begun", || {
             command.is_finished() || board.desks()[0].crane.is_some()
         });

@@ -78,7 +78,8 @@ impl Yielding {
             _ => {
                 let stalled = (now - self.stalled_at < TOLD_FOR).then_some(self.lost);
                 let deaf = wants_answer.then(|| self.silence - self.absence);
-                stalled.max(deaf).filter(|&it| it >= TOLD_FROM).map(Yield::Lost)
+                let reason = if deaf > stalled { Yield::Deaf } else { Yield::Lost };
+                stalled.max(deaf).filter(|&it| it >= TOLD_FROM).map(reason)
             }
         }
     }

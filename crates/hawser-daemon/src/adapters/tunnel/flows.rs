@@ -63,6 +63,8 @@ struct Flow {
     stage: Stage,
     /// Control has changed since it began.
     has_ended: bool,
+    /// It has taken the ports of an ended flow.
+    is_successor: bool,
     /// A packet has been refused, and the crane's side has not been told.
     owes_error: bool,
     refused_at: Option<Time>,
@@ -142,6 +144,7 @@ impl Flows {
                 self.all.insert(last, self.all[&key].clone());
                 self.remember(last);
                 self.begin(key, first);
+                self.all.entry(key).and_modify(|it| it.is_successor = true);
             }
         } else if let Some(flow) = self.all.get_mut(&key).filter(|it| it.stage == Stage::Called) {
             flow.has_ended = false;
@@ -180,6 +183,11 @@ impl Flows {
 
     pub fn sender(&self, key: FlowKey) -> Option<Sender> {
         self.all.get(&key)?.sender(&key)
+    }
+
+    /// Whether the crane may still take its packets for those of an ended flow, unless they have their mark.
+    pub fn is_unanswered_successor(&self, key: FlowKey) -> bool {
+        self.all.get(&key).is_some_and(|it| it.is_successor && it.stage == Stage::Opening)
     }
 
     pub fn has_ended(&self, key: FlowKey) -> bool {
@@ -300,7 +308,15 @@ impl FlowKey {
 
 impl Flow {
     fn new(first: u32, stage: Stage, used_at: Time) -> Self {
-        Self { first, stage, has_ended: false, owes_error: false, refused_at: None, used_at }
+        Self {
+            first,
+            stage,
+            has_ended: false,
+            is_successor: false,
+            owes_error: false,
+            refused_at: None,
+            used_at,
+        }
     }
 
     fn sender(&self, key: &FlowKey) -> Option<Sender> {

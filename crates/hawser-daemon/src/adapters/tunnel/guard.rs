@@ -9,11 +9,13 @@
 
 use std::borrow::Cow;
 use std::net::IpAddr;
+use std::sync::OnceLock;
 
 use etherparse::IpNumber;
 use hawser::runtime::{Holder, Spell, SpellCause};
 use hawser_io::Layer;
 use hawser_proto::{Console, Time};
+use nix::net::if_::if_nametoindex;
 
 use super::flows::{FlowKey, Flows};
 use super::memory::Memory;
@@ -46,6 +48,8 @@ pub(super) struct Rules {
     /// The device's own.
     pub addresses: Vec<IpAddr>,
     pub mtu: u16,
+    /// Its name, and its index once a packet has come from it.
+    pub device: (String, OnceLock<u32>),
 }
 
 pub(super) enum Verdict<'a> {
@@ -146,14 +150,16 @@ impl Guard {
         if let Some(it) = &segment {
             let (key, is_spared) = (self.key(it), rules.spares(it));
             if !self.is_at_crane() && !is_spared && it.is_udp_from(&rules.addresses) {
-                sender = self.find_sender(key);
+                sender = self.find_sender(key, rules);
                 let is_new = sender != self.flows.sender(key);
                 // A refusal makes an application open a new socket, while more of the old one's datagrams wait to be read.
                 if is_new && sender.is_some() && self.flows.refused_at(key) >= Some(sent_at) {
                     return Verdict::Drop;
                 }
                 // A longer packet would be split.
-                let is_worth_it = is_new || it.ip_len() + MARK_LEN <= rules.mtu.into();
+                let is_worth_it = is_new
+                    || self.flows.is_unanswered_successor(key)
+                    || it.ip_len() + MARK_LEN <= rules.mtu.into();
                 passed = sender.filter(|_| is_worth_it).map_or(passed, |it| it.mark(packet).into());
             }
             if !self.admits(sent_at, it, sender) && !is_spared {
@@ -171,8 +177,10 @@ impl Guard {
     }
 
     /// The kernel names only one of the sockets that share a port, so an ended flow's counts until it is closed.
-    fn find_sender(&self, key: FlowKey) -> Option<Sender> {
-        let found = Sender::find(key.ends)?;
+    fn find_sender(&self, key: FlowKey, rules: &Rules) -> Option<Sender> {
+        let (name, index) = &rules.device;
+        let index = index.get_or_init(|| if_nametoindex(name.as_str()).unwrap_or(0));
+        let found = Sender::find(key.ends, *index)?;
         let ended = self.flows.sender(key).filter(|&it| it != found && self.flows.has_ended(key));
         ended.filter(|it| it.may_be_at(key.ends[0].port())).or(Some(found))
     }

@@ -193,7 +193,7 @@ impl Tunnel {
 
 impl Table {
     fn new(
-        TunnelSettings { allowed, classes, mtu, keep_tcp, keep_udp, addresses, .. }: &TunnelSettings,
+        TunnelSettings { allowed, classes, mtu, keep_tcp, keep_udp, addresses, device, .. }: &TunnelSettings,
         identities: FxHashMap<TunnelPeer, TunnelPeer>,
     ) -> Self {
         let identity = |peer| identities.get(&peer).copied().unwrap_or(peer);
@@ -218,6 +218,7 @@ impl Table {
                 keep_udp: keep_udp.clone(),
                 addresses: addresses.iter().filter_map(|it| it.ip()).collect(),
                 mtu: *mtu,
+                device: (device.clone(), Default::default()),
             },
             broadcasts: broadcasts.chain([Ipv4Addr::BROADCAST]).collect(),
         }

@@ -21,8 +21,8 @@ pub(super) struct Sender(pub NonZeroU32);
 
 impl Sender {
     /// The socket that would get the answers to a datagram with this source and destination. The source must be this host.
-    pub fn find([source, destination]: [SocketAddr; 2]) -> Option<Self> {
-        Self::of(HostSocket::receiving(destination, source).ok()?)
+    pub fn find([source, destination]: [SocketAddr; 2], device: u32) -> Option<Self> {
+        Self::of(HostSocket::receiving_through(device, destination, source).ok()?)
     }
 
     fn of(HostSocket { cookie, is_connected }: HostSocket) -> Option<Self> {

@@ -93,13 +93,21 @@ impl Caller {
 
     /// When its take or assignment was given. With no date of its own, one that may have waited for this process counts from the start of that wait.
     pub(super) fn given_at(&self, listed_at: Option<u64>) -> Time {
-        let waited_from =
-            self.connected_after.filter(|&it| self.accepted_at - it > HAS_WAITED_FROM);
         listed_at
             .map(Time::from_nanos)
             .or(self.may_have_tried_from)
-            .or(waited_from)
+            .or(self.waited_from())
             .map_or(self.accepted_at, |it| it.min(self.accepted_at))
+    }
+
+    /// The time against which commands that come after it are judged. After a stall it may be older than they are, or newer.
+    pub(super) fn given_by(&self, listed_at: Option<u64>) -> Time {
+        let may_be_new = listed_at.is_none() && self.waited_from().is_none();
+        if may_be_new { self.accepted_at } else { self.given_at(listed_at) }
+    }
+
+    fn waited_from(&self) -> Option<Time> {
+        self.connected_after.filter(|&it| self.accepted_at - it > HAS_WAITED_FROM)
     }
 
     /// A time by which its release was given, as far as this process's other commands go: none of them came while it waited.

@@ -66,7 +66,11 @@ pub(super) async fn assign(
         (Mode::Control, true) => Action::AssignIfFree,
         (Mode::Control, false) => Action::Assign,
     };
-    let times = [by.caller.given_at(listed_at), by.caller.start_by(listed_at)];
+    let times = [
+        by.caller.given_at(listed_at),
+        by.caller.given_by(listed_at),
+        by.caller.start_by(listed_at),
+    ];
     let by = by.acting_for(operator.clone())?;
     command(api.clone(), by, name, (action, Some(crane.clone())), move |board, desk| {
         (desk.crane, desk.mode, desk.operator) =

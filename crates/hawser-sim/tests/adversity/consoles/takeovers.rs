@@ -160,3 +160,20 @@ fn a_controller_that_sends_but_does_not_hear_is_replaced_unless_the_standby_is_a
         assert_eq!(port.controllers(CRANE), [Some(A), Some(B)], "{via:?}");
     }
 }
+
+#[test]
+fn a_cranes_own_outage_does_not_give_it_to_a_standby_that_knows_nothing_of_it() {
+    for via in VIAS {
+        let mut port = Port::open(lossless(1).all_via(via), 2, Some(SECOND));
+        port.partition(CRANE, [true, true]);
+        port.run(2 * SECOND);
+        port.start(B);
+        // The crane hears its controller a moment before that hears the crane.
+        port.partition(A, [false, true]);
+        port.partition(CRANE, WHOLE);
+        port.run(500 * MS);
+        port.partition(A, WHOLE);
+        port.run(4 * SECOND);
+        assert_eq!(port.controllers(CRANE), [Some(A)], "{via:?}");
+    }
+}

@@ -44,8 +44,9 @@ pub struct Splice {
 
 /// One source that the player knows.
 struct Source {
-    /// One bit for each that it has had.
+    /// One bit for each that leads a new SSRC to this source, and for each that the present SSRC has used.
     payload_types: u128,
+    used_types: u128,
     /// From the present camera to the player.
     translation: Translation,
     /// The newest packet as the player got it, and when it was sent.
@@ -90,6 +91,7 @@ impl Splice {
         self.index_of(own, packet[1] & 0x7f).map(|it| &self.sources[it]).is_some_and(|it| {
             it.is_taken
                 && it.translation.from != own.source
+                && it.used_types & 1 << (packet[1] & 0x7f) != 0
                 && !it.is_break(own, sent_at + self.ahead)
         })
     }
@@ -97,21 +99,55 @@ impl Splice {
     fn index_of(&self, own: Position, kind: u8) -> Option<usize> {
         let known =
             self.sources.iter().position(|it| it.is_taken && it.translation.from == own.source);
-        known.or_else(|| self.sources.iter().position(|it| it.payload_types & 1 << kind != 0))
+        known.or_else(|| self.owner_of(kind))
+    }
+
+    fn owner_of(&self, kind: u8) -> Option<usize> {
+        self.sources.iter().position(|it| it.payload_types & 1 << kind != 0)
+    }
+
+    /// Two types may share an SSRC at one camera, and not at the next. The lower one keeps its source, since FEC
+    /// usually has the higher. Returns this packet's source, if it has one.
+    fn regroup(&mut self, own: Position, kind: u8) -> Option<usize> {
+        loop {
+            let index = self.index_of(own, kind)?;
+            let free = self.owner_of(kind).filter(|&it| !self.sources[it].is_taken);
+            let source = &mut self.sources[index];
+            if !source.is_taken || source.used_types & 1 << kind != 0 {
+                return Some(index);
+            }
+            let is_lower = u32::from(kind) < source.used_types.trailing_zeros();
+            if source.translation.from == own.source {
+                let better = free.filter(|_| is_lower);
+                source.is_taken = better.is_none();
+                return better.or(Some(index));
+            }
+            source.payload_types &= !if is_lower { source.used_types } else { 1 << kind };
+            source.is_taken = !is_lower;
+        }
     }
 
     /// Rewrites an RTP packet's header. Returns whether it has begun another translation.
     pub fn pass(&mut self, packet: &mut [u8], sent_at: Time) -> bool {
         let Some(own) = packet::position(packet) else { return false };
         let (kind, sent_at) = (packet[1] & 0x7f, sent_at + self.ahead);
-        let (index, sources) = (self.index_of(own, kind), &mut self.sources);
+        let (index, has_new_type) = (self.regroup(own, kind), self.owner_of(kind).is_none());
+        let sources = &mut self.sources;
         let index = index.unwrap_or_else(|| {
-            sources.push(Source::first(self.player, kind, sent_at));
+            let mut new = Source::first(self.player, kind, sent_at);
+            // This type may have begun the source that it has now left.
+            while sources.iter().any(|it| it.last.0.source == new.last.0.source) {
+                new.last.0.source[3] = new.last.0.source[3].wrapping_add(1);
+            }
+            sources.push(new);
             sources.len() - 1
         });
         let source = &mut sources[index];
-        let has_new_type = source.payload_types & 1 << kind == 0;
-        source.payload_types |= 1 << kind;
+        source.payload_types |= u128::from(has_new_type) << kind;
+        if !source.is_taken || source.translation.from != own.source {
+            source.used_types = 0;
+        }
+        source.used_types |= 1 << kind;
         let (was_taken, clock_rate) = (source.is_taken, source.clock_rate);
         let is_new = source.pass(packet, own, sent_at);
         self.wants_keyframe |= is_new && was_taken;
@@ -162,6 +198,7 @@ impl From<SavedSource> for Source {
         let (last, saved_number) = ((position, Time::from_nanos(unix_nanos)), position.number);
         Self {
             payload_types,
+            used_types: 0,
             translation,
             last,
             saved_number,
@@ -434,6 +471,27 @@ mod tests {
             }
             translation.apply_to_rtcp(&mut packet);
             assert_eq!(packet, expected);
+        }
+    }
+
+    #[test]
+    fn video_keeps_its_source_whether_or_not_each_camera_gives_another_type_the_same_ssrc() {
+        for orders in 0..16 {
+            let splice = &mut after(&[], 0);
+            let mut video = None;
+            for (turn, second) in [b"AAAA", b"BBBB", b"AAAA", b"BBBB"].into_iter().enumerate() {
+                splice.begin_epoch();
+                let both = [(96, b"AAAA"), (122, second)].into_iter().cycle();
+                for (number, (kind, source)) in (0..6).zip(both.skip(orders >> turn & 1)) {
+                    let mut packet = [&[0x80, kind, 0, number, 0, 0, 0, 0][..], source].concat();
+                    assert!(!splice.is_foreign(&packet, Time::default()));
+                    splice.pass(&mut packet, Time::default());
+                    let out = packet::position(&packet).unwrap().source;
+                    if kind == 96 || number > 0 {
+                        assert_eq!(out == *video.get_or_insert(out), source == b"AAAA");
+                    }
+                }
+            }
         }
     }
 }

@@ -1,0 +1,11 @@
+# RC6. A held release beats a later take at the same console
+
+Status: open
+
+Found by the third outside test of the core (a model).
+
+**How it showed.** At a paused console, a take that was given 0.6 s after a release failed, and the crane stayed released.
+
+**Cause.** The release counts from when it begins, and a take does not wait for a release that is under way.
+
+**Still open.** The take reports its failure, and the crane stands still.
