@@ -38,7 +38,12 @@ pub(crate) struct StreamMeter {
     blocked_since: Option<Time>,
     /// Since when it has missed most of its messages.
     losing_since: Option<Time>,
-    was_unassigned: bool,
+    /// At the last step it had no crane to send to: that waited for a take, or this desk had none.
+    had_no_crane: bool,
+    /// It is not yet known whether it was opened only to stand by.
+    may_be_standby: bool,
+    /// What it has refused while starting. That counts only if the start takes too long.
+    refused_at_start: u64,
     looked: Time,
 }
 
@@ -97,7 +102,9 @@ impl StreamMeter {
             phase: Phase::Starting(now),
             blocked_since: None,
             losing_since: None,
-            was_unassigned: false,
+            had_no_crane: false,
+            may_be_standby: true,
+            refused_at_start: 0,
             looked: now,
         }
     }
@@ -142,7 +149,7 @@ impl StreamMeter {
             _ => Phase::Running,
         };
         let stands_by = [before, self.phase].iter().any(|it| matches!(it, Phase::StandingBy(_)));
-        let mut period = self.count(look, stream, failures, stands_by);
+        let mut period = self.count(look, stream, failures, before, stands_by);
         let mut outage = None;
         match (before, self.phase) {
             _ if stands_by => (period.standby, self.blocked_since) = (length, None),
@@ -168,12 +175,14 @@ impl StreamMeter {
         }
         if stands_by {
             // What a change of control leaves unconfirmed is for an incident, but no trouble of a standby.
-            let was_starting = matches!(before, Phase::Starting(_));
-            let starting = if was_starting { self.total.down } else { TimeDelta::ZERO };
+            let starting = if self.may_be_standby { self.total.down } else { TimeDelta::ZERO };
             self.total.add(&Period { standby: length, starting, ..Period::default() });
         } else {
             self.total.add(&period);
             self.second.add(&period);
+        }
+        if stands_by || (matches!(self.phase, Phase::Running) && vitals.contact == Contact::Up) {
+            self.may_be_standby = false;
         }
         self.counts = self.counts_from.is_some_and(|lowest| stream.priority <= lowest);
         let losing_since = self.losing_since.filter(|_| period.missed() > 0);
@@ -204,17 +213,19 @@ impl StreamMeter {
         &Look { now, vitals, .. }: &Look<'_>,
         stream: &StreamVitals<'_>,
         failures: &Failures,
+        before: Phase,
         stands_by: bool,
     ) -> Period {
-        let mut read = counts(stream.counters, failures);
-        if let Phase::Starting(_) = self.phase {
-            // It may yet turn out to be a standby.
-            read.refused = 0;
-        }
+        let read = counts(stream.counters, failures);
         let mut new = read.since(&std::mem::replace(&mut self.read, read));
-        let was_unassigned = std::mem::replace(&mut self.was_unassigned, failures.is_unassigned);
-        if stands_by || vitals.contact == Contact::Waiting || was_unassigned || self.was_unassigned
-        {
+        let has_no_crane = failures.is_unassigned || vitals.contact == Contact::Waiting;
+        let had_no_crane = std::mem::replace(&mut self.had_no_crane, has_no_crane);
+        new.refused += std::mem::take(&mut self.refused_at_start);
+        if stands_by || had_no_crane || has_no_crane {
+            new.refused = 0;
+        } else if let Phase::Starting(_) = self.phase {
+            self.refused_at_start = std::mem::take(&mut new.refused);
+        } else if matches!(before, Phase::Starting(since) if now - since < USUAL_START) {
             new.refused = 0;
         }
         match failures.icmp_error_at {
@@ -244,9 +255,9 @@ impl StreamMeter {
             return false;
         }
         let blocked_for = now - *self.blocked_since.get_or_insert(now);
-        vitals.contact != Contact::Up
-            || (self.has_epoch.get() && self.is_link_down.get())
-            || blocked_for >= BRIEF + vitals.rtt
+        // A peer that has ended the epoch and left, as for a reload, has the same time to return as any new epoch.
+        let is_unheard = vitals.contact != Contact::Up || self.is_link_down.get();
+        (self.has_epoch.get() && is_unheard) || blocked_for >= BRIEF + vitals.rtt
     }
 }
 

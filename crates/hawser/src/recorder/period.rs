@@ -44,7 +44,7 @@ period! {
     down,
     /// For how long it was not meant to, because this console was not in control, or none was.
     standby,
-    /// The part of `down` that was a short wait for its first epoch.
+    /// The first part of `down`, if that was a short wait for its first epoch, or a wait to become a standby.
     starting,
     /// The part of `up` in which this end's thread did not serve it.
     stalled,

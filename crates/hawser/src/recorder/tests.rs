@@ -441,3 +441,45 @@ fn an_idle_end_that_wakes_is_not_down_while_it_waits_for_its_first_answer() {
     bench.flow(2, |_| ());
     assert_eq!(bench.meters[0].total.miss_ratio(), 0.0);
 }
+
+#[test]
+fn a_long_wait_for_the_first_take_is_no_miss_of_a_console_that_never_had_control() {
+    for (first, is_missed) in [(Contact::Waiting, false), (Contact::Up, true)] {
+        let mut bench = Bench::starting(None);
+        for (steps, contact) in [(4, Contact::Searching), (200, first), (20, Contact::Standby)] {
+            bench.vitals.contact = contact;
+            (0..steps).for_each(|_| bench.step(TICK));
+        }
+        assert_eq!(bench.meters.each_ref().map(|it| it.total.breaks_the_promise()), [is_missed; 2]);
+    }
+}
+
+#[test]
+fn refusals_before_the_first_epoch_count_only_after_a_long_search() {
+    for (steps, contact, missed) in
+        [(40, Contact::Searching, 0), (200, Contact::Waiting, 0), (200, Contact::Searching, 1_005)]
+    {
+        let mut bench = Bench::starting(None);
+        bench.vitals.contact = contact;
+        bench.flow(steps, |it| it.failures[0].refused += 5);
+        bench.vitals.contact = Contact::Up;
+        bench.failures[0].refused += 5;
+        bench.begin_epochs();
+        assert_eq!(bench.verdicts().is_empty(), missed == 0, "{steps} {contact:?}");
+        assert_eq!(bench.meters[0].total.missed(), missed);
+        bench.flow(1, |it| it.failures[0].refused += 1);
+        assert_eq!(bench.meters[0].total.missed(), missed + 1);
+    }
+}
+
+#[test]
+fn a_peer_that_ends_an_epoch_and_leaves_has_a_moment_to_return() {
+    for (steps, is_missed) in [(3, false), (10, true)] {
+        let mut bench = Bench::new();
+        bench.end_commands();
+        bench.vitals.contact = Contact::Searching;
+        (0..steps).for_each(|_| bench.step(TICK));
+        let troubles = bench.meters.each_ref().map(|it| it.total.breaks_the_promise());
+        assert_eq!(troubles, [is_missed, true]);
+    }
+}

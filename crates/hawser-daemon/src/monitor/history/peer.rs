@@ -57,7 +57,7 @@ impl PeerHistory {
             self.stream(stream).status(
                 now,
                 stream,
-                departed.before(&peer.name, stream),
+                departed.before(peer, stream),
                 connection,
                 &paths,
             )

@@ -58,7 +58,10 @@ impl StreamHistory {
     }
 
     pub fn minute(&self) -> Period {
-        self.life.since(&self.checkpoints[0])
+        let earlier = &self.checkpoints[0];
+        // A wait is excused only at its end. Its part before this minute must not excuse a later outage.
+        let starting = self.life.starting - earlier.down.min(self.life.starting);
+        Period { starting, ..self.life.since(earlier) }
     }
 
     /// Its own last minute is added to the `minute` of the streams that it has replaced.

@@ -1,7 +1,9 @@
 //! The history, on made-up snapshots in made-up time.
 
 use hawser::Direction;
-use hawser::stats::{ClockSettings, Failures, PeerSnapshot, Period, ProtocolStats, StreamSnapshot};
+use hawser::stats::{
+    ClockSettings, Departure, Failures, PeerSnapshot, Period, ProtocolStats, StreamSnapshot,
+};
 use hawser_proto::{
     ConnectionId, ConnectionStats, Epoch, Obstacle, PathStats, Priority, Rate, RecvStats, Role,
     SendStats, TargetRate, Time, TimeDelta,
@@ -302,4 +304,38 @@ fn an_obstacle_gives_one_diagnosis_however_many_peers_have_it() {
     let [diagnosis] = &endpoint.diagnoses[..] else { panic!("{:?}", endpoint.diagnoses) };
     let start = "peer crane-1 and 3998 more, on fibre, microwave: no relay answers";
     assert!(diagnosis.message.starts_with(start), "{}", diagnosis.message);
+}
+
+#[test]
+fn a_reload_passes_misses_only_to_the_same_stream_or_to_its_new_name() {
+    for (names, heirs) in [
+        (&["logs", "video", "voice"][..], &["logs"][..]),
+        (&["diary", "video"], &["diary"]),
+        (&["video"], &[]),
+    ] {
+        let mut history = History::default();
+        for (name, lost) in [("logs", 100), ("video", 0)] {
+            let life = Period { up: TimeDelta::from_secs(5), lost, ..Period::default() };
+            let last = StreamSnapshot { life, ..sender(name, |_| ()) };
+            history.depart(at(5), Departure::Stream(("a".into(), at(0)), last.into()));
+        }
+        let new = names.iter().map(|it| StreamSnapshot { opened: at(5), ..sender(it, |_| ()) });
+        let crane = PeerSnapshot { streams: new.collect(), ..peer("a", |_, _| ()) };
+        let endpoint = history.update(at(6), &[crane]);
+        let missing = endpoint.streams().filter(|it| it.miss_ratio > 0.0);
+        assert_eq!(Vec::from_iter(missing.map(|it| &*it.name)), heirs);
+    }
+}
+
+#[test]
+fn a_long_wait_to_become_a_standby_excuses_no_later_outage() {
+    let mut history = History::default();
+    for step in 1..=60 {
+        after(&mut history, [0, 5 * step], false);
+    }
+    let [up, down, standby, starting] = [2, 302, 1, 300].map(TimeDelta::from_secs);
+    let mut crane = peer("a", |_, _| ());
+    crane.streams[0].life = Period { up, down, standby, starting, ..Period::default() };
+    let endpoint = history.update(at(305), &[crane]);
+    assert_eq!(endpoint.peers[0].streams[0].troubles, [Fault::DeadlineMissed]);
 }
