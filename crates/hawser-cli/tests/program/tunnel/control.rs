@@ -595,3 +595,47 @@ fn a_new_socket_of_the_console_may_have_the_port_of_an_ended_flow_once_the_old_o
         ask(&new);
     }
 }
+
+#[test]
+fn a_socket_for_each_command_goes_on_at_a_fixed_port_if_it_is_bound_to_the_device() {
+    let Some(()) = may_make_devices() else { return };
+    let port = Port::start("");
+    let server = within("crane", || UdpSocket::bind("[::]:502").unwrap());
+    server.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+    for (own, plc) in [("10.88.0.1:601", "10.88.0.2:502"), ("[fd88::1]:602", "[fd88::2]:502")] {
+        let own: std::net::SocketAddr = own.parse().unwrap();
+        let open = || {
+            within("north", || {
+                let it = UdpSocket::bind(own).unwrap();
+                socket2::SockRef::from(&it).bind_device(Some(b"hawser0")).unwrap();
+                it.set_read_timeout(Some(TIMEOUT)).unwrap();
+                it
+            })
+        };
+        let serve = || {
+            let mut request = [0; 20];
+            let Ok((len, from)) = server.recv_from(&mut request) else { return false };
+            assert_eq!(&request[..len], b"fresh");
+            from.port() == own.port() && server.send_to(b"done", from).is_ok()
+        };
+        reaches("north", "10.88.0.2");
+        let old = open();
+        eventually("a request arrives", || old.send_to(b"fresh", plc).is_ok() && serve());
+        old.recv(&mut []).unwrap();
+        port.command("release", "north");
+        port.command("take", "north");
+        reaches("north", "10.88.0.2");
+        for _ in 0..3 {
+            old.send_to(b"stale", plc).unwrap();
+            reaches("north", "10.88.0.2");
+        }
+        // Its last repeats are read when it has been closed.
+        (0..20).for_each(|_| _ = old.send_to(b"stale", plc));
+        drop(old);
+        eventually("a new socket's request arrives", || {
+            let new = open();
+            new.send_to(b"fresh", plc).unwrap();
+            serve()
+        });
+    }
+}

@@ -399,6 +399,40 @@ mod tests {
     }
 
     #[test]
+    fn video_keeps_its_source_however_each_camera_shares_out_its_payload_types() {
+        let cameras = [
+            [(b"AAAA", 96), (b"AAAA", 122)],
+            [(b"BBBB", 122), (b"BBBB", 96)],
+            [(b"CCCC", 96), (b"cccc", 122)],
+            [(b"dddd", 122), (b"DDDD", 96)],
+        ];
+        for (order, restarts) in (0..256).flat_map(|it| [(it, false), (it, true)]) {
+            let (player, saved) = (([127, 0, 0, 1], 1).into(), SavedSources::default());
+            let (mut splice, mut last) = (Splice::new(player, saved.clone()), None);
+            for camera in [0, 2, 4, 6].map(|it| cameras[order >> it & 3]) {
+                if restarts {
+                    splice = Splice::new(player, saved.clone());
+                }
+                splice.begin_epoch();
+                for (number, (source, kind)) in (0..).zip(camera.repeat(3)) {
+                    let mut packet = [&[0x80, kind, 0, number, 0, 0, 0, 0][..], source].concat();
+                    assert!(!splice.is_foreign(&packet, hawser::now()), "{order}");
+                    splice.pass(&mut packet, hawser::now());
+                    let out = packet::position(&packet).unwrap();
+                    if kind == 96
+                        && let Some(last) = last.replace(out)
+                    {
+                        assert_eq!(out.source, last.source, "{order}");
+                        assert!((1..3_000).contains(&out.number.wrapping_sub(last.number)));
+                    }
+                }
+                let sources = 1 + usize::from(camera[0].0 != camera[1].0);
+                assert_eq!(splice.translations().len(), sources);
+            }
+        }
+    }
+
+    #[test]
     fn a_restart_at_any_packet_looks_like_a_loss_to_the_player() {
         let (player, saved) = (([127, 0, 0, 1], 1).into(), SavedSources::default());
         let (mut last, ms) = (None, hawser::now().as_nanos() / 1_000_000);
