@@ -5,6 +5,7 @@
 //! sender have a session, in which it may repeat what was not acknowledged. Another [`Sender`] at the ports of
 //! an ended flow begins a new one.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -67,7 +68,8 @@ struct Flow {
     is_successor: bool,
     /// A packet has been refused, and the crane's side has not been told.
     owes_error: bool,
-    refused_at: Option<Time>,
+    /// When its socket was first seen to be closed. Only a console looks, once the flow has ended.
+    closed_at: Option<Time>,
     /// By its own one of the [`Clocks`].
     used_at: Time,
 }
@@ -173,12 +175,27 @@ impl Flows {
     }
 
     /// Takes note that a packet of this flow has been refused.
-    pub fn note_refusal(&mut self, now: Time, key: FlowKey) {
-        self.all.entry(key).and_modify(|it| (it.owes_error, it.refused_at) = (true, Some(now)));
+    pub fn note_refusal(&mut self, key: FlowKey) {
+        self.all.entry(key).and_modify(|it| it.owes_error = true);
     }
 
-    pub fn refused_at(&self, key: FlowKey) -> Option<Time> {
-        self.all.get(&key)?.refused_at
+    /// Asks this host's kernel which sockets have been closed, so that their successors lose no datagram.
+    pub fn look_for_closed(&mut self) {
+        let open = LazyCell::new(|| (Sender::all(), hawser::now()));
+        for (key, flow) in self.all.iter_mut().filter(|(_, it)| it.closed_at.is_none()) {
+            if let Some(sender) = flow.sender(key).filter(|_| flow.stage > Stage::Opening)
+                && let (Some(open), now) = &*open
+                && !open.contains(&sender.identity())
+            {
+                flow.closed_at = Some(*now);
+            }
+        }
+    }
+
+    /// Takes note that another socket has these ports. If they are shut, returns until when the old one may have sent.
+    pub fn note_closed(&mut self, now: Time, key: FlowKey) -> Option<Time> {
+        self.sender(key).filter(|_| self.is_shut(key))?;
+        Some(*self.all.get_mut(&key)?.closed_at.get_or_insert(now))
     }
 
     pub fn sender(&self, key: FlowKey) -> Option<Sender> {
@@ -314,7 +331,7 @@ impl Flow {
             has_ended: false,
             is_successor: false,
             owes_error: false,
-            refused_at: None,
+            closed_at: None,
             used_at,
         }
     }

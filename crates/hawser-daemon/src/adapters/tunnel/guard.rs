@@ -125,6 +125,9 @@ impl Guard {
     fn end_flows(&mut self, now: Time) {
         let has_control = |own| [Holder::Unnamed, Holder::Console(own)].contains(&self.holder);
         self.flows.end_all(self.own.is_none_or(has_control));
+        if !self.is_at_crane() {
+            self.flows.look_for_closed();
+        }
         self.distrust_before(now);
     }
 
@@ -152,8 +155,11 @@ impl Guard {
             if !self.is_at_crane() && !is_spared && it.is_udp_from(&rules.addresses) {
                 sender = self.find_sender(key, rules);
                 let is_new = sender != self.flows.sender(key);
-                // A refusal makes an application open a new socket, while more of the old one's datagrams wait to be read.
-                if is_new && sender.is_some() && self.flows.refused_at(key) >= Some(sent_at) {
+                // An application may open a new socket while the old one's datagrams wait to be read.
+                if is_new
+                    && sender.is_some()
+                    && self.flows.note_closed(hawser::now(), key) >= Some(sent_at)
+                {
                     return Verdict::Drop;
                 }
                 // A longer packet would be split.
@@ -163,7 +169,7 @@ impl Guard {
                 passed = sender.filter(|_| is_worth_it).map_or(passed, |it| it.mark(packet).into());
             }
             if !self.admits(sent_at, it, sender) && !is_spared {
-                self.flows.note_refusal(hawser::now(), key);
+                self.flows.note_refusal(key);
                 let is_releasing =
                     !self.is_at_crane() && self.holder == Holder::Nobody && !self.is_dismissed;
                 return segment.filter(|_| !is_releasing).map_or(Verdict::Drop, Verdict::Reset);

@@ -4,6 +4,7 @@
 //! its kernel, and tells the crane in a *mark*: eight bytes after the end of the IP packet. A crane that does not know
 //! marks passes them to its host, which ignores them as a link's padding.
 
+use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::sync::LazyLock;
@@ -23,6 +24,12 @@ impl Sender {
     /// The socket that would get the answers to a datagram with this source and destination. The source must be this host.
     pub fn find([source, destination]: [SocketAddr; 2], device: u32) -> Option<Self> {
         Self::of(HostSocket::receiving_through(device, destination, source).ok()?)
+    }
+
+    /// The [identities](Self::identity) of all that are open.
+    pub fn all() -> Option<HashSet<Self>> {
+        let all = HostSocket::all_at(0).ok()?;
+        Some(all.into_iter().filter_map(Self::of).map(Self::identity).collect())
     }
 
     fn of(HostSocket { cookie, is_connected }: HostSocket) -> Option<Self> {
