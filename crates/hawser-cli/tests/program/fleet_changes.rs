@@ -416,3 +416,21 @@ fn a_revocation_is_held_up_neither_by_a_rotation_nor_by_a_standby_with_no_relay(
         }
     }
 }
+
+#[test]
+fn the_status_does_not_call_a_renamed_host_removed_although_its_old_target_leads_to_it() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let mut site = Site::start(RELAYED, "");
+    site.inventory =
+        site.inventory.replace("hosts.a", "hosts.b").replace("127.0.0.1:9002", "localhost:9002");
+    site.make("");
+    _ = [CRANE, RELAY].map(|it| site.deploy(it));
+    eventually("only its file is old", || {
+        let status = site.fixture.command("fleet status --out out").output().unwrap();
+        status.stdout == b"old centres/north/b.toml\n"
+    });
+    site.services.remove(CENTRE);
+    site.fixture.write("1/main.toml", &site.fixture.read("out/centres/north/b.toml"));
+    let _renamed = site.spawn(CENTRE);
+    site.expect_status(&[]);
+}

@@ -79,6 +79,26 @@ fn an_inventory_is_adopted_with_no_wrong_key_and_no_new_one() {
 }
 
 #[test]
+fn the_tokens_of_a_file_with_an_own_key_show_a_wrong_fleet_key() {
+    let own = with(&format!("keys = {{ a = '{}', crane-0001 = '{}' }}", key(11), key(9)));
+    for file in ["centres/north/a.toml", "cranes/crane-0001.toml"] {
+        let (fixture, other) = (after(&[&own]), after(&[&own]));
+        fixture.write("wrong.key", &other.read("out/fleet.key"));
+        sh(
+            &fixture,
+            &format!(
+                "mv out lost && mkdir out && cd lost && cp -p --parents fleet.key {file} ../out"
+            ),
+        );
+        fixture
+            .refuses(&format!("{RUN} --key wrong.key --adopt"), &["does not follow from this key"]);
+        assert!(!run(&fixture, &own, "--adopt")[1].contains("shows whether"));
+        sh(&fixture, "rm -r out && mkdir out && cp -p lost/fleet.key out");
+        assert!(run(&fixture, &own, "--adopt")[1].contains("shows whether"));
+    }
+}
+
+#[test]
 fn a_theft_of_a_crane_that_never_was_is_named() {
     let fixture = Fixture::new();
     run(&fixture, INVENTORY, "--only 1");

@@ -445,6 +445,33 @@ fn only_the_flow_whose_port_is_dropped_moves_to_another() {
 }
 
 #[test]
+fn a_path_keeps_its_route_until_the_name_that_a_reload_brings_in_is_answered() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let fixture = network(&[PLUG_IN_MODEM, MODEM_ROUTE, NAT]);
+    let _silent = within("crane", || UdpSocket::bind("127.0.0.1:53").unwrap());
+    fixture.write("resolv.conf", "nameserver 127.0.0.1\noptions timeout:30 attempts:5\n");
+    run(&format!("mount --bind {} /etc/resolv.conf", fixture.path("resolv.conf").display()));
+    fixture.run("keygen --pool secret");
+    fixture.write(
+        "relay.toml",
+        "listen = '10.9.0.1:7002'\nmetrics = '127.0.0.1:9741'\nsecrets = [{ file = 'secret' }]",
+    );
+    let [at_crane, at_centre] = relay_keys(&fixture);
+    let _relay = within("centre", || fixture.start("relay relay.toml"));
+    let modem = ("5g", [&(at_crane + "interface = 'wwan0'"), &*at_centre]);
+    let port = Port::start(&fixture, "", &[&[modem], &[FIBRE]]);
+    port.assert_undisturbed();
+    fixture.write("crane.toml", &fixture.read("crane.toml").replace("10.9.0.1", "centre.test"));
+    for _ in 0..2 {
+        port.crane.reload().unwrap();
+    }
+    // Longer than the deadline.
+    std::thread::sleep(Duration::from_secs(3));
+    wait_for_modem(true);
+    port.assert_undisturbed();
+}
+
+#[test]
 fn a_modem_that_resets_is_used_again_although_the_name_server_is_silent() {
     let Some(()) = rerun_in_namespaces() else { return };
     let fixture = network(&[PLUG_IN_MODEM, MODEM_ROUTE, NAT]);

@@ -23,6 +23,7 @@ use super::output::{Change, Output};
 use super::ports::Port;
 use super::retired::{Least, Retired};
 use super::revoked::{self, Counts, Owner, count};
+use crate::errln;
 
 const UNLISTED: &str = "unlisted-changes";
 const PORTS: &str = "retired-ports";
@@ -132,6 +133,12 @@ pub fn read_hosts_files(
     if reader.is_right_key == Some(false) {
         bail!("this output does not follow from this key, {WRONG_KEY}");
     }
+    if adopt && reader.is_right_key.is_none() {
+        errln!(
+            "warning: no file in this output shows whether this is the fleet's key; \
+             compare a new file's secrets with those that its host runs before you deploy any"
+        );
+    }
     // A run that was cut short may have written only one end of a new connection.
     if ledger.unlisted.is_empty() {
         reader.check_whole();
@@ -215,6 +222,7 @@ impl Reader<'_> {
             let value = peer.generation.unwrap_or_default();
             self.retired.raise(format!("{owner} generation"), Least { revocations: 0, value });
             self.find_issuers(peer);
+            self.try_key_on_tokens(peer);
             let (keys, key) = (derived_keys(peer), self.key);
             let is_it = |own: &&PrivateKey, it| end.keys_at(key, it).contains(own);
             let stated = self.stated_versions(peer.id);
@@ -227,6 +235,25 @@ impl Reader<'_> {
             self.versions.entry(Owner::of(peer.id)).or_default().extend(found);
             self.retired.raise(format!("{owner} key_version"), least);
             self.own_keys_only.extend(keys.is_empty().then_some(end));
+        }
+    }
+
+    /// An end that has its own key has nothing else that follows from the fleet's.
+    fn try_key_on_tokens(&mut self, peer: &PeerEntry) {
+        for path in &peer.paths {
+            let token = path.token.as_ref().and_then(inline);
+            let Some((pool, token)) = path.pool.as_ref().zip(token) else { continue };
+            let most = match self.is_right_key {
+                Some(true) => return,
+                Some(false) => 0,
+                None => MOST_VERSION,
+            };
+            let stated = self.inventory.pools.iter().find(|it| it.name == *pool);
+            let stated = stated.map(|it| it.versions()).unwrap_or_default();
+            let mut versions = [stated.first].into_iter().chain(stated.second).chain(0..=most);
+            let follows =
+                versions.any(|it| self.key.pool(pool, it).issue(token.claims()) == *token);
+            self.is_right_key = Some(follows);
         }
     }
 

@@ -81,11 +81,11 @@ pub fn status(directory: &Path) -> anyhow::Result<bool> {
     }
 
     let (mut old, mut unreachable) = (0, 0);
-    for (TargetGroup { targets: [address], labels }, answer) in machines.iter().zip(answers) {
+    for (TargetGroup { targets: [address], labels }, answer) in machines.iter().zip(&answers) {
         let (name, wanted) = (&labels.file, output.hash(&labels.file));
         let wanted = wanted.with_context(|| format!("{name} is missing; {}", remedy()))?;
         match answer {
-            Ok(Running { file_hash, .. }) if file_hash == Some(wanted.to_string()) => {}
+            Ok(Running { file_hash, .. }) if *file_hash == Some(wanted.to_string()) => {}
             Ok(_) => {
                 old += 1;
                 outln!("old {name}")?;
@@ -106,6 +106,19 @@ pub fn status(directory: &Path) -> anyhow::Result<bool> {
                 || it.lineage().is_some_and(|it| ledger.has_run(&it))
         })
     });
+    // An old name may still lead to a machine that the fleet has under a new one.
+    let runs_on = runs_on.filter(|((name, last), answer)| {
+        let Ok(Running { file_hash: hash @ Some(_), .. }) = answer else { return true };
+        // Only the relays of a pool can have equal files.
+        let may_be_a_twin = name.starts_with("relays/");
+        !machines.iter().zip(&answers).any(|(machine, answer)| {
+            let runs_the_same = answer.as_ref().is_ok_and(|it| it.file_hash == *hash);
+            let is_its_file = output.hash(&machine.labels.file).map(|it| it.to_string()) == *hash;
+            (is_its_file && *hash != last.hash)
+                || (runs_the_same
+                    && (!may_be_a_twin || share_an_address(&machine.targets[0], &last.target)))
+        })
+    });
     let removed = Vec::from_iter(runs_on.map(|it| it.0.0));
     removed.iter().try_for_each(|name| outln!("removed {name}"))?;
     let (all, current) = (machines.len(), machines.len() - old - unreachable);
@@ -117,6 +130,11 @@ pub fn status(directory: &Path) -> anyhow::Result<bool> {
         errln!("{} more have been removed, but still run.", removed.len());
     }
     Ok(current == all && removed.is_empty())
+}
+
+fn share_an_address(one: &str, other: &str) -> bool {
+    let [one, other] = [one, other].map(|it| hawser::config::look_up(it).unwrap_or_default());
+    one.iter().any(|it| other.contains(it))
 }
 
 fn ask_all(addresses: &[&String]) -> anyhow::Result<Vec<std::io::Result<Running>>> {

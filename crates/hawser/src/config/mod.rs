@@ -18,6 +18,7 @@ mod file;
 mod file_hash;
 mod groups;
 mod host;
+mod last_routes;
 mod lineage;
 mod path;
 mod prefix;

@@ -260,7 +260,7 @@ fn share_a_rate(a: &Route, b: &Route) -> bool {
 }
 
 /// Where to bind a socket that talks to `remote`.
-fn local(bind: Option<IpAddr>, remote: Option<SocketAddr>) -> SocketAddr {
+pub(super) fn local(bind: Option<IpAddr>, remote: Option<SocketAddr>) -> SocketAddr {
     let any = match remote {
         Some(SocketAddr::V4(_)) | None => Ipv4Addr::UNSPECIFIED.into(),
         Some(SocketAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
