@@ -176,6 +176,8 @@ pub struct Failures {
     pub lost: u64,
     /// They were handed over, and then reported late.
     pub late: u64,
+    /// Those of them that a gateway or a tunnel named only because the clock bound was corrected or not confirmed.
+    pub unproven: u64,
     /// A gateway sent them to a port of this host at which nothing listens.
     pub unreachable: u64,
     /// Packets that the tunnel did not take, because the peer may not send from their source address.

@@ -56,6 +56,9 @@ fn late_events(
     let ranges = late.filter(|(epoch, _)| *epoch == log.epoch()).map(|it| it.1);
     let (events, count) =
         (Vec::from_iter(ranges.map(StreamEvent::Late)), deliveries.take_newly_named());
-    failures.late += if events.is_empty() { 0 } else { count };
+    if !events.is_empty() {
+        failures.late += count;
+        failures.unproven += count;
+    }
     events
 }

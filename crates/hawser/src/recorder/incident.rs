@@ -144,9 +144,9 @@ impl Open {
         let mut evidence = Evidence::new(&trace, ages, deadline_ms);
         evidence.is_switched = before.is_switched || after.is_switched;
         evidence.lost_upstream = sent.lost_upstream;
-        evidence.is_undelivered = received.undelivered / 9
-            >= received.lost.saturating_add(sent.missed())
-            && received.undelivered > 0;
+        let untaken = received.undelivered.saturating_sub(received.unproven);
+        let others = (received.missed() - untaken).saturating_add(sent.missed());
+        evidence.is_undelivered = untaken > 0 && untaken / 9 >= others;
         let unsure = if self.is_of_closed_stream { TimeDelta::ZERO } else { LATE_NEWS };
         evidence.blocked_ms = millis(self.longest_outage - unsure).into();
         let is_same_session = after.last_session_ended == before.last_session_ended;

@@ -282,6 +282,7 @@ fn counts(counters: Counters<'_>, failures: &Failures) -> Period {
                 + failures.late
                 + failures.unreachable
                 + failures.not_allowed,
+            unproven: failures.unproven,
             lost: stats.lost,
             given_up: stats.given_up,
             paused: stats.paused,

@@ -64,7 +64,9 @@ period! {
     arrived,
     /// Those of them that this end's application did not get in time, or that drew errors from its host.
     undelivered,
-    /// Those that left later, while it was not known whether the cause of such errors had gone.
+    /// The undelivered ones that it did get, but whose age the clock bound could not prove.
+    unproven,
+    /// Messages that left later, while it was not known whether the cause of such errors had gone.
     doubtful,
     /// Messages that did not come in time. At a sender, also those that will never be confirmed.
     lost,

@@ -483,3 +483,13 @@ fn a_peer_that_ends_an_epoch_and_leaves_has_a_moment_to_return() {
         assert_eq!(troubles, [is_missed, true]);
     }
 }
+
+#[test]
+fn the_application_is_not_blamed_for_messages_whose_age_was_not_proven() {
+    for (unproven, cause) in [(0, Cause::Undelivered), (30, Cause::Unknown)] {
+        let mut bench = Bench::new();
+        bench.failures[1] = Failures { late: 30, unproven, ..Failures::default() };
+        let [incident] = &bench.incidents()[..] else { panic!("not one incident") };
+        assert_eq!((incident.cause, incident.lost), (cause, 30));
+    }
+}

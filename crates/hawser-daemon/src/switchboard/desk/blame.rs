@@ -4,7 +4,7 @@ use hawser::runtime::StreamKey;
 use hawser::stats::Failures;
 use rustc_hash::FxHashMap;
 
-type Counts = [u64; 4];
+type Counts = [u64; 5];
 
 pub(super) struct Blame {
     latest: StreamKey,
@@ -21,11 +21,11 @@ impl Blame {
 
     /// One stream's part of the failures of the `port`.
     pub fn of(&self, stream: StreamKey, port: Failures) -> Failures {
-        let (rest, [refused, lost, late, unreachable]) = match stream == self.latest {
+        let (rest, [refused, lost, late, unproven, unreachable]) = match stream == self.latest {
             true => (port, less(port, self.not_latest)),
             false => (Failures::default(), self.others.get(&stream).copied().unwrap_or_default()),
         };
-        Failures { refused, lost, late, unreachable, ..rest }
+        Failures { refused, lost, late, unproven, unreachable, ..rest }
     }
 
     /// All that the `port` counts from now on is this stream's.
@@ -43,9 +43,12 @@ impl Blame {
     }
 }
 
-fn less(Failures { refused, lost, late, unreachable, .. }: Failures, part: Counts) -> Counts {
+fn less(
+    Failures { refused, lost, late, unproven, unreachable, .. }: Failures,
+    part: Counts,
+) -> Counts {
     std::array::from_fn(|index| {
-        [refused, lost, late, unreachable][index].saturating_sub(part[index])
+        [refused, lost, late, unproven, unreachable][index].saturating_sub(part[index])
     })
 }
 
