@@ -1,19 +1,20 @@
 # Status
 
-This is 0.3.0. **It is not ready for a port: hidden pauses can leave messages silently late, and two hosts with one crane's key can obey two consoles.** [136 bugs are open](bugs/open), some of them twice under different ids. 6 [cannot be mended](bugs/limits), and 355 are fixed, some in part.
+This is 0.3.0. **It is not ready for a port: hidden pauses can leave messages silently late.** [94 bugs are open](bugs/open), some of them twice under different ids. 10 [cannot be mended](bugs/limits), and 448 are fixed, some in part.
 [The README](../README.md#known-issues) lists the open ones and those rests, worst first.
 
 ## Next
 
-1. The regressions since c538f867: VE5 and VC2 (the tunnel refuses sound flows), VB10, VD3, VD6, VD7, VE3 and OA3. Then GD5, whose fix was taken back.
-2. Not begun: the clock's check, monitoring and the survey, moves between threads, one rule for reloads, the 99.9% at desks, overload, and the swarm's seeds.
-3. Causes that remain: the switchboard has only patches, and the console still has `has_waited`. VB5 has only a warning.
-4. Random tests: that of control runs only in virtual time, and that of outcomes has no gateways, reloads or moves.
-5. Tests that are [still loose](decisions/seeds.md#closing-the-gaps). Also, the test of 48 lines paces its load, and the system swarm lacks a portless flow that a console opens.
-6. Most Z bugs, S27 and the rests have no expected failure. A9's test passes without its fix. About 25 other new tests were not seen to fail first.
-7. No outside test has tried the fixes of VB, VC, VD, VE, RA1, RA3 or G18. `desks-whole-port` and `--timed` have not passed on this code.
+1. The clock. A new check is on the branch `clocks`, and not on main. It leaves 18 messages silently late where the old one leaves 30, and those are not traced. It fails its own new ceiling for N20, and `edge/jitter-spells` failed in a build that had it. Applications are not yet told how far deliveries are checked.
+2. The regressions since c538f867: VF3, RC4 and VG8.
+3. A2. Its script has never held, nor has its control on a busy machine. Moving is still on by default: play it on idle cores, and switch moving off if it fails.
+4. Fixes that wait on branches: Q14 on `watch-q14`, and S21 and part of K13 on `video`.
+5. MS1, the rest of overload, and most of the scheduler's open bugs. O2, T12, N1 and T30 lack their safe defaults, and O8 has designs only on paper.
+6. Causes that remain: the switchboard has only patches, with `is_heard` and `has_broken`. The order of commands is kept in three places.
+7. Tests. Most Z bugs, VG10, S27 and the rests have no expected failure. Many new tests were not seen to fail first; each bug's file says which were. The test of 48 lines paces its load, and [others are still loose](decisions/seeds.md#closing-the-gaps). The survey's `ten_sites_…` is still ignored.
+8. No outside test has tried the fixes of VF and VG, the forwarding out of order, or the moves. Mixed versions have not been played since that forwarding. `desks-whole-port`, `--timed` and `compare-scenarios` have not run on this code.
 
-What the fixes since c538f867 cost in processor time and misses is not measured. The figures below are of 9c558a2c.
+The fixes since c538f867 [cost 6% more processor time](runs/cost-of-the-fixes.md). The figures below are of 9c558a2c.
 
 ## The bars
 
@@ -50,16 +51,17 @@ So a core carries 16 cranes in place of 13.7, where the goal was 27. The rooflin
 - The source has grown by over a third since a4f87b33, where the aim was to shrink it.
 - A relay adds up to 2 ms. A scrape of 4,000 peers has 3.7 MB. The endpoint's unit has lost `PrivateUsers`. An overloaded host may log without limit for its unframed receivers.
 - The cipher's SIV mode is our own composition, and has had no outside analysis.
-- X10: an outsider can withhold only whole symbols. The ceilings of T33 and O9 [were loosened](decisions/seeds.md) after they had failed, and [other checks](runs/cost-of-right-answers.md) are weaker too.
+- The ceiling of T33 [was loosened](decisions/seeds.md) after it had failed, and [other checks](runs/cost-of-right-answers.md) are weaker too.
 
 ## Not done
 
 - Not run on this code: `compare-scenarios`, lying relays on real processes, the ARM64 package, and `cargo deny check advisories`. The upgrade and the packages were tried before the last few fixes.
 - A centre's memory rose from 13.5 to 14.8 MiB in the soak's last quarter, so a slow leak is not ruled out.
-- Not tried: over 1,024 neighbours, the effect of the units' CPU weight, and hostile Acks and Parts in the fuzzers. Routes with a socket's own values, `tunnel_loop` and a relay's `send_fails` have no test.
+- Not tried: over 1,024 neighbours, and the effect of the units' CPU weight. Routes with a socket's own values, `tunnel_loop` and a relay's `send_fails` have no test.
 - Only the clock has the field's words. `tests/system` has its proxies and record in both Rust and Python.
 
 ## Tests to watch
 
 `stalls_that_overload_a_receiver_do_not…` and `a_relay_keeps_its_bars` are near their limits. `adversity video::` passes by one frame.
 `endpoints_hold_many_peers…` and `peers_on_different_threads_share_a_port…` each failed once at a load of over 100.
+So did `four_thousand_peers…` and `a_full_ring_keeps_its_messages…`. `incidents::random` needs quiet cores, and the delay in O5's test is 5 or 10 ms by seed.

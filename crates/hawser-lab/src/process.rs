@@ -57,7 +57,7 @@ impl Process {
         // Such a file has no directory beside it, and one that is inherited would be shared with other labs.
         // With that ending, it is made only if there is something to save.
         let state = env::temp_dir().join(format!("hawser-lab-{:016x}.state", fastrand::u64(..)));
-        command.env("STATE_DIRECTORY", &state);
+        command.env("STATE_DIRECTORY", &state).env(hawser_daemon::IN_A_LAB, "1");
         Ok(Self { name, command, child: None, earlier: Reading::default(), state: Some(state) })
     }
 

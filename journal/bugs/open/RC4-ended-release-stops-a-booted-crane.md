@@ -10,3 +10,5 @@ Found by the third outside test of the core (a model).
 
 **Considered.** A term in the Wait. But a waiting crane's term also rises with no take, by what it hears, and the console's record does not say whether its release was confirmed. So that alone could drop a release that still holds.
 Nor would the term from the crane's disk do. A console that releases a waiting crane keeps an older term, so a backup of that disk would undo its release.
+
+**Test.** [Its script](../../../tests/open-bugs/control/rc4-ended-release-stops-a-booted-crane.py) is expected to fail.

@@ -9,3 +9,5 @@ Found by the third outside test of the core (a model).
 **Cause.** The release counts from when it begins, and a take does not wait for a release that is under way.
 
 **Still open.** The take reports its failure, and the crane stands still.
+
+**Test.** [Its script](../../../tests/open-bugs/control/rc6-held-release-beats-a-later-take.py) is expected to fail.

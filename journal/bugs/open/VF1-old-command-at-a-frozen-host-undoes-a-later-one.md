@@ -11,3 +11,5 @@ Found by the outside test of the fixes of control and the tunnel (a model).
 **Fix of a part.** The board also keeps the latest time at which an assignment can have been given. So for a few seconds after a stall, a second undated assignment of a desk fails as `too_old`. Only the finder's script checks this.
 
 **Still open.** The old release, which leaves the crane standing. To date it from the stall would refuse a new release too, and the desk would drive on. By reading, also commands at two hosts, and a later assignment that connects just as the host wakes.
+
+**Test.** [Its script](../../../tests/open-bugs/desks/vf1-old-command-at-a-frozen-host-undoes-a-later-one.py) is expected to fail.
