@@ -6,7 +6,7 @@ This is 0.3.0. **It is not ready for a port: hidden pauses can leave messages si
 ## Next
 
 1. The clock. A new check is on the branch `clocks`, and not on main. It leaves 18 messages silently late where the old one leaves 30, and those are not traced. It fails its own new ceiling for N20, and `edge/jitter-spells` failed in a build that had it. Applications are not yet told how far deliveries are checked.
-2. The regressions since c538f867: VF3, RC4 and VG8.
+2. The regressions since c538f867: VF3, RC4 and VG8. `fleet status` now fails while a removed host runs, even a stolen one, which stops J5's first script. RG1's missed in 1 start of 20 beside the whole CI; that is not traced.
 3. A2. Its script has never held, nor has its control on a busy machine. Moving is still on by default: play it on idle cores, and switch moving off if it fails.
 4. Fixes that wait on branches: Q14 on `watch-q14`, and S21 and part of K13 on `video`.
 5. MS1, the rest of overload, and most of the scheduler's open bugs. O2, T12, N1 and T30 lack their safe defaults, and O8 has designs only on paper.

@@ -286,8 +286,11 @@ fn a_backup_with_a_release_that_was_not_confirmed_undoes_no_later_take() {
         wait_for_files(&fixture, "north.state", "released", 1);
         drop(north);
         sh(&fixture, "tar cf backup north.state");
-        let [_crane, north] = start(&fixture, ["crane", "north"]);
+        let [crane, north] = start(&fixture, ["crane", "north"]);
         expect_named(&north, None);
+        // A take fails while the release is still on its way (RC6).
+        expect_named(&crane, None);
+        eventually("it is heard", || cranes(&north).unheard.is_empty());
         fixture.run(&command("take", &north));
         drop(north);
         sh(&fixture, "tar xf backup");
