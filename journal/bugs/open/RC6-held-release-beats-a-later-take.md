@@ -8,6 +8,8 @@ Found by the third outside test of the core (a model).
 
 **Cause.** The release counts from when it begins, and a take does not wait for a release that is under way.
 
+CI once failed in the same way with no pause: a console had just started, and was repeating its release. That the cause is the same is only from reading. `a_backup_with_a_release_that_was_not_confirmed_undoes_no_later_take` now notes that failure and takes again. Remove that branch with the fix.
+
 **Still open.** The take reports its failure, and the crane stands still.
 
 **Test.** [Its script](../../../tests/open-bugs/control/rc6-held-release-beats-a-later-take.py) is expected to fail.

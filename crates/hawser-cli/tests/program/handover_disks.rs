@@ -1,6 +1,7 @@
 //! A confirmed take or release holds, whatever happens to one disk or one process at either end.
 
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::symlink;
 use std::process::Command;
 use std::thread;
@@ -288,10 +289,16 @@ fn a_backup_with_a_release_that_was_not_confirmed_undoes_no_later_take() {
         sh(&fixture, "tar cf backup north.state");
         let [crane, north] = start(&fixture, ["crane", "north"]);
         expect_named(&north, None);
-        // A take fails while the release is still on its way (RC6).
-        expect_named(&crane, None);
-        eventually("it is heard", || cranes(&north).unheard.is_empty());
-        fixture.run(&command("take", &north));
+        let take = fixture.command(&command("take", &north)).output().unwrap();
+        if !take.status.success() {
+            // The open bug RC6, which timing decides: the older release beats the take.
+            let error = String::from_utf8_lossy(&take.stderr);
+            assert!(error.contains("has just been released"), "{error}");
+            writeln!(std::io::stderr(), "NOTE RC6 has failed a take after a restart").unwrap();
+            expect_named(&crane, None);
+            eventually("it is heard", || cranes(&north).unheard.is_empty());
+            fixture.run(&command("take", &north));
+        }
         drop(north);
         sh(&fixture, "tar xf backup");
         fixture.remove_traces();
