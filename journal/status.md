@@ -11,7 +11,7 @@ This is 0.3.0. **It is not ready for a port: hidden pauses can leave messages si
 4. Fixes that wait on branches: Q14 on `watch-q14`, and S21 and part of K13 on `video`.
 5. MS1, the rest of overload, and most of the scheduler's open bugs. O2, T12, N1 and T30 lack their safe defaults, and O8 has designs only on paper.
 6. Causes that remain: the switchboard has only patches, with `is_heard` and `has_broken`. The order of commands is kept in three places.
-7. Tests. Most Z bugs, VG10, S27 and the rests have no expected failure. Many new tests were not seen to fail first; each bug's file says which were. A test of backups lets RC6 fail one take, the random test of fleets stops at RS1 on seed 3, and that of outcomes reads around LE1. The test of 48 lines paces its load, and [others are still loose](decisions/seeds.md#closing-the-gaps). The survey's `ten_sites_…` is still ignored.
+7. Tests. Most Z bugs, VG10, S27 and the rests have no expected failure. Many new tests were not seen to fail first; each bug's file says which were. RC6 can rarely fail a test of backups, so fix it first. The random test of fleets stops at RS1 on seed 3, and that of outcomes reads around LE1. The test of 48 lines paces its load, and [others are still loose](decisions/seeds.md#closing-the-gaps). The survey's `ten_sites_…` is still ignored.
 8. No outside test has tried the fixes of VF and VG, the forwarding out of order, or the moves. Mixed versions have not been played since that forwarding. `desks-whole-port`, `--timed` and `compare-scenarios` have not run on this code.
 
 The fixes since c538f867 [cost 6% more processor time](runs/cost-of-the-fixes.md). The figures below are of 9c558a2c.

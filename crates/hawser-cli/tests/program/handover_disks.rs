@@ -1,7 +1,6 @@
 //! A confirmed take or release holds, whatever happens to one disk or one process at either end.
 
 use std::fs;
-use std::io::Write;
 use std::os::unix::fs::symlink;
 use std::process::Command;
 use std::thread;
@@ -287,18 +286,9 @@ fn a_backup_with_a_release_that_was_not_confirmed_undoes_no_later_take() {
         wait_for_files(&fixture, "north.state", "released", 1);
         drop(north);
         sh(&fixture, "tar cf backup north.state");
-        let [crane, north] = start(&fixture, ["crane", "north"]);
+        let [_crane, north] = start(&fixture, ["crane", "north"]);
         expect_named(&north, None);
-        let take = fixture.command(&command("take", &north)).output().unwrap();
-        if !take.status.success() {
-            // The open bug RC6, which timing decides: the older release beats the take.
-            let error = String::from_utf8_lossy(&take.stderr);
-            assert!(error.contains("has just been released"), "{error}");
-            writeln!(std::io::stderr(), "NOTE RC6 has failed a take after a restart").unwrap();
-            expect_named(&crane, None);
-            eventually("it is heard", || cranes(&north).unheard.is_empty());
-            fixture.run(&command("take", &north));
-        }
+        fixture.run(&command("take", &north));
         drop(north);
         sh(&fixture, "tar xf backup");
         fixture.remove_traces();
