@@ -449,7 +449,7 @@ So were the second runs that compare with no faults, or with a stream alone. Tha
 
 | seeds | failure | cause |
 | --- | --- | --- |
-| 1500009371, 1500039799 | a stall | [S21](../bugs/open/S21-predicted-queue-hides-a-new-receiver.md), fixed |
+| 1500009371, 1500039799 | a stall | [S21](../bugs/fixed/S21-predicted-queue-hides-a-new-receiver.md), fixed |
 | 1500013937 | a slow resumption | [S22](../bugs/fixed/S22-burst-while-a-restart-is-refused.md), fixed |
 | 1500021174 | a stall | [S23](../bugs/open/S23-burst-after-a-long-outage.md), open |
 | 1500037383 | half missed after healing | [S24](../bugs/fixed/S24-gap-repairs-of-mixed-sizes.md), fixed |

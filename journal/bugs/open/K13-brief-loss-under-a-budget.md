@@ -48,8 +48,10 @@ That was not traced. It was on a busy machine, and too early for this change to 
 **Cost.** A relay that behaves for 10 s after each pass begins again with no wait. Of 90 random mixes of 50 s under a budget, 55 with pulses 9 to 17 s apart, four are clearly better and none clearly worse.
 A black-box test then attacked this change, on real processes: 34 of 36 faults cost nothing afterwards. The other two kept the fibre out for 3 s, which was not traced.
 
-**Still open** (`open/k13-*`). Faults within 10 s of the path's return are still relapses. At one every 7 s, the fourth costs 0.4 to 4.9% on four seeds, and a cut at most 0.05%.
-The sender cannot tell them from a relay that passes only the probes. No remedy was built. A lead is to let time in use with no loss shorten the wait.
+**Faults within 10 s of the path's return** were still relapses. Each whole second in use now takes two off the wait. `found/k13-losses-7-s-apart` failed on six seeds of seven, with 1.2% missed, and now on none of eight, with 0.013%.
+The cost is that a relay which behaves for 5 s gets its next try with no wait.
+
+**Still open.** Faults under 5 s apart still lengthen the wait, and `found/k13-longer-*` misses 0.27% on average.
 
 [The README](../../../README.md#known-issues) lists it.
 
@@ -57,4 +59,4 @@ The sender cannot tell them from a relay that passes only the probes. No remedy 
 
 | when | what happens | what to do |
 | --- | --- | --- |
-| Under a `budget`, the best path drops much again within 10 s of its return | It is left out for up to 10 s, and up to 5% miss | Remove the budget |
+| Under a `budget`, the best path drops much again within 5 s of its return | It is left out for up to 10 s, and up to 5% miss | Remove the budget |

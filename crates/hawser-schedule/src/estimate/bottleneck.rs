@@ -71,8 +71,9 @@ pub struct Bottleneck {
     full_at: Option<Time>,
     /// When all that has been sent will have passed it.
     empty_at: Time,
-    /// When a report last named a new packet.
+    /// When a report last named a new packet, and when the first control packet was sent.
     reported_at: Option<Time>,
+    first_sent_at: Option<Time>,
     /// The sizes of the last data packet and the last control packet, and when the latter was sent.
     data_size: usize,
     control_size: usize,
@@ -90,6 +91,7 @@ impl Bottleneck {
             full_at: None,
             empty_at: Time::default(),
             reported_at: None,
+            first_sent_at: None,
             data_size: 0,
             control_size: 0,
             control_sent_at: Time::default(),
@@ -110,6 +112,7 @@ impl Bottleneck {
         if packet.stream.is_some() {
             self.data_size = packet.size;
         } else {
+            self.first_sent_at.get_or_insert(packet.sent_at());
             (self.control_size, self.control_sent_at) = (packet.size, packet.sent_at());
         }
     }
@@ -201,11 +204,13 @@ impl Bottleneck {
     }
 
     /// Whether it has a queue, and may be too thin to drain that beside the packets of a handshake.
-    /// Packets leave a queue at least once in a packet's time. If reports have stopped naming any, the queue is only
-    /// predicted, and the path may lead to another process.
+    /// Packets leave a queue at least once in a packet's time. If reports have stopped naming any, or never began on a link that is only
+    /// assumed to be thin, the queue is only predicted, and the path may lead to another process.
     pub fn is_backed_up(&self, now: Time) -> bool {
         let longest_gap = self.time_for(self.data_size) + LINK_DOWN_AFTER;
-        let has_stopped = self.reported_at.is_some_and(|at| now - at > longest_gap);
+        let first_due =
+            self.first_sent_at.filter(|_| self.ceiling >= THIN).map(|it| it + LINK_DOWN_AFTER);
+        let has_stopped = self.reported_at.or(first_due).is_some_and(|at| now - at > longest_gap);
         self.rate < THIN && self.empty_at > now && !has_stopped
     }
 

@@ -19,6 +19,8 @@ const RELAPSE_LOSS: f64 = COVER_FAILURE * 1.5;
 /// The hold-down time after the first relapse, and the factor for each further one.
 const MIN_HOLD_DOWN: TimeDelta = TimeDelta::from_secs(1);
 const HOLD_DOWN_GROWTH: u64 = 4;
+/// Each second for which it has then carried its share well takes this much off that time.
+const CREDIT_FOR_USE: TimeDelta = TimeDelta::from_secs(2);
 
 #[derive(Debug, Default)]
 pub struct Probation {
@@ -48,8 +50,10 @@ impl Probation {
         self.data_loss = ((self.data_loss * MEMORY + lost) / (MEMORY + sent)).min(FIRST_LOSS);
         if !was_marked || (self.has_passed && self.data_loss >= RELAPSE_LOSS) {
             let longer = (self.hold_down * HOLD_DOWN_GROWTH).clamp(MIN_HOLD_DOWN, FAULT_MEMORY);
-            let is_relapse = now - self.out_at <= FAULT_MEMORY;
-            self.begin(now, if is_relapse { longer } else { TimeDelta::ZERO });
+            let in_use = now - self.out_at;
+            self.begin(now, if in_use <= FAULT_MEMORY { longer } else { TimeDelta::ZERO });
+            let whole_seconds = in_use.as_secs_f64() as u64;
+            self.held_until = now + (self.hold_down - CREDIT_FOR_USE * whole_seconds);
         }
         if !self.has_passed {
             self.out_at = now;
