@@ -16,5 +16,3 @@ The least version rises only at a rotation's last step, so an unfinished one can
 **Cost.** One more file in the output. A number that was raised by mistake stays raised.
 
 **Test.** `a_rotation_can_go_back_until_its_last_step_and_not_after_it` and `no_generation_or_key_version_falls_even_if_the_crane_was_away`.
-
-The first script cannot be played to its end. It needs `hawser fleet status` to succeed while a removed host runs, which [OC12](OC12-status-forgets-a-removed-host.md) forbids.

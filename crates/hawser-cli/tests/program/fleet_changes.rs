@@ -262,6 +262,32 @@ fn the_status_names_a_removed_machine_for_as_long_as_it_runs() {
     site.expect_status(&[]);
 }
 
+/// Nobody may be able to stop a host that is not trusted, and a rotation waits for the status.
+#[test]
+fn a_removed_host_fails_the_status_until_its_keys_have_been_replaced() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let mut site = Site::start(DIRECT, "");
+    site.inventory = site
+        .inventory
+        .replace("hosts.a", "hosts.c")
+        .replace(":9002", ":9003")
+        .replace(".1:5000", ".2:5000");
+    let mut successor = None;
+    for (version, is_harmless) in [(0, false), (1, true)] {
+        site.make(&format!(
+            "exception = [{{ cranes = '17', generation = 1, key_version = {version} }}]"
+        ));
+        site.deploy(CRANE);
+        drop(successor.take());
+        successor = Some(site.fixture.start("endpoint out/centres/north/c.toml"));
+        eventually("only the removed host is listed", || {
+            let status = site.fixture.command("fleet status --out out").output().unwrap();
+            status.stdout == b"removed centres/north/a.toml\n"
+                && status.status.success() == is_harmless
+        });
+    }
+}
+
 /// Kestrel's inventory with fifty cranes and two hosts.
 fn port() -> (Fixture, String) {
     let (fixture, (common, _)) = (Fixture::new(), KESTREL.split_once("[centre.").unwrap());

@@ -4,7 +4,7 @@
 //! that list has been printed, it gets what the hosts will run. So a run is judged against the last one that could be
 //! deployed, however many have failed since. `journal/decisions/fleet-ledger.md` has the reasons.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::time::SystemTime;
 
@@ -180,6 +180,17 @@ impl Ledger {
     /// Whether this is one of its own runs.
     pub(super) fn has_run(&self, lineage: &Lineage) -> bool {
         self.runs.get(..lineage.run()).is_some_and(|it| Lineage::new(self.series, it) == *lineage)
+    }
+
+    /// Whether the last run uses none of the keys that this file's machine has had. Those of a relay are not known.
+    pub(super) fn shuts_out(&self, name: &str) -> bool {
+        self.retired.holders.get(name).is_some_and(|held| {
+            let held = BTreeSet::from_iter(held.all());
+            // A key that has gone to another name is no longer listed under this one.
+            !held.is_empty()
+                && !self.retired.is_renamed(name)
+                && !self.deployed.keys.values().flat_map(|it| it.all()).any(|it| held.contains(it))
+        })
     }
 
     /// That of one of the files that it has [entered](Self::enter).

@@ -50,6 +50,10 @@ impl Retired {
         self.holders.values().flat_map(|it| it.ends.keys()).copied().collect()
     }
 
+    pub fn is_renamed(&self, file: &str) -> bool {
+        self.renamed.contains_key(file)
+    }
+
     /// Adds what this run leaves behind, and refuses it if it brings anything back. Returns the thefts that it could
     /// not check, since it does not know their machines.
     pub fn update(

@@ -36,7 +36,7 @@ impl Running {
 }
 
 /// Prints a line for each machine that runs another file, does not answer, or has left the fleet and still runs.
-/// Returns whether there is none.
+/// Returns whether there is none, but for those that have left and are [shut out](Ledger::shuts_out).
 pub fn status(directory: &Path) -> anyhow::Result<bool> {
     let remedy = || format!("run `hawser fleet INVENTORY --out {}` first", directory.display());
     let lock = directory.exists().then(|| Lock::take(directory)).transpose()?;
@@ -126,10 +126,14 @@ pub fn status(directory: &Path) -> anyhow::Result<bool> {
     if unreachable == all {
         errln!("Check the inventory's `metrics` and `[targets]`; see docs/fleet.md.");
     }
+    let with_secrets = removed.iter().filter(|name| !ledger.shuts_out(name)).count();
     if !removed.is_empty() {
-        errln!("{} more have been removed, but still run.", removed.len());
+        let count = removed.len();
+        errln!(
+            "{count} more have been removed, but still run: {with_secrets} with secrets that are in use."
+        );
     }
-    Ok(current == all && removed.is_empty())
+    Ok(current == all && with_secrets == 0)
 }
 
 fn share_an_address(one: &str, other: &str) -> bool {
