@@ -639,3 +639,48 @@ fn a_socket_for_each_command_goes_on_at_a_fixed_port_if_it_is_bound_to_the_devic
         });
     }
 }
+
+#[test]
+fn sockets_that_close_before_their_datagrams_are_read_go_on_at_a_fixed_port() {
+    let Some(()) = may_make_devices() else { return };
+    let port = Port::start("");
+    let server = within("crane", || UdpSocket::bind("[::]:502").unwrap());
+    server.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+    for (own, plc) in [("10.88.0.1:601", "10.88.0.2:502"), ("[fd88::1]:602", "[fd88::2]:502")] {
+        let is_served = |request: &[u8]| {
+            let mut heard = [0; 20];
+            let Ok((len, from)) = server.recv_from(&mut heard) else { return false };
+            server.send_to(b"done", from).is_ok() && &heard[..len] == request
+        };
+        let open = || within("north", || UdpSocket::bind(own).unwrap());
+        let command = |request: &[u8]| {
+            eventually("a command arrives", || {
+                port.north.signal(Signal::STOP);
+                open().send_to(request, plc).unwrap();
+                port.north.signal(Signal::CONT);
+                is_served(request)
+            });
+            // The answer and its error have then passed.
+            (0..2).for_each(|_| reaches("north", "10.88.0.2"));
+        };
+        let change_control = || {
+            port.command("release", "north");
+            port.command("take", "north");
+            reaches("north", "10.88.0.2");
+        };
+        reaches("north", "10.88.0.2");
+        command(b"before");
+        change_control();
+        command(b"after");
+        change_control();
+
+        // One that stays open has a session again.
+        let kept = open();
+        eventually("it is served", || kept.send_to(b"kept", plc).is_ok() && is_served(b"kept"));
+        reaches("north", "10.88.0.2");
+        change_control();
+        kept.send_to(b"stale", plc).unwrap();
+        reaches("north", "10.88.0.2");
+        assert!(!(0..3).any(|_| is_served(b"stale")));
+    }
+}

@@ -153,7 +153,11 @@ impl Flows {
         } else if self.all.get(&key).is_none_or(|it| it.has_ended) {
             self.begin(key, first);
         }
-        if let Some(flow) = self.all.get_mut(&key).filter(|it| first != 0 && it.first != first) {
+        // Each datagram of a closed socket has its mark.
+        let is_outdated = |it: &&mut Flow| {
+            it.first != first && (first != 0 || it.first == Sender::CLOSED.0.get())
+        };
+        if let Some(flow) = self.all.get_mut(&key).filter(is_outdated) {
             flow.first = first;
             self.remember(key);
         }
@@ -170,8 +174,17 @@ impl Flows {
             // What is written with no control may be repeated, however long its flow was idle before.
             let is_given_up =
                 !self.is_ending && !it.lasts(&key) && self.clocks.silence(&key, it) >= LINGER;
-            it.has_ended && it.stage > Stage::Opening && !is_given_up
+            let is_closed = it.sender(&key) == Some(Sender::CLOSED);
+            it.has_ended && it.stage > Stage::Opening && !is_given_up && !is_closed
         })
+    }
+
+    /// Takes note that the console's host had no socket for an answer.
+    pub fn note_bounce(&mut self, key: FlowKey) {
+        if let Some(flow) = self.all.get_mut(&key).filter(|it| it.first == 0 && !it.has_ended) {
+            flow.first = Sender::CLOSED.0.get();
+            self.remember(key);
+        }
     }
 
     /// Takes note that a packet of this flow has been refused.

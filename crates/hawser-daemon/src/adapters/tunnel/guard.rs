@@ -153,7 +153,7 @@ impl Guard {
         if let Some(it) = &segment {
             let (key, is_spared) = (self.key(it), rules.spares(it));
             if !self.is_at_crane() && !is_spared && it.is_udp_from(&rules.addresses) {
-                sender = self.find_sender(key, rules);
+                sender = self.find_sender(key, it, rules);
                 let is_new = sender != self.flows.sender(key);
                 // An application may open a new socket while the old one's datagrams wait to be read.
                 if is_new
@@ -164,6 +164,7 @@ impl Guard {
                 }
                 // A longer packet would be split.
                 let is_worth_it = is_new
+                    || sender == Some(Sender::CLOSED)
                     || self.flows.is_unanswered_successor(key)
                     || it.ip_len() + MARK_LEN <= rules.mtu.into();
                 passed = sender.filter(|_| is_worth_it).map_or(passed, |it| it.mark(packet).into());
@@ -174,6 +175,14 @@ impl Guard {
                     !self.is_at_crane() && self.holder == Holder::Nobody && !self.is_dismissed;
                 return segment.filter(|_| !is_releasing).map_or(Verdict::Drop, Verdict::Reset);
             }
+        } else if let Some(answer) = net.as_ref().and_then(|net| Segment::parse_bounce(net, packet))
+            && (sender == Some(Sender::CLOSED)
+                || (!self.is_at_crane() && rules.addresses.contains(&answer.ends[1].ip())))
+        {
+            self.flows.note_bounce(self.key_of_answer(&answer));
+            if !self.is_at_crane() {
+                passed = Sender::CLOSED.mark(packet).into();
+            }
         }
         let has_waited = segment.is_none_or(|it| it.tcp.is_none())
             && (self.neighbours.as_mut().zip(net))
@@ -183,10 +192,12 @@ impl Guard {
     }
 
     /// The kernel names only one of the sockets that share a port, so an ended flow's counts until it is closed.
-    fn find_sender(&self, key: FlowKey, rules: &Rules) -> Option<Sender> {
+    fn find_sender(&self, key: FlowKey, segment: &Segment<'_>, rules: &Rules) -> Option<Sender> {
         let (name, index) = &rules.device;
         let index = index.get_or_init(|| if_nametoindex(name.as_str()).unwrap_or(0));
-        let found = Sender::find(key.ends, *index)?;
+        // The kernel finds no socket either at ports that NAT has given out.
+        let is_local = segment.is_unforwarded() && self.flows.sender(key).is_some();
+        let found = Sender::find(key.ends, *index).or(is_local.then_some(Sender::CLOSED))?;
         let ended = self.flows.sender(key).filter(|&it| it != found && self.flows.has_ended(key));
         ended.filter(|it| it.may_be_at(key.ends[0].port())).or(Some(found))
     }
@@ -196,7 +207,7 @@ impl Guard {
     pub fn note_answer(&mut self, now: Time, packet: &[u8]) -> Option<Vec<u8>> {
         self.neighbours.iter_mut().for_each(|it| it.note_answer(now, packet));
         let it = Segment::parse(&slice(self.layer, packet)?, packet)?;
-        let key = FlowKey { ends: [it.ends[1], it.ends[0]], ..self.key(&it) };
+        let key = self.key_of_answer(&it);
         self.flows.follow_answer(now, key, it.tcp.as_ref().map(|(header, _)| header));
         self.flows.take_refusal(key).then(|| it.reset_for_source())
     }
@@ -214,6 +225,10 @@ impl Guard {
     fn key(&self, Segment { protocol, ends, tcp, .. }: &Segment<'_>) -> FlowKey {
         let console = if tcp.is_some() { 0 } else { self.console() };
         FlowKey { protocol: *protocol, ends: *ends, console, displaced: None }
+    }
+
+    fn key_of_answer(&self, answer: &Segment<'_>) -> FlowKey {
+        FlowKey { ends: [answer.ends[1], answer.ends[0]], ..self.key(answer) }
     }
 
     /// The number of the console whose packets this end sees.

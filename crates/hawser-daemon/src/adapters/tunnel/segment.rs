@@ -110,6 +110,25 @@ impl<'a> Segment<'a> {
             && addresses.contains(&self.ends[0].ip())
     }
 
+    /// Whether it has Linux's whole hop limit, which a packet that this host has forwarded does not.
+    pub fn is_unforwarded(&self) -> bool {
+        let hop_limit = if self.ends[0].is_ipv4() { 8 } else { 7 };
+        self.ip_packet.get(hop_limit) == Some(&HOP_LIMIT)
+    }
+
+    /// If the packet is this host's word that it has no socket for a datagram, returns that datagram.
+    pub fn parse_bounce(net: &LaxNetSlice<'a>, packet: &'a [u8]) -> Option<Self> {
+        let (error, bytes) = Self::parse_outermost(net, packet)?;
+        let (&[kind, code, ..], quote) = bytes.split_first_chunk::<8>()?;
+        let is_bounce = matches!(
+            (error.protocol, kind, code),
+            (IpNumber::ICMP, 3, 3) | (IpNumber::IPV6_ICMP, 1, 4)
+        );
+        let (datagram, _) = Self::parse_outermost(&slice(Layer::Ip, quote)?, quote)?;
+        let is_own = error.is_unforwarded() && datagram.ends[1].ip() == error.ends[0].ip();
+        (is_bounce && is_own && datagram.protocol == IpNumber::UDP).then_some(datagram)
+    }
+
     /// A packet that ends the flow at this segment's source: a reset as in RFC 9293, section 3.10.7.1, or else
     /// the ICMP error of a host that has no such socket.
     pub fn reset_for_source(&self) -> Vec<u8> {

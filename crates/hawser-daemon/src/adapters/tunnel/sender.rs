@@ -21,6 +21,9 @@ pub(super) const MARK_LEN: usize = 8;
 pub(super) struct Sender(pub NonZeroU32);
 
 impl Sender {
+    /// A socket that was closed before its datagram was read. It can repeat nothing.
+    pub const CLOSED: Self = Self(NonZeroU32::new(u32::MAX - 1).unwrap());
+
     /// The socket that would get the answers to a datagram with this source and destination. The source must be this host.
     pub fn find([source, destination]: [SocketAddr; 2], device: u32) -> Option<Self> {
         Self::of(HostSocket::receiving_through(device, destination, source).ok()?)
