@@ -1,12 +1,17 @@
 # O2. A two-way reply reaches another client after a boot, or with no table of ports (with H10 and X6)
 
-Status: a limit
+Status: fixed for a server at 127.x.x.x, and otherwise open
 
 **Proof.** A reply names its client only by an address and a port, and a host has finitely many. Once all have been used, a forwarder must use one again or refuse every new client for good, so no rest is long enough for every reply.
 And a process that has lost its files sees exactly what a first start sees. Either every first start serves nobody for two minutes, or this one may use an old port.
 
 **The default** is the quarantine below, whose tests stay. It is stricter than UDP itself: between plain sockets on one host, 30 to 42 of 1,000 late replies reached another client.
-A random source address in 127.0.0.0/8 gave 0 of 10,000, but was not built: it cannot help a server on another host, and breaks one that admits only 127.0.0.1. The two expected failures asked for the impossible, and have been deleted.
+
+**On loopback,** a start that finds no record sends from a random address of 127.0.0.0/8 until its table is two minutes old. A flow that has had no answer by then moves to 127.0.0.1, so a server that admits only that address loses no more than a wait would cost.
+Tests: `a_forwarder_that_has_lost_all_its_files_uses_none_of_its_old_addresses_on_loopback`, and `a_server_that_ignores_a_stand_in_gets_the_usual_address_after_two_minutes`.
+
+**For other servers** the only remedy is that every first start waits. That was built once, and taken out (below). A first record from `init` or `fleet` would be copied into a container's image, and then be an old record at each start, which is the very case.
+Expected failure: `a_forwarder_that_has_lost_all_its_files_uses_none_of_its_old_ports`.
 
 **Lost files.** A service that has lost its state and its runtime directory, with no boot, now finds its old ports in [the host's table](T12-two-way-ports-of-two-endpoints.md).
 Left: a new container with no volume, a state directory that was restored just before a boot, and a reply that is over four minutes late. A first record that `init` and `fleet` write, with a wait for all other first starts, was not built.

@@ -60,10 +60,11 @@ fn an_endpoint_with_other_files_takes_no_port_of_one_that_has_stopped() {
     server.set_read_timeout(Some(TIMEOUT)).unwrap();
     for _ in 0..2 {
         let ends = Ends::towards(TWO_WAY, "127.0.0.1:7301", "5s");
-        for port in 5_000..5_100 {
+        // Above the ports that the ends may have reserved.
+        for port in 20_000..20_100 {
             UdpSocket::bind(("127.0.0.1", port)).unwrap().send_to(b"read", ends.front).unwrap();
             assert!(
-                used.insert(server.recv_from(&mut []).unwrap().1),
+                used.insert(server.recv_from(&mut []).unwrap().1.port()),
                 "a late reply could go astray"
             );
         }

@@ -164,7 +164,7 @@ fn a_reply_of_an_earlier_epoch_does_not_reach_a_new_client_with_the_same_id() {
             });
             (flow.unwrap(), stays.then_some(front))
         });
-    assert_ne!(old_flow, new_flow);
+    assert_ne!(old_flow.port(), new_flow.port());
     eventually("a reply arrives", || {
         server.send_to(b"for the old client", old_flow).unwrap();
         server.send_to(b"for the new client", new_flow).unwrap();
@@ -220,7 +220,7 @@ fn a_forwarder_that_has_crashed_uses_none_of_its_old_ports_again() {
         let clients = Vec::from_iter((0..200).map(|_| client(&quickstart, 1)));
         for (index, client) in clients.iter().enumerate() {
             let flow = ask(client, &server, format!("{life} {index}").as_bytes());
-            assert!(flows.insert(flow), "{flow} is used again");
+            assert!(flows.insert(flow.port()), "{flow} is used again");
         }
     }
 }

@@ -2,11 +2,13 @@
 
 use std::collections::HashSet;
 use std::fs;
+use std::hash::Hash;
+use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 
 use hawser_daemon::log::Event;
-use hawser_testkit::eventually;
+use hawser_testkit::{eventually, known_bug};
 
 use super::{SERVER, ask, client, prepare, receive, socket};
 use crate::fixture::{Program, Service};
@@ -30,8 +32,21 @@ fn boot(quickstart: &Quickstart) {
     fs::create_dir(quickstart.fixture.path(MEMORY)).unwrap();
 }
 
+fn lose_all_files(quickstart: &Quickstart) {
+    boot(quickstart);
+    fs::remove_dir_all(quickstart.fixture.path("receiver.state")).ok();
+    fs::remove_file("/dev/shm/hawser-ports").ok();
+}
+
 /// With ports chosen at random, about 14 of these flows would have the port of one that was open at a crash.
 fn expect_new_ports_in_each_life(before_each: impl Fn(&Quickstart)) {
+    expect_new_in_each_life(|flow| flow.port(), before_each);
+}
+
+fn expect_new_in_each_life<T: Eq + Hash>(
+    part: fn(SocketAddr) -> T,
+    before_each: impl Fn(&Quickstart),
+) {
     let quickstart = prepare();
     let server = socket(quickstart.address(SERVER));
     let _running = (quickstart.start_relays(), quickstart.start_end("sender"));
@@ -43,7 +58,7 @@ fn expect_new_ports_in_each_life(before_each: impl Fn(&Quickstart)) {
             Vec::from_iter((0..200).map(|_| client(&quickstart, 1))).iter().enumerate()
         {
             let flow = ask(client, &server, format!("{life} {index}").as_bytes());
-            assert!(flows.insert(flow), "{flow} is used again");
+            assert!(flows.insert(part(flow)), "{flow} is used again");
         }
     }
 }
@@ -51,6 +66,24 @@ fn expect_new_ports_in_each_life(before_each: impl Fn(&Quickstart)) {
 #[test]
 fn a_forwarder_uses_none_of_its_old_ports_after_a_boot() {
     expect_new_ports_in_each_life(boot);
+}
+
+/// As in a new container with no volume.
+#[test]
+fn a_forwarder_that_has_lost_all_its_files_uses_none_of_its_old_addresses_on_loopback() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    run("mount -t tmpfs none /dev/shm");
+    expect_new_in_each_life(|flow| flow, lose_all_files);
+}
+
+/// A server on another host sees only one address.
+#[test]
+fn a_forwarder_that_has_lost_all_its_files_uses_none_of_its_old_ports() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    run("mount -t tmpfs none /dev/shm");
+    known_bug("O2", "is used again", || {
+        (0..2).for_each(|_| expect_new_ports_in_each_life(lose_all_files))
+    });
 }
 
 #[test]

@@ -42,6 +42,8 @@ pub(super) struct Flow {
     pub port: FlowSocket,
     pub outlet: Outlet,
     pub used_at: Time,
+    /// It has a [stand-in](Ports::stand_in) address, which the server has not answered yet and may not admit.
+    pub is_on_trial: bool,
 }
 
 impl Forwarder {
@@ -94,11 +96,13 @@ impl Forwarder {
 
     fn open(&mut self, id: u64, poller: &Poller) -> io::Result<Flow> {
         let options = Options { buffer: REPLY_BUFFER, ..Intake::socket_options() };
-        let port = self.ports.bind(source_for(self.server), &options)?;
+        let stand_in = self.ports.stand_in(now(), self.server);
+        let source = stand_in.map_or(source_for(self.server), |it| (it, 0).into());
+        let port = self.ports.bind(source, &options)?;
         let outlet = Outlet::new(&port.socket, self.server, self.interface.as_deref())?;
         self.last_key += 1;
         poller.add(&port.socket, self.last_key)?;
-        Ok(Flow { id: Some(id), port, outlet, used_at: now() })
+        Ok(Flow { id: Some(id), port, outlet, used_at: now(), is_on_trial: stand_in.is_some() })
     }
 
     pub fn end_epoch(&mut self) {
@@ -123,14 +127,23 @@ impl Forwarder {
     /// Call it often. It closes at most `most` sockets, and returns how many.
     pub fn forget_idle(&mut self, now: Time, most: usize) -> usize {
         self.flows.values_mut().for_each(|flow| flow.port.renew(now));
+        let mut on_trial = self.flows.values_mut().filter(|it| it.is_on_trial).peekable();
+        if on_trial.peek().is_some() && self.ports.stand_in(now, self.server).is_none() {
+            // The next request opens another flow. An answer to this one still finds its client.
+            for flow in on_trial {
+                flow.is_on_trial = false;
+                flow.id.and_then(|id| self.keys.remove(&id));
+            }
+        }
         // A reply that came while this process stood still must get its number.
         let is_idle = |_: &u64, it: &mut Flow| {
             now - it.used_at >= IDLE_TIMEOUT
                 && (it.id.is_none() || !it.port.socket.buffers().has_unread)
         };
         let before = self.flows.len();
-        for (_, flow) in self.flows.extract_if(is_idle).take(most) {
-            flow.id.and_then(|id| self.keys.remove(&id));
+        for (key, flow) in self.flows.extract_if(is_idle).take(most) {
+            let id = flow.id.filter(|id| self.keys.get(id) == Some(&key));
+            id.and_then(|id| self.keys.remove(&id));
         }
         self.share.set_open(self.flows.len());
         before - self.flows.len()
@@ -192,6 +205,21 @@ mod tests {
         let mut bytes = [0; 3];
         fixture.server.recv(&mut bytes).unwrap();
         assert_eq!((&bytes, fixture.ledger.failures.lost), (b"new", 1));
+    }
+
+    #[test]
+    fn a_server_that_ignores_a_stand_in_gets_the_usual_address_after_two_minutes() {
+        let (mut fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
+        fixture.forwarder.ports = Ports::for_first_start(directory.path()).into();
+        let [ignored, answered] = [1, 2].map(|id| fixture.port_of(id));
+        fixture.forwarder.flows.get_mut(&2).unwrap().is_on_trial = false;
+        fixture.forwarder.forget_idle(now(), 0);
+        assert_eq!(fixture.port_of(1), ignored);
+
+        fixture.forwarder.forget_idle(now() + IDLE_TIMEOUT, 0);
+        let usual = source_for(fixture.forwarder.server).ip();
+        assert_ne!(ignored.ip(), usual);
+        assert_eq!((fixture.port_of(1).ip(), fixture.port_of(2)), (usual, answered));
     }
 
     #[test]

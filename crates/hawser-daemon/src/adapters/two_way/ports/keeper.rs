@@ -55,6 +55,9 @@ impl Keeper {
         // A first start looks like one whose state directory the boot has emptied. The clock began with that boot.
         let boot = Time::from_nanos(1);
         let is_first = others.iter().chain([&own]).all(|it| matches!(it, Found::Nothing));
+        if is_first {
+            table.note_unknown_past()?;
+        }
         if is_first && now < boot + QUARANTINE {
             table.suspect(candidates.iter().copied(), boot)?;
             alarms.push(

@@ -11,7 +11,8 @@
 //! | [`share`] | how many ports one entry may have |
 //!
 //! A process that does not find the table of a record puts all that record's ports into quarantine. One that can neither
-//! read nor write a record does so with every port, and so does one that finds none soon after a boot.
+//! read nor write a record does so with every port, and so does one that finds none soon after a boot. If it finds none
+//! later, it sends to a server on loopback from a [stand-in](Ports::stand_in) address for as long.
 //!
 //! Endpoints of other users or directories have other tables and records. So each also notes its ports in one table of the
 //! whole host, and takes those that rest there only if it finds no others.
@@ -24,7 +25,7 @@ mod table;
 mod tests;
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
@@ -32,6 +33,7 @@ use std::time::Duration;
 use std::{env, io, thread};
 
 use hawser::now;
+use hawser::runtime::clock::entropy;
 use hawser_io::{Options, Socket};
 use hawser_proto::{Time, TimeDelta};
 use parking_lot::Mutex;
@@ -60,6 +62,7 @@ pub(crate) struct Ports {
     shared: Arc<Shared>,
     /// When the quarantine ends of each port that was held at the start, in order.
     inherited: Vec<Time>,
+    stand_in: IpAddr,
     wake_keeper: SyncSender<()>,
 }
 
@@ -113,7 +116,16 @@ impl Ports {
         inherited.retain(|&end| end > now);
         inherited.sort_unstable();
         let (wake_keeper, wakes) = mpsc::sync_channel(1);
-        Ok((Self { shared, inherited, wake_keeper }, keeper, wakes))
+        let [a, b, c, ..] = entropy()?;
+        let stand_in = [127, 1 + a % 254, b, c].into();
+        Ok((Self { shared, inherited, stand_in, wake_keeper }, keeper, wakes))
+    }
+
+    /// A random address to send from, while a reply may come for a flow of which nothing is known. Only IPv4's loopback
+    /// has addresses to spare.
+    pub(super) fn stand_in(&self, now: Time, server: SocketAddr) -> Option<IpAddr> {
+        let has_spares = server.is_ipv4() && server.ip().is_loopback();
+        (has_spares && !self.shared.table.is_complete(now)).then_some(self.stand_in)
     }
 
     /// How many ports of earlier processes are still in quarantine.

@@ -13,9 +13,11 @@ use rustix::process::geteuid;
 use super::QUARANTINE;
 
 const SIZE: usize = 8 << 16;
-/// The places of the two lowest ports, which the kernel never hands out, hold the table's own facts.
+/// The places of the three lowest ports, which the kernel never hands out, hold the table's own facts.
 const ID: u16 = 0;
 const MADE_AT: u16 = 1;
+/// Until when a process that has left no record may have had any port.
+const UNKNOWN_UNTIL: u16 = 2;
 
 /// For each port, eight bytes: until when it may be open. The file is in a directory that is kept in memory, so no
 /// call waits for a disk, and it is gone after a boot. A user's processes share it, since they may have one server.
@@ -52,11 +54,21 @@ impl PortTable {
         Ok(free_at(self.read(port)?) <= now)
     }
 
+    /// Notes that nothing is known of the time before this table.
+    pub fn note_unknown_past(&self) -> io::Result<()> {
+        self.set_open_until(UNKNOWN_UNTIL, self.made_at)
+    }
+
+    /// Whether it has every port to which a reply may still come.
+    pub fn is_complete(&self, now: Time) -> bool {
+        self.is_free(now, UNKNOWN_UNTIL).unwrap_or(false)
+    }
+
     /// For each port, in order, the time from which it is free.
     pub fn free_times(&self) -> io::Result<Vec<Time>> {
         let mut bytes = vec![0; SIZE];
         self.file.read_at(&mut bytes, 0)?;
-        bytes[..8 * usize::from(MADE_AT + 1)].fill(0);
+        bytes[..8 * usize::from(UNKNOWN_UNTIL + 1)].fill(0);
         Ok(bytes.as_chunks().0.iter().map(|&entry| free_at(u64::from_ne_bytes(entry))).collect())
     }
 
@@ -67,7 +79,7 @@ impl PortTable {
     /// Notes that these ports may have been open until then, and shortens no quarantine.
     pub fn suspect(&self, ports: impl IntoIterator<Item = u16>, until: Time) -> io::Result<()> {
         for port in ports {
-            if port > MADE_AT && self.read(port)? < until.as_nanos() {
+            if port > UNKNOWN_UNTIL && self.read(port)? < until.as_nanos() {
                 self.set_open_until(port, until)?;
             }
         }

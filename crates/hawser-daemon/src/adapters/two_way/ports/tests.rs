@@ -20,6 +20,12 @@ struct Life {
     keeper: Keeper,
 }
 
+impl Ports {
+    pub fn for_first_start(directory: &Path) -> Self {
+        Self::with_keeper(directory, None, Some(directory), now()).unwrap().0
+    }
+}
+
 impl Host {
     fn new() -> Self {
         hawser_io::raise_file_limit().unwrap();
