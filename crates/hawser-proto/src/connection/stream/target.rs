@@ -57,6 +57,8 @@ pub struct Target {
     short_share: f64,
     /// Until this time it counts as not surviving a cut.
     exposed_until: Time,
+    /// The same, because the other paths alone could not prove its messages to be in time. No rate would help with that.
+    unproved_until: Time,
     missed_ppm: u32,
     /// The tally from which the next missed share counts, and when it was taken.
     counted: (Tally, Time),
@@ -73,6 +75,7 @@ impl Target {
             rate: None,
             short_share: 1.0,
             exposed_until: now,
+            unproved_until: now,
             missed_ppm: 0,
             counted: (Tally::default(), now),
             told: None,
@@ -84,18 +87,20 @@ impl Target {
         &mut self,
         now: Time,
         estimates: &[PathEstimate],
-        paths: &[Path],
+        all: &[Path],
         (stream_rate, efficiency): (f64, f64),
         is_lean: bool,
         others: OtherBursts,
     ) {
         let working =
-            |estimate: &PathEstimate| Working::new(now, estimate, &paths[estimate.index], is_lean);
+            |estimate: &PathEstimate| Working::new(now, estimate, &all[estimate.index], is_lean);
         let mut paths: ArrayVec<_, MAX_PATHS> = estimates.iter().filter_map(working).collect();
         paths.sort_by(|a, b| b.capacity.total_cmp(&a.capacity));
         let (ratio, survives_a_cut) = target_ratio(&paths);
         if !survives_a_cut {
             self.exposed_until = now + MEMORY;
+        } else if !paths.iter().all(|cut| is_provable_without(cut, &paths, all)) {
+            self.unproved_until = now + MEMORY;
         }
         // With no path there is nothing to learn from, and the link is reported as down.
         if paths.is_empty() {
@@ -155,7 +160,7 @@ impl Target {
 
     /// Whether a cut would break the promise, for want of paths or because of a recent burst.
     pub fn is_exposed(&self, now: Time) -> bool {
-        now < self.exposed_until || self.is_bursty(now)
+        now < self.exposed_until.max(self.unproved_until) || self.is_bursty(now)
     }
 
     pub fn is_bursty(&self, now: Time) -> bool {
@@ -188,6 +193,7 @@ impl Lowest {
 /// A path that works, as one stream sees it.
 #[derive(Clone, Copy)]
 struct Working {
+    index: usize,
     /// As a ratio of the stream's present rate.
     capacity: f64,
     /// The same if there were no other streams.
@@ -215,7 +221,13 @@ impl Working {
             1.0
         });
         let whole_capacity = capacity * (estimate.capacity_alone / estimate.capacity).max(1.0);
-        works.then_some(Self { capacity, whole_capacity, slack, stands_alone })
+        works.then_some(Self {
+            index: estimate.index,
+            capacity,
+            whole_capacity,
+            slack,
+            stands_alone,
+        })
     }
 }
 
@@ -240,6 +252,13 @@ fn burst_seconds(paths: &[Working], capacity: fn(&Working) -> f64, survives_a_cu
 fn promised_after_a_cut(paths: &[Working]) -> f64 {
     let without = |cut: usize| promised(paths[..cut].iter().chain(&paths[cut + 1..]));
     (0..paths.len()).map(without).reduce(f64::min).unwrap_or(0.0)
+}
+
+/// Whether enough paths stay in time once the receiver's clock bound has lost the samples of the `cut` one.
+fn is_provable_without(cut: &Working, paths: &[Working], all: &[Path]) -> bool {
+    let others = || paths.iter().filter(|it| it.index != cut.index);
+    let older_by = others().map(|it| all[it.index].loosens_bound_by(&all[cut.index])).min();
+    promised(others().filter(|it| Some(it.slack) > older_by)) > 0.0
 }
 
 /// What the paths carry with no cut.
