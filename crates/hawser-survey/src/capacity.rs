@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::probes::{BURST_LASTS, STEADY_FROM, burst_start};
+use crate::probes::{BURST_LASTS, STEADY_FROM, STEADY_MBIT, burst_start};
 use crate::recording::Dip;
 use crate::wire::BurstSeen;
 use crate::{MILLI, Micros, quantile};
@@ -30,8 +30,8 @@ pub struct Bursts(BTreeMap<u16, BurstSeen>);
 
 pub struct Capacity {
     pub mbit: f64,
-    /// What arrived of a usual burst.
-    arrived_mbit: f64,
+    /// What the link had to spare for a usual burst.
+    spare_mbit: f64,
     /// Most bursts were too slow to fill the link.
     pub is_least: bool,
     /// The range of the middle half of the rates, as a share of their median.
@@ -45,8 +45,22 @@ impl BurstSeen {
     }
 
     /// A link that held the first datagrams back has not been faster than the sender.
+    fn lasted(&self) -> f64 {
+        f64::from(self.arrived_in.max(self.sent_in))
+    }
+
     fn mbit(&self) -> f64 {
-        f64::from(self.arrived_bytes) * 8.0 / f64::from(self.arrived_in.max(self.sent_in))
+        f64::from(self.arrived_bytes) * 8.0 / self.lasted()
+    }
+
+    /// The part of its rate that it took from the steady probes, since a queue that grows spreads those out too.
+    fn borrowed_mbit(&self) -> f64 {
+        STEADY_MBIT * (1.0 - f64::from(self.sent_in) / self.lasted())
+    }
+
+    /// What the link had to spare beside the steady probes.
+    fn spare_mbit(&self) -> f64 {
+        (self.mbit() - self.borrowed_mbit()).max(f64::EPSILON)
     }
 
     /// Its rate in the time that no fade or run took, since those are replayed by themselves. `times` are those of the
@@ -96,12 +110,13 @@ impl Bursts {
     /// The times in which the link was slower than `usual` explains. Each burst stands for the time that is nearest to
     /// it, and the worst of the first ones for the trace's start.
     pub fn dips(&self, usual: &Capacity, times: &[Micros], until: Micros) -> Vec<Dip> {
-        let least = DIP_BELOW * (1.0 - usual.swing) * usual.arrived_mbit;
+        let least = DIP_BELOW * (1.0 - usual.swing) * usual.spare_mbit;
         let (mut rates, mut mbit) = (BTreeMap::new(), f64::INFINITY);
         for burst in self.before(until) {
             let own = burst.unfaded_mbit(times);
+            let spare = own - burst.borrowed_mbit();
             // A burst that did not fill the link shows no fall, and no more of a rise than its own rate.
-            mbit = if own < FULL_BELOW * burst.sent_mbit() { own } else { mbit.max(own) };
+            mbit = if own < FULL_BELOW * burst.sent_mbit() { spare } else { mbit.max(spare) };
             let at_ms = burst_start(burst.id).saturating_sub(STEADY_FROM) / MILLI;
             rates.entry(at_ms).and_modify(|it| *it = mbit.min(*it)).or_insert(mbit);
         }
@@ -121,24 +136,24 @@ impl Bursts {
         self.0.values().filter(move |it| burst_start(it.id) < until - BURST_LASTS)
     }
 
-    /// `loss` is the share that the idle link loses briefly, and `beside_mbit` what the other probes take.
-    pub fn capacity(&self, ceiling_mbit: f64, loss: f64, beside_mbit: f64) -> Option<Capacity> {
+    /// `loss` is the share that the idle link loses briefly.
+    pub fn capacity(&self, ceiling_mbit: f64, loss: f64) -> Option<Capacity> {
         let typical = quantile(self.0.values().map(BurstSeen::mbit), 0.75);
         let fastest = self.0.values().map(BurstSeen::sent_mbit).reduce(f64::max)?;
         let enough = (typical / FULL_BELOW).min(0.9 * fastest.min(ceiling_mbit));
         let telling = self.0.values().filter(|it| it.sent_mbit() >= enough);
-        let rate = |share| quantile(telling.clone().map(BurstSeen::mbit), share);
+        let rate = |share| quantile(telling.clone().map(BurstSeen::spare_mbit), share);
         let swing = (rate(0.75) - rate(0.25)) / rate(0.5);
         // A few samples of a rate that swings can have their median far above their mean.
-        let mean =
-            telling.clone().map(BurstSeen::mbit).sum::<f64>() / telling.clone().count() as f64;
+        let mean = telling.clone().map(BurstSeen::spare_mbit).sum::<f64>()
+            / telling.clone().count() as f64;
         let usual = if swing < LEAST_SWING { rate(0.5) } else { rate(0.5).min(mean) };
         let queues = telling.clone().map(|it| f64::from(it.queue) / 1e3);
         Some(Capacity {
             // What is lost after the bottleneck has used it too, and what is lost before it has not. If even the best
             // burst does not show which it is, half of the loss counts.
-            mbit: (usual / (1.0 - loss)).min(rate(1.0) / (1.0 - loss / 2.0)) + beside_mbit,
-            arrived_mbit: usual,
+            mbit: (usual / (1.0 - loss)).min(rate(1.0) / (1.0 - loss / 2.0)) + STEADY_MBIT,
+            spare_mbit: usual,
             is_least: 2 * telling.clone().filter(|it| it.is_full()).count()
                 < telling.clone().count(),
             swing: if swing < LEAST_SWING { 0.0 } else { swing.min(0.9) },

@@ -15,8 +15,6 @@ use crate::{Micros, Plan, SECOND, floor, losses, tenths};
 /// The places of the directions in each pair of values: from the prober, and to it.
 pub const UP: usize = 0;
 pub const DOWN: usize = 1;
-/// What the steady probes take of a full link.
-const STEADY_MBIT: f64 = 0.4;
 /// A claim leaves a tenth for routes that were not seen, as `docs/clocks.md` says.
 const CLAIMED_SHARE: f64 = 0.9;
 /// A link that a burst overfills, but delays by less than this, has no queue or one that is full already.
@@ -158,7 +156,7 @@ fn direction(
     let mut trace = seen.samples.trace(until, |sent, lag| offsets.likely_delay(way, sent, lag));
     let for_ms = trace.len() - trace.take_out_bursts();
     let loss = Some(trace.loss()).filter(|&it| it < 1.0 && seen.mtu > 0)?;
-    let capacity = seen.bursts.capacity(plan.ceiling_mbit, trace.brief_loss(), STEADY_MBIT)?;
+    let capacity = seen.bursts.capacity(plan.ceiling_mbit, trace.brief_loss())?;
     let slow_burst = seen.bursts.slow_burst(capacity.mbit, until);
     // The offsets come from the quickest path, whose own queue could hide this one's from either measure, but not from both.
     let has_floor = [Offsets::proved_delay, Offsets::likely_delay].iter().all(|delay| {

@@ -11,6 +11,8 @@ use crate::{MILLI, Micros, SECOND};
 
 /// The time between pairs. Each of the two stands for one millisecond of the recording.
 pub const PAIR_EVERY: Micros = 2 * MILLI;
+/// What the steady probes take of a full link.
+pub const STEADY_MBIT: f64 = 0.4;
 /// The lengths that are tried for the MTU are multiples of four, from 576 to 1,500.
 const SIZES: u32 = 232;
 const LEAST_MTU: u16 = 576;

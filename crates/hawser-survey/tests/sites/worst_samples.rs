@@ -69,3 +69,15 @@ fn a_fade_in_a_burst_is_no_fall_of_the_rate() {
         assert!(!recording.to_string().contains("falls to"), "{recording}");
     }
 }
+
+#[test]
+fn the_surveys_own_queue_on_a_thin_link_changes_no_rate() {
+    for (mbit, queue_ms) in [(1.5, 1_500), (1.2, 600), (2.0, 3_000)] {
+        let radio = format!("rate_mbit = {mbit:?}, queue_ms = {queue_ms}, far.delay_ms = 20");
+        let recording = survey(&site(1, 25, &[FIBRE, &radio]), Hosts::default()).unwrap();
+        for way in [&recording.paths[1].up, &recording.paths[1].down] {
+            assert!((way.rate_mbit / mbit - 1.0).abs() <= 0.1, "{mbit}\n{recording}");
+        }
+        assert!(!recording.to_string().contains("falls to"), "{recording}");
+    }
+}
