@@ -357,3 +357,17 @@ tests:
           - { labels: '{alertname="HawserOneCutFromFailure"}', value: 1 }
           - { labels: '{alertname="HawserRemainingPathsTooSlow"}', value: 1 }
           - { labels: '{alertname="HawserPathDown"}', value: 1 }
+
+  - name: Loops of crashes that no scrape falls into, and a single restart
+    interval: 15s
+    input_series:
+      - { series: 'hawser_uptime_seconds{job="hawser", instance="slow"}', values: 5+15x3 5+15x3 5+15x3 5+15x3 5+15x3 }
+      - { series: 'hawser_uptime_seconds{job="hawser", instance="in-step"}', values: 3x19 }
+      - { series: 'hawser_uptime_seconds{job="hawser", instance="upgraded"}', values: 900+15x9 0+15x9 }
+      - { series: 'hawser_uptime_seconds{job="hawser", instance="new"}', values: _x15 0+15x4 }
+    promql_expr_test:
+      - expr: count by (instance) (last_over_time(ALERTS{alertname="HawserNotAnswering", alertstate="firing"}[5m]))
+        eval_time: 4m45s
+        exp_samples:
+          - { labels: '{instance="slow"}', value: 1 }
+          - { labels: '{instance="in-step"}', value: 1 }

@@ -89,3 +89,29 @@ tests:
         eval_time: 12m
         exp_samples:
           - { labels: '{peer="fading"}', value: 875 }
+
+  - name: A standby changes no crane's figure, whether it has no `id`, or restarts and then takes the crane.
+    interval: 5s
+    input_series:
+      - { series: 'up{job="hawser",instance="north"}', values: 1+0x150 }
+      - { series: 'up{job="hawser",instance="south"}', values: 1+0x150 }
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="north",role="initiator",id="1",peer="mixed",quality="good"}'
+        values: 0+5x150
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="south",role="initiator",peer="mixed",quality="good"}'
+        values: 0+0x150
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="south",role="initiator",peer="mixed",quality="standby"}'
+        values: 0+5x150
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="north",role="initiator",id="2",peer="drained",quality="good"}'
+        values: 0+5x108 540+0x41
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="north",role="initiator",id="2",peer="drained",quality="standby"}'
+        values: 0+0x108 5+5x41
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="south",role="initiator",id="2",peer="drained",quality="good"}'
+        values: 0+0x108 5+5x41
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="south",role="initiator",id="2",peer="drained",quality="standby"}'
+        values: 0+5x104 5+5x3 20+0x41
+    promql_expr_test:
+      - expr: round(100 * peer:hawser_crane_good:ratio4m)
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{peer="mixed"}', value: 100 }
+          - { labels: '{peer="drained"}', value: 100 }

@@ -10,7 +10,7 @@ groups:
       # The first of these that has a value holds. A process serves nobody while it does not answer.
       #
       # 1. The connection has started again since the last evaluation. It counted nothing while it was gone, so its seconds are
-      #    measured against the clock. All that five minutes lack is charged to these four.
+      #    measured against the clock. All that five minutes lack is charged to these four, and the time as a standby is left to the others.
       # 2. The increase from the very scrape at which the last evaluation ended, so that no second is skipped.
       # 3. One of those two scrapes is missing.
       # 4. The process has not answered for long.
@@ -18,8 +18,12 @@ groups:
         expr: |
           (
             rate(hawser_crane_seconds_total{quality=~"good|bad"}[5m])
-              * ignoring (quality) group_left ()
-                clamp((5 - 1 / sum without (quality) (rate(hawser_crane_seconds_total{quality=~"good|bad"}[5m]))) / 4, 0, 1)
+              / ignoring (quality) group_left () (sum without (quality) (rate(hawser_crane_seconds_total{quality!="standby"}[5m])) > 0)
+              * ignoring (quality) group_left () clamp(
+                (5 * sum without (quality) (rate(hawser_crane_seconds_total[5m])) - 1) / 4
+                  - sum without (quality) (rate(hawser_crane_seconds_total{quality="standby"}[4m]) or 0 * hawser_crane_seconds_total),
+                0, 1
+              )
               and ignoring (quality) sum without (quality) (resets(hawser_crane_seconds_total[5m])) > 0
               and ignoring (quality) sum without (quality) (hawser_crane_seconds_total)
                 < max without (quality) (timestamp(hawser_crane_seconds_total) - timestamp(hawser_crane_seconds_total offset 4m))
@@ -36,11 +40,21 @@ groups:
           or (0 * last_over_time(instance_peer_quality:hawser_crane_seconds:ratio4m[10m]) and on (job, instance) up == 0)
 
       # A crane has one `id` at all its centres, and whichever has control serves it. Where several connections share a name,
-      # as when cranes are scraped too and each calls its peer `centre`, that name gets the worst.
+      # as when cranes are scraped too and each calls its peer `centre`, that name gets the worst. A host of 0.3 gives no `id`.
       - record: peer:hawser_crane_available:ratio4m
-        expr: clamp_max(min by (peer) (sum by (peer, id, role) (instance_peer_quality:hawser_crane_seconds:ratio4m)), 1)
+        expr: |
+          clamp_max(min by (peer) (
+            sum by (peer, id, role) (instance_peer_quality:hawser_crane_seconds:ratio4m{id!=""})
+              + on (peer, role) group_left () sum by (peer, role) (instance_peer_quality:hawser_crane_seconds:ratio4m{id=""})
+            or on (peer, role) sum by (peer, id, role) (instance_peer_quality:hawser_crane_seconds:ratio4m)
+          ), 1)
       - record: peer:hawser_crane_good:ratio4m
-        expr: clamp_max(min by (peer) (sum by (peer, id, role) (instance_peer_quality:hawser_crane_seconds:ratio4m{quality="good"})), 1)
+        expr: |
+          clamp_max(min by (peer) (
+            sum by (peer, id, role) (instance_peer_quality:hawser_crane_seconds:ratio4m{quality="good",id!=""})
+              + on (peer, role) group_left () sum by (peer, role) (instance_peer_quality:hawser_crane_seconds:ratio4m{quality="good",id=""})
+            or on (peer, role) sum by (peer, id, role) (instance_peer_quality:hawser_crane_seconds:ratio4m{quality="good"})
+          ), 1)
 
       - record: peer:hawser_crane_available:ratio30d
         expr: avg_over_time(peer:hawser_crane_available:ratio1h[30d])
