@@ -460,3 +460,23 @@ fn the_status_does_not_call_a_renamed_host_removed_although_its_old_target_leads
     let _renamed = site.spawn(CENTRE);
     site.expect_status(&[]);
 }
+
+#[test]
+fn a_machine_with_a_new_name_is_not_left_stopped_under_its_old_one() {
+    let by_name = INVENTORY.replace("centres = '127.0.0.1:9002', ", "");
+    for (inventory, [old, new], [removed, added]) in [
+        (INVENTORY, ["hosts.a", "hosts.alpha"], ["centres/north/a", "centres/north/alpha"]),
+        (&by_name, ["hosts.a", "hosts.A"], ["centres/north/a", "centres/north/A"]),
+        (INVENTORY, ["fibre", "glass"], ["relays/fibre-1", "relays/glass-1"]),
+    ] {
+        let fixture = Fixture::new();
+        fixture.write("inventory.toml", &inventory.replace("ROUTE", RELAYED));
+        fixture.run(RUN);
+        fixture.edit("inventory.toml", old, new);
+        let changes = fixture.run(RUN);
+        assert!(
+            changes.contains(&format!("removed {removed}.toml\nadded {added}.toml")),
+            "{changes}"
+        );
+    }
+}

@@ -271,9 +271,9 @@ impl Ledger {
         output: &Output,
         plan: Plan<'_>,
     ) -> anyhow::Result<()> {
-        let changes = output.changes(&plan, &self)?;
-        self.unlisted = changes.iter().cloned().collect();
         self.note_departures(output, &plan);
+        let changes = output.changes(inventory, &plan, &self)?;
+        self.unlisted = changes.iter().cloned().collect();
         self.save(output)?;
         migration::remove_small_files(output)?;
         output.list_targets(inventory)?;

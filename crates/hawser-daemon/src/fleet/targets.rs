@@ -64,7 +64,7 @@ impl Inventory {
             .or(self.metrics)
     }
 
-    fn target(&self, machine: Machine<'_>) -> String {
+    pub(super) fn target(&self, machine: Machine<'_>) -> String {
         let host = match (self.stated_target(machine), machine) {
             (Some(address), _) if config::port_of(&address).is_ok() => return address,
             (Some(host), _) => host,
