@@ -47,4 +47,4 @@ Two faults: both disks lose a release, or the crane's does while a console with 
 ## A release that is not confirmed
 
 At first that was given again whatever the crane's term, which undid later takes ([VB10](../bugs/fixed/VB10-old-unconfirmed-release-undoes-a-take.md)). We had thought that the console could not know the crane's last term.
-But it gets control only by accepting an offer, and each offer names its term. So both kinds of release now have one rule, and the console asks for the crane's term without telling its own.
+But it gets control only by accepting an offer, and each offer names its term. So both kinds of release have one rule, which [the crane now applies](order-of-commands.md#one-owner-at-each-end).

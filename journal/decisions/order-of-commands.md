@@ -23,3 +23,23 @@ A crane that has restarted counts its last command from its start, which can onl
 
 **A take of a waiting crane** was guarded by a guess: a console that had last heard the crane wait took the next "nobody" for a release, and failed any take, however new.
 The age makes that needless. `take --waiting` is now a condition of the command, which the crane's answer must meet.
+
+## One owner at each end
+
+The runtime kept three times, the initiator two more and the crane one, and each patch to one opened a race with another ([RC6](../bugs/fixed/RC6-held-release-beats-a-later-take.md), [RC4](../bugs/fixed/RC4-ended-release-stops-a-booted-crane.md)).
+Now `handover::Order` decides at a console whether a command may start, and passes whole to the next connection. The crane alone says whether a take has ended a release that a console repeats.
+
+| a take follows its own console's release by | verdict |
+| --- | --- |
+| waiting for that release | A command could last five seconds |
+| the release's age | Built, for the takes of other consoles. Alone it is not enough: a release that waits in a paused crane's socket looks new |
+| leaving all of that console's releases out of the age | A paused process would undo the release of its stand-in |
+| leaving out the one whose id the question has | Chosen. The console has compared the two itself |
+
+| whether a saved release has ended is judged by | verdict |
+| --- | --- |
+| the console, which first stands by to learn the term | It was so. It missed a console that had only been cut off, and a crane that waits |
+| the wall clocks | A step would drop a release that holds |
+| the crane, from the release's term or id | Chosen. We had thought that it gave no more than the first |
+
+A wrong guess: that a release which has waited for a paused host may count from the last look at the listener. An assignment from just before the pause then beat it, which an existing test showed.

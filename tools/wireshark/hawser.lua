@@ -127,7 +127,7 @@ number("part.count", 1, "Count")
 bytes("part.bytes", nil, "Bytes")
 
 number("current", 8, "Current session", base.HEX)
-number("intent", 1, "Intent", base.DEC, { [0] = "resume", "stand by", "take", "watch", "take waiting", "full", "stalling" })
+number("intent", 1, "Intent", base.DEC, { [0] = "resume", "stand by", "take", "watch", "take waiting", "full", "stalling", "release" })
 number("term", 4, "Term")
 number("controller", 1, "Controller, or 255 for none, or 254 in a Wait")
 number("wait_reason", 1, "The crane waits for: 0 its disk, 1 a take, 2 its challenge")

@@ -5,10 +5,12 @@
 //! WireGuard's `mac1`, it is checked first, so a forged message costs no elliptic-curve operation.
 
 use hawser_wire::crypto::{Secret, TAG_LEN};
-use hawser_wire::format::handshake::{ControlState, Initiation, Offer, Request, Response, Wait};
+use hawser_wire::format::handshake::{
+    ControlState, History, Initiation, Offer, Release, Request, Response, Term, Wait,
+};
 use hawser_wire::format::packet::SessionId;
 use hawser_wire::format::split_tag;
-use hawser_wire::{Console, DropReason, PoolSecret, PrivateKey, PublicKey, Role, TimeDelta};
+use hawser_wire::{Console, DropReason, PoolSecret, PrivateKey, PublicKey, Role};
 use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::{CryptoResolver, DefaultResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
@@ -88,13 +90,15 @@ impl Initiator {
     pub fn new(
         config: &ConnectionConfig,
         pair: &Pair,
-        (current, request): (Option<SessionId>, Request),
+        (current, request, release): (Option<SessionId>, Request, Option<Release>),
         ephemeral: Secret,
     ) -> Self {
-        let mut initiation = Initiation::head_bytes(config.generation, current, request);
+        let mut initiation =
+            Initiation::head_bytes(config.generation, current, request, release.is_some());
         let mut noise =
             noise(config, pair, &initiation, ephemeral, |builder| builder.build_initiator());
         append_offer(&mut noise, config, &mut initiation);
+        release.iter().for_each(|it| it.write(&mut initiation));
         initiation.extend(pair.secret.mac(INITIATION_LABEL, &[&initiation]));
         Self { noise, initiation, pair: pair.secret.clone() }
     }
@@ -157,10 +161,10 @@ impl Pair {
         config: &ConnectionConfig,
         initiation: &Initiation<'_>,
         state: (ControlState, SessionId),
-        age: TimeDelta,
+        history: History,
     ) -> Vec<u8> {
         let mut busy = Response::busy_bytes(initiation.id, config.generation, state);
-        busy.extend(initiation.age_bytes(age));
+        initiation.write_history(history, &mut busy);
         busy.extend(self.secret.mac(RESPONSE_LABEL, &[&busy]));
         busy
     }
@@ -170,11 +174,11 @@ impl Pair {
         &self,
         config: &ConnectionConfig,
         initiation: &Initiation<'_>,
-        wait: Wait,
-        age: TimeDelta,
+        wait: (Term, Wait),
+        history: History,
     ) -> Vec<u8> {
         let mut body = Response::wait_bytes(initiation.id, config.generation, wait);
-        body.extend(initiation.age_bytes(age));
+        initiation.write_history(history, &mut body);
         body.extend(self.secret.mac(RESPONSE_LABEL, &[&body]));
         body
     }

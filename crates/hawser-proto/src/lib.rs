@@ -41,7 +41,10 @@ pub use connection::{
 };
 pub use delays::Delays;
 pub use event::*;
-pub use handover::{ControlRecord, CraneControl, Desk, HandoverError, Standing, TAKE_ENDS_WITHIN};
+pub use handover::{
+    ControlRecord, CraneControl, Desk, Given, HandoverError, KeptRelease, Order, Standing,
+    TAKE_ENDS_WITHIN,
+};
 pub use hawser_codec::Work;
 pub use hawser_schedule::{PathState, Policy, Redundancy, UnknownPolicy};
 pub use hawser_trunk::{
@@ -49,6 +52,7 @@ pub use hawser_trunk::{
     Revocation, Route,
 };
 pub use hawser_wire::crypto::Entropy;
+pub use hawser_wire::format::handshake::ReleaseId;
 pub use hawser_wire::{
     BadKey, CONNECTION_ID_OFFSET, ConnectionId, Console, ControlState, DEFAULT_KEEP_ALIVE,
     DIRECT_KEEP_ALIVE, DropReason, Drops, Envelope, Group, KEEP_ALIVE_RANGE, MAX_MESSAGE,

@@ -43,7 +43,7 @@ fn a_session() {
     assert_eq!(pair.secret.bytes(), &key("pair"));
     let request = handshake::Request { intent: Intent::Take, term: Term(5) };
     let mut initiator =
-        Initiator::new(&caller, &own, (None, request), Secret::new(key("initiator-e")));
+        Initiator::new(&caller, &own, (None, request, None), Secret::new(key("initiator-e")));
     let initiation = vector("initiation");
     assert_eq!(initiator.initiation(), initiation);
 
@@ -60,7 +60,10 @@ fn a_session() {
         vector("busy")
     );
     let wait = handshake::Wait::ForTake(hawser_wire::format::packet::SessionId(7));
-    assert_eq!(pair.wait(&responder, &initiation, wait, Default::default()), vector("wait"));
+    assert_eq!(
+        pair.wait(&responder, &initiation, (Term::NONE, wait), Default::default()),
+        vector("wait")
+    );
     assert_eq!(initiator.verify(&own, &vector("wait")).unwrap().wait, Some(wait));
     let seed = Secret::new(key("responder-seed"));
     let (theirs, response) = pair.respond(&responder, &initiation, &seed, OFFERED).unwrap();
@@ -127,7 +130,7 @@ fn the_initiators_frames() {
         echo: Some(Echo { path: 0, left: secs(7), arrived: secs(5_000) }),
         wall: Some(WallOffset(-1_000_000_000)),
         report: None,
-        handover: HandoverFrames { release: true, ..Default::default() },
+        handover: HandoverFrames { release: Some(Default::default()), ..Default::default() },
     };
     let (number, name) = (StreamNumber(259), NameHash::of("video"));
     let open = StreamFrame::Open {

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A console with no record takes the release of its nearest lower generation, of the last 16. One with no term counts only from the generation just below.
 
-**Left.** A start with a crane's key replaced in one step loses such a release too: the record then seems to be of another crane with that id.
+**A crane's key that is replaced in one step** lost such a release too, since the record seemed to be of another crane with that id. The record now has a hash of the peer's name, and its release holds while name and id stay, as at a reload.
 
-**Test.** `a_console_keeps_its_release_when_its_generation_is_raised`, which failed before.
+**Tests.** `a_console_keeps_its_release_when_its_generation_is_raised` and `a_console_keeps_its_release_when_the_cranes_key_is_replaced_unless_the_name_changes_too`. Both failed before.

@@ -10,7 +10,7 @@ Found by the outside test of clients' records (a model).
 
 **Fix.** It dates that release, and draws a new challenge.
 
-**Cost.** A take that is under way fails if a console repeats an old release just then.
+**Cost.** A take fails if a console repeats an old release between the offer and its confirmation.
 
 **Test.** `an_older_take_does_not_undo_the_release_of_a_crane_that_waits`. It failed before the fix.
 

@@ -14,4 +14,5 @@ Found by the outside test of the fixes of fleets and state (a model).
 
 **Test.** `a_backup_with_a_release_that_was_not_confirmed_undoes_no_later_take`. It failed before the fix.
 
-**Still open.** A console that has not heard its crane since it started knows no term. A backup of such a release still stops the crane once.
+**A release with no term.** A console that has not heard its crane since it started knows none. Its release has an id, which both ends save, so the crane obeys it once. The crane keeps only the last such id, so a backup from before two of them still stops it once.
+Test: `a_backup_with_a_release_from_before_the_crane_was_heard_undoes_no_later_take`, which failed before.

@@ -300,6 +300,71 @@ fn a_backup_with_a_release_that_was_not_confirmed_undoes_no_later_take() {
 }
 
 #[test]
+fn a_backup_with_a_release_from_before_the_crane_was_heard_undoes_no_later_take() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = with_unconfirmed_release();
+    sh(&fixture, "tar cf backup north.state");
+    let [crane, north] = start(&fixture, ["crane", "north"]);
+    expect_named(&crane, None);
+    ["take", "release", "take"].into_iter().for_each(|it| _ = fixture.run(&command(it, &north)));
+    drop((crane, north));
+    sh(&fixture, "tar xf backup");
+    fixture.boot();
+    assert!(is_obeyed(&fixture, "crane"));
+}
+
+#[test]
+fn a_release_that_another_consoles_take_has_ended_keeps_no_booted_crane_waiting() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, [crane, north, south]) = start_guides(&["takeover_after"]);
+    ["take", "release"].into_iter().for_each(|verb| _ = fixture.run(&command(verb, &south)));
+    wait_for_files(&fixture, "south.state", "released", 1);
+    wait_for_files(&fixture, "state", "released", 2);
+    drop(south);
+    fixture.run(&command("take", &north));
+    wait_for_files(&fixture, "state", "released", 0);
+    drop((crane, north));
+    fixture.boot();
+    let [crane, south] = start(&fixture, ["crane", "south"]);
+    next_alarm(&south, Fault::ControllerUnknown);
+    fixture.edit("north.toml", "id = 17", "id = 17\ntake_waiting = true");
+    let _north = start(&fixture, ["north"]);
+    expect_named(&crane, Some("north"));
+}
+
+#[test]
+fn a_console_keeps_its_release_when_the_cranes_key_is_replaced_unless_the_name_changes_too() {
+    let Some(()) = in_own_network() else { return };
+    for name in ["crane-17", "crane-18"] {
+        let fixture = with_unconfirmed_release();
+        replace_key(&fixture, "crane");
+        fixture.write("north.toml", &fixture.read("north.toml").replace("crane-17", name));
+        fixture.boot();
+        assert_eq!(is_obeyed(&fixture, "crane"), name == "crane-18");
+    }
+}
+
+#[test]
+fn a_take_of_waiting_cranes_finds_an_idle_one_that_has_just_booted() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = guides_files();
+    fixture.edit("crane.toml", "takeover_after", "#");
+    for file in ["crane.toml", "north.toml"] {
+        fixture.edit(file, "id = 17", "id = 17\nkeep_alive = '5s'");
+    }
+    let [crane, north] = start(&fixture, ["crane", "north"]);
+    expect_named(&north, None);
+    fixture.run(&command("take", &north));
+    thread::sleep(Duration::from_secs(3));
+    drop(crane);
+    fixture.boot();
+    let [crane] = start(&fixture, ["crane"]);
+    let mut take = fixture.command(&format!("take --waiting --pid {}", north.pid()));
+    eventually("it is heard", || take.output().unwrap().status.success());
+    expect_named(&crane, Some("north"));
+}
+
+#[test]
 fn neither_end_starts_with_a_list_in_which_a_console_has_slid_even_after_a_boot() {
     let Some(()) = in_own_network() else { return };
     let (fixture, services) = start_guides(&["takeover_after"]);

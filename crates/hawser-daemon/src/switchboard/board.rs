@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 
 use hawser::config::NOTE_DEADLINE;
-use hawser_proto::Time;
+use hawser_proto::{Given, Time};
 
 use super::ends::Ends;
 use super::history::{Controller, History};
 use super::note::{Answer, Assignment, Mode, NOBODY, Offer};
 use super::queue::Queue;
-use super::{ASSIGN_WITHIN, Cause, DeskState, Refusal};
+use super::{ASSIGN_WITHIN, Cause, Date, DeskState, Refusal};
 use crate::log::{Event, Logger};
 
 pub(super) struct Board {
@@ -65,7 +65,7 @@ impl Board {
     /// Starts an assignment. After a refusal, nothing has changed.
     pub fn assign(
         &mut self,
-        [given_at, given_by, now]: [Time; 3],
+        (date, now): (Date, Time),
         name: &str,
         (assignment, if_free): (Assignment, bool),
         reply: SyncSender<Result<(), Refusal>>,
@@ -75,8 +75,8 @@ impl Board {
         let ends = self.cranes.get(&crane).ok_or_else(|| Refusal::NoCrane(crane.clone()))?;
         if controls && !desk.may_control {
             return Err(Refusal::OnlyWatches(name.into()));
-        } else if desk.ends.has_command_after(given_at)
-            || (controls && !if_free && ends.has_command_after(given_at))
+        } else if !date.follows(desk.ends.commanded)
+            || (controls && !if_free && !date.follows(ends.commanded))
         {
             return Err(Refusal::TooOld);
         } else if !desk.is_connected() {
@@ -93,14 +93,13 @@ impl Board {
         self.let_go(name, Cause::Displaced);
         if controls {
             self.crane(&crane).renew(number);
-            self.crane(&crane).commanded_at = given_at;
-            self.crane(&crane).assigned_by = given_by;
+            self.crane(&crane).commanded.advance(date);
         }
         self.last_ticket += 1;
         let pending = Pending { awaits: Step::Crane, fails_at: now + ASSIGN_WITHIN, reply };
         let desk = self.desks.get_mut(name).expect("it was found above");
         (desk.ticket, desk.cause) = (self.last_ticket, Cause::Assigned);
-        (desk.ends.commanded_at, desk.ends.assigned_by) = (given_at, given_by);
+        desk.ends.commanded.advance(date);
         desk.held = Some(Held { assignment, pending: Some(pending) });
         self.advance(now, name);
         Ok(())
@@ -274,9 +273,15 @@ impl Board {
         }
         let numbered =
             |it: &Held| (it.assignment.clone(), self.cranes[&it.assignment.crane].number);
-        let (assignment, age_ns) =
-            (held.as_ref().map(numbered), (now - ends.commanded_at).as_nanos());
-        Some(Offer { desk: name.into(), ticket: *ticket, assignment, cause: *cause, age_ns })
+        let Given { earliest, latest } = ends.commanded.given;
+        Some(Offer {
+            desk: name.into(),
+            ticket: *ticket,
+            assignment: held.as_ref().map(numbered),
+            cause: *cause,
+            age_ns: (now - earliest).as_nanos(),
+            doubt_ns: (latest - earliest).as_nanos(),
+        })
     }
 
     /// It includes a desk whose assignment is under way.

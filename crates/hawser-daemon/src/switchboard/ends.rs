@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hawser_proto::Time;
-
-use super::SAME_TIME;
+use super::Date;
 use super::note::NOBODY;
 use super::queue::Queue;
 use super::source::Source;
@@ -15,9 +13,7 @@ pub(super) struct Ends {
     /// The origin of the epochs that carry its messages on.
     pub number: u16,
     /// When the last command was given that has changed this desk, or has given control of this crane.
-    pub commanded_at: Time,
-    /// The latest that such an assignment can have been given, which differs if it had no date and followed a stall.
-    pub assigned_by: Time,
+    pub commanded: Date,
     pub sources: BTreeMap<String, Arc<Source>>,
     pub outputs: BTreeMap<String, Output>,
 }
@@ -32,10 +28,6 @@ pub(super) struct Output {
 impl Ends {
     pub fn is_empty(&self) -> bool {
         self.sources.is_empty() && self.outputs.is_empty()
-    }
-
-    pub fn has_command_after(&self, given_at: Time) -> bool {
-        self.commanded_at.max(self.assigned_by) > given_at + SAME_TIME
     }
 
     pub fn is_heard(&self) -> bool {

@@ -6,9 +6,11 @@
 //! | `source`, `queue`, `ends` | the way of a message from one worker to another |
 //! | `host` | the adapter that joins those to a worker's streams |
 //! | `desk` | the adapter at a desk, which joins its fixed ports to one of its hosts |
+//! | `date` | the order of commands |
 //! | `note` | what the two tell each other |
 
 mod board;
+mod date;
 mod desk;
 mod ends;
 mod history;
@@ -28,6 +30,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use self::board::Board;
+pub(crate) use self::date::Date;
 pub(crate) use self::desk::DeskAdapter;
 use self::history::Controller;
 pub(crate) use self::host::HostAdapter;
@@ -37,8 +40,6 @@ use crate::log::{Event, Logger};
 
 /// An assignment that is not in force after this long fails, and can have no effect later.
 const ASSIGN_WITHIN: TimeDelta = TimeDelta::from_secs(2);
-/// The time of a command is known only roughly, so two that are as close as this may count in either order.
-const SAME_TIME: TimeDelta = TimeDelta::from_millis(100);
 
 /// Reads and changes one host's assignments, from any thread.
 #[derive(Clone)]
@@ -154,14 +155,14 @@ impl Switchboard {
         desk: &str,
         assignment: Assignment,
         if_free: bool,
-        [given_at, given_by, start_by]: [Time; 3],
+        (date, start_by): (Date, Time),
     ) -> Result<(), Refusal> {
         let (reply, outcome) = mpsc::sync_channel(1);
         let (mut board, began) = (self.0.lock(), now());
         if began > start_by {
             return Err(Refusal::TooOld);
         }
-        board.assign([given_at, given_by, began], desk, (assignment, if_free), reply)?;
+        board.assign((date, began), desk, (assignment, if_free), reply)?;
         drop(board);
         let outcome = loop {
             match outcome.recv_timeout((began + ASSIGN_WITHIN - now()).into()) {
@@ -176,13 +177,13 @@ impl Switchboard {
 
     /// Nothing that the desk sends after this reaches its crane. It waits for neither. It gives nobody control, so it may
     /// be of any age, unless it would undo a later assignment.
-    pub fn release(&self, name: &str, given_at: Time) -> Result<(), Refusal> {
+    pub fn release(&self, name: &str, date: Date) -> Result<(), Refusal> {
         let mut board = self.0.lock();
         if let Some(desk) = board.desks.get_mut(name) {
-            if desk.assignment().is_some() && desk.ends.has_command_after(given_at) {
+            if desk.assignment().is_some() && !date.follows(desk.ends.commanded) {
                 return Err(Refusal::TooOld);
             }
-            desk.ends.commanded_at = desk.ends.commanded_at.max(given_at.min(now()));
+            desk.ends.commanded.advance(date);
         }
         board.release(name, Cause::Released);
         Ok(())
@@ -233,13 +234,13 @@ mod tests {
         board.0.lock().desks.entry("desk".into()).or_default().offers = Some(offers.into());
         let (own, never) = (board.clone(), Time::from_nanos(u64::MAX));
         let assignment = Assignment { crane: "crane".into(), mode: Mode::Watch, operator: None };
-        let began = now();
+        let (began, at) = (now(), |time: Time| Date::from(hawser_proto::Given::from(time)));
         let command =
-            thread::spawn(move || own.assign("desk", assignment, false, [began, began, never]));
+            thread::spawn(move || own.assign("desk", assignment, false, (at(began), never)));
         hawser_testkit::eventually("it has begun", || {
             command.is_finished() || board.desks()[0].crane.is_some()
         });
-        board.release("desk", never).unwrap();
+        board.release("desk", at(now())).unwrap();
         assert!(matches!(command.join().unwrap(), Err(Refusal::Ended(_))));
         assert!(now() >= began + NOTE_DEADLINE);
     }

@@ -41,9 +41,12 @@ pub(super) struct Offer {
     pub assignment: Option<(Assignment, u16)>,
     /// That of the last change, for the desk's log.
     pub cause: Cause,
-    /// How long before this note its command was given.
+    /// How long before this note its command was given, at most.
     #[serde(default)]
     pub age_ns: u64,
+    /// The command may be younger by this much.
+    #[serde(default)]
+    pub doubt_ns: u64,
 }
 
 /// From a desk.

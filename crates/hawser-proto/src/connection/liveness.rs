@@ -191,6 +191,10 @@ impl Liveness {
         self.silence_since(self.heard_at, now)
     }
 
+    pub fn was_alive_since(&self, since: Time) -> bool {
+        self.alive_at >= since
+    }
+
     pub fn is_alive(&self, now: Time) -> bool {
         self.dead_for(now) <= LINK_DOWN_AFTER
     }

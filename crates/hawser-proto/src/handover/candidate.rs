@@ -28,8 +28,6 @@ pub struct Candidate {
     /// It has released control, but the crane still names it and has lost the session that could carry the
     /// Release frame.
     needs_session: bool,
-    /// Its release is from a disk, which may be old, and was given in this term. It first asks for the crane's.
-    old_release: Option<Term>,
     /// The crane has last said that it waits for a take.
     crane_waits: bool,
     /// It then asks for the crane with no command.
@@ -64,7 +62,6 @@ impl Candidate {
             bound_to: None,
             command: None,
             needs_session: false,
-            old_release: None,
             crane_waits: false,
             takes_waiting: take_waiting && !standby,
             stands_by_as: Intent::StandBy,
@@ -98,7 +95,6 @@ impl Candidate {
             Some(Command::Take { is_asking: true, .. }) => {
                 Request { intent: Intent::Take, ..self.usual }
             }
-            None if self.old_release.is_some() => Request { intent: Intent::Full, ..self.usual },
             None if self.crane_waits && self.takes_waiting && !self.has_released() => {
                 Request { intent: Intent::TakeWaiting, ..self.usual }
             }
@@ -193,7 +189,6 @@ impl Candidate {
     /// A console that has been told that the crane is not its own only asks whether that still holds.
     pub fn release(&mut self) -> Outcome {
         self.start(Command::Release)?;
-        self.old_release = None;
         if self.may_control {
             self.repeat_release();
         }
@@ -205,28 +200,23 @@ impl Candidate {
         self.usual.intent = Intent::Watch;
     }
 
-    /// The same, unless the crane has obeyed a take in a later term than this.
-    pub fn repeat_release_of(&mut self, term: Term) {
-        self.repeat_release();
-        self.old_release = Some(term);
+    /// The last term that the crane has told it.
+    pub fn term(&self) -> Term {
+        self.usual.term
     }
 
-    /// The last term in which it can have had control before its release, if it knows that. `offered` is that of its last offer.
-    pub fn release_term(&self, offered: Term) -> Option<Term> {
-        let has_heard = self.known.is_some() || offered != Term::NONE;
-        self.old_release.or(has_heard.then(|| self.usual.term.later(offered)))
-    }
-
-    /// Takes in the term of a crane that no other console has. If that has obeyed a command since an old release, this
-    /// console asks to resume, which a released crane refuses.
-    pub fn hear_term(&mut self, term: Term) {
-        if self.old_release.take().is_some_and(|it| term.is_after(it)) && self.command.is_none() {
-            (self.usual.intent, self.needs_session) = (Intent::Resume, false);
+    /// The reply that it has just handled says that a take has followed its release.
+    pub fn end_release(&mut self) {
+        if self.has_released() && self.command.is_none() {
+            let intent = if self.crane_waits { Intent::StandBy } else { Intent::Resume };
+            (self.usual.intent, self.needs_session) = (intent, false);
         }
     }
 
+    /// A take replaces a release that is under way, and a release a take. The earlier one then has no outcome.
     fn start(&mut self, command: Command) -> Outcome {
-        if self.command.is_some() {
+        if self.command.is_some_and(|it| (it == Command::Release) == (command == Command::Release))
+        {
             return Err(HandoverError::InProgress);
         }
         self.command = Some(command);
@@ -255,12 +245,7 @@ impl Candidate {
     /// Takes in a Busy. One that names this console is about another of its processes, and changes no wish.
     pub fn handle_busy(&mut self, control: ControlState, challenge: SessionId) -> Option<Outcome> {
         (self.crane_waits, self.is_challenged) = (false, false);
-        let outcome = self.handle_refusal(control, challenge);
-        match control.controller {
-            Some(other) if other != self.own => self.old_release = None,
-            _ => self.hear_term(control.term),
-        }
-        outcome
+        self.handle_refusal(control, challenge)
     }
 
     fn handle_refusal(
@@ -306,7 +291,7 @@ impl Candidate {
 
     /// Takes in a Wait from a crane that waits for a take. The term stays, since it may be news to another host.
     pub fn handle_waiting(&mut self, challenge: SessionId) -> Option<Outcome> {
-        (self.crane_waits, self.is_challenged, self.old_release) = (true, true, None);
+        (self.crane_waits, self.is_challenged) = (true, true);
         self.handle_refusal(ControlState { term: self.usual.term, controller: None }, challenge)
     }
 

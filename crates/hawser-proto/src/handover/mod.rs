@@ -8,8 +8,10 @@
 //! | [`ControlRecord`] | a crane that starts | what it may believe of its memory and its disk |
 //! | [`Desk`] | an endpoint | whether it has room for one more crane, and when each leaves in a drain |
 //! | [`Candidate`] | a console | what it asks for, and what a refusal means |
+//! | [`Order`] | a console | which of two commands came first, and so whether one may act |
+//! | [`Obeyed`] | the crane | the age of its last command, which it tells for that |
 //!
-//! None has a clock or a key, so that the model checker in `model.rs` can run them through every order of
+//! None reads a clock or has a key, so that the model checker in `model.rs` can run the rules through every order of
 //! events. Their timers are in the connection's `responder` and `initiator`.
 
 mod arbiter;
@@ -17,6 +19,8 @@ mod candidate;
 mod desk;
 #[cfg(test)]
 mod model;
+mod obeyed;
+mod order;
 mod record;
 #[cfg(test)]
 mod tests;
@@ -25,6 +29,8 @@ pub use arbiter::{Arbiter, Grounds};
 pub use candidate::Candidate;
 pub use desk::{Desk, Reservation, Seat};
 use hawser_wire::{Console, TimeDelta};
+pub use obeyed::Obeyed;
+pub use order::{Given, KeptRelease, Order};
 pub use record::{ControlRecord, Standing};
 
 /// For how long a crane keeps an offer that would give it to a console that was commanded to take it.
@@ -62,7 +68,7 @@ pub enum HandoverError {
     /// Only an initiator can take or release its peer.
     #[error("this end is the responder; give the command at a console")]
     NotAConsole,
-    /// An earlier command has not finished.
+    /// An earlier command of the same kind has not finished.
     #[error("an earlier command for this peer has not finished")]
     InProgress,
     /// There is nothing to release.
@@ -85,7 +91,7 @@ pub enum HandoverError {
         "the crane cannot save the change in its state directory; repair its disk, and give the command again"
     )]
     NotSaved,
-    /// The console was held up, so whoever gave the command may have been told that it failed.
+    /// The console was held up, so whoever gave the command may have been told that it failed. Or a later take has come first.
     #[error(
         "the command was too old when the console read it, and has had no effect; give it again"
     )]

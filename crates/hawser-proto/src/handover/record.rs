@@ -1,7 +1,7 @@
 //! What a crane keeps across a restart, and what it may believe of that.
 
 use hawser_wire::Console;
-use hawser_wire::format::handshake::Term;
+use hawser_wire::format::handshake::{ReleaseId, Term};
 
 /// Whom a crane obeys, or why it obeys nobody.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -31,6 +31,8 @@ pub struct ControlRecord {
     /// The controller was last heard in an earlier version of the protocol. It may be sound and still speak that, so
     /// its silence is no reason for a takeover.
     pub awaits_upgrade: bool,
+    /// At a crane, the last release that came with no term. At a console, the one that it repeats.
+    pub release: ReleaseId,
 }
 
 impl<Controller> Standing<Controller> {

@@ -1,10 +1,13 @@
 //! The messages of the end-to-end handshake. The parsers take a body without its outer MAC.
 //!
 //! ```text
-//! Initiation  generation:4  current session:8  intent:1  term:4    noise( e, es, ss, Offer )  mac:16
-//! Response    initiation id:8  generation:4  term:4  controller:1  noise( e, ee, se, Offer )  mac:16
-//! Busy        initiation id:8  generation:4  term:4  controller:1  challenge:8  [age:8]       mac:16
-//! Wait        initiation id:8  generation:4  0:4     254:1         reason:1  challenge:8  [age:8]  mac:16
+//! Initiation  generation:4  current session:8  intent:1  term:4    noise( e, es, ss, Offer )  [release]  mac:16
+//! Response    initiation id:8  generation:4  term:4  controller:1  noise( e, ee, se, Offer )             mac:16
+//! Busy        initiation id:8  generation:4  term:4  controller:1  challenge:8            [history]      mac:16
+//! Wait        initiation id:8  generation:4  term:4  254:1         reason:1  challenge:8  [history]      mac:16
+//!
+//! release = id:4  term:4  age:8
+//! history = age:8  has ended release:1
 //! ```
 
 use super::packet::{SessionId, max_symbol};
@@ -17,8 +20,8 @@ const PATH: u8 = 2;
 const METERED: u8 = 3;
 /// In the place of the controller, it marks a Wait.
 const WAIT: u8 = 254;
-/// As an Initiation's `current`, it asks for the [age](Response::age) of the crane's last command.
-pub const ASKS_AGE: SessionId = SessionId(u64::MAX);
+/// In the place of the intent, it marks a [`Intent::Watch`] that ends with a [`Release`].
+const RELEASE: u8 = 7;
 
 /// Numbers the times for which one console has had control. Zero is none.
 ///
@@ -95,6 +98,73 @@ pub struct ControlState {
     pub controller: Option<Console>,
 }
 
+/// Tells one of a console's releases from all others. Zero is none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct ReleaseId(pub u32);
+
+impl ReleaseId {
+    /// Its lowest bit says whether the crane is [to save](Self::is_to_save) it.
+    #[doc(hidden)]
+    pub fn new(random: u64, is_to_save: bool) -> Self {
+        Self((random as u32).max(2) & !1 | u32::from(is_to_save))
+    }
+
+    /// Whether it was given with no term. Only its id can then show that a take has ended it.
+    #[doc(hidden)]
+    pub fn is_to_save(self) -> bool {
+        self.0 & 1 == 1
+    }
+
+    /// As an Initiation's `current`, this asks for the crane's [`History`] apart from this release.
+    #[doc(hidden)]
+    pub fn question(self) -> SessionId {
+        SessionId(u64::MAX << 32 | u64::from(self.0))
+    }
+}
+
+/// A console's word that it has given control up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Release {
+    pub id: ReleaseId,
+    /// A take in a later term has ended it. There is none if the console cannot say that of any term.
+    pub term: Term,
+    /// It was given at least so long before this was written.
+    pub age: TimeDelta,
+}
+
+impl Release {
+    const LEN: usize = 16;
+
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.extend(self.id.0.to_be_bytes());
+        out.extend(self.term.0.to_be_bytes());
+        out.extend(self.age.as_nanos().to_be_bytes());
+    }
+
+    pub(super) fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
+        let (id, term) = (ReleaseId(reader.u32()?), Term(reader.u32()?));
+        Ok(Self { id, term, age: TimeDelta::from_nanos(reader.u64()?) })
+    }
+}
+
+/// What a crane says of the commands that it has obeyed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct History {
+    /// None was given within this time, apart from the release that the Initiation names.
+    pub age: TimeDelta,
+    /// A take has followed the Initiation's [`Release`].
+    pub has_ended_release: bool,
+}
+
+impl History {
+    const LEN: usize = 9;
+
+    fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
+        let age = TimeDelta::from_nanos(reader.u64()?);
+        Ok(Self { age, has_ended_release: reader.u8()? == 1 })
+    }
+}
+
 /// Why a crane names no controller. For the challenge, see [`Response::challenge`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {
@@ -113,6 +183,7 @@ pub struct Initiation<'a> {
     /// The initiator's session, or else the [challenge](Response::challenge), or zero.
     pub current: SessionId,
     pub request: Request,
+    pub release: Option<Release>,
     /// The first bytes of the ephemeral key, which are the same in every retransmission.
     pub id: [u8; 8],
     /// The fields before the Noise message as they were sent, for the Noise prologue.
@@ -126,26 +197,41 @@ impl<'a> Initiation<'a> {
     pub const HEAD_LEN: usize = 17;
 
     /// The fields before the Noise message.
-    pub fn head_bytes(generation: u32, current: Option<SessionId>, request: Request) -> Vec<u8> {
+    pub fn head_bytes(
+        generation: u32,
+        current: Option<SessionId>,
+        request: Request,
+        has_release: bool,
+    ) -> Vec<u8> {
         let current = current.map_or(0, |session| session.0);
         [
             &generation.to_be_bytes()[..],
             &current.to_be_bytes(),
-            &[request.intent as u8],
+            &[if has_release { RELEASE } else { request.intent as u8 }],
             &request.term.0.to_be_bytes(),
         ]
         .concat()
     }
 
-    /// The end of a Busy or a Wait that answers it.
-    pub fn age_bytes(&self, age: TimeDelta) -> impl Iterator<Item = u8> {
-        (self.current == ASKS_AGE).then(|| age.as_nanos().to_be_bytes()).into_iter().flatten()
+    /// The release that its answer's [`History`] is to leave out. There is none if it wants no history.
+    pub fn question(&self) -> Option<ReleaseId> {
+        let asked =
+            Some(ReleaseId(self.current.0 as u32)).filter(|it| it.question() == self.current);
+        self.release.map(|it| it.id).or(asked)
+    }
+
+    /// Ends a Busy or a Wait that answers it.
+    pub fn write_history(&self, history: History, out: &mut Vec<u8>) {
+        if self.question().is_some() {
+            out.extend(history.age.as_nanos().to_be_bytes());
+            out.push(history.has_ended_release.into());
+        }
     }
 
     pub fn parse(signed: &'a [u8]) -> Result<Self, DropReason> {
         let mut reader = Reader::new(signed);
-        let (generation, current) = (reader.u32()?, SessionId(reader.u64()?));
-        let intent = match reader.u8()? {
+        let (generation, current, code) = (reader.u32()?, SessionId(reader.u64()?), reader.u8()?);
+        let intent = match code {
             0 => Intent::Resume,
             1 => Intent::StandBy,
             2 => Intent::Take,
@@ -155,9 +241,15 @@ impl<'a> Initiation<'a> {
             _ => Intent::Watch,
         };
         let request = Request { intent, term: Term(reader.u32()?) };
-        let message = reader.rest();
-        let id = Reader::new(message).array()?;
-        Ok(Self { generation, current, request, id, head: &signed[..Self::HEAD_LEN], message })
+        let rest = reader.rest();
+        let (message, release) = rest.split_at(rest.len().saturating_sub(if code == RELEASE {
+            Release::LEN
+        } else {
+            0
+        }));
+        let (id, head) = (Reader::new(message).array()?, &signed[..Self::HEAD_LEN]);
+        let release = Release::read(&mut Reader::new(release)).ok();
+        Ok(Self { generation, current, request, release, id, head, message })
     }
 }
 
@@ -172,8 +264,8 @@ pub struct Response<'a> {
     /// In a Busy, the name of the crane's present state, which no other state has had. An Initiation that has it as
     /// its `current` was made for that state.
     pub challenge: Option<SessionId>,
-    /// In a Busy or a Wait, if it was [asked for](ASKS_AGE): for at least this long, nobody has taken or released the crane.
-    pub age: Option<TimeDelta>,
+    /// In a Busy or a Wait, if it was [asked for](Initiation::question).
+    pub history: Option<History>,
     /// The Noise message. Only a response has one.
     pub message: &'a [u8],
 }
@@ -185,7 +277,7 @@ impl<'a> Response<'a> {
         [&id[..], &generation.to_be_bytes(), &control.term.0.to_be_bytes(), &[controller]].concat()
     }
 
-    /// A Busy, up to its age.
+    /// A Busy, up to its history.
     pub fn busy_bytes(
         id: [u8; 8],
         generation: u32,
@@ -194,15 +286,21 @@ impl<'a> Response<'a> {
         [&Self::head_bytes(id, generation, control)[..], &challenge.0.to_be_bytes()].concat()
     }
 
-    /// A Wait, up to its age.
-    pub fn wait_bytes(id: [u8; 8], generation: u32, wait: Wait) -> Vec<u8> {
+    /// A Wait, up to its history.
+    pub fn wait_bytes(id: [u8; 8], generation: u32, (term, wait): (Term, Wait)) -> Vec<u8> {
         let (reason, challenge) = match wait {
             Wait::NotSaved => (0, 0),
             Wait::ForTake(challenge) => (1, challenge.0),
             Wait::Challenge(challenge) => (2, challenge.0),
         };
-        [&id[..], &generation.to_be_bytes(), &[0, 0, 0, 0, WAIT, reason], &challenge.to_be_bytes()]
-            .concat()
+        [
+            &id[..],
+            &generation.to_be_bytes(),
+            &term.0.to_be_bytes(),
+            &[WAIT, reason],
+            &challenge.to_be_bytes(),
+        ]
+        .concat()
     }
 
     pub fn parse(signed: &'a [u8]) -> Result<Self, DropReason> {
@@ -212,20 +310,28 @@ impl<'a> Response<'a> {
         let control = ControlState { term, controller: Console::new(controller) };
         if controller != WAIT {
             let rest = reader.rest();
-            let (busy, message) =
-                rest.split_at(if matches!(rest.len(), 8 | 16) { rest.len() } else { 0 });
+            let is_busy = [8, 8 + History::LEN].contains(&rest.len());
+            let (busy, message) = rest.split_at(if is_busy { rest.len() } else { 0 });
             let mut busy = Reader::new(busy);
             let challenge = busy.u64().ok().map(SessionId);
-            let age = busy.u64().ok().map(TimeDelta::from_nanos);
-            return Ok(Self { id, generation, control, wait: None, challenge, age, message });
+            let history = History::read(&mut busy).ok();
+            return Ok(Self { id, generation, control, wait: None, challenge, history, message });
         }
         let wait = match (reader.u8()?, SessionId(reader.u64()?)) {
             (0, _) => Wait::NotSaved,
             (1, challenge) => Wait::ForTake(challenge),
             (_, challenge) => Wait::Challenge(challenge),
         };
-        let age = reader.u64().ok().map(TimeDelta::from_nanos);
-        Ok(Self { id, generation, control, wait: Some(wait), challenge: None, age, message: &[] })
+        let history = History::read(&mut reader).ok();
+        Ok(Self {
+            id,
+            generation,
+            control,
+            wait: Some(wait),
+            challenge: None,
+            history,
+            message: &[],
+        })
     }
 }
 

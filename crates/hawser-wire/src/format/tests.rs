@@ -1,7 +1,7 @@
 //! What the parsers do with input that no honest end writes. The test vectors have the honest input.
 
 use super::control::{Control, Echo, HandoverFrames, HighWaterMark, NameHash, StreamFrame};
-use super::handshake::{Initiation, Intent, Offer, Term};
+use super::handshake::{Initiation, Intent, Offer, Release, ReleaseId, Term};
 use super::hop::{HopReport, RelayStatus};
 use super::packet::{DataPacket, RecodedPacket, StreamNumber};
 use super::report::{Arrival, MAX_ARRIVALS, PathReport, Report};
@@ -54,7 +54,7 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
         wall: Some(WallOffset(i64::MIN)),
         handover: HandoverFrames {
             term: Some(Term(u32::MAX)),
-            release: true,
+            release: Some(Release { id: ReleaseId(7), term: Term(6), age: TICK }),
             unsaved: true,
             take: Some(3),
             proof: None,

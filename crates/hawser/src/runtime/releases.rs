@@ -1,6 +1,6 @@
 //! The releases of a console's cranes that have no connection just now, as during a reload.
 
-use hawser_proto::{Connection, ConnectionId, PublicKey, Time};
+use hawser_proto::{Connection, ConnectionId, KeptRelease, PublicKey, Time};
 
 use crate::config::PeerSettings;
 
@@ -27,7 +27,7 @@ pub(super) struct Identity {
 impl Releases {
     /// Keeps the release of a connection that ends, if it has one.
     pub fn keep(&mut self, crane: &Identity, connection: &Connection, forget_at: Time) {
-        if connection.has_release() {
+        if connection.kept_release().is_some() {
             let forget_at = (!connection.may_control()).then_some(forget_at);
             self.0.push(Release { crane: crane.clone(), forget_at });
         }
@@ -38,7 +38,7 @@ impl Releases {
         self.0.retain(|it| it.forget_at.is_none_or(|at| now < at));
         let releases = self.0.extract_if(.., |it| it.crane.is_same(crane));
         if releases.map(|it| it.crane.generation).max() >= Some(crane.generation) {
-            connection.repeat_release();
+            connection.repeat_release(KeptRelease::default());
         }
     }
 }

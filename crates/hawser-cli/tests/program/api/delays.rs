@@ -183,6 +183,29 @@ fn an_assignment_that_may_have_waited_for_a_frozen_host_undoes_none_of_another_h
     confirm(&terminal, "desk control desk-0001 crane-0007");
 }
 
+/// The host cannot tell these releases from ones whose first SYN came during the stall.
+#[test]
+fn a_release_that_may_have_waited_for_a_frozen_host_undoes_no_assignment_or_take_unless_it_has_a_date()
+ {
+    let Some(terminal) = Terminal::start() else { return };
+    terminal.port.0.edit("fleet/centres/north/north-1.toml", "['watch']", "['release']");
+    terminal.host.reload().unwrap();
+    pause(&terminal.host);
+    thread::sleep(TOO_LONG);
+    let thawed = Instant::now();
+    terminal.host.signal(Signal::CONT);
+    confirm(&terminal, &format!("take crane-0007 --pid {}", terminal.host.pid()));
+    confirm(&terminal, "desk control desk-0001 crane-0007");
+    for (client, request) in
+        [("tos", &*format!("DELETE {DESK}")), ("stranger", "POST /v1/cranes/crane-0007/release")]
+    {
+        let outcome = terminal.port.outcome(client, HOST, request, "");
+        assert!(outcome == "too_old" || thawed.elapsed() > TOO_LONG, "{request}: {outcome}");
+    }
+    terminal.port.0.run(&format!("desk release desk-0001 {}", as_client("tos", HOST)));
+    assert_eq!(terminal.modes(), "- - -");
+}
+
 #[test]
 fn an_assignment_that_is_delayed_undoes_no_later_one_of_its_desk_or_its_crane() {
     let Some(terminal) = Terminal::start() else { return };

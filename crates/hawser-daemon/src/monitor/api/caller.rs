@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::extract::FromRequestParts;
 use axum::http::{header, request::Parts};
 use hawser::config::{ApiClient, Right};
-use hawser_proto::{Time, TimeDelta};
+use hawser_proto::{Given, Time, TimeDelta};
 use rustls::pki_types::CertificateDer;
 
 use super::{Api, Code, Problem};
@@ -29,7 +29,7 @@ pub struct Caller {
     /// The start of a recent stall of this process. If all the machine stood still, the client may have been trying since then.
     may_have_tried_from: Option<Time>,
     /// A time after it connected, and before this process read its request.
-    pub(super) accepted_at: Time,
+    accepted_at: Time,
 }
 
 #[derive(Clone)]
@@ -91,30 +91,30 @@ impl Caller {
         self.connected_after.map_or(Time::default(), |it| given_at(it) + STARTS_WITHIN)
     }
 
-    /// When its take or assignment was given. With no date of its own, one that may have waited for this process counts from the start of that wait.
-    pub(super) fn given_at(&self, listed_at: Option<u64>) -> Time {
-        listed_at
-            .map(Time::from_nanos)
-            .or(self.may_have_tried_from)
-            .or(self.waited_from())
-            .map_or(self.accepted_at, |it| it.min(self.accepted_at))
+    /// When its command was given. With no date of its own, it may have waited for this process, or for all the machine.
+    pub(super) fn given(&self, listed_at: Option<u64>) -> Given {
+        let latest = self.accepted_at;
+        let earliest = self.may_have_tried_from.or(self.waited_from()).unwrap_or(latest);
+        listed_at.map_or(Given { earliest, latest }, |it| Time::from_nanos(it).min(latest).into())
     }
 
-    /// The time against which commands that come after it are judged. After a stall it may be older than they are, or newer.
-    pub(super) fn given_by(&self, listed_at: Option<u64>) -> Time {
-        let may_be_new = listed_at.is_none() && self.waited_from().is_none();
-        if may_be_new { self.accepted_at } else { self.given_at(listed_at) }
+    /// The same for a release, which is compared only with this process's own commands. None of them came while it waited.
+    pub(super) fn release_given(&self, listed_at: Option<u64>) -> Given {
+        let Given { earliest, latest } = self.given(listed_at);
+        Given { earliest: (earliest + HAS_WAITED_FROM).min(latest), latest }
+    }
+
+    /// Whether its command has no date, and lay in the listener's queue. That keeps the order of those that lie in it together.
+    pub(super) fn was_queued(&self, listed_at: Option<u64>) -> bool {
+        listed_at.is_none() && self.waited_from().is_some()
     }
 
     fn waited_from(&self) -> Option<Time> {
         self.connected_after.filter(|&it| self.accepted_at - it > HAS_WAITED_FROM)
     }
 
-    /// A time by which its release was given, as far as this process's other commands go: none of them came while it waited.
-    /// There is none if the client has given up.
-    pub(super) fn released_at(&self, listed_at: Option<u64>) -> Option<Time> {
-        let connected_by = (self.connected_after? + HAS_WAITED_FROM).min(self.accepted_at);
-        Some(listed_at.map_or(connected_by, Time::from_nanos))
+    pub(super) fn has_given_up(&self) -> bool {
+        self.connected_after.is_none()
     }
 
     pub fn is_known(&self) -> bool {

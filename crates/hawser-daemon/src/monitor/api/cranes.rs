@@ -160,7 +160,7 @@ async fn take_these(
         (_, true) => (Action::TakeIfFree, TakeIf::Free),
         _ => (Action::Take, TakeIf::Always),
     };
-    let first = by.caller.given_at(take.first_listed_at.or(take.listed_at));
+    let first = by.caller.given(take.first_listed_at.or(take.listed_at)).earliest;
     let times = Some([first, by.caller.start_by(take.listed_at)]);
     command(api, by.acting_for(take.operator)?, action, names, move |control, names| {
         let outcomes = control.take_if(names, condition, times).into_iter();
@@ -190,10 +190,12 @@ async fn release_these(
     release: Release,
 ) -> Result<Outcomes, Problem> {
     let (names, by) = (names(name, release.cranes)?, by.acting_for(release.operator)?);
-    let given_at = release.listed_at.map_or(by.caller.accepted_at, Time::from_nanos);
+    let given = by.caller.release_given(release.listed_at);
+    // Of a take and a release that have waited together, the release counts as the later.
+    let given = if by.caller.was_queued(release.listed_at) { given.latest.into() } else { given };
     command(api, by, Action::Release, names, move |control, names| {
         control
-            .release_as_of(names, given_at)
+            .release_as_of(names, given)
             .into_iter()
             .map(|it| it.err().map(Problem::from))
             .collect()

@@ -10,7 +10,7 @@ use super::caller::Commander;
 use super::cranes::Named;
 use super::{Api, Caller, Code, Problem, Shared, aside, json, parse};
 use crate::log::Action;
-use crate::switchboard::{Assignment, Cause, DeskState, Mode, Refusal, Switchboard};
+use crate::switchboard::{Assignment, Cause, Date, DeskState, Mode, Refusal, Switchboard};
 
 #[derive(Serialize, Deserialize)]
 pub struct Desks {
@@ -66,11 +66,9 @@ pub(super) async fn assign(
         (Mode::Control, true) => Action::AssignIfFree,
         (Mode::Control, false) => Action::Assign,
     };
-    let times = [
-        by.caller.given_at(listed_at),
-        by.caller.given_by(listed_at),
-        by.caller.start_by(listed_at),
-    ];
+    let date =
+        Date { given: by.caller.given(listed_at), was_queued: by.caller.was_queued(listed_at) };
+    let times = (date, by.caller.start_by(listed_at));
     let by = by.acting_for(operator.clone())?;
     command(api.clone(), by, name, (action, Some(crane.clone())), move |board, desk| {
         (desk.crane, desk.mode, desk.operator) =
@@ -87,10 +85,12 @@ pub(super) async fn release(
     body: Bytes,
 ) -> Result<Response, Problem> {
     let Unassign { listed_at, operator } = parse(&body)?;
-    let (given_at, by) = (by.caller.released_at(listed_at), by.acting_for(operator)?);
+    let (given, was_queued) = (by.caller.release_given(listed_at), by.caller.was_queued(listed_at));
+    let date = (!by.caller.has_given_up()).then_some(Date { given, was_queued });
+    let by = by.acting_for(operator)?;
     command(api.clone(), by, name, (Action::Unassign, None), move |board, desk| {
         (desk.crane, desk.mode, desk.operator) = Default::default();
-        board.release(&desk.name, given_at.ok_or(Refusal::TooOld)?)
+        board.release(&desk.name, date.ok_or(Refusal::TooOld)?)
     })
     .await
 }

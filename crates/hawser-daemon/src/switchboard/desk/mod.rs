@@ -12,12 +12,12 @@ use hawser::runtime::backlog::StreamEvent;
 use hawser::runtime::{Adapter, PeerKey, SendStream, StreamKey, Watcher};
 use hawser::stats::Failures;
 use hawser::{Direction, Error, now};
-use hawser_proto::{ConnectionEvent, Event, Time, TimeDelta, Undelivered};
+use hawser_proto::{ConnectionEvent, Event, Given, Time, TimeDelta, Undelivered};
 use rustc_hash::FxHashMap;
 
 use self::port::Port;
 use super::note::{self, Answer, Mode, NOBODY, NoteReader, Offer};
-use super::{Cause, SAME_TIME};
+use super::{Cause, Date};
 use crate::adapters::udp::UdpAdapter;
 use crate::log::{self, Logger, Losses, StreamLog};
 
@@ -32,8 +32,8 @@ pub(crate) struct DeskAdapter {
     hosts: FxHashMap<PeerKey, Host>,
     streams: FxHashMap<StreamKey, Stream>,
     held: Option<Held>,
-    /// When the last assignment that it has taken was given. Only the desk can order those of different hosts.
-    assigned_at: Time,
+    /// That of the last assignment by a host that a reload has removed or restarted.
+    assigned_by_removed: Date,
     /// The send streams to feed in the next turn.
     due: Vec<StreamKey>,
 }
@@ -44,6 +44,8 @@ struct Host {
     offer: Option<Offer>,
     answers: Option<StreamKey>,
     is_down: bool,
+    /// That of the last assignment that the desk has taken from it.
+    assigned: Date,
 }
 
 #[derive(Clone, Copy)]
@@ -65,21 +67,27 @@ struct Stream {
 
 impl DeskAdapter {
     pub fn new(gateways: UdpAdapter, logger: Logger) -> Self {
-        let (ports, last_port, hosts, streams, held, assigned_at, due) = Default::default();
-        Self { logger, gateways, ports, last_port, hosts, streams, held, assigned_at, due }
+        let (ports, last_port, hosts, streams, held, assigned_by_removed, due) = Default::default();
+        Self { logger, gateways, ports, last_port, hosts, streams, held, assigned_by_removed, due }
     }
 
     fn handle_offer(&mut self, host: PeerKey, offer: Offer, sent_at: Time) {
         let known = self.hosts[&host].offer.as_ref().map(|it| it.ticket);
         let held = self.held.filter(|it| it.host == host);
         let is_new = known < Some(offer.ticket);
-        let given_at = sent_at - TimeDelta::from_nanos(offer.age_ns);
-        let is_overtaken = is_new && self.assigned_at > given_at + SAME_TIME;
+        let earliest = sent_at - TimeDelta::from_nanos(offer.age_ns);
+        let latest = (earliest + TimeDelta::from_nanos(offer.doubt_ns)).min(sent_at);
+        let date = Date::from(Given { earliest, latest });
+        // Each host orders its own commands, and only the desk can order those of different hosts.
+        let mut others = self.hosts.iter().filter(|it| *it.0 != host);
+        let is_overtaken = is_new
+            && !(date.follows(self.assigned_by_removed)
+                && others.all(|it| date.follows(it.1.assigned)));
         match offer.assignment.as_ref().filter(|_| !is_overtaken) {
             Some(&(ref assignment, crane))
                 if is_new || held.is_some_and(|it| it.mode != assignment.mode) =>
             {
-                self.assigned_at = self.assigned_at.max(given_at);
+                self.hosts.entry(host).or_default().assigned.advance(date);
                 self.hold(Some(Held { host, crane, mode: assignment.mode }), is_new);
                 self.logger
                     .write(None, log::Event::of_desk(&offer.desk, Some(assignment), offer.cause));
@@ -251,7 +259,10 @@ impl Adapter for DeskAdapter {
     fn remove_peer(&mut self, key: PeerKey) {
         self.forget(key);
         self.gateways.flush();
-        self.hosts.remove(&key);
+        self.hosts
+            .remove(&key)
+            .into_iter()
+            .for_each(|it| self.assigned_by_removed.advance(it.assigned));
     }
 
     fn add_stream(

@@ -130,3 +130,85 @@ fn an_older_take_does_not_undo_the_release_of_a_crane_that_waits() {
     assert_eq!(take_given_at(&mut port, B, given_at), Err(HandoverError::Overtaken));
     assert_eq!(port.take(B), Ok(()));
 }
+
+/// The crane reads the release only after the take was given, because one of the two ends has stood still.
+#[test]
+fn a_take_follows_an_earlier_release_of_its_console_that_is_still_under_way() {
+    for (paused, lead) in [A, CRANE].into_iter().flat_map(|it| [0, 5, 20, 300].map(|ms| (it, ms))) {
+        let mut port = Port::open(lossless(lead), 2, None);
+        port.change_end(paused, Change::Pause);
+        port.run(SECOND);
+        let held = if paused == A { 500 * MS } else { 0 };
+        if paused == A {
+            port.change_end(A, Change::Wake);
+        }
+        port.start_old_release(A, 2 * held).unwrap();
+        port.run(lead * MS + 1);
+        assert_eq!(port.start_old_take(A, held), Ok(()), "{paused}, {lead}");
+        if paused == CRANE {
+            port.run(200 * MS);
+            port.change_end(CRANE, Change::Wake);
+        }
+        assert_eq!(port.await_outcome(A), Ok(()), "{paused}, {lead}");
+        port.expect_controller(Some(A));
+    }
+}
+
+#[test]
+fn an_earlier_release_does_not_end_a_take_that_is_under_way() {
+    let mut port = Port::open(lossless(1), 2, None);
+    port.run(SECOND);
+    port.start_take(B).unwrap();
+    assert_eq!(port.start_old_release(B, 200 * MS), Err(HandoverError::Stale));
+    assert_eq!(port.await_outcome(B), Ok(()));
+}
+
+#[test]
+fn a_release_that_arrives_late_counts_from_when_it_was_given() {
+    for boots in [false, true] {
+        let mut port = Port::open(lossless(1), 2, None);
+        port.partition(A, CUT);
+        if boots {
+            port.boot();
+        }
+        port.run(SECOND);
+        let before = port.now();
+        port.run(200 * MS);
+        assert_eq!(port.release(A), Err(HandoverError::NoAnswer));
+        let after = port.now();
+        port.partition(A, WHOLE);
+        port.expect_controller(None);
+        assert_eq!(take_given_at(&mut port, B, before), Err(HandoverError::Overtaken));
+        assert_eq!(take_given_at(&mut port, B, after), Ok(()), "{boots}");
+    }
+}
+
+#[test]
+fn a_release_that_another_consoles_take_has_ended_does_not_stop_the_crane_after_a_boot() {
+    for (is_taken, loses_disk) in [(true, false), (false, true)] {
+        let mut port = Port::open(lossless(1), 3, None);
+        assert_eq!(port.take(B), Ok(()));
+        port.run(SECOND);
+        let backup = port.disk().synced;
+        // B never hears the term of its release, and C tells it to the crane after each boot.
+        port.partition(B, [false, true]);
+        assert_eq!(port.release(B), Err(HandoverError::NoAnswer));
+        port.partition(B, CUT);
+        if is_taken {
+            assert_eq!(port.take(C), Ok(()));
+        }
+        port.change_end(A, Change::Kill);
+        port.run(SECOND);
+        if loses_disk {
+            port.boot_from(backup);
+            port.run(2 * SECOND);
+        }
+        port.boot();
+        port.run(SECOND);
+        port.partition(B, WHOLE);
+        port.run(2 * SECOND);
+        port.ends[A].config.handover = Some(Handover { take_waiting: true, ..Handover::default() });
+        port.start(A);
+        port.expect_controller(is_taken.then_some(A));
+    }
+}

@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 use std::ops::{Deref, DerefMut};
 
-use hawser_proto::{Connection, ConnectionEvent, Console, Handover, HandoverError, PeerKey};
+use hawser_proto::{ConnectionEvent, Console, Handover, HandoverError, PeerKey};
 use hawser_proto::{ControlRecord, PrivateKey, Route, TimeDelta, TokenClaims};
 use hawser_sim::world::Disk;
 
@@ -112,8 +112,14 @@ impl Port {
     }
 
     pub fn start_release(&mut self, end: usize) -> Result<(), HandoverError> {
+        self.start_old_release(end, 0)
+    }
+
+    pub fn start_old_release(&mut self, end: usize, age: Nanos) -> Result<(), HandoverError> {
         self.outcome(end);
-        self.command(end, Connection::release)?;
+        self.command(end, |it, now| {
+            it.release_as_of(now, (now - TimeDelta::from_nanos(age)).into())
+        })?;
         self.releases.push((self.rig.now(), end));
         Ok(())
     }

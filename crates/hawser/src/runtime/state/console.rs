@@ -4,7 +4,7 @@
 //!
 //! | standing | the release | after a start, the console |
 //! | --- | --- | --- |
-//! | `Stopped` | was given before the crane was heard | gives it again |
+//! | `Stopped` | was given before the crane was heard | gives it again, unless the crane knows its id and has obeyed a take since |
 //! | `Released` | was given by the line's term | gives it again, unless the crane has obeyed a take in a later term |
 //! | `Untaken` | has ended, or there was none | does as its settings say |
 
@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use hawser_proto::{Connection, ControlRecord, CraneControl, Standing};
+use hawser_proto::{Connection, ControlRecord, CraneControl, KeptRelease, Standing, Term};
 use parking_lot::Mutex;
 
 use super::file::{self, StateFile};
@@ -52,14 +52,21 @@ impl ConsoleState {
             Vec::from_iter([Trace::of_key(peer), Trace::of_file(peer)].into_iter().flatten());
         let last = traces.iter().find_map(Trace::read).or_else(|| files.as_ref()?[1].line()?.ok());
         last.iter().try_for_each(|it| numbers::check(peer, it))?;
-        let read = |line: Option<Line>| Some(list.record(&line.filter(|it| list.is_named_in(it))?));
-        let [of_id, own] = [0, 1].map(|it| read(files.as_ref()?[it].line()?.ok()));
-        let traced = traces.iter().map(|it| read(it.read()));
-        let mut records = Vec::from_iter(traced.chain([own]).flatten());
+        let [of_id, own] = [0, 1].map(|it| files.as_ref()?[it].line()?.ok());
+        let lines = Vec::from_iter(traces.iter().filter_map(Trace::read).chain(own));
+        let read = |line: &Line| list.is_named_in(line).then(|| list.record(line));
+        let mut records = Vec::from_iter(lines.iter().filter_map(read));
         if records.is_empty() {
             records.extend(release_of_lower_generation(peer, &list));
         }
-        let kept = merge(records.into_iter().chain(of_id.map(generations_of)));
+        let of_id = of_id.as_ref().and_then(read).map(generations_of);
+        let mut kept = merge(records.into_iter().chain(of_id));
+        // A crane whose key was replaced has no generation yet, but its release holds.
+        let former = lines.iter().filter(|it| list.had_other_key_in(it));
+        let former = merge(former.map(|it| list.record(it)));
+        if former.standing.forbids() && !kept.term.is_after(former.term) {
+            kept = ControlRecord { generations: kept.generations, ..former };
+        }
         let mut state =
             Self { list, files, traces, kept, retry: Retry::default(), is_saving: false };
         // Even a file that has this record needs a guard, and may name the crane by a key that is on its way out.
@@ -82,12 +89,10 @@ impl ConsoleState {
         // With no list there is no other console, and a new connection asks for control.
         let record = connection.config().handover.and(remembered).unwrap_or_default();
         connection.restore_control_record(ControlRecord { generations, ..record });
-        match self.kept {
-            ControlRecord { standing: Standing::Released, term, .. } => {
-                connection.repeat_release_of(term)
-            }
-            kept if kept.standing.forbids() => connection.repeat_release(),
-            _ => {}
+        let ControlRecord { standing, term, release: id, .. } = self.kept;
+        if standing.forbids() {
+            let term = if standing == Standing::Released { term } else { Term::NONE };
+            connection.repeat_release(KeptRelease { id, term });
         }
     }
 
@@ -99,12 +104,14 @@ impl ConsoleState {
     pub fn poll(&mut self, connection: &mut Connection) {
         let Some(heard) = connection.console_record() else { return };
         let standing = self.follow(connection, heard);
+        let release = connection.kept_release();
         let term = match (self.kept.standing.forbids(), standing.forbids()) {
             (false, false) => self.kept.term,
             (true, false) => self.kept.term.next().later(heard.term),
-            (_, true) => self.kept.term.later(connection.release_term().unwrap_or_default()),
+            (_, true) => self.kept.term.later(release.unwrap_or_default().term),
         };
-        let record = ControlRecord { term, standing, ..generations_of(heard) };
+        let release = release.map_or(self.kept.release, |it| it.id);
+        let record = ControlRecord { term, standing, release, ..generations_of(heard) };
         if std::mem::replace(&mut self.kept, record) != record {
             self.save();
         } else if self.retry.is_due() {
@@ -122,8 +129,7 @@ impl ConsoleState {
 
     /// Compares the kept release with the crane's last word. Returns what is to be kept from now on.
     fn follow(&self, connection: &mut Connection, heard: ControlRecord) -> Standing {
-        if !connection.has_release() {
-            let is_kept = self.kept.standing.forbids();
+        if connection.kept_release().is_none() {
             let takes_by_itself =
                 connection.config().handover.is_none_or(|it| it.take_waiting && !it.standby);
             match (heard.standing.controller(), connection.may_control()) {
@@ -135,13 +141,13 @@ impl ConsoleState {
             match connection.crane_control(now()) {
                 // Whoever has released it, this console would get it if it forgot that.
                 CraneControl::Released if takes_by_itself => {}
-                CraneControl::Released | CraneControl::Waiting if is_kept => {}
                 CraneControl::Unknown => return self.kept.standing,
                 _ => return Standing::Untaken,
             }
-            connection.repeat_release();
+            connection.repeat_release(KeptRelease::default());
         }
-        if connection.release_term().is_some() { Standing::Released } else { Standing::Stopped }
+        let has_term = connection.kept_release().is_some_and(|it| it.term != Term::NONE);
+        if has_term { Standing::Released } else { Standing::Stopped }
     }
 
     fn save(&mut self) {
@@ -179,7 +185,11 @@ fn release_of_lower_generation(peer: &PeerSettings, list: &List) -> Option<Contr
             .state_directory
             .as_ref()
             .and_then(|it| file::read(&it.join(own_file(&peer)))?.ok());
-        let lines = traces.into_iter().chain([saved]).flatten().filter(|it| list.is_named_in(it));
+        let lines = traces
+            .into_iter()
+            .chain([saved])
+            .flatten()
+            .filter(|it| list.is_named_in(it) || list.had_other_key_in(it));
         let mut records = lines.map(|it| list.record(&it)).peekable();
         records.peek().is_some().then(|| (generation, merge(records)))
     };

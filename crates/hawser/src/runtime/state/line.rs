@@ -4,18 +4,19 @@
 //! ```text
 //! TERM  CONTROLLER
 //! TERM  KEY:NAME:GENERATION:0 ...  CHECKSUM
-//! version 2  MARK  [NUMBERS]  CHECKSUM
+//! version 2  MARK  [NUMBERS]  [r=RELEASE]  [p=PEER]  CHECKSUM
 //! ```
 //!
 //! The controller is a public key, `released` or `none`. Each console has the start of its key, and a hash of its name.
 //! `MARK` is 1 for [`Standing::Stopped`], and 2 for [`ControlRecord::awaits_upgrade`]. `NUMBERS` has a digit for each
-//! listed console. Each checksum covers all before it. Every later version must keep the first two words and the last of the third row.
+//! listed console. `RELEASE` is [`ControlRecord::release`], and at a console `PEER` is a hash of the crane's name.
+//! Each checksum covers all before it. Every later version must keep the first two words and the last of the third row.
 //!
 //! Version 0 has only the first row, and version 1 the first two. A program of version 1 reads those two, so a
 //! downgrade keeps a release. The second `TERM` is 0 only if the consoles are not listed. It keeps that program from taking
 //! the crane for a new one, which it would give to the first console.
 
-use hawser_proto::{Console, ControlRecord, PeerKey, Standing, Term};
+use hawser_proto::{Console, ControlRecord, PeerKey, ReleaseId, Role, Standing, Term};
 
 use super::merge::follows;
 use crate::config::PeerSettings;
@@ -39,6 +40,8 @@ pub struct Line {
     standing: Standing<String>,
     consoles: Vec<Entry>,
     awaits_upgrade: bool,
+    release: ReleaseId,
+    peer: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,8 +61,8 @@ pub enum Unreadable {
     Version(u32),
 }
 
-/// The consoles of a running connection.
-pub struct List(Vec<Listed>);
+/// The consoles of a running connection. At a console it has the crane instead, with a hash of its name.
+pub struct List(Vec<Listed>, Option<u64>);
 
 struct Listed {
     console: Console,
@@ -78,11 +81,12 @@ impl List {
                 .find_map(|it| (it.console == console).then(|| it.key.to_string())),
             name: peer.config.handover.map_or(UNLISTED, |_| hash(peer.consoles.of(console))),
         };
-        Self(peer.config.peers.iter().map(listed).collect())
+        let name = (peer.config.role == Role::Initiator).then(|| hash(&peer.name));
+        Self(peer.config.peers.iter().map(listed).collect(), name)
     }
 
     pub fn line(&self, record: ControlRecord) -> Line {
-        let ControlRecord { term, standing, generations, awaits_upgrade } = record;
+        let ControlRecord { term, standing, generations, awaits_upgrade, release } = record;
         let entry = |it: &Listed| Entry {
             key_start: it.key[..KEY_START].to_owned(),
             name: it.name,
@@ -95,6 +99,8 @@ impl List {
             standing: translate(standing, key_of),
             consoles: self.0.iter().map(entry).collect(),
             awaits_upgrade,
+            release,
+            peer: self.1,
         }
     }
 
@@ -118,7 +124,13 @@ impl List {
             _ => (line.term, standing),
         };
         let awaits_upgrade = line.awaits_upgrade && standing.controller().is_some();
-        let mut record = ControlRecord { term, standing, awaits_upgrade, ..Default::default() };
+        let mut record = ControlRecord {
+            term,
+            standing,
+            awaits_upgrade,
+            release: line.release,
+            ..Default::default()
+        };
         for listed in &self.0 {
             let entry =
                 line.entry_of(&listed.key).or_else(|| line.entry_of(listed.second_key.as_ref()?));
@@ -132,6 +144,11 @@ impl List {
     pub fn is_named_in(&self, line: &Line) -> bool {
         let mut keys = self.0.iter().flat_map(|it| it.second_key.iter().chain([&it.key]));
         keys.any(|it| line.entry_of(it).is_some())
+    }
+
+    /// Whether a console has written the line for a crane of this name, which had another key then.
+    pub fn had_other_key_in(&self, line: &Line) -> bool {
+        line.peer.is_some() && line.peer == self.1 && !self.is_named_in(line)
     }
 
     /// The console that has this key. Or else the one that has its name and a new key, which no other console had.
@@ -221,8 +238,14 @@ impl Line {
         let mark =
             if self.standing == Standing::Stopped { 1 } else { 2 * u8::from(self.awaits_upgrade) };
         let numbers = self.consoles.iter().filter_map(|it| Some(it.number?.number().to_string()));
-        let third = format!("version {VERSION} {mark} {}", String::from_iter(numbers));
-        let text = with_checksum(&format!("{}\n{}", with_checksum(&text), third.trim_end()));
+        let words = [
+            Some(format!("version {VERSION} {mark}")),
+            Some(String::from_iter(numbers)).filter(|it| !it.is_empty()),
+            (self.release != ReleaseId::default()).then(|| format!("r={:x}", self.release.0)),
+            self.peer.map(|it| format!("p={it:x}")),
+        ];
+        let third = Vec::from_iter(words.into_iter().flatten()).join(" ");
+        let text = with_checksum(&format!("{}\n{third}", with_checksum(&text)));
         format!("{text:0$}\n", LINE_LEN - 1)
     }
 
@@ -247,14 +270,19 @@ impl Line {
 
     /// Adds the third row's words after the version.
     fn with(mut self, words: &[&str]) -> Self {
-        if let [_, numbers, _, ..] = words {
+        if let [_, numbers, _, ..] = words
+            && !numbers.contains('=')
+        {
             for (entry, digit) in self.consoles.iter_mut().zip(numbers.bytes()) {
                 entry.number = Console::new(digit.wrapping_sub(b'0'));
             }
         }
         let mark = words.first().copied();
         let standing = if mark == Some("1") { Standing::Stopped } else { self.standing };
-        Self { standing, awaits_upgrade: mark == Some("2"), ..self }
+        let value =
+            |key| words.iter().find_map(|it| u64::from_str_radix(it.strip_prefix(key)?, 16).ok());
+        let (release, peer) = (ReleaseId(value("r=").unwrap_or(0) as u32), value("p="));
+        Self { standing, awaits_upgrade: mark == Some("2"), release, peer, ..self }
     }
 
     /// A program that wrote only these rows spoke an earlier version of the protocol.
@@ -268,7 +296,8 @@ impl Line {
         let entries = second.split(' ').filter(|it| it.contains(':'));
         let consoles = entries.map(Entry::parse).collect::<Option<_>>()?;
         let awaits_upgrade = matches!(standing, Standing::Held(_));
-        Some(Self { term: Term(term.parse().ok()?), standing, consoles, awaits_upgrade })
+        let term = Term(term.parse().ok()?);
+        Some(Self { term, standing, consoles, awaits_upgrade, ..Self::default() })
     }
 }
 
@@ -319,7 +348,7 @@ mod tests {
             second_key: None,
             name: if name.is_empty() { UNLISTED } else { hash(name) },
         };
-        List(consoles.iter().zip(0..).map(listed).collect())
+        List(consoles.iter().zip(0..).map(listed).collect(), None)
     }
 
     fn held(term: u32, number: u8) -> ControlRecord {
@@ -338,7 +367,11 @@ mod tests {
     fn the_longest_line_fits_a_sector_and_no_damaged_one_is_believed() {
         let all =
             list(&Vec::from_iter(["a", "b", "c", "d", "e", "f", "g", "h"].into_iter().zip(1..)));
-        let longest = ControlRecord { generations: [u32::MAX; 8], ..held(u32::MAX, 7) };
+        let longest = ControlRecord {
+            generations: [u32::MAX; 8],
+            release: ReleaseId(u32::MAX),
+            ..held(u32::MAX, 7)
+        };
         for standing in [longest.standing, Standing::Untaken, Standing::Stopped, Standing::Released]
         {
             let record = ControlRecord { standing, ..longest };

@@ -1,0 +1,183 @@
+//! The order of commands at one console: no take or release undoes one that was given after it.
+//!
+//! It orders its own commands by when they were given. Those of other consoles it knows only from the crane. A take acts
+//! only in the state whose challenge it has, so the console withholds that challenge until it knows that the state's last
+//! command came first: because it heard of the state before the take was given, or from the age that the crane tells.
+
+use hawser_wire::format::handshake::{Release, ReleaseId, Term};
+use hawser_wire::format::packet::SessionId;
+use hawser_wire::{Time, TimeDelta};
+
+use super::HandoverError;
+
+/// A reply is taken to have been under way for half its round trip, but no longer than this: the question may have been repeated.
+const LONGEST_RETURN: TimeDelta = TimeDelta::from_millis(50);
+
+/// All that a console knows of the order of one crane's commands. A connection that replaces another
+/// [goes on with it](crate::Connection::continue_order).
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Order {
+    /// The last take that has begun, and the last that has succeeded.
+    take: Take,
+    confirmed: Take,
+    /// When the latest release was given, whatever came of it.
+    released_by: Time,
+    /// An earlier connection ended at this time, with a take that may have acted.
+    in_doubt_until: Time,
+    /// The last release that it has had to repeat.
+    release: KeptRelease,
+    /// The crane's last known state, and a time after which no command was given that has led to it.
+    state: Option<(SessionId, Time)>,
+    /// For a crane that tells no age: a time by which its last command came, as far as this console has seen.
+    changed_at: Time,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Take {
+    given_at: Time,
+    began_at: Time,
+}
+
+impl Take {
+    /// If the time of a release is in doubt, so is that of a take which has come the same way.
+    fn may_follow(self, Given { earliest, latest }: Given) -> bool {
+        earliest < if earliest < latest { self.began_at } else { self.given_at }
+    }
+}
+
+/// When a command was given, if it may have been held up on its way. It undoes only what came before the earliest of these
+/// times, and only what comes after the latest undoes it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Given {
+    /// It was not given before this.
+    pub earliest: Time,
+    /// Nor after this.
+    pub latest: Time,
+}
+
+/// What a console must keep of a release, so that a later process can repeat it. The default is one of which nothing is known.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct KeptRelease {
+    /// Its name at the crane.
+    pub id: ReleaseId,
+    /// Only a take that came after the release can have begun a later term. There is none until the crane has been heard.
+    pub term: Term,
+}
+
+impl From<Time> for Given {
+    fn from(time: Time) -> Self {
+        Self { earliest: time, latest: time }
+    }
+}
+
+impl Order {
+    /// For a console that cannot know what an earlier process was commanded until `now`.
+    pub fn unknown_until(now: Time) -> Self {
+        Self {
+            confirmed: Take { given_at: now, began_at: now },
+            released_by: now,
+            ..Self::default()
+        }
+    }
+
+    /// What holds for the next connection, which may reach the crane in another state.
+    pub(crate) fn for_successor(&self, now: Time, has_take_in_doubt: bool) -> Self {
+        let Self { confirmed, released_by, .. } = *self;
+        let in_doubt_until = if has_take_in_doubt { now } else { self.in_doubt_until };
+        Self { confirmed, released_by, in_doubt_until, ..Self::default() }
+    }
+
+    pub(crate) fn admit_take(&self, given_at: Time) -> Result<(), HandoverError> {
+        if given_at < self.in_doubt_until {
+            Err(HandoverError::NoAnswer)
+        } else if given_at < self.released_by {
+            Err(HandoverError::Overtaken)
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(crate) fn begin_take(&mut self, now: Time, given_at: Time) {
+        self.take = Take { given_at, began_at: now };
+    }
+
+    pub(crate) fn confirm_take(&mut self) {
+        self.confirmed =
+            Take { given_at: self.confirmed.given_at.max(self.take.given_at), ..self.take };
+    }
+
+    /// No earlier take can begin afterwards, whatever comes of the release.
+    pub(crate) fn admit_release(
+        &mut self,
+        given: Given,
+        is_taking: bool,
+    ) -> Result<(), HandoverError> {
+        if self.confirmed.may_follow(given) || (is_taking && self.take.may_follow(given)) {
+            return Err(HandoverError::Stale);
+        }
+        self.released_by = self.released_by.max(given.latest);
+        Ok(())
+    }
+
+    pub(crate) fn keep_release(&mut self, release: KeptRelease) {
+        self.release = release;
+    }
+
+    /// The release that it repeats, if the crane has been `heard` in this term.
+    pub(crate) fn kept_release(&self, heard: Term) -> KeptRelease {
+        KeptRelease { term: self.release.term.later(heard), ..self.release }
+    }
+
+    /// What tells the crane of that release.
+    pub(crate) fn release_word(&self, now: Time, term: Term) -> Release {
+        Release { id: self.release.id, term, age: now - self.released_by }
+    }
+
+    /// What asks the crane for the age of its last command. This console's release is left out, since an admitted take follows that.
+    pub(crate) fn question(&self) -> SessionId {
+        self.release.id.question()
+    }
+
+    /// Whether the take may act in the state that has this challenge.
+    pub(crate) fn allows(&self, challenge: SessionId) -> bool {
+        self.state.is_some_and(|(known, commanded_by)| {
+            known == challenge && commanded_by <= self.take.given_at
+        })
+    }
+
+    /// The crane has named its state. If it has booted, it obeyed its last command before it was `missing_since`.
+    pub(crate) fn hear(&mut self, now: Time, challenge: SessionId, missing_since: Option<Time>) {
+        if self.state.is_none_or(|(known, _)| known != challenge)
+            && self.state.replace((challenge, now)).is_some()
+        {
+            self.changed_at = missing_since.map_or(now, |it| it - LONGEST_RETURN);
+        }
+    }
+
+    /// The same reply has answered a question for the age. A crane of an earlier version tells none.
+    pub(crate) fn hear_age(&mut self, now: Time, asked_at: Time, age: Option<TimeDelta>) {
+        let written_at = now - ((now - asked_at) / 2).min(LONGEST_RETURN);
+        if let Some((_, commanded_by)) = &mut self.state {
+            *commanded_by = age.map_or(self.changed_at, |age| written_at - age).min(*commanded_by);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_booted_crane_that_tells_no_age_obeys_a_take_from_while_it_was_missing() {
+        let at = |millis| Time::default() + TimeDelta::from_millis(millis);
+        for (missing_since, is_allowed) in [(Some(500), true), (Some(1_100), false), (None, false)]
+        {
+            let mut order = Order::default();
+            order.begin_take(at(1_000), at(1_000));
+            order.hear(at(0), SessionId(1), None);
+            order.hear(at(1_200), SessionId(2), missing_since.map(at));
+            order.hear_age(at(1_220), at(1_200), None);
+            assert_eq!(order.allows(SessionId(2)), is_allowed);
+        }
+    }
+}
