@@ -3,13 +3,14 @@
 //! A message that is not read by its deadline is lost. But a sink that synchronises blocks until somewhat
 //! after a buffer's deadline. So before such a sink, a thread of its own reads ahead.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use hawser::{Event, Loan, Receiver, RecvError};
+use hawser::{Epoch, Event, Loan, Receiver, RecvError};
 use parking_lot::Mutex;
 
 /// How soon a wait for a message notices that the pipeline is flushing or stopping.
@@ -20,6 +21,8 @@ const MOST_AHEAD: usize = 1_024;
 pub enum Input {
     Message(Loan, Vec<u8>),
     Other(Event),
+    /// These numbers are now [checked](hawser::Stream::checked).
+    Checked(Range<u64>),
 }
 
 pub struct Reader {
@@ -28,13 +31,23 @@ pub struct Reader {
 }
 
 struct Shared {
-    receiver: Mutex<Receiver>,
+    inputs: Mutex<Inputs>,
     is_stopping: AtomicBool,
+}
+
+/// A stream's events, with the steps of the clock's check among them.
+struct Inputs {
+    receiver: Receiver,
+    /// The epoch of the last message, and the number up to which that has been told as checked.
+    told: Option<(Epoch, u64)>,
+    /// The first message of an epoch, while the last step of the one before goes ahead of it.
+    held: Option<Input>,
 }
 
 impl Reader {
     pub fn new(receiver: Receiver) -> Self {
-        let shared = Shared { receiver: receiver.into(), is_stopping: false.into() };
+        let inputs = Inputs { receiver, told: None, held: None };
+        let shared = Shared { inputs: inputs.into(), is_stopping: false.into() };
         Self { shared: shared.into(), ahead: None }
     }
 
@@ -51,7 +64,7 @@ impl Reader {
 
     /// It waits only for a moment.
     pub fn next(&self) -> Result<Input, RecvError> {
-        let Some((inputs, _)) = &self.ahead else { return self.shared.read() };
+        let Some((inputs, _)) = &self.ahead else { return self.shared.inputs.lock().read() };
         inputs.recv_timeout(LOOK_EVERY).map_err(|error| match error {
             RecvTimeoutError::Timeout => RecvError::Empty,
             RecvTimeoutError::Disconnected => RecvError::Closed,
@@ -62,9 +75,12 @@ impl Reader {
     /// free.
     pub fn stop(&mut self) -> Vec<Input> {
         self.shared.is_stopping.store(true, Relaxed);
-        let Some((inputs, thread)) = self.ahead.take() else { return Vec::new() };
-        let rest = inputs.iter().collect();
-        thread.join().ok();
+        let mut rest = Vec::new();
+        if let Some((inputs, thread)) = self.ahead.take() {
+            rest.extend(inputs);
+            thread.join().ok();
+        }
+        rest.extend(self.shared.inputs.lock().held.take());
         rest
     }
 }
@@ -75,20 +91,35 @@ impl Drop for Reader {
     }
 }
 
-impl Shared {
-    fn read(&self) -> Result<Input, RecvError> {
-        Ok(match self.receiver.lock().recv_timeout(LOOK_EVERY)? {
-            Event::Message(message) => {
-                let (loan, bytes) = message.into_loan();
-                Input::Message(loan, bytes)
-            }
-            event => Input::Other(event),
-        })
+impl Inputs {
+    fn read(&mut self) -> Result<Input, RecvError> {
+        if let Some(input) = self.held.take().or_else(|| self.take_step()) {
+            return Ok(input);
+        }
+        let (loan, bytes) = match self.receiver.recv_timeout(LOOK_EVERY)? {
+            Event::Message(message) => message.into_loan(),
+            event => return Ok(Input::Other(event)),
+        };
+        let mut step = None;
+        if self.told.is_none_or(|it| it.0 != loan.epoch()) {
+            step = self.take_step();
+            self.told = Some((loan.epoch(), 0));
+        }
+        self.held = Some(Input::Message(loan, bytes));
+        step.or_else(|| self.held.take()).ok_or(RecvError::Empty)
     }
 
+    fn take_step(&mut self) -> Option<Input> {
+        let (epoch, told) = self.told.as_mut()?;
+        let next = self.receiver.stream().checked(*epoch);
+        (next > *told).then(|| Input::Checked(std::mem::replace(told, next)..next))
+    }
+}
+
+impl Shared {
     fn fill(&self, queue: &SyncSender<Input>) {
         while !self.is_stopping.load(Relaxed) {
-            let input = match self.read() {
+            let input = match self.inputs.lock().read() {
                 Ok(input) => input,
                 Err(RecvError::Empty) => continue,
                 Err(RecvError::Closed) => return,

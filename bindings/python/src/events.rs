@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 
-use hawser::{Event, Events, Message, Receiver, RecvError, Stream, TargetRate};
+use hawser::{Epoch, Event, Events, Message, Receiver, RecvError, Stream, TargetRate};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyRange};
 
@@ -59,6 +59,13 @@ impl Queue {
                 return Ok(described);
             }
         }
+    }
+
+    fn checked(&mut self, epoch: u64) -> PyResult<u64> {
+        Ok(match self.source()? {
+            Source::One(receiver) => receiver.stream().checked(Epoch(epoch)),
+            Source::Many(events) => events.checked(Epoch(epoch)),
+        })
     }
 
     fn release(&mut self) {

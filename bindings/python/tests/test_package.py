@@ -48,6 +48,22 @@ def next_event(receiver):
             return event
 
 
+class HiddenPauses(unittest.TestCase):
+    def test_a_message_that_has_been_read_is_checked_soon(self):
+        with hawser.Endpoint() as crane, hawser.Endpoint() as console:
+            events = add_console(crane, [Receive("commands", deadline=TIMEOUT / 3)]).events()
+            sender = add_crane(console, [Send("commands", deadline=TIMEOUT / 3)]).sender("commands")
+            epoch = sender.wait_for_epoch(TIMEOUT)
+            sender.send(b"stop")
+            self.assertEqual(events.checked(epoch), 0)
+            self.assertEqual(next_event(events).data, b"stop")
+            give_up = time.monotonic() + TIMEOUT
+            while not events.checked(epoch) and time.monotonic() < give_up:
+                events.try_recv()
+                time.sleep(0.01)
+            self.assertEqual(events.checked(epoch), 1)
+
+
 class SeveralConsoles(unittest.TestCase):
     def test_a_standby_takes_the_crane_and_its_commands_arrive(self):
         south_key = hawser.generate_key()

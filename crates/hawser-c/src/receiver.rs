@@ -4,7 +4,7 @@ use std::ffi::{c_char, c_int};
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
-use hawser::{Events, Receiver};
+use hawser::{Epoch, Events, Receiver};
 
 use crate::boundary::*;
 use crate::event::Owned;
@@ -75,6 +75,22 @@ impl Source {
             }
         })
     }
+}
+
+/// The number up to which `epoch` is checked for hidden pauses of this host. Each earlier message that this handle
+/// has returned was on time then, or its HAWSER_LATE has been returned. A later one is in doubt. It does not wait.
+/// It is 0 on failure, and for an epoch that is not among a stream's last 16.
+#[unsafe(no_mangle)]
+pub extern "C" fn hawser_checked(receiver: Option<&hawser_receiver>, epoch: u64) -> u64 {
+    let mut next = 0;
+    guard(|| {
+        next = match &given(receiver, "receiver")?.0 {
+            Source::One(receiver) => receiver.stream().checked(Epoch(epoch)),
+            Source::Many(events) => events.checked(Epoch(epoch)),
+        };
+        Ok(())
+    });
+    next
 }
 
 /// A descriptor for your own event loop, or -1 on failure. When it is readable, call `hawser_recv` with

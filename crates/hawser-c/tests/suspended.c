@@ -1,4 +1,4 @@
-// A program keeps a message's expiry while its host is suspended.
+// A program waits for a message's check, and keeps its expiry while its host is suspended.
 
 #include <assert.h>
 #include <hawser.h>
@@ -27,14 +27,16 @@ int main(void) {
     assert(hawser_wait_for_epoch(sender, 30000) == HAWSER_OK);
     assert(hawser_send(sender, "hoist", 5, NULL) == HAWSER_OK);
 
-    uint64_t expiry = 0;
+    uint64_t expiry = 0, epoch = 0;
     while (!expiry) {
         hawser_event *event;
         assert(hawser_recv(receiver, &event, 30000) == HAWSER_OK);
-        expiry = event->expiry;
+        expiry = event->expiry, epoch = event->epoch;
         hawser_event_free(event);
     }
     assert(!hawser_has_expired(expiry));
+    for (int tries = 0; tries < 3000 && !hawser_checked(receiver, epoch); tries++) usleep(10000);
+    assert(hawser_checked(receiver, epoch) == 1 && hawser_checked(receiver, epoch + 1) == 0);
     seconds_asleep = 60;
     assert(hawser_has_expired(expiry));
 

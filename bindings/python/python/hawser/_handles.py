@@ -276,6 +276,13 @@ class Receiver:
         """Says that the program is done with the last message."""
         self._native.release()
 
+    def checked(self, epoch: int) -> int:
+        """The number up to which this epoch is checked for hidden pauses of this host.
+
+        Each earlier message was on time when it was returned, or its `Late` has been returned. A later one is in doubt.
+        """
+        return self._native.checked(epoch)
+
     def fileno(self) -> int:
         """A descriptor for your own loop. When it is readable, call `try_recv` until that gives `None`."""
         return self._native.fileno()

@@ -10,9 +10,10 @@ use hawser::runtime::backlog::{Backlog, Record, StreamEvent, only};
 use hawser::stats::Failures;
 use hawser_io::IcmpError;
 use hawser_proto::{
-    ConnectionEvent, Correction, Deliveries, Epoch, Seq, Time, TimeDelta, Undelivered,
+    Checked, ConnectionEvent, Correction, Deliveries, Epoch, Seq, Time, TimeDelta, Undelivered,
 };
 
+use super::check_marks::CheckMarks;
 use super::late_events;
 use super::udp::frame::{Body, Frame};
 use crate::diagnosis::icmp_cause;
@@ -34,6 +35,7 @@ pub(super) struct Ledger {
     pub log: StreamLog,
     pub failures: Failures,
     deliveries: Deliveries,
+    pub marks: CheckMarks,
     pub outcomes: Outcomes,
     /// If the application reads frames: its address, and the stream's id there.
     pub framing: Option<(SocketAddr, u32)>,
@@ -58,6 +60,7 @@ impl Ledger {
             log,
             failures,
             deliveries,
+            marks: CheckMarks::default(),
             outcomes: Outcomes::default(),
             framing,
             frames,
@@ -91,6 +94,10 @@ impl Ledger {
         self.log_losses();
         if let StreamEvent::Connection(ConnectionEvent::NewEpoch(epoch)) = event {
             self.outcomes.begin(epoch);
+            self.finish_marks();
+        }
+        if let StreamEvent::Late(numbers) = &event {
+            self.marks.named = self.marks.named.saturating_add(numbers.end.0 - numbers.start.0);
         }
         if let StreamEvent::Connection(named @ ConnectionEvent::Controller(_)) = event {
             self.controller = Some(named);
@@ -119,6 +126,7 @@ impl Ledger {
         } else {
             self.confirm(seq);
             self.deliveries.note(by, self.epoch(), seq, valid_until);
+            self.marks.note_hand_over(by, self.epoch(), seq);
         }
     }
 
@@ -140,6 +148,22 @@ impl Ledger {
             self.report(event);
         }
         self.outcomes.miss(self.epoch(), self.failures.late - before);
+    }
+
+    /// It is ignored if it is about another epoch.
+    pub fn note_checked(&mut self, checked: Checked) {
+        if checked.epoch != self.epoch() {
+            return;
+        }
+        let next = self.undelivered().held_from.map_or(checked.next, |it| it.min(checked.next));
+        self.marks.advance(Checked { next, ..checked });
+        if let Some(event) = self.framing.and_then(|_| self.marks.take_frame()) {
+            self.frames.push(Record { at: checked.until, epoch: checked.epoch, event });
+        }
+    }
+
+    fn finish_marks(&mut self) {
+        self.marks.finish(now()).map(|it| self.log.write(it));
     }
 
     /// The message was never given to the kernel, or the kernel refused it.
@@ -224,6 +248,7 @@ impl Ledger {
     /// Call it often.
     pub fn maintain(&mut self) {
         self.log_losses();
+        self.marks.take_line(now()).map(|it| self.log.write(it));
         self.log.poll();
         let is_of_port = self.failures.icmp_error == Some(IcmpError::PortClosed);
         let lasts = if is_of_port { PORT_ALARM_LASTS } else { ALARM_LASTS };
@@ -254,6 +279,7 @@ impl Ledger {
 impl Drop for Ledger {
     fn drop(&mut self) {
         self.log_losses();
+        self.finish_marks();
     }
 }
 

@@ -340,6 +340,7 @@ impl Stream {
             user,
             deadline,
             framed,
+            checked: self.checked,
             frame_id,
             delivery,
             interface: interface_for(self.rtcp_gateway(side, crane), &self.interface),

@@ -167,6 +167,10 @@ pub struct Stream {
     // journal/reviews/independent-check.md.
     #[serde(default)]
     pub framed: bool,
+    // Off by default: `ReceiveEntry::checked` says why, and when to turn it on. See
+    // journal/decisions/checked-marks.md.
+    #[serde(default)]
+    pub checked: bool,
     pub frame_id: Option<u32>,
     #[serde(default, with = "text::optional")]
     pub deadline: Option<TimeDelta>,

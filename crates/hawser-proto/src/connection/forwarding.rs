@@ -7,6 +7,7 @@
 use hawser_wire::{MAX_MESSAGE, StreamId, Time, TimeDelta, Upstream};
 
 use super::{BUSY_AFTER_CHANGE, Connection};
+use crate::{Checked, Epoch};
 
 impl Connection {
     /// Ends a send stream's epoch at once, with no word on its last messages. Its later epochs have this
@@ -88,7 +89,12 @@ impl Connection {
     /// replaces that check. It holds once all events have been polled.
     pub fn unchecked_since(&self, now: Time, stream: StreamId) -> Option<Time> {
         let has_clock = self.session.as_ref().is_some_and(|it| it.clock.is_known());
-        if has_clock { self.receivers.unchecked_since(stream) } else { Some(now) }
+        self.receivers.unchecked_since(stream).or((!has_clock).then_some(now))
+    }
+
+    /// How far an epoch is checked, also a short while after its end. It holds once all its events have been polled.
+    pub fn checked(&self, now: Time, epoch: Epoch) -> Option<Checked> {
+        self.receivers.checked(now, epoch)
     }
 
     /// Whether a receive stream's latest epoch has an [origin](crate::Epoch::origin), and not random bits in its place.

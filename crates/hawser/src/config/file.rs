@@ -312,6 +312,12 @@ pub struct ReceiveEntry {
     // journal/reviews/independent-check.md checks what frames promise.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub framed: bool,
+    /// The gateway says up to which number its messages are checked for hidden pauses: in frames, or else in the log.
+    // It is off by default, because a program that does not know that kind of frame may refuse it,
+    // and gains nothing by it. Turn it on for a program that reads it. See
+    // journal/decisions/checked-marks.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub checked: bool,
     /// The number that names this stream in its frames; by default the peer's `id`.
     pub frame_id: Option<u32>,
     /// The gateway sends the camera's RTCP to the next port, and carries the player's back.

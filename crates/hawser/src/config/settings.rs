@@ -109,6 +109,8 @@ pub struct StreamSettings {
     pub rtp: Option<Rtp>,
     /// Its gateway raises an alarm when it has had no message for this long.
     pub silent_after: Option<TimeDelta>,
+    /// Its gateway tells each step of the clock's check.
+    pub tells_checked: bool,
     /// If it carries packets of the tunnel, the name of their class.
     pub tunnel_class: Option<String>,
     /// If it passes a switchboard, what its peer is to that.
@@ -130,6 +132,7 @@ impl StreamSettings {
             ring: None,
             rtp: None,
             silent_after: None,
+            tells_checked: false,
             tunnel_class: None,
             switched: None,
         }

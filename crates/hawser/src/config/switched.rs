@@ -57,7 +57,8 @@ impl Switched {
 impl StreamSettings {
     /// At a desk: whether two hosts' streams of one name can use the same open port.
     pub fn has_same_port(&self, other: &Self) -> bool {
-        let port = |it: &Self| (it.direction, it.gateway, it.rtp, it.silent_after);
+        let port =
+            |it: &Self| (it.direction, it.gateway, it.rtp, it.silent_after, it.tells_checked);
         port(self) == port(other)
     }
 

@@ -11,13 +11,18 @@ use std::{fmt, io};
 
 use event_listener::{Listener, listener};
 use hawser_io::Waker;
+use hawser_proto::Epoch;
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 
 use super::attached::Service;
 use super::{Event, Peer, Registry, Stream};
 use crate::Error;
 use crate::ring::Sleeper;
 use crate::runtime::process::Process;
+
+/// An epoch that is over can be asked about for at least so long.
+const EPOCH_IS_KEPT: Duration = Duration::from_secs(10);
 
 /// Yields the events of many streams, each with its stream. The events of one stream keep their order.
 ///
@@ -29,6 +34,10 @@ pub struct Events {
     peers: Vec<Peer>,
     /// The endpoint whose own queue it is.
     endpoint: Option<Arc<Registry>>,
+    /// The stream of each recent epoch of which it has yielded a message, and when that was first seen to be over.
+    epochs: FxHashMap<Epoch, (Stream, Option<Instant>)>,
+    /// With so many, it forgets the old ones.
+    prune_at: usize,
 }
 
 /// Yields the events of one stream, in order.
@@ -54,27 +63,49 @@ pub enum RecvError {
 impl Events {
     /// Waits for the next event. There is none once the queue has ended.
     pub fn recv(&mut self) -> Option<(Stream, Event)> {
-        self.queue.wait(None).ok()
+        self.queue.wait(None).ok().inspect(|it| self.note_epoch(it))
     }
 
     /// Waits for the next event, for at most `timeout`.
     pub fn recv_timeout(&mut self, timeout: Duration) -> Result<(Stream, Event), RecvError> {
-        self.queue.wait(Instant::now().checked_add(timeout))
+        self.queue.wait(Instant::now().checked_add(timeout)).inspect(|it| self.note_epoch(it))
     }
 
     /// The next event, if one is waiting.
     pub fn try_recv(&mut self) -> Result<(Stream, Event), RecvError> {
-        self.queue.pop()
+        self.queue.pop().inspect(|it| self.note_epoch(it))
     }
 
     /// As [`Receiver::recv_async`].
     pub async fn recv_async(&mut self) -> Option<(Stream, Event)> {
-        self.queue.wait_async().await
+        self.queue.wait_async().await.inspect(|it| self.note_epoch(it))
     }
 
     /// As [`Receiver::descriptor`].
     pub fn descriptor(&self) -> io::Result<BorrowedFd<'_>> {
         self.queue.descriptor()
+    }
+
+    /// As [`Stream::checked`], for whichever stream has that epoch.
+    pub fn checked(&self, epoch: Epoch) -> u64 {
+        self.epochs.get(&epoch).map_or(0, |it| it.0.checked(epoch))
+    }
+
+    fn note_epoch(&mut self, (stream, event): &(Stream, Event)) {
+        match event {
+            Event::Message(message) => {
+                self.epochs.entry(message.epoch()).or_insert_with(|| (stream.clone(), None));
+            }
+            // Not at a message, whose time is running.
+            Event::NewEpoch(_) if self.epochs.len() >= self.prune_at => {
+                self.epochs.retain(|&epoch, (stream, over_at)| {
+                    stream.is_reading(epoch)
+                        || over_at.get_or_insert_with(Instant::now).elapsed() < EPOCH_IS_KEPT
+                });
+                self.prune_at = 2 * self.epochs.len();
+            }
+            _ => {}
+        }
     }
 
     /// Makes this the queue of one more peer, as if it had come from that peer's
@@ -94,9 +125,12 @@ impl Events {
         Ok(())
     }
 
+    fn new(queue: Arc<Queue>, endpoint: Option<Arc<Registry>>) -> Self {
+        Self { queue, peers: Vec::new(), endpoint, epochs: FxHashMap::default(), prune_at: 0 }
+    }
+
     pub(super) fn of_peer(peer: &Peer) -> Result<Self, Error> {
-        let mut events =
-            Self { queue: Queue::new(peer.service()), peers: Vec::new(), endpoint: None };
+        let mut events = Self::new(Queue::new(peer.service()), None);
         events.add_peer(peer).map(|()| events)
     }
 
@@ -109,7 +143,7 @@ impl Events {
             place => *place = Some(queue.clone()),
         }
         registry.peers().iter().for_each(Peer::update_queue);
-        Ok(Self { queue, peers: Vec::new(), endpoint: Some(registry.clone()) })
+        Ok(Self::new(queue, Some(registry.clone())))
     }
 }
 

@@ -33,6 +33,7 @@ const RELAY_SICK: u32 = 15;
 const SPELL: u32 = 16;
 const MISSED: u32 = 17;
 const TAKEN_LATE: u32 = 18;
+const CHECKED: u32 = 19;
 
 /// All of a record but a message's bytes. Times are on the service's clock.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,6 +55,8 @@ pub enum Label {
     Event(Epoch, StreamEvent),
     /// The clock bound was too generous.
     Correction(Correction),
+    /// The last [`Word::CheckedUntil`](super::Word::CheckedUntil) of an epoch.
+    Checked(Epoch, Time),
     /// The messages that follow are of this spell of control.
     Spell(Stamp),
     /// From the application of a receive stream, before it releases the messages.
@@ -92,6 +95,7 @@ impl Label {
                 let kind = if late.is_some() { TAKEN_LATE } else { MISSED };
                 (kind, epoch, [numbers.start.0, numbers.end.0, late.unwrap_or(0)])
             }
+            Self::Checked(epoch, until) => (CHECKED, epoch, [until.as_nanos(), 0, 0]),
             Self::NewEpoch(epoch, next) => (NEW_EPOCH, epoch, [next.0, 0, 0]),
             Self::Event(epoch, ref event) => {
                 let (kind, values) = encode_event(event);
@@ -114,6 +118,7 @@ impl Label {
                 Self::Message { epoch, seq: Seq(first), sent_at: time(second), then: time(third) }
             }
             NEW_EPOCH => Self::NewEpoch(epoch, Seq(first)),
+            CHECKED => Self::Checked(epoch, time(first)),
             SPELL => Self::Spell(Stamp { word: first, mask: second }),
             kind @ (MISSED | TAKEN_LATE) if first <= second => {
                 let late = (kind == TAKEN_LATE).then_some(third);
@@ -137,7 +142,9 @@ fn encode_event(event: &StreamEvent) -> (u32, [u64; 3]) {
         StreamEvent::Late(ref range) => (LATE, numbers(range, 0)),
         StreamEvent::Dropped(count) => (SKIPPED, [count, 0, 0]),
         StreamEvent::NamedController(console, _) => (CONTROLLER, [console.number().into(), 1, 0]),
-        StreamEvent::Refused { .. } => unreachable!("only a gateway's log has this event"),
+        StreamEvent::Refused { .. } | StreamEvent::Checked { .. } | StreamEvent::Unchecked(_) => {
+            unreachable!("only a gateway has this event")
+        }
         StreamEvent::Connection(event) => match event {
             ConnectionEvent::NewEpoch(_) => (NEW_EPOCH, [0; 3]),
             ConnectionEvent::EpochEnded { next, confirmed, clean, .. } => {
@@ -251,7 +258,7 @@ mod tests {
 
     #[test]
     fn every_kind_reads_back_and_writes_the_same_words_again() {
-        let used: [[u64; 3]; 18] = [
+        let used: [[u64; 3]; 19] = [
             [3, 4, 5],
             [3, 9, 2],
             [3, 9, 0],
@@ -270,6 +277,7 @@ mod tests {
             [3, 7, 0],
             [3, 9, 0],
             [3, 9, 2],
+            [3, 0, 0],
         ];
         for (kind, [first, second, third]) in (1..).zip(used) {
             let epoch = if [CORRECTION, SPELL].contains(&(kind as u32)) { 0 } else { 77 };
@@ -277,6 +285,6 @@ mod tests {
             let (label, len) = Label::decode(words).unwrap();
             assert_eq!(label.encode(len), words, "{label:?}");
         }
-        assert_eq!([0, 19].map(|kind| Label::decode([kind, 0, 0, 0, 0])), [None, None]);
+        assert_eq!([0, 20].map(|kind| Label::decode([kind, 0, 0, 0, 0])), [None, None]);
     }
 }

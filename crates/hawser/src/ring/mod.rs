@@ -22,6 +22,7 @@
 //! | 16, 24 | service | the position before which messages are void; that up to which the program must read ahead, for a correction of the clock |
 //! | 32, 40, 48 | service | not zero once it writes no more; once it takes no more; while the program must ask for another worker's bell |
 //! | 56, 64, 72 | service | the present epoch; one that it has asked the sender to end; the agreed deadline. Zero is none |
+//! | 80, 88 | service | the time up to which the clock's check has got; its epoch |
 //! | 128 | program | that ring's tail |
 //! | 136, 152 | program | the position before which it has borrowed the messages; its count of refused sends |
 //! | 256, 264; 384 | program; service | the program's ring: head and base; tail |
@@ -101,6 +102,11 @@ pub enum Word {
     EndedHere = 64,
     /// From the service: the deadline of a receive stream's latest epoch in nanoseconds, or zero.
     Deadline = 72,
+    /// From the service: what was taken of [`CheckedEpoch`](Self::CheckedEpoch) before this time has had its corrections
+    /// written. Read it before that epoch, and that before the ring.
+    CheckedUntil = 80,
+    /// From the service: the epoch of that time, or a later one.
+    CheckedEpoch = 88,
     /// From the application: it has read the messages before this position in time, and will settle them itself.
     LentTo = 136,
     /// From the application: those are lost so many nanoseconds after their deadline.

@@ -46,6 +46,15 @@ pub enum StreamEvent {
     },
     /// These messages may have been handed over late.
     Late(Range<Seq>),
+    /// At a gateway: each message before `next` is checked for hidden pauses.
+    Checked {
+        /// The first number that is not.
+        next: Seq,
+        /// The lengths of the epoch's `Late` ranges so far, added up.
+        named: u64,
+    },
+    /// At a gateway: the messages from this number on have waited long for that check.
+    Unchecked(Seq),
     /// The connection changed state.
     Connection(ConnectionEvent),
     /// [`ConnectionEvent::Controller`] with the name that the console had then. A reload may give its number to
@@ -91,6 +100,11 @@ impl Backlog {
     pub fn push(&mut self, record: Record) {
         if self.fill_gap(&record) {
             return;
+        }
+        if let StreamEvent::Checked { .. } = record.event {
+            // Only the latest is of any use, and it must stay behind the reports that came before it.
+            self.records
+                .retain(|it| it.epoch != record.epoch || !it.event.is_same_kind(&record.event));
         }
         if let Some(last) = self.records.back_mut()
             && last.epoch == record.epoch

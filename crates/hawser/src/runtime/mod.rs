@@ -17,6 +17,7 @@ pub(crate) mod process;
 
 mod adapter;
 mod balance;
+mod checks;
 mod control;
 mod cranes;
 mod engine;
@@ -38,6 +39,7 @@ mod verdict;
 mod worker;
 
 pub use adapter::{Adapter, Luggage, PeerKey, PeerNames, SendStream, Sink, StreamKey, Watcher};
+pub use checks::Checks;
 pub use control::EndpointControl;
 pub use cranes::Crane;
 pub use engine::{Changes, Engine};

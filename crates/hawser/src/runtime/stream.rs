@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use hawser_io::{Inbox, Poller};
 use hawser_proto::{
-    Connection, ConnectionEvent, ConnectionStats, Event, Priority, Scope, StreamId, Time,
+    Connection, ConnectionEvent, ConnectionStats, Epoch, Event, Priority, Scope, StreamId, Time,
     TimeDelta, Vitals,
 };
 use slab::Slab;
@@ -50,6 +50,8 @@ pub(super) struct Stream {
     pub is_passed_on: bool,
     /// The [origin](hawser_proto::Epoch::origin) of a receive stream's latest epoch, if that has one.
     pub origin: Cell<Option<u16>>,
+    /// The latest epoch of a receive stream that its adapter has been told of.
+    pub epoch: Cell<Option<Epoch>>,
     pub closing: Option<CloseGuard>,
     /// Its last counters, once the protocol may have forgotten it.
     pub last: Option<ProtocolStats>,
@@ -76,6 +78,14 @@ impl Stream {
         }
         if now >= self.settle_at.get() {
             self.tell_outcomes(connection, adapters, now);
+            self.tell_checked(connection, adapters, now);
+        }
+    }
+
+    /// The adapter must have had all events of its latest epoch.
+    pub fn tell_checked(&self, connection: &Connection, adapters: &mut Adapters, now: Time) {
+        if let Some(checked) = self.epoch.get().and_then(|it| connection.checked(now, it)) {
+            adapters.all[self.adapter].note_checked(self.key, checked);
         }
     }
 
@@ -197,6 +207,8 @@ impl<'a> Dispatcher<'a> {
         {
             self.flush();
             stream.tell_outcomes(connection, self.adapters, now());
+            stream.tell_checked(connection, self.adapters, now());
+            stream.epoch.set(Some(epoch));
             stream.origin.set(connection.has_origin(id).then(|| epoch.origin()));
             let bond = self.spells.bond(stream.origin.get());
             self.adapters.all[stream.adapter].set_terms(

@@ -3,4 +3,5 @@
 mod claims;
 mod gap;
 mod long_cut;
+mod marks;
 mod step;

@@ -4,12 +4,12 @@
 //! ring of its own.
 
 use std::collections::VecDeque;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Release, SeqCst};
 
 use hawser::ring::{Label, Miss, Reader, Stamp, Word, Writer};
 use hawser::runtime::Bond;
 use hawser::runtime::backlog::{Backlog, Record};
-use hawser_proto::{Correction, Epoch, Seq, Time};
+use hawser_proto::{Checked, Correction, Epoch, Seq, Time};
 
 use super::places::Attachment;
 
@@ -38,6 +38,8 @@ pub(super) struct Client {
     correction: Option<Correction>,
     /// Those in the ring that it has not released, each with its position.
     corrections: VecDeque<(u64, Correction)>,
+    /// What its header says of the latest epoch.
+    last_check: Option<Checked>,
 }
 
 struct Waiting {
@@ -78,6 +80,7 @@ impl Client {
             records,
             checked,
             overdue: 0,
+            last_check: None,
             spell,
             correction,
             corrections,
@@ -161,7 +164,22 @@ impl Client {
         self.corrections.into_iter().map(|it| it.1).chain(self.correction)
     }
 
+    pub fn set_checked(&mut self, checked: Checked) {
+        if self.correction.is_none() {
+            self.last_check = Some(checked);
+            self.attachment.memory.word(Word::CheckedEpoch).store(checked.epoch.0, Release);
+            self.attachment
+                .memory
+                .word(Word::CheckedUntil)
+                .store(checked.until.as_nanos(), Release);
+        }
+    }
+
     pub fn set_epoch(&mut self, epoch: Option<Epoch>) {
+        // The application may not look at the header before that is about the new epoch.
+        if let Some(last) = self.last_check.take_if(|_| epoch.is_some()) {
+            _ = self.writer.push(&Label::Checked(last.epoch, last.until), &[]);
+        }
         self.attachment.memory.word(Word::Epoch).store(epoch.map_or(0, |it| it.0), SeqCst);
     }
 

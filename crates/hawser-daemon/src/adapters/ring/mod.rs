@@ -40,7 +40,7 @@ use hawser::runtime::{Adapter, Bond, Luggage, PeerKey, SendStream, Spell, Stream
 use hawser::stats::Failures;
 use hawser::{Direction, Error};
 use hawser_io::{Poller, Waker};
-use hawser_proto::{ConnectionEvent, Console, Event, Time, TimeDelta, Undelivered};
+use hawser_proto::{Checked, ConnectionEvent, Console, Event, Time, TimeDelta, Undelivered};
 use rustc_hash::FxHashMap;
 
 use self::inflow::Inflow;
@@ -253,9 +253,7 @@ impl Adapter for RingAdapter {
         let log = StreamLog::of_stream(&self.logger, peer, stream, losses);
         let (outflow, inflow) = match stream.direction {
             Direction::Send => (Outflow::of_send_stream(), Some(Inflow::new(log).into())),
-            Direction::Receive => {
-                (Outflow::of_receive_stream(Ledger::new(log, None), stream.deadline), None)
-            }
+            Direction::Receive => (Outflow::of_receive_stream(Ledger::new(log, None)), None),
         };
         let (name, location) =
             ((peer.name.clone(), stream.name.clone()), Some((self.mailbox.clone(), key)));
@@ -370,6 +368,10 @@ impl Adapter for RingAdapter {
         for key in self.unflushed.drain(..) {
             self.streams.get_mut(&key).into_iter().for_each(|entry| entry.outflow.flush());
         }
+    }
+
+    fn note_checked(&mut self, key: StreamKey, checked: Checked) {
+        self.entry(key).outflow.note_checked(checked);
     }
 
     fn undelivered(&self, key: StreamKey) -> Option<Undelivered> {

@@ -12,7 +12,9 @@ use hawser::ring::{Label, Miss, Word};
 use hawser::runtime::Bond;
 use hawser::runtime::backlog::{Backlog, Record, StreamEvent, only};
 use hawser::stats::Failures;
-use hawser_proto::{ConnectionEvent, Correction, Epoch, Event, Seq, Time, TimeDelta, Undelivered};
+use hawser_proto::{
+    Checked, ConnectionEvent, Correction, Epoch, Event, Seq, Time, TimeDelta, Undelivered,
+};
 
 use super::client::{Client, Listed, Progress};
 use super::places::Attachment;
@@ -40,7 +42,6 @@ pub(super) struct Outflow {
 /// What only a receive stream has.
 struct Receiving {
     ledger: Ledger,
-    deadline: TimeDelta,
     bond: Bond,
     agreed_deadline: Option<TimeDelta>,
     taken: Taken,
@@ -81,11 +82,10 @@ impl Outflow {
         }
     }
 
-    pub fn of_receive_stream(ledger: Ledger, deadline: TimeDelta) -> Self {
+    pub fn of_receive_stream(ledger: Ledger) -> Self {
         Self {
             receiving: Some(Receiving {
                 ledger,
-                deadline,
                 bond: Bond::default(),
                 agreed_deadline: None,
                 last_taken: None,
@@ -198,7 +198,7 @@ impl Outflow {
     /// Takes an event of a receive stream. The application sees it after the next [`flush`](Self::flush).
     pub fn put(&mut self, event: Event<'_>) {
         let receiving = self.receiving.as_mut().expect("it is a receive stream");
-        let Receiving { ledger, deadline, bond, .. } = receiving;
+        let Receiving { ledger, bond, .. } = receiving;
         let event = match event {
             Event::Delivered { seq, payload, sent_at, valid_until } => {
                 match &mut self.client {
@@ -219,9 +219,7 @@ impl Outflow {
                 }
                 return self.tell(StreamEvent::lost(only(seq)));
             }
-            // A message can wait in the ring until its deadline, so the correction reaches that much further.
             Event::Corrected(correction) => {
-                let correction = Correction { until: correction.until + *deadline, ..correction };
                 receiving.correct(correction, &mut self.backlog);
                 return self.client.iter_mut().for_each(|it| it.correct(correction));
             }
@@ -306,6 +304,10 @@ impl Outflow {
         }
         receiving.log_earlier();
         receiving.ledger.maintain();
+    }
+
+    pub fn note_checked(&mut self, checked: Checked) {
+        self.client.iter_mut().for_each(|it| it.set_checked(checked));
     }
 
     pub fn undelivered(&self) -> Option<Undelivered> {
@@ -432,7 +434,7 @@ mod tests {
     const DEADLINE: TimeDelta = TimeDelta::from_secs(60);
 
     fn in_an_epoch() -> Outflow {
-        let mut outflow = Outflow::of_receive_stream(Ledger::for_test(), DEADLINE);
+        let mut outflow = Outflow::of_receive_stream(Ledger::for_test());
         outflow.put(Event::Connection(ConnectionEvent::NewEpoch(EPOCH)));
         outflow
     }

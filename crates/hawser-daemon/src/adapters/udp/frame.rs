@@ -25,6 +25,7 @@
 //! | 7 link up | zero | zero |
 //! | 8 target rate | bits per second | four bytes: 1 if it survives a cut; four bytes: millionths missed |
 //! | 9 controller | the console's number | 1 if a console is in control, otherwise 0 |
+//! | 10 checked | the first that is not | the sum of the values of the epoch's frames of kind 3 |
 
 use std::ops::Range;
 
@@ -50,6 +51,7 @@ const LINK_DOWN: u8 = 6;
 const LINK_UP: u8 = 7;
 const TARGET_RATE: u8 = 8;
 const CONTROLLER: u8 = 9;
+const CHECKED: u8 = 10;
 
 /// One datagram from a framed gateway.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -96,6 +98,14 @@ pub enum Body<'a> {
     TargetRate(TargetRate),
     /// This console is now in control, or none is. It comes only if the connection has several consoles, or is released.
     Controller(Option<Console>),
+    /// Each message before `next` was handed over in time, or has had its [`Late`](Self::Late), even if this host was
+    /// paused unseen. It comes only with `checked = true`.
+    Checked {
+        /// The messages from this number on are in doubt.
+        next: Seq,
+        /// The lengths of the epoch's `Late` ranges so far, added up. It shows if such a frame was dropped.
+        named: u64,
+    },
 }
 
 /// Why a datagram is not a frame.
@@ -124,6 +134,7 @@ impl<'a> Frame<'a> {
             Body::Message { seq, valid_until, .. } => (MESSAGE, seq.0, valid_until.as_nanos()),
             Body::Lost(range) => (LOST, range.start.0, count(range)),
             Body::Late(range) => (LATE, range.start.0, count(range)),
+            Body::Checked { next, named } => (CHECKED, next.0, *named),
             Body::NewEpoch => (NEW_EPOCH, 0, 0),
             Body::EpochEnded { next, clean } => (EPOCH_ENDED, next.0, u64::from(*clean)),
             Body::LinkDown => (LINK_DOWN, 0, 0),
@@ -165,6 +176,7 @@ impl<'a> Frame<'a> {
             MESSAGE => Body::Message { seq, valid_until: Time::from_nanos(value), payload },
             LOST => Body::Lost(range()?),
             LATE => Body::Late(range()?),
+            CHECKED => Body::Checked { next: seq, named: value },
             NEW_EPOCH => Body::NewEpoch,
             EPOCH_ENDED => Body::EpochEnded { next: seq, clean: value != 0 },
             LINK_DOWN => Body::LinkDown,
@@ -194,6 +206,7 @@ impl Body<'static> {
             StreamEvent::Lost { ref among, count } => {
                 (among.end.0 - among.start.0 == count).then(|| Self::Lost(among.clone()))?
             }
+            StreamEvent::Checked { next, named } => Self::Checked { next, named },
             StreamEvent::Late(ref range) => Self::Late(range.clone()),
             StreamEvent::Connection(ConnectionEvent::NewEpoch(_)) => Self::NewEpoch,
             StreamEvent::Connection(ConnectionEvent::EpochEnded { next, clean, .. }) => {
@@ -209,6 +222,7 @@ impl Body<'static> {
                 | ConnectionEvent::Refused
                 | ConnectionEvent::TargetRate(_),
             )
+            | StreamEvent::Unchecked(_)
             | StreamEvent::Shed { .. }
             | StreamEvent::Refused { .. }
             | StreamEvent::NamedController(..)
@@ -260,6 +274,7 @@ mod tests {
                 missed_ppm: 70,
             }),
             Body::Controller(Console::new(3)),
+            Body::Checked { next: Seq(20), named: 1 },
         ];
         for (body, kind) in bodies.into_iter().zip(1..) {
             let bytes = bytes_of(body.clone());
@@ -278,7 +293,7 @@ mod tests {
         };
         assert_eq!(Frame::parse(&good[..HEADER_LEN - 1]), Err(BadFrame::Truncated));
         assert_eq!(with(0, 2), BadFrame::Version(2));
-        assert_eq!(with(1, 10), BadFrame::Kind(10));
+        assert_eq!(with(1, 11), BadFrame::Kind(11));
         assert_eq!(with(31, 2), BadFrame::Overflow);
     }
 }

@@ -18,7 +18,7 @@ use hawser::runtime::{Adapter, Luggage, PeerKey, SendStream, Spell, StreamKey, W
 use hawser::stats::Failures;
 use hawser::{Direction, Error, Role};
 use hawser_io::Poller;
-use hawser_proto::{Event, Time, TimeDelta, Undelivered};
+use hawser_proto::{Checked, Event, Time, TimeDelta, Undelivered};
 use rustc_hash::FxHashMap;
 
 use self::egress::{Deliveries, Egress};
@@ -284,6 +284,11 @@ impl Adapter for UdpAdapter {
             egress.tell(player);
             self.due.push_front((Time::default(), sender));
         }
+    }
+
+    fn note_checked(&mut self, key: StreamKey, checked: Checked) {
+        self.flush();
+        self.receivers.get_mut(&key).into_iter().for_each(|it| it.note_checked(checked));
     }
 
     fn undelivered(&self, key: StreamKey) -> Option<Undelivered> {

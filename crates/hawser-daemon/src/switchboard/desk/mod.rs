@@ -12,7 +12,7 @@ use hawser::runtime::backlog::StreamEvent;
 use hawser::runtime::{Adapter, PeerKey, SendStream, StreamKey, Watcher};
 use hawser::stats::Failures;
 use hawser::{Direction, Error, now};
-use hawser_proto::{ConnectionEvent, Event, Given, Time, TimeDelta, Undelivered};
+use hawser_proto::{Checked, ConnectionEvent, Event, Given, Time, TimeDelta, Undelivered};
 use rustc_hash::FxHashMap;
 
 use self::port::Port;
@@ -380,6 +380,12 @@ impl Adapter for DeskAdapter {
 
     fn flush(&mut self) {
         self.gateways.flush();
+    }
+
+    fn note_checked(&mut self, key: StreamKey, checked: Checked) {
+        if let Some(port) = self.ports.iter().find(|it| it.streams.contains(&key)) {
+            self.gateways.note_checked(port.key, checked);
+        }
     }
 
     fn undelivered(&self, key: StreamKey) -> Option<Undelivered> {

@@ -6,7 +6,7 @@ use hawser::config::StreamSettings;
 use hawser::runtime::backlog::only;
 use hawser::runtime::{Adapter, StreamKey};
 use hawser::{Direction, now};
-use hawser_proto::{ConnectionEvent, Correction, Epoch, Event, Seq, Time};
+use hawser_proto::{Checked, ConnectionEvent, Correction, Epoch, Event, Seq, Time};
 
 use super::blame::Blame;
 
@@ -111,6 +111,7 @@ impl Port {
             let events =
                 gaps.into_iter().map(Event::Lost).chain(doubt).chain([Event::Connection(end)]);
             events.for_each(|event| gateways.handle_event(self.key, event));
+            gateways.note_checked(self.key, Checked { epoch, until: now(), next });
         }
     }
 }

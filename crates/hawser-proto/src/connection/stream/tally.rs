@@ -28,6 +28,10 @@ impl Account {
         Self { lost: 0, undelivered: Undelivered::none(epoch), onward: None }
     }
 
+    pub fn epoch(&self) -> Epoch {
+        self.undelivered.epoch
+    }
+
     /// It is ignored if it is about another epoch.
     pub fn set_undelivered(&mut self, undelivered: Undelivered) {
         if undelivered.epoch == self.undelivered.epoch {

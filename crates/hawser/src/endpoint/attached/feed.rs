@@ -110,6 +110,8 @@ impl Feed {
 
     /// Reads a receive stream's records into `unread`: up to the first message that is still in time, or `all`.
     pub fn fill(&mut self, unread: &mut Unread, now: Time, all: bool) -> Result<(), Corrupt> {
+        let [until, checked] =
+            [Word::CheckedUntil, Word::CheckedEpoch].map(|it| self.memory.word(it).load(Acquire));
         let ahead = self.memory.word(Word::ReadAheadTo).load(Acquire);
         self.reader.look()?;
         // After the look, so that it is as new as any record.
@@ -122,6 +124,9 @@ impl Feed {
             match self.next()? {
                 None => break,
                 Some(Label::Spell(spell)) => self.spell = spell,
+                Some(Label::Checked(epoch, until)) => {
+                    unread.checks.pass(epoch, until.minus_nanos(self.ahead))
+                }
                 Some(Label::Miss(_)) => return Err(Corrupt),
                 Some(Label::Message { epoch, seq, sent_at, then }) => {
                     let [sent_at, valid_until] =
@@ -150,6 +155,8 @@ impl Feed {
                 }
             }
         }
+        unread.checks.pass(Epoch(checked), Time::from_nanos(until).minus_nanos(self.ahead));
+        unread.awaited = self.tally.as_ref().map(|it| (it.epoch, it.next));
         Ok(())
     }
 

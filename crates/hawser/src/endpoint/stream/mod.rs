@@ -11,7 +11,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hawser_proto::{ConnectionEvent, Epoch, Seq, Time, TimeDelta, Undelivered};
+use hawser_proto::{Checked, ConnectionEvent, Epoch, Seq, Time, TimeDelta, Undelivered};
 use parking_lot::{Mutex, MutexGuard};
 
 pub use self::loan::Loan;
@@ -142,6 +142,21 @@ impl Stream {
             || state.feed.as_ref().is_some_and(|it| it.ended_here() == Some(epoch))
     }
 
+    /// The number up to which this epoch of a receive stream is checked for hidden pauses of this host. Each earlier
+    /// message that was read through this handle was on time then, or its [`Event::Late`] has been read. A later one
+    /// is in doubt, and stays so if the check never gets there. That usually takes a round trip and 0.1 s.
+    ///
+    /// It does not wait. It is 0 for an epoch that is not among the last 16 of which a message was read.
+    pub fn checked(&self, epoch: Epoch) -> u64 {
+        if self.0.process.is_inherited() {
+            return 0;
+        }
+        let mut state = self.lock();
+        self.fill(&mut state, now());
+        self.list(&mut state);
+        state.unread.checked(epoch).0
+    }
+
     /// Its counters. This waits for the peer's thread, for about a millisecond at most.
     pub fn stats(&self) -> Result<StreamStats, Error> {
         let streams = self.peer().stats()?.streams;
@@ -210,6 +225,12 @@ impl Stream {
 
     pub(super) fn is_open(&self) -> bool {
         !self.lock().is_closing
+    }
+
+    /// Whether it is open, and the last message that was read is of this epoch.
+    pub(super) fn is_reading(&self, epoch: Epoch) -> bool {
+        let state = self.lock();
+        !state.is_closing && state.unread.checks.epoch() == epoch
     }
 
     pub(super) fn outgoing(&self) -> Option<&Outgoing> {
@@ -364,6 +385,12 @@ impl Stream {
     /// Makes losses of the messages that nobody has read in time.
     pub(super) fn expire(&self, now: Time) {
         self.lock().unread.expire(now);
+    }
+
+    pub(super) fn note_checked(&self, Checked { epoch, until, next }: Checked) {
+        let unread = &mut self.lock().unread;
+        unread.checks.pass(epoch, until);
+        unread.awaited = Some((epoch, next));
     }
 
     pub(super) fn undelivered(&self) -> Option<Undelivered> {

@@ -4,21 +4,32 @@
 //! from leaving or beginning the next. Any other end cannot wait, and its last messages are named as late.
 
 use hawser_wire::format::packet::StreamNumber;
-use hawser_wire::{Time, TimeDelta};
+use hawser_wire::{Seq, Time};
 
 use super::{Receiver, Receivers};
-use crate::Correction;
 use crate::clock::ClockBound;
 use crate::connection::session::Session;
 use crate::connection::stream::closing::answer_time;
 use crate::event_queue::EventQueue;
+use crate::{Checked, Correction, Epoch};
+
+/// Why a correction is made.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Occasion {
+    ProvedPause,
+    /// The check goes on after this time.
+    At(Time),
+    /// The epoch cannot wait for the check.
+    End,
+}
 
 impl Receivers {
     /// Passes on the corrections of the clock bound, and ends the waits for its check.
     pub fn follow_clock(&mut self, now: Time, clock: &mut ClockBound, events: &mut EventQueue) {
-        let has_paused = clock.take_proved_pause();
+        let occasion =
+            if clock.take_proved_pause() { Occasion::ProvedPause } else { Occasion::At(now) };
         while let Some(correction) = clock.take_correction() {
-            self.receivers.iter().for_each(|it| it.correct_after(has_paused, correction, events));
+            self.receivers.iter_mut().for_each(|it| it.correct(correction, occasion, events));
         }
         self.follow_upstream(now, events);
         self.unchecked = clock.unchecked();
@@ -28,6 +39,22 @@ impl Receivers {
             self.end_epoch(index, events);
             self.remove_closed();
         }
+    }
+
+    /// See [`Connection::checked`](crate::Connection::checked).
+    pub fn checked(&self, now: Time, epoch: Epoch) -> Option<Checked> {
+        let goes_on = |it: &&Receiver| {
+            it.account.epoch() == epoch && (it.stream.is_some() || it.checking.is_some())
+        };
+        let (since, next) = match self.receivers.iter().find(goes_on) {
+            Some(it) => (
+                self.unchecked_since(it.stats.stream).into_iter().chain(it.spared_since).min(),
+                it.stream.as_ref().map(|it| it.next()),
+            ),
+            None => (self.ended_checks.iter().find(|it| it.0 == epoch)?.1, None),
+        };
+        let until = since.map_or(now, |it| it.min(now));
+        Some(Checked { epoch, until, next: next.unwrap_or(Seq(u64::MAX)) })
     }
 
     /// Ends an epoch whose numbers are all accounted for.
@@ -57,20 +84,32 @@ impl Receivers {
 }
 
 impl Receiver {
-    pub(super) fn correct(&self, correction: Correction, events: &mut EventQueue) {
-        self.correct_after(false, correction, events);
-    }
-
-    /// The same, given whether this end is proved to have paused.
-    fn correct_after(&self, has_paused: bool, correction: Correction, events: &mut EventQueue) {
-        let Some(last) = self.delivered_at else { return };
-        // A message may wait in the driver for its whole deadline. But a sender that merely falls silent after
-        // the last delivery was confirmed must not cost those.
-        let is_silence = correction.is_unbounded() && !has_paused;
-        let reach = if is_silence { TimeDelta::ZERO } else { self.deadline };
-        if last + reach >= correction.since {
-            let until = correction.until.min(last) + self.deadline;
-            events.correct(self.stats.stream, Correction { until, ..correction });
-        }
+    /// A message may wait in the driver for its whole deadline, so a correction reaches that much further.
+    pub(super) fn correct(
+        &mut self,
+        correction: Correction,
+        occasion: Occasion,
+        events: &mut EventQueue,
+    ) {
+        let since = correction.since;
+        let Some(last) = self.delivered_at.filter(|&it| it + self.deadline >= since) else {
+            return;
+        };
+        let until = match occasion {
+            _ if last >= since
+                || !correction.is_unbounded()
+                || occasion == Occasion::ProvedPause =>
+            {
+                correction.until.min(last) + self.deadline
+            }
+            // The sender has merely fallen silent after the last delivery was confirmed. That must not cost the
+            // messages that still wait. A driver that passes them on lets none wait.
+            Occasion::At(now) if self.stream.is_some() && self.account.onward.is_none() => now,
+            _ => {
+                return self.spared_since =
+                    Some(self.spared_since.map_or(since, |it| it.min(since)));
+            }
+        };
+        events.correct(self.stats.stream, Correction { until, ..correction });
     }
 }

@@ -50,6 +50,8 @@ pub struct Receivers {
     closed: VecDeque<RecvStats>,
     /// The corrections for an epoch that cannot wait for more echoes.
     unchecked: [Option<Correction>; 2],
+    /// The latest epochs whose check is over, each with the time from which its hand-overs stay unchecked, if any do.
+    ended_checks: VecDeque<(Epoch, Option<Time>)>,
     /// It has sent Invite frames in this session, so a Mark does not show that the peer has the Accept.
     has_invited: bool,
     /// Some forwarded stream has a timer running.
@@ -87,6 +89,8 @@ struct Receiver {
     delivered_at: Option<Time>,
     /// An epoch that has ended, but whose last deliveries still wait for the clock's check, and until when.
     checking: Option<(StreamNumber, Time)>,
+    /// What its driver hands over of an ended epoch from this time on is neither checked nor named.
+    spared_since: Option<Time>,
     /// Only for an epoch that has an origin.
     forwarded: Option<Box<upstream::Forwarded>>,
     /// Its latest epoch has one, or had one.
@@ -118,6 +122,7 @@ impl Default for Receivers {
             is_changing: false,
             closed: VecDeque::new(),
             unchecked: [None; 2],
+            ended_checks: VecDeque::new(),
             has_invited: false,
             awaits_upstream: false,
         }
@@ -154,6 +159,7 @@ impl Receivers {
             slack: None,
             delivered_at: None,
             checking: None,
+            spared_since: None,
             forwarded: None,
             has_origin: false,
             stats: RecvStats { stream, ..RecvStats::default() },
