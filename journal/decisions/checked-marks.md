@@ -15,6 +15,6 @@ A ring has the time in its header, and in a record when the next epoch begins.
 | A bus message by default | No. They pile up on a bus that nobody reads |
 
 **What reading showed on the way.** The protocol withheld a correction if the sender fell silent after the last delivery was confirmed, so that waiting messages were not lost. A mark would have passed what was read meanwhile.
-Now those reads are named if the epoch goes on, and stay unchecked for good if it has ended. The waiting messages are still kept.
+Now those reads are named when the sender is heard again, and stay unchecked for good if it never is. The waiting messages are still kept.
 
 **Limits.** After a clean end, the check waits for the deliveries and not for the reads. So a message that is read after the last report stays in doubt.

@@ -447,6 +447,12 @@ enum hawser_status hawser_recv(struct hawser_receiver *receiver,
                                struct hawser_event **event,
                                int timeout_ms);
 
+// The number up to which `epoch` is checked for hidden pauses of this host. Each earlier message that this handle
+// has returned was on time then, or its HAWSER_LATE has been returned. A later one is in doubt. It does not wait.
+// It is 0 on failure, and for an epoch that is not among a stream's last 16.
+uint64_t hawser_checked(const struct hawser_receiver *receiver,
+                        uint64_t epoch);
+
 // A descriptor for your own event loop, or -1 on failure. When it is readable, call `hawser_recv` with
 // a timeout of zero until that fails. Do not read or close it. The first call opens it.
 int hawser_receiver_fd(const struct hawser_receiver *receiver);

@@ -13,23 +13,14 @@ use crate::connection::stream::closing::answer_time;
 use crate::event_queue::EventQueue;
 use crate::{Checked, Correction, Epoch};
 
-/// Why a correction is made.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Occasion {
-    ProvedPause,
-    /// The check goes on after this time.
-    At(Time),
-    /// The epoch cannot wait for the check.
-    End,
-}
-
 impl Receivers {
     /// Passes on the corrections of the clock bound, and ends the waits for its check.
     pub fn follow_clock(&mut self, now: Time, clock: &mut ClockBound, events: &mut EventQueue) {
-        let occasion =
-            if clock.take_proved_pause() { Occasion::ProvedPause } else { Occasion::At(now) };
+        let has_paused = clock.take_proved_pause();
         while let Some(correction) = clock.take_correction() {
-            self.receivers.iter_mut().for_each(|it| it.correct(correction, occasion, events));
+            self.receivers
+                .iter_mut()
+                .for_each(|it| it.correct_after(has_paused, correction, events));
         }
         self.follow_upstream(now, events);
         self.unchecked = clock.unchecked();
@@ -48,7 +39,10 @@ impl Receivers {
         };
         let (since, next) = match self.receivers.iter().find(goes_on) {
             Some(it) => (
-                self.unchecked_since(it.stats.stream).into_iter().chain(it.spared_since).min(),
+                self.unchecked_since(it.stats.stream)
+                    .into_iter()
+                    .chain(it.spared.map(|it| it.0))
+                    .min(),
                 it.stream.as_ref().map(|it| it.next()),
             ),
             None => (self.ended_checks.iter().find(|it| it.0 == epoch)?.1, None),
@@ -84,32 +78,35 @@ impl Receivers {
 }
 
 impl Receiver {
-    /// A message may wait in the driver for its whole deadline, so a correction reaches that much further.
-    pub(super) fn correct(
-        &mut self,
-        correction: Correction,
-        occasion: Occasion,
-        events: &mut EventQueue,
-    ) {
+    pub(super) fn correct(&mut self, correction: Correction, events: &mut EventQueue) {
+        self.correct_after(false, correction, events);
+    }
+
+    /// The same, given whether this end is proved to have paused.
+    fn correct_after(&mut self, has_paused: bool, correction: Correction, events: &mut EventQueue) {
+        // A message may wait in the driver for its whole deadline. But a sender that merely falls silent after
+        // the last delivery was confirmed must not cost those.
         let since = correction.since;
         let Some(last) = self.delivered_at.filter(|&it| it + self.deadline >= since) else {
             return;
         };
-        let until = match occasion {
-            _ if last >= since
-                || !correction.is_unbounded()
-                || occasion == Occasion::ProvedPause =>
-            {
-                correction.until.min(last) + self.deadline
-            }
-            // The sender has merely fallen silent after the last delivery was confirmed. That must not cost the
-            // messages that still wait. A driver that passes them on lets none wait.
-            Occasion::At(now) if self.stream.is_some() && self.account.onward.is_none() => now,
-            _ => {
-                return self.spared_since =
-                    Some(self.spared_since.map_or(since, |it| it.min(since)));
-            }
-        };
-        events.correct(self.stats.stream, Correction { until, ..correction });
+        if last >= since || has_paused || !correction.is_unbounded() {
+            let until = correction.until.min(last) + self.deadline;
+            events.correct(self.stats.stream, Correction { until, ..correction });
+        } else if self.stream.is_some() || self.checking.is_some() {
+            self.spared =
+                Some((self.spared.map_or(since, |it| it.0.min(since)), last + self.deadline));
+        }
+    }
+
+    /// The sender is heard again. The check can go on only if what was read in its silence is named. A driver that
+    /// passes messages on lets none wait.
+    pub(super) fn name_spared(&mut self, now: Time, events: &mut EventQueue) {
+        if let Some((since, until)) = self.spared.take().filter(|_| self.account.onward.is_none()) {
+            events.correct(
+                self.stats.stream,
+                Correction { until: until.min(now), ..Correction::of_all(since) },
+            );
+        }
     }
 }

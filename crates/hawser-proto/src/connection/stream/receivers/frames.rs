@@ -6,7 +6,6 @@ use hawser_wire::format::control::{NameHash, StreamFrame, Tally};
 use hawser_wire::format::packet::StreamNumber;
 use hawser_wire::{MAX_STREAMS, TICK, Time};
 
-use super::corrections::Occasion;
 use super::upstream::Forwarded;
 use super::{Receiver, Receivers};
 use crate::connection::path::Path;
@@ -39,6 +38,7 @@ impl Receivers {
                 let counts_arrivals = self.receivers.len() > 1 && session.paths.len() > 1;
                 let receiver = &mut self.receivers[index];
                 receiver.confirmed = true;
+                receiver.name_spared(now, events);
                 if counts_arrivals {
                     receiver.tally_timer.hasten(now, receiver.account.lost);
                 }
@@ -139,17 +139,14 @@ impl Receivers {
     /// Ends an epoch now, and names what the clock has not checked.
     pub(super) fn end_epoch(&mut self, index: usize, events: &mut EventQueue) {
         let receiver = &mut self.receivers[index];
-        self.unchecked
-            .into_iter()
-            .flatten()
-            .for_each(|it| receiver.correct(it, Occasion::End, events));
+        self.unchecked.into_iter().flatten().for_each(|it| receiver.correct(it, events));
         let had_epoch = receiver.stream.is_some() || receiver.checking.is_some();
         if let Some((number, _)) = receiver.checking.take() {
             self.answer_for_ended(number);
         }
         self.report_end(index, events);
-        let Receiver { account, spared_since, .. } = &mut self.receivers[index];
-        let last = (account.epoch(), spared_since.take());
+        let Receiver { account, spared, .. } = &mut self.receivers[index];
+        let last = (account.epoch(), spared.take().map(|it| it.0));
         if had_epoch {
             self.ended_checks.push_front(last);
             self.ended_checks.truncate(2 * MAX_STREAMS);
@@ -164,7 +161,7 @@ impl Receivers {
             .unchecked_upstream()
             .into_iter()
             .flatten()
-            .for_each(|it| receiver.correct(it, Occasion::End, events));
+            .for_each(|it| receiver.correct(it, events));
         receiver.forwarded = None;
         if let Some(mut stream) = receiver.stream.take() {
             let gaps = VecDeque::from_iter(std::iter::from_fn(|| stream.close_gap()));

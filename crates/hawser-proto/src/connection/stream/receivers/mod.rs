@@ -89,8 +89,8 @@ struct Receiver {
     delivered_at: Option<Time>,
     /// An epoch that has ended, but whose last deliveries still wait for the clock's check, and until when.
     checking: Option<(StreamNumber, Time)>,
-    /// What its driver hands over of an ended epoch from this time on is neither checked nor named.
-    spared_since: Option<Time>,
+    /// What its driver hands over between these times is neither checked nor named.
+    spared: Option<(Time, Time)>,
     /// Only for an epoch that has an origin.
     forwarded: Option<Box<upstream::Forwarded>>,
     /// Its latest epoch has one, or had one.
@@ -159,7 +159,7 @@ impl Receivers {
             slack: None,
             delivered_at: None,
             checking: None,
-            spared_since: None,
+            spared: None,
             forwarded: None,
             has_origin: false,
             stats: RecvStats { stream, ..RecvStats::default() },

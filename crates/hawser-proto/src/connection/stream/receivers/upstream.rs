@@ -3,7 +3,6 @@
 use hawser_wire::format::packet::StreamNumber;
 use hawser_wire::{StreamId, Time, TimeDelta, Upstream};
 
-use super::corrections::Occasion;
 use super::{Receiver, Receivers};
 use crate::Correction;
 use crate::clock::ClockBound;
@@ -75,7 +74,7 @@ impl Receivers {
                 .iter()
                 .for_each(|it| (all.since, all.by) = (since.min(it.since), all.by + it.by));
             state.waiting = Some((all, now + receiver.deadline));
-            earlier.into_iter().for_each(|it| receiver.correct(it, Occasion::At(now), events));
+            earlier.into_iter().for_each(|it| receiver.correct(it, events));
         }
     }
 
@@ -105,9 +104,7 @@ impl Receivers {
             let given_up = state.gives_up_at.take_if(|it| *it <= now).and(state.unchecked_since);
             self.awaits_upstream |= state.waiting.is_some() || state.gives_up_at.is_some();
             let all = [due.map(|it| it.0), given_up.map(|it| Correction::of_all(it.1))];
-            all.into_iter()
-                .flatten()
-                .for_each(|it| receiver.correct(it, Occasion::At(now), events));
+            all.into_iter().flatten().for_each(|it| receiver.correct(it, events));
         }
     }
 
