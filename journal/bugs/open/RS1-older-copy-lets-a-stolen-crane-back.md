@@ -8,16 +8,15 @@ Found by the outside test of backups and restores (a model).
 
 **Cause.** Every guard compared only with the directory, which the restore had turned back too.
 
-**Fix.** Each file names its run and the 63 before it. A reload refuses a file that does not follow the one in force. `hawser fleet status` then lists no host, and says why. The manual's loop puts a refused file's predecessor back. See [the decision](../../decisions/fleet-ledger.md).
+**Fix.** Each file names its run and the 63 before it. A reload refuses a file that does not follow the one in force, and a start one that does not follow the run in its state directory. `hawser fleet status` then lists no host, and says why. The manual's loop puts a refused file's predecessor back. See [the decision](../../decisions/fleet-ledger.md).
 
-**Cost.** To go back needs `--adopt` or a restart.
+**Cost.** To go back needs `--adopt`, or the removal of a file and a restart. A host that is left with an older file stays down after its next boot, even if its tunnel is the only way to it.
 
-**Test.** `running_hosts_refuse_the_files_of_a_restored_output_until_it_is_adopted`, and `no_secret_returns_and_no_crane_moves_unless_the_run_says_so`.
+**Test.** `a_service_does_not_start_with_a_file_from_before_a_revocation`, which was an expected failure, `running_hosts_refuse_the_files_of_a_restored_output_until_it_is_adopted`, and `no_secret_returns_and_no_crane_moves_unless_the_run_says_so`.
 
 **Still open.** After a restore, only `hawser fleet status` guards against these. The manual says to run it first.
 
-- **A service that starts takes any file.** It could keep its last run on its disk, and refuse an older file. That was not built: a crane would stay down after a boot, and its tunnel may be the only way to it.
-  A disk that is restored whole would defeat it too. The expected failure is `a_service_does_not_start_with_a_file_from_before_a_revocation`.
+- **A host whose own disk is restored or lost too** has nothing to compare with.
 - **A host that no lost run has reached takes the later files of the old copy,** and with them a stolen crane that moves to it. That host and the restored output are just as if those runs had never been, so neither can tell.
   Each revocation would have to rewrite every file, or each run to ask the hosts. The random test found it. The expected failure is `a_host_that_a_lost_revocation_has_not_reached_does_not_take_the_stolen_crane`.
 - **A host whose file is still from 0.3** cannot tell an older one, since neither names its run.

@@ -1,7 +1,6 @@
 //! A running fleet through rotations and revocations, with its models and its status.
 
 use std::fs;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::Command;
 
 use hawser::config::{self, EndpointFile};
@@ -141,7 +140,8 @@ fn either_end_may_restart_at_any_point_of_a_rotation_and_the_old_key_is_then_use
             if (route, first) == (RELAYED, CENTRE) {
                 site.services.remove(CENTRE);
                 site.fixture.write("1/main.toml", &old);
-                let _thief = site.spawn(CENTRE);
+                fs::rename(site.fixture.path("1"), site.fixture.path("stolen")).unwrap();
+                let _thief = site.fixture.start("endpoint stolen/main.toml");
                 site.services[CRANE].wait_for(|it| format!("{it:?}").contains("BadHandshake"));
             }
         }
@@ -222,13 +222,24 @@ fn running_hosts_refuse_the_files_of_a_restored_output_until_it_is_adopted() {
 fn a_service_does_not_start_with_a_file_from_before_a_revocation() {
     let Some(()) = rerun_in_namespaces() else { return };
     let mut site = Site::start(RELAYED, "");
-    let old = site.fixture.read("2/main.toml");
+    let files = [CRANE, CENTRE, RELAY].map(|it| site.fixture.read(&format!("{it}/main.toml")));
     site.make("revoked_cranes = ['17']");
-    site.deploy(RELAY);
-    site.services.remove(RELAY);
-    site.fixture.write("2/main.toml", &old);
-    let is_refused = catch_unwind(AssertUnwindSafe(|| site.spawn(RELAY))).is_err();
-    hawser_testkit::known_bug("RS1", "has started", || assert!(is_refused, "it has started"));
+    _ = [RELAY, CENTRE].map(|it| site.deploy(it));
+    site.copy(CRANE);
+    site.restart(CRANE);
+    site.services.clear();
+    for (machine, kind) in [(CRANE, "endpoint"), (CENTRE, "endpoint"), (RELAY, "relay")] {
+        site.fixture.write(&format!("{machine}/main.toml"), &files[machine]);
+        site.fixture.refuses(
+            &format!("{kind} {machine}/main.toml"),
+            &["is older", "main.state/fleet-run-"],
+        );
+        output(
+            shell(&format!("rm {machine}/main.state/fleet-run-*"))
+                .current_dir(site.fixture.path("")),
+        );
+        site.spawn(machine);
+    }
 }
 
 #[test]

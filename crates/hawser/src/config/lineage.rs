@@ -72,8 +72,8 @@ impl Lineage {
             return Ok(());
         }
         let message = "this file is older than the one in force, or comes from an older copy of the fleet's output, \
-            so it could undo a revocation; put the newer file back, and see `hawser fleet status`. To insist, restart \
-            the service";
+            so it could undo a revocation; put the newer file back, and see `hawser fleet status`. To go back, edit \
+            the inventory, or run once with --adopt";
         Err(ConfigError::new("", message))
     }
 }

@@ -2,6 +2,7 @@
 
 mod diagnose;
 pub mod endpoint;
+mod last_run;
 mod process;
 pub mod relay;
 pub(super) mod watchdog;

@@ -9,8 +9,8 @@ use anyhow::Context;
 use hawser::config::RelaySettings;
 use parking_lot::Mutex;
 
-use super::diagnose;
 use super::process::{self, Signals, Stop, warn, warn_of_relays_host};
+use super::{diagnose, last_run};
 use crate::log::Changes;
 use crate::log::{Event, Log, Logger, Output, trace};
 use crate::monitor::{Hooks, Monitor, check_api, check_follows_file_in_force, set_file_in_force};
@@ -37,13 +37,16 @@ pub fn run(Args { config }: Args) -> anyhow::Result<ExitCode> {
     check_api(&config, settings.api.as_ref())?;
     warn(&settings.warnings);
     warn_of_relays_host(&config, &settings);
-    set_file_in_force(settings.file_hash, settings.lineage.clone());
+    let lineage = settings.lineage.clone();
+    last_run::check(&config, lineage.as_ref())?;
+    set_file_in_force(settings.file_hash, lineage.clone());
     let relay = Relay::start(settings).with_context(|| config.display().to_string())?;
     let (log, writer) = Log::new();
     let hooks =
         Hooks { logger: Some(log.logger.clone()), reloads: Some(ask_to_reload), switchboard: None };
     let monitor =
         Monitor::of_relay_with(&relay, hooks).with_context(|| config.display().to_string())?;
+    last_run::save(&config, lineage.as_ref());
     writer.start(Output::stdout())?;
     log.logger.write(None, Event::Ready { address: relay.local_addr() });
     trace.write_to(log.logger.clone());
@@ -73,6 +76,7 @@ fn reload(relay: &Mutex<Relay>, monitor: &Monitor, config: &Path) -> anyhow::Res
     let (file_hash, lineage) = (settings.file_hash, settings.lineage.clone());
     relay.lock().reload(settings).with_context(about)?;
     change_api();
+    last_run::save(config, lineage.as_ref());
     set_file_in_force(file_hash, lineage);
     Ok(Changes::default())
 }
