@@ -115,3 +115,18 @@ tests:
         exp_samples:
           - { labels: '{peer="mixed"}', value: 100 }
           - { labels: '{peer="drained"}', value: 100 }
+
+  - name: A crane leaves one host's file, and enters another's two minutes later.
+    interval: 5s
+    input_series:
+      - { series: 'up{job="hawser",instance="north"}', values: 1+0x150 }
+      - { series: 'up{job="hawser",instance="south"}', values: 1+0x150 }
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="north",role="initiator",id="1",peer="moved",quality="good"}'
+        values: 0+5x108 stale
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="south",role="initiator",id="1",peer="moved",quality="good"}'
+        values: _x133 5+5x17
+    promql_expr_test:
+      - expr: round(20 * peer:hawser_crane_available:ratio4m) / 20
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{peer="moved"}', value: 0.5 }

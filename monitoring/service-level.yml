@@ -7,7 +7,7 @@ groups:
   - name: hawser-service-level
     interval: 4m
     rules:
-      # The first of these that has a value holds. A process serves nobody while it does not answer.
+      # The first of these that has a value holds. A process serves nobody while it does not answer, or does not list the crane.
       #
       # 1. The connection has started again since the last evaluation. It counted nothing while it was gone, so its seconds are
       #    measured against the clock. All that five minutes lack is charged to these four, and the time as a standby is left to the others.
@@ -35,7 +35,8 @@ groups:
               or rate(hawser_crane_seconds_total{quality=~"good|bad"}[5m])
                 / ignoring (quality) group_left () (sum without (quality) (rate(hawser_crane_seconds_total[5m])) > 0)
             )
-            * on (job, instance) group_left () avg_over_time(up[4m])
+            * count_over_time(hawser_crane_seconds_total{quality=~"good|bad"}[4m:10s])
+            / on (job, instance) group_left () count_over_time(up[4m:10s])
           )
           or (0 * last_over_time(instance_peer_quality:hawser_crane_seconds:ratio4m[10m]) and on (job, instance) up == 0)
 

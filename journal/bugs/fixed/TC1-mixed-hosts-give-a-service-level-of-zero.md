@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** Series with no `id` are added to those of their name. It costs two more sums.
 
-**Test.** The last case of `service-level.test.yml` gave 0 before.
+**Test.** The case `mixed` of `service-level.test.yml` gave 0 before.

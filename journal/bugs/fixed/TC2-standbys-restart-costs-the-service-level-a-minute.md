@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** In such an interval the figure can be off either way by up to the time between two scrapes.
 
-**Test.** The last case of `service-level.test.yml` gave 75% before.
+**Test.** The case `drained` of `service-level.test.yml` gave 75% before.
