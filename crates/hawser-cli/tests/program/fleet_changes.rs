@@ -491,3 +491,20 @@ fn a_machine_with_a_new_name_is_not_left_stopped_under_its_old_one() {
         );
     }
 }
+
+/// A host of 0.3 does not say which run wrote its file. Nor does this one, with the file's header cut off.
+#[test]
+fn the_status_does_not_call_a_file_old_that_the_output_has_never_had() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let site = Site::start(RELAYED, "");
+    let sh = |script| output(shell(script).current_dir(site.fixture.path("")));
+    sh("cp -a out backup");
+    site.make("revoked_cranes = ['17']");
+    site.copy(RELAY);
+    sh("sed -i 1,2d 2/main.toml && rm -r out && mv backup out");
+    site.services[RELAY].reload().unwrap();
+    let status = site.fixture.command("fleet status --out out").output().unwrap();
+    assert_eq!((status.status.success(), &*String::from_utf8_lossy(&status.stdout)), (false, ""));
+    site.fixture
+        .refuses("fleet status --out out", &["relays/fibre-1.toml", "could undo a revocation"]);
+}

@@ -28,6 +28,8 @@ use crate::secrets::{self, Durability};
 /// Its name in the output.
 const LEDGER: &str = "ledger.json";
 const VERSION: u32 = 1;
+/// So many of a file's earlier texts are known.
+const MOST_EARLIER: usize = 16;
 /// What to do about an output that has forgotten some of its runs.
 pub const REMEDY: &str = "restore the newest copy of the whole output into an empty directory. If there is none, make \
     the inventory say what the hosts run, with every revocation and version, and run once with --adopt";
@@ -53,6 +55,9 @@ pub struct Ledger {
     /// By its file, each machine that has left the fleet. Its removal may never have reached it.
     #[serde(default)]
     pub(super) departed: BTreeMap<String, Departed>,
+    /// By its name, the [marks](mark_of) of the texts that a file has had before, oldest first.
+    #[serde(default)]
+    earlier: BTreeMap<String, Vec<String>>,
     pub(super) ports: PortHistory,
     pub(super) retired: Retired,
     /// That of the last run that printed its list.
@@ -274,6 +279,7 @@ impl Ledger {
         self.note_departures(output, &plan);
         let changes = output.changes(inventory, &plan, &self)?;
         self.unlisted = changes.iter().cloned().collect();
+        changes.iter().for_each(|(name, _)| self.note_earlier(output, name));
         self.save(output)?;
         migration::remove_small_files(output)?;
         output.list_targets(inventory)?;
@@ -287,6 +293,21 @@ impl Ledger {
         self.files.retain(|name, _| plan.has(name) || !name.starts_with("centres/"));
         self.deployed = plan.deployment;
         self.save(output).context("run this again before you deploy")
+    }
+
+    /// Call it before the file is replaced.
+    fn note_earlier(&mut self, output: &Output, name: &str) {
+        let Some(hash) = output.hash(name).map(|it| it.to_string()) else { return };
+        let marks = self.earlier.entry(name.to_owned()).or_default();
+        marks.retain(|it| it != mark_of(&hash));
+        marks.push(mark_of(&hash).to_owned());
+        marks.drain(..marks.len().saturating_sub(MOST_EARLIER));
+    }
+
+    /// Whether the text with this hash is known to be older than its present files.
+    pub(super) fn has_replaced(&self, name: &str, hash: &str) -> bool {
+        self.earlier.get(name).is_some_and(|marks| marks.iter().any(|it| it == mark_of(hash)))
+            || self.departed.values().any(|it| it.hash.as_deref() == Some(hash))
     }
 
     /// Call it while the output still has the last run's targets.
@@ -305,4 +326,9 @@ impl Ledger {
             out.write_all(b"\n").and_then(|()| out.flush())
         })
     }
+}
+
+/// Enough of a hash to tell one file's texts apart.
+fn mark_of(hash: &str) -> &str {
+    hash.get(..12).unwrap_or(hash)
 }

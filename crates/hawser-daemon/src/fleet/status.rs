@@ -80,12 +80,18 @@ pub fn status(directory: &Path) -> anyhow::Result<bool> {
         return Ok(false);
     }
 
-    let (mut old, mut unreachable) = (0, 0);
+    let (mut old, mut unreachable, mut unknown) = (0, 0, Vec::new());
     for (TargetGroup { targets: [address], labels }, answer) in machines.iter().zip(&answers) {
         let (name, wanted) = (&labels.file, output.hash(&labels.file));
         let wanted = wanted.with_context(|| format!("{name} is missing; {}", remedy()))?;
         match answer {
             Ok(Running { file_hash, .. }) if *file_hash == Some(wanted.to_string()) => {}
+            // An output with no ledger yet knows none of its earlier files.
+            Ok(Running { file_hash: Some(hash), file_lineage: None })
+                if !ledger.files.is_empty() && !ledger.has_replaced(name, hash) =>
+            {
+                unknown.push(name.as_str())
+            }
             Ok(_) => {
                 old += 1;
                 outln!("old {name}")?;
@@ -121,8 +127,16 @@ pub fn status(directory: &Path) -> anyhow::Result<bool> {
     });
     let removed = Vec::from_iter(runs_on.map(|it| it.0.0));
     removed.iter().try_for_each(|name| outln!("removed {name}"))?;
-    let (all, current) = (machines.len(), machines.len() - old - unreachable);
+    let (all, current) = (machines.len(), machines.len() - old - unreachable - unknown.len());
     errln!("{all} hosts: {current} up to date, {old} old, {unreachable} unreachable.");
+    if !unknown.is_empty() {
+        errln!(
+            "warning: {} more run files that this output has never had: {}. They are not listed, since after a restore \
+             that could undo a revocation; if nothing was restored, deploy to them",
+            unknown.len(),
+            unknown.join(" ")
+        );
+    }
     if unreachable == all {
         errln!("Check the inventory's `metrics` and `[targets]`; see docs/fleet.md.");
     }
