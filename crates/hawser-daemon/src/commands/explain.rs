@@ -86,12 +86,14 @@ fn find(peer: &str, directories: Vec<PathBuf>) -> anyhow::Result<Vec<Found>> {
 
 fn usual_directories() -> Vec<PathBuf> {
     let here = fs::read_dir(".").into_iter().flatten().flatten().map(|entry| entry.path());
-    let here =
-        here.filter(|path| path.extension().is_some_and(|it| it == "state") && path.is_dir());
+    let is_default =
+        |path: &PathBuf| path.extension().is_some_and(|it| it == "state") && path.is_dir();
+    let here = here.filter(|path| is_default(path) || fs::read_dir(path.join("incidents")).is_ok());
     let of_services = env::var_os("STATE_DIRECTORY").unwrap_or(OF_THE_PACKAGE.into());
     // Whoever runs files of their own by hand may have no right to the services' directory.
     let mut all = Vec::from_iter(here);
     if all.is_empty() || fs::read_dir(PathBuf::from(&of_services).join("incidents")).is_ok() {
+        all.retain(|it| fs::canonicalize(it).ok() != fs::canonicalize(&of_services).ok());
         all.push(of_services.into());
     }
     all

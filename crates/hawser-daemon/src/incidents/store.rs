@@ -8,6 +8,8 @@ use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 
+use hawser::config::EndpointSettings;
+
 use super::Record;
 use super::lasting::{self, GapId, Lasting};
 
@@ -31,6 +33,17 @@ pub struct Store {
 impl Store {
     pub fn in_state_directory(directory: &Path) -> Self {
         Self { directory: directory.join("incidents"), file_bytes: FILE_BYTES }
+    }
+
+    /// `hawser explain` looks in systemd's directory, so that comes first, and then the first one that a peer names.
+    pub fn of_service(settings: &EndpointSettings) -> Option<Self> {
+        let usual = settings.state_directory.as_ref();
+        let mut named = settings.peers.iter().filter_map(|it| it.state_directory.as_ref());
+        let has_systemds = std::env::var_os("STATE_DIRECTORY").is_some_and(|it| !it.is_empty());
+        named
+            .find(|&it| !has_systemds && Some(it) != usual)
+            .or(usual)
+            .map(|it| Self::in_state_directory(it))
     }
 
     pub(super) fn add(&self, record: Record) -> io::Result<()> {

@@ -64,3 +64,24 @@ fn the_incidents_that_a_release_has_stored_are_listed_and_drawn() {
         assert!(fixture.read("page.html").contains("microwave"));
     }
 }
+
+#[test]
+fn incidents_are_stored_in_the_state_directory_that_the_file_names() {
+    let mut site = Site::start(Default::default(), [100, 100]);
+    site.ends[0] = None;
+    site.quickstart.fixture.edit(
+        "sender.toml",
+        "\n[[peer]]\n",
+        "\n[[peer]]\nstate_directory = 'volume'\n",
+    );
+    site.start_end(0);
+    eventually("a gap is stored", || {
+        site.ends[1] = None;
+        site.start_end(1);
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        let mut explain = site.quickstart.fixture.command("explain console --state volume");
+        explain.output().unwrap().status.success()
+    });
+    std::fs::remove_dir_all(site.quickstart.fixture.path("sender.state")).ok();
+    site.quickstart.fixture.run("explain console");
+}
