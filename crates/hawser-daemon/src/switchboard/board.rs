@@ -20,6 +20,8 @@ pub(super) struct Board {
     pub desks: BTreeMap<String, Desk>,
     pub history: History,
     last_ticket: u64,
+    /// A crane that has no streams may be about to get new ones.
+    is_reloading: bool,
 }
 
 #[derive(Default)]
@@ -58,8 +60,8 @@ enum Step {
 
 impl Board {
     pub fn new(logger: Logger) -> Self {
-        let (cranes, desks, history, last_ticket) = Default::default();
-        Self { logger, cranes, desks, history, last_ticket }
+        let (cranes, desks, history, last_ticket, is_reloading) = Default::default();
+        Self { logger, cranes, desks, history, last_ticket, is_reloading }
     }
 
     /// Starts an assignment. After a refusal, nothing has changed.
@@ -154,9 +156,9 @@ impl Board {
         if self.let_go(name, cause) {
             let desk = self.desks.get_mut(name).expect("it had a crane");
             desk.cause = cause;
-            match cause {
-                Cause::CraneGone => desk.ends.run_out(),
-                _ => desk.ends.renew(NOBODY),
+            match cause.lets_streams_run_out() {
+                true => desk.ends.run_out(),
+                false => desk.ends.renew(NOBODY),
             }
             desk.offers.iter().for_each(|it| it.ring());
             self.logger.write(None, Event::of_desk(name, None, cause));
@@ -209,18 +211,36 @@ impl Board {
 
     /// Call it after each change of a crane's streams. It `has_broken` if an epoch of one that it receives has ended.
     pub fn follow_crane(&mut self, now: Time, crane: &str, has_broken: bool) {
-        if has_broken && let Some(desk) = self.controller_of(crane) {
+        let is_empty = self.cranes.get(crane).is_some_and(Ends::is_empty);
+        if (has_broken || is_empty)
+            && let Some(desk) = self.controller_of(crane)
+        {
             self.end_control(&desk, Cause::CraneGone);
         }
-        let has_gone = self.cranes.get(crane).is_some_and(Ends::is_empty);
-        for desk in Vec::from_iter(self.desks_of(crane).map(|it| it.0.clone())) {
-            match has_gone {
-                true => self.release(&desk, Cause::CraneGone),
-                false => self.advance(now, &desk),
-            }
+        if is_empty && !self.is_reloading {
+            self.remove_crane(crane);
         }
-        if has_gone {
-            self.cranes.remove(crane);
+        self.names_of_desks(crane).iter().for_each(|desk| self.advance(now, desk));
+    }
+
+    /// The ends that a new stream of a crane joins. With another number, the name stands for another crane.
+    pub fn add_crane(&mut self, crane: &str, number: u16) -> &mut Ends {
+        if self.cranes.get(crane).is_some_and(|it| it.number != number) {
+            self.remove_crane(crane);
+        }
+        self.cranes.entry(crane.into()).or_default()
+    }
+
+    fn remove_crane(&mut self, crane: &str) {
+        self.names_of_desks(crane).iter().for_each(|desk| self.release(desk, Cause::CraneGone));
+        self.cranes.remove(crane);
+    }
+
+    pub fn set_reloading(&mut self, now: Time, is_reloading: bool) {
+        self.is_reloading = is_reloading;
+        let empty = self.cranes.iter().filter(|it| it.1.is_empty());
+        for crane in Vec::from_iter(empty.map(|it| it.0.clone())) {
+            self.follow_crane(now, &crane, false);
         }
     }
 
@@ -287,6 +307,10 @@ impl Board {
     /// It includes a desk whose assignment is under way.
     fn controller_of(&self, crane: &str) -> Option<String> {
         self.desks_of(crane).find(|it| it.1.mode == Mode::Control).map(|it| it.0.clone())
+    }
+
+    fn names_of_desks(&self, crane: &str) -> Vec<String> {
+        self.desks_of(crane).map(|it| it.0.clone()).collect()
     }
 
     fn desks_of(&self, crane: &str) -> impl Iterator<Item = (&String, &Assignment)> {

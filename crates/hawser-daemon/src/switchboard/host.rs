@@ -275,7 +275,7 @@ impl Stream {
         }
         let (peer_name, name) = (self.peer.clone(), self.name.clone());
         let ends = if self.is_of_crane {
-            board.cranes.entry(peer_name).or_default()
+            board.add_crane(&peer_name, peer.number())
         } else {
             let desk = board.desks.entry(peer_name).or_default();
             desk.may_control = settings.switched == Some(Switched::Desk);

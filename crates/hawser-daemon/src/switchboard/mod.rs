@@ -128,6 +128,14 @@ impl Switchboard {
         Self(Arc::new(Board::new(logger).into()))
     }
 
+    /// Runs a `reload`, which may stop a crane and start it again. Only one that it leaves out loses its desks.
+    pub fn while_reloading<T>(&self, reload: impl FnOnce() -> T) -> T {
+        self.0.lock().set_reloading(now(), true);
+        let outcome = reload();
+        self.0.lock().set_reloading(now(), false);
+        outcome
+    }
+
     /// Sorted by name.
     pub fn desks(&self) -> Vec<DeskState> {
         self.0.lock().desks.iter().map(|(name, desk)| desk.state(name)).collect()
@@ -193,6 +201,11 @@ impl Switchboard {
 impl Cause {
     pub(crate) fn is_command(self) -> bool {
         matches!(self, Self::Assigned | Self::Released | Self::Displaced)
+    }
+
+    /// Whether a desk that loses its crane still gets what is on its way. Nobody has asked for such an end.
+    fn lets_streams_run_out(self) -> bool {
+        matches!(self, Self::CraneGone | Self::DeskGone | Self::HostGone)
     }
 }
 

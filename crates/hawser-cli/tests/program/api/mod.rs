@@ -5,6 +5,7 @@ mod certificates;
 mod control;
 mod delays;
 mod desks;
+mod forwarding;
 mod listen;
 mod openapi;
 mod players;

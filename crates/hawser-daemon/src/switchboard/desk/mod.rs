@@ -99,13 +99,13 @@ impl DeskAdapter {
         self.answer(host);
     }
 
-    /// Leaves the epochs of its send streams, and those of all if it is `for_new_ticket`.
-    fn hold(&mut self, new: Option<Held>, for_new_ticket: bool) {
+    /// Leaves the epochs of its send streams, and those of all if it `leaves_all`. The others run on until their own ends.
+    fn hold(&mut self, new: Option<Held>, leaves_all: bool) {
         let old = std::mem::replace(&mut self.held, new);
         let left = self
             .ports
             .iter_mut()
-            .filter(|it| for_new_ticket || it.settings.direction == Direction::Send);
+            .filter(|it| leaves_all || it.settings.direction == Direction::Send);
         left.for_each(|port| port.leave(&mut self.gateways));
         let origins = [old.map(|it| Held { crane: NOBODY, ..it }), new];
         for Held { host, crane, .. } in
@@ -124,7 +124,7 @@ impl DeskAdapter {
     fn release(&mut self, cause: Cause) {
         if let Some(offer) = self.held.and_then(|it| self.hosts[&it.host].offer.as_ref()) {
             self.logger.write(None, log::Event::of_desk(&offer.desk, None, cause));
-            self.hold(None, true);
+            self.hold(None, !cause.lets_streams_run_out());
         }
     }
 
@@ -205,6 +205,7 @@ impl DeskAdapter {
     fn close_port(&mut self, is_due: impl Fn(&Port) -> bool, watcher: Watcher<'_>) {
         if let Some(index) = self.ports.iter().position(is_due) {
             self.release(Cause::HostGone);
+            self.ports[index].leave(&mut self.gateways);
             self.gateways.flush();
             self.gateways.remove_stream(self.ports.remove(index).key, watcher.for_unbound());
         }

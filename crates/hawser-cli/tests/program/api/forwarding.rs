@@ -1,0 +1,106 @@
+//! A desk gets all that its host knows of a crane's stream, whichever of the three stops, reloads or crashes.
+
+use std::net::UdpSocket;
+
+use hawser_daemon::log::Event;
+use hawser_testkit::TIMEOUT;
+use rustix::process::Signal;
+
+use super::desks::{Terminal, write_files};
+use crate::applications::Applications;
+
+const MESSAGE: u8 = 1;
+const LOST: u8 = 2;
+
+/// The application at a desk's framed port for video.
+struct Recorder(UdpSocket);
+
+impl Recorder {
+    fn watching(terminal: &Terminal, desk: u8) -> Self {
+        let socket = UdpSocket::bind(("127.0.0.1", 7400 + u16::from(desk) * 10)).unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+        terminal.assign(desk, "watch");
+        Self(socket)
+    }
+
+    /// The kind, the number and the message of the next frame that is of one of these kinds.
+    fn next(&self, kinds: &[u8]) -> (u8, u64, Vec<u8>) {
+        let mut frame = [0; 2_000];
+        loop {
+            let len = self.0.recv(&mut frame).expect("the frame never came");
+            if kinds.contains(&frame[1]) {
+                let number = u64::from_be_bytes(frame.as_chunks().0[2]);
+                return (frame[1], number, frame[32..len].to_vec());
+            }
+        }
+    }
+}
+
+fn film(picture: &[u8]) {
+    UdpSocket::bind("127.0.0.1:0").unwrap().send_to(picture, "127.0.0.1:7300").unwrap();
+}
+
+/// Desk 3 has no steady latency, and so shows when the host has passed the messages on.
+#[test]
+fn a_recorder_gets_what_waits_for_its_steady_latency_when_its_host_stops_or_drops_the_crane() {
+    for stops in [true, false] {
+        let keys = "framed = true\ndeadline = '30s'\ndelivery = '2s'";
+        let Some(mut terminal) = Terminal::start_with(keys) else { return };
+        terminal.port.0.edit("fleet/desks/desk-0003.toml", "\"2s\"", "\"ordered\"");
+        terminal.desks[2].reload().unwrap();
+        let [steady, prompt] = [1, 3].map(|desk| Recorder::watching(&terminal, desk));
+        (0..20).for_each(|index| film(&[index]));
+        (0..20).for_each(|_| _ = prompt.next(&[MESSAGE]));
+        if stops {
+            terminal.host.stop(Signal::TERM);
+        } else {
+            terminal.port.0.edit("inventory.toml", "north-1 = \"7\"", "north-1 = \"8\"");
+            write_files(&terminal.port);
+            terminal.host.reload().unwrap();
+        }
+        for index in 0..20 {
+            assert_eq!(
+                steady.next(&[MESSAGE, LOST]),
+                (MESSAGE, index.into(), vec![index]),
+                "{stops}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_desk_that_stops_numbers_what_it_has_held() {
+    let Some(mut terminal) = Terminal::start_with("deadline = '30s'\ndelivery = '1s'") else {
+        return;
+    };
+    terminal.assign(1, "watch");
+    let mut video = Applications::new(7300, 7410);
+    video.exchange(10);
+    terminal.desks[0].stop(Signal::TERM);
+    let [at_host, at_desk] = [&terminal.host, &terminal.desks[0]].map(|service| {
+        match service.wait_for(
+            |it| matches!(it, Event::EpochEnded { next: 10.., epoch, .. } if epoch.origin() == 7),
+        ) {
+            Event::EpochEnded { next, .. } => next,
+            _ => unreachable!(),
+        }
+    });
+    assert_eq!(at_desk, at_host);
+}
+
+#[test]
+fn a_crane_keeps_its_watchers_through_a_reload_for_as_long_as_it_is_in_the_file() {
+    let Some(terminal) = Terminal::start_with("deadline = '5s'") else { return };
+    terminal.assign(1, "control");
+    terminal.assign(2, "watch");
+    let change = |from, to| {
+        terminal.port.0.edit("inventory.toml", from, to);
+        write_files(&terminal.port);
+        assert!(terminal.host.reload().unwrap().stopped > 0);
+    };
+    change("45Mbit/s", "40Mbit/s");
+    assert_eq!(terminal.modes(), "watch watch -");
+    Applications::new(7300, 7420).assert_messages_come_through();
+    change("north-1 = \"7\"", "north-1 = \"8\"");
+    assert_eq!(terminal.modes(), "- - -");
+}
