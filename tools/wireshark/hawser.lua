@@ -17,6 +17,7 @@ local ROLES = { [0] = "initiator", "responder" }
 -- What a Wait has after `controller`. A Noise message is longer.
 local CHALLENGE = 8
 local WAIT_REST = 1 + CHALLENGE
+local HISTORY = 9
 local VERSION, GROUP_SIZE, RECODING_REQUEST, CONTROLLER, URGENT_STREAMS, CHANGES, CONTROL_PROOF, RECEIPT_REQUEST = 4, 32, 1, 2, 3, 4, 5, 6
 local SLACK = 9
 
@@ -133,6 +134,7 @@ number("controller", 1, "Controller, or 255 for none, or 254 in a Wait")
 number("wait_reason", 1, "The crane waits for: 0 its disk, 1 a take, 2 its challenge")
 number("challenge", 8, "Challenge", base.HEX)
 bytes("id", 8, "Initiation id")
+bytes("history", HISTORY, "History")
 bytes("noise", nil, "Noise message")
 
 number("session", 2, "Session tag", base.HEX)
@@ -378,14 +380,14 @@ local BODIES = {
     end,
     [RESPONSE] = function(r)
         r:fields("id", "generation", "term", "controller")
-        if r:left() == WAIT_REST + MAC then
-            r:fields("wait_reason", "challenge", "mac")
-            return "wait"
-        end
-        local busy = r:left() == CHALLENGE + MAC
-        if busy then r:field("challenge") else r:field("noise", r:left() - MAC) end
+        local rest = r:left() - MAC
+        local waits = rest == WAIT_REST or rest == WAIT_REST + HISTORY
+        local busy = rest == CHALLENGE or rest == CHALLENGE + HISTORY
+        if waits then r:field("wait_reason") end
+        if waits or busy then r:field("challenge") else r:field("noise", rest) end
+        if r:left() > MAC then r:field("history") end
         r:field("mac")
-        return busy and "busy" or nil
+        return waits and "wait" or busy and "busy" or nil
     end,
     [CONTROL] = function(r)
         r:fields("session", "control.packet_number")

@@ -467,6 +467,50 @@ fn a_second_process_of_a_crane_does_not_start_with_other_directories() {
     eventually("it gives up", || trial.has_ended());
 }
 
+/// The first host obeys north on the fibre, and the second south on the radio.
+#[test]
+fn of_two_hosts_that_obey_two_consoles_the_earlier_stops_once_either_console_reaches_both() {
+    let Some(()) = on_own_host() else { return };
+    for (console, from, to) in [("north", ":7329", ":7321"), ("south", ":7328", ":7320")] {
+        let fixture = guides_files();
+        fixture.edit("crane.toml", "takeover_after", "#");
+        fixture.write("second.toml", &fixture.read("crane.toml").replace("state_directory", "#"));
+        let ends = [
+            ("crane", 7320, 7331),
+            ("second", 7330, 7321),
+            ("north", 7320, 7329),
+            ("south", 7328, 7321),
+        ];
+        for ((name, fibre, radio), verb) in
+            ends.into_iter().zip(["listen", "listen", "connect", "connect"])
+        {
+            let paths = format!(
+                ":{fibre}\" }}, {{ name = 'radio', rate = '20Mbit/s', {verb} = \"127.0.0.1:{radio}"
+            );
+            fixture.edit(&format!("{name}.toml"), ":7320", &paths);
+        }
+        let [first, north] = start(&fixture, ["crane", "north"]);
+        expect_named(&north, None);
+        fixture.run(&command("take", &north));
+        expect_named(&first, Some("north"));
+        // The second host has another memory, and its term is from a later second.
+        run("rm /dev/shm/hawser-cranes.lock");
+        thread::sleep(Duration::from_secs(1));
+        let _second = Service::start(&mut by_hand(&fixture, "second.toml"));
+        let [south] = start(&fixture, ["south"]);
+        expect_named(&south, None);
+        fixture.run(&command("take", &south));
+
+        fixture.edit(&format!("{console}.toml"), from, to);
+        assert_eq!(
+            if console == "north" { &north } else { &south }.reload().map(|it| it.stopped),
+            Ok(0)
+        );
+        expect_named(&first, None);
+        eventually("south goes on", || !cranes(&south).controlled.is_empty());
+    }
+}
+
 #[test]
 fn a_strangers_lock_keeps_no_crane_from_starting() {
     let Some(()) = on_own_host() else { return };
