@@ -25,8 +25,9 @@ The tests' own steps, limits and assertions are unchanged.
 ## The attack
 
 **Another user could still make `take` fail, 6 times in 836.** It opened and closed 600 sockets in the true one's bucket of the kernel's table. The kernel's list comes in parts and resumes by position, so it skipped the true socket.
-Eight lists are joined now, and 680 of 680 takes worked. That is a matter of chance and no proof: all eight must miss the socket. Test: `a_name_is_listed_while_others_beside_it_come_and_go`, which failed 6 of 6 runs before.
-A socket in a directory of root's would leave nothing to chance. It was not built, since a process that is run by hand has no such directory.
+Joining eight lists left that to chance. Now the thread that serves the socket has its inode in its name. The commands read that in `/proc`, and ask the kernel for that very socket. `a_name_is_listed_while_others_beside_it_come_and_go` tests the kernel's part, with one list.
+A program of an older version, or one whose name does not begin with `hawser`, is found only by the list.
+A socket in a directory of root's was not built, since a process that is run by hand has no such directory.
 Not tried: a kernel with no `sock_diag`.
 
 **A third review** read the joined lists, and found no fault. The tests of `strangers.rs` are as strict as before: their standby ends before any assertion.

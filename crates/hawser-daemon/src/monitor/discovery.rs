@@ -4,11 +4,12 @@
 //! descriptor. So the kernel is asked for each name's owner first.
 
 use std::collections::{BTreeSet, HashMap};
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use nix::unistd::{User, geteuid};
 
-use super::server::SOCKET_PREFIX;
+use super::server::{SOCKET_PREFIX, THREAD_PREFIX};
 
 /// The user of the package's units.
 const SERVICE_USER: &str = "hawser";
@@ -55,13 +56,30 @@ pub(super) fn without_strangers(named: Option<u32>) -> io::Result<BTreeSet<Found
 }
 
 fn all() -> io::Result<BTreeSet<Found>> {
-    let listeners = hawser_io::unix_listeners().or_else(|_| names_without_users())?;
+    let listeners =
+        hawser_io::unix_listeners(&announced_inodes()).or_else(|_| names_without_users())?;
     let parse = |(name, user)| {
         let name = String::from_utf8(name).ok()?;
         let pid = name.strip_prefix(SOCKET_PREFIX)?.split_once('-')?.0.parse().ok()?;
         Some(Found { pid, name, user })
     };
     Ok(listeners.into_iter().filter_map(parse).collect())
+}
+
+/// The sockets that the processes of this program name in their threads: at most one each.
+fn announced_inodes() -> Vec<u32> {
+    let entries =
+        |path: &Path| fs::read_dir(path).into_iter().flatten().flatten().map(|it| it.path());
+    let name_of = |path: &Path| fs::read_to_string(path.join("comm")).unwrap_or_default();
+    let inode_of =
+        |thread: PathBuf| name_of(&thread).strip_prefix(THREAD_PREFIX)?.trim_end().parse().ok();
+    let network_of = |path: &Path| fs::read_link(path.join("ns/net")).ok();
+    let own_network = network_of(Path::new("/proc/thread-self"));
+    entries(Path::new("/proc"))
+        .filter(|it| name_of(it).starts_with("hawser"))
+        .filter(|it| network_of(it).is_none_or(|it| Some(it) == own_network))
+        .filter_map(|it| entries(&it.join("task")).find_map(inode_of))
+        .collect()
 }
 
 /// For a kernel that cannot list the owners. A socket is here again for each connection to it.

@@ -33,6 +33,8 @@ use super::tls::{self, Credentials};
 
 /// What the name of each process's Unix socket starts with.
 pub(super) const SOCKET_PREFIX: &str = "hawser/";
+/// The name of the thread that serves it is this and the socket's inode. Every user can read that, and no other can hide it.
+pub(super) const THREAD_PREFIX: &str = "api-";
 
 /// The connections of those who may only read, and of those who may be able to give commands.
 const READERS: usize = 32;
@@ -70,8 +72,10 @@ impl Server {
     pub fn start(plain: TcpListener, tls: TlsPorts, api: Api) -> io::Result<Self> {
         let api = Arc::new(api);
         let service = Service { router: api::router(api.clone()), api, started: now() };
-        let local = ServerThread::start("monitor-local", || {
-            tokio::spawn(service.clone().serve_local(listen_locally()?.try_into()?));
+        let listener = listen_locally()?;
+        let name = format!("{THREAD_PREFIX}{}", rustix::fs::fstat(&listener)?.st_ino);
+        let local = ServerThread::start(&name, || {
+            tokio::spawn(service.clone().serve_local(listener.try_into()?));
             Ok(())
         })?;
         let network = ServerThread::start("monitor", || {
