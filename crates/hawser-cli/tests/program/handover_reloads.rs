@@ -111,3 +111,15 @@ fn the_last_step_of_a_rolling_upgrade_takes_no_crane_that_is_released() {
         assert_eq!(said.ends_with(b"crane-17\n"), is_taken);
     }
 }
+
+#[test]
+fn the_last_step_of_a_standbys_upgrade_takes_only_the_cranes_that_it_names() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, [crane, _north, south]) = start_guides(&["takeover_after"]);
+    assert_eq!(fixture.run(&format!("take --taken --pid {}", south.pid())), "");
+    let take = || fixture.command(&command("take --taken", &south)).output().unwrap();
+    hawser_testkit::eventually("it is heard", || take().status.success());
+    expect_named(&crane, Some("south"));
+    fixture.run(&command("release", &south));
+    assert_eq!(take().stdout, b"");
+}

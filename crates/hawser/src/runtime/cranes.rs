@@ -18,6 +18,8 @@ pub struct Crane {
     pub id: ConnectionId,
     /// Whether it has a list of consoles.
     pub lists_consoles: bool,
+    /// Whether this console is [configured](hawser_proto::Handover::standby) as its standby.
+    pub standby: bool,
     /// What this console knows.
     pub state: CraneControl,
     /// False only if the crane's last word was that it is not this console's.
@@ -31,6 +33,7 @@ pub struct Crane {
 pub(super) struct Listed {
     id: ConnectionId,
     consoles: Option<ConsoleNames>,
+    standby: bool,
 }
 
 impl EndpointControl {
@@ -42,7 +45,7 @@ impl EndpointControl {
         let states = WorkerHandle::call_all(&self.workers, move |worker| {
             Vec::from_iter(ids.iter().map(|&id| worker.crane_control((id, Role::Initiator))))
         })?;
-        let crane = |(index, (name, Listed { id, consoles })): (usize, _)| {
+        let crane = |(index, (name, Listed { id, consoles, standby })): (usize, _)| {
             let known = states.iter().find_map(|it| it[index]);
             let (state, may_be_own) = known.unwrap_or((CraneControl::Unknown, true));
             let controller = match (state, &consoles) {
@@ -51,7 +54,15 @@ impl EndpointControl {
                 }
                 _ => None,
             };
-            Crane { name, id, lists_consoles: consoles.is_some(), state, may_be_own, controller }
+            Crane {
+                name,
+                id,
+                lists_consoles: consoles.is_some(),
+                standby,
+                state,
+                may_be_own,
+                controller,
+            }
         };
         Ok(all.into_iter().enumerate().map(crane).collect())
     }
@@ -67,6 +78,7 @@ pub(super) fn cranes_of<'a>(
 ) -> impl Iterator<Item = (String, Listed)> {
     peers.filter(|it| it.config.role == Role::Initiator && !is_desk(it)).map(|it| {
         let consoles = it.config.handover.map(|_| it.consoles.clone());
-        (it.name.clone(), Listed { id: it.config.id, consoles })
+        let standby = it.config.handover.is_some_and(|it| it.standby);
+        (it.name.clone(), Listed { id: it.config.id, consoles, standby })
     })
 }

@@ -1,6 +1,6 @@
 //! `hawser take` and `hawser release`
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind::{ConnectionRefused, Unsupported};
 use std::process::ExitCode;
 use std::sync::mpsc;
@@ -39,9 +39,10 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(1);
 pub struct Take {
     /// Every crane that waits for a take, as after its boot, unless this console is its standby. The exit code is 3 if
     /// some are not heard
-    #[arg(long, group = "which")]
+    #[arg(long, group = "which", conflicts_with_all = ["taken", "all", "names"])]
     waiting: bool,
-    /// Every crane that another console controls, as after a drain. The exit code is 3 if some are not heard
+    /// Only cranes that another console controls, as after a drain. With no names and no --all, that leaves out those that
+    /// this console stands by for. The exit code is 3 if some are not heard
     #[arg(long, group = "which")]
     taken: bool,
     /// Fail for a crane that another console controls, and leave it there
@@ -62,13 +63,13 @@ pub struct Release {
 }
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("which").required(true))]
+#[command(group = clap::ArgGroup::new("which").required(true).multiple(true))]
 struct Cranes {
     /// Each crane's `name` in the console's file
     #[arg(value_name = "CRANE", group = "which")]
     names: Vec<String>,
     /// Every crane of this machine's consoles. An endpoint is one if any of its peers has `consoles`
-    #[arg(long, group = "which")]
+    #[arg(long, group = "which", conflicts_with = "names")]
     all: bool,
     /// The endpoint's process id; needed only if this machine runs several consoles of one crane, or if its user is
     /// not yours, root or `hawser`
@@ -93,9 +94,11 @@ pub fn take(Take { mut cranes, waiting, taken, if_free }: Take) -> anyhow::Resul
         (_, true) => TakeIf::Free,
         _ => TakeIf::Always,
     };
-    cranes.all |= taken;
+    let is_for_own = taken && !cranes.all && cranes.names.is_empty();
+    cranes.all |= is_for_own;
     let mut consoles = cranes.find_consoles(waiting)?;
-    let unheard = Mutex::new(if taken { consoles.keep_only_taken()? } else { Vec::new() });
+    let unheard =
+        Mutex::new(if taken { consoles.keep_only_taken(is_for_own)? } else { Vec::new() });
     let count = consoles.command("is in control of", |process, listed, names, report| {
         let take = |batch: &[&str]| {
             let renewed = (names.len() > BATCH).then(|| process.renew(listed)).transpose()?;
@@ -219,19 +222,25 @@ fn cranes_of(process: &Target, named: Option<u32>) -> Option<monitor::Cranes> {
 }
 
 impl Consoles {
-    /// Leaves out each crane that no other console controls. Returns those of which that is not known.
-    fn keep_only_taken(&mut self) -> anyhow::Result<Vec<String>> {
-        let until = Instant::now() + HEARD_WITHIN;
-        while Instant::now() < until && self.listed.values().any(|it| !it.unheard.is_empty()) {
-            thread::sleep(HEARD_WITHIN / 20);
-            for (&index, listed) in &mut self.listed {
+    /// Leaves out each crane that no other console controls, and if it `is_for_own` each that this one stands by for.
+    /// Returns those of which it is not known who controls them.
+    fn keep_only_taken(&mut self, is_for_own: bool) -> anyhow::Result<Vec<String>> {
+        let (until, mut unheard) = (Instant::now() + HEARD_WITHIN, Vec::new());
+        for (&index, listed) in &mut self.listed {
+            let mut wanted = BTreeSet::from_iter(listed.names.iter().map(|it| it.0.clone()));
+            listed.stood_by.iter().filter(|_| is_for_own).for_each(|it| _ = wanted.remove(it));
+            while Instant::now() < until && listed.unheard.iter().any(|it| wanted.contains(it)) {
+                thread::sleep(HEARD_WITHIN / 20);
                 *listed = self.processes[index].cranes()?.dated_like(listed);
             }
+            listed.names.retain(|(name, _)| wanted.contains(name) && listed.taken.contains(name));
+            unheard.extend(listed.unheard.iter().filter(|&it| wanted.contains(it)).cloned());
         }
-        for monitor::Cranes { names, taken, .. } in self.listed.values_mut() {
-            names.retain(|(name, _)| taken.contains(name));
+        // A list from before another process's wait would be too old for a take.
+        for (&index, listed) in &mut self.listed {
+            listed.listed_at = self.processes[index].renew(listed)?.listed_at;
         }
-        Ok(self.listed.values().flat_map(|it| it.unheard.clone()).collect())
+        Ok(unheard)
     }
 
     /// Commands each process on a thread of its own, and prints the outcomes as they come. Returns their number.

@@ -40,6 +40,8 @@ pub struct Crane {
     pub name: String,
     pub id: u32,
     pub lists_consoles: bool,
+    #[serde(default)]
+    pub standby: bool,
     pub state: String,
     /// A process that is drained for an upgrade may not say.
     pub may_be_own: Option<bool>,
@@ -269,8 +271,15 @@ impl List {
     ) -> Result<Self, Error> {
         let listed_at = listed_at.as_nanos();
         let crane = |crane| {
-            let hawser::runtime::Crane { name, id, lists_consoles, state, may_be_own, controller } =
-                crane;
+            let hawser::runtime::Crane {
+                name,
+                id,
+                lists_consoles,
+                standby,
+                state,
+                may_be_own,
+                controller,
+            } = crane;
             let state = match state {
                 CraneControl::Own(_) => "own",
                 CraneControl::Taken(_) => "taken",
@@ -280,7 +289,7 @@ impl List {
             };
             let desk = desks.get(&name).map(|it| it.name.clone());
             let (state, may_be_own) = (state.into(), Some(may_be_own));
-            Crane { name, id: id.0, lists_consoles, state, may_be_own, controller, desk }
+            Crane { name, id: id.0, lists_consoles, standby, state, may_be_own, controller, desk }
         };
         let cranes = control.cranes()?.into_iter().map(crane).collect();
         Ok(Self { listed_at, draining: Some(control.is_draining()), cranes })
