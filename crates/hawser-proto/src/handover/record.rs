@@ -1,7 +1,7 @@
 //! What a crane keeps across a restart, and what it may believe of that.
 
-use hawser_wire::Console;
 use hawser_wire::format::handshake::{ReleaseId, Term};
+use hawser_wire::{Console, TimeDelta};
 
 /// Whom a crane obeys, or why it obeys nobody.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -31,6 +31,8 @@ pub struct ControlRecord {
     /// The controller was last heard in an earlier version of the protocol. It may be sound and still speak that, so
     /// its silence is no reason for a takeover.
     pub awaits_upgrade: bool,
+    /// The keep-alive interval that the controller was last told. If it is idle, it misses the crane only after that.
+    pub keep_alive: TimeDelta,
     /// At a crane, the last release that came with no term. At a console, the one that it repeats.
     pub release: ReleaseId,
 }
@@ -51,7 +53,7 @@ impl ControlRecord {
     /// The record without its controller. A disk may be restored from a backup, so it may forbid and never grant.
     pub fn for_disk(self) -> Self {
         let standing = if self.standing.forbids() { self.standing } else { Standing::Untaken };
-        Self { standing, awaits_upgrade: false, ..self }
+        Self { standing, awaits_upgrade: false, keep_alive: TimeDelta::ZERO, ..self }
     }
 
     /// What a crane starts from, given its disk and its memory from this boot.

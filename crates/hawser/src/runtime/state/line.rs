@@ -8,7 +8,8 @@
 //! ```
 //!
 //! The controller is a public key, `released` or `none`. Each console has the start of its key, and a hash of its name.
-//! `MARK` is 1 for [`Standing::Stopped`], and 2 for [`ControlRecord::awaits_upgrade`]. `NUMBERS` has a digit for each
+//! `MARK` is 1 for [`Standing::Stopped`], and 2 for [`ControlRecord::awaits_upgrade`]. A higher one is
+//! [`ControlRecord::keep_alive`] in milliseconds. `NUMBERS` has a digit for each
 //! listed console. `RELEASE` is [`ControlRecord::release`], and at a console `PEER` is a hash of the crane's name.
 //! Each checksum covers all before it. Every later version must keep the first two words and the last of the third row.
 //!
@@ -16,7 +17,7 @@
 //! downgrade keeps a release. The second `TERM` is 0 only if the consoles are not listed. It keeps that program from taking
 //! the crane for a new one, which it would give to the first console.
 
-use hawser_proto::{Console, ControlRecord, PeerKey, ReleaseId, Role, Standing, Term};
+use hawser_proto::{Console, ControlRecord, PeerKey, ReleaseId, Role, Standing, Term, TimeDelta};
 
 use super::merge::follows;
 use crate::config::PeerSettings;
@@ -40,6 +41,7 @@ pub struct Line {
     standing: Standing<String>,
     consoles: Vec<Entry>,
     awaits_upgrade: bool,
+    keep_alive: TimeDelta,
     release: ReleaseId,
     peer: Option<u64>,
 }
@@ -86,7 +88,8 @@ impl List {
     }
 
     pub fn line(&self, record: ControlRecord) -> Line {
-        let ControlRecord { term, standing, generations, awaits_upgrade, release } = record;
+        let ControlRecord { term, standing, generations, awaits_upgrade, keep_alive, release } =
+            record;
         let entry = |it: &Listed| Entry {
             key_start: it.key[..KEY_START].to_owned(),
             name: it.name,
@@ -99,6 +102,7 @@ impl List {
             standing: translate(standing, key_of),
             consoles: self.0.iter().map(entry).collect(),
             awaits_upgrade,
+            keep_alive,
             release,
             peer: self.1,
         }
@@ -128,6 +132,7 @@ impl List {
             term,
             standing,
             awaits_upgrade,
+            keep_alive: line.keep_alive,
             release: line.release,
             ..Default::default()
         };
@@ -235,8 +240,11 @@ impl Line {
         for Entry { key_start, name, generation, .. } in &self.consoles {
             text += &format!(" {key_start}:{name:x}:{generation}:0");
         }
-        let mark =
-            if self.standing == Standing::Stopped { 1 } else { 2 * u8::from(self.awaits_upgrade) };
+        let mark = match (&self.standing, self.awaits_upgrade) {
+            (Standing::Stopped, _) => 1,
+            (_, true) => 2,
+            _ => self.keep_alive.as_micros() / 1_000,
+        };
         let numbers = self.consoles.iter().filter_map(|it| Some(it.number?.number().to_string()));
         let words = [
             Some(format!("version {VERSION} {mark}")),
@@ -282,7 +290,9 @@ impl Line {
         let value =
             |key| words.iter().find_map(|it| u64::from_str_radix(it.strip_prefix(key)?, 16).ok());
         let (release, peer) = (ReleaseId(value("r=").unwrap_or(0) as u32), value("p="));
-        Self { standing, awaits_upgrade: mark == Some("2"), release, peer, ..self }
+        let millis = mark.and_then(|it| it.parse().ok()).filter(|&it| it > 2);
+        let keep_alive = TimeDelta::from_millis(millis.unwrap_or(0));
+        Self { standing, awaits_upgrade: mark == Some("2"), keep_alive, release, peer, ..self }
     }
 
     /// A program that wrote only these rows spoke an earlier version of the protocol.
@@ -374,7 +384,8 @@ mod tests {
         };
         for standing in [longest.standing, Standing::Untaken, Standing::Stopped, Standing::Released]
         {
-            let record = ControlRecord { standing, ..longest };
+            let keep_alive = TimeDelta::from_secs(5 * u64::from(standing == longest.standing));
+            let record = ControlRecord { standing, keep_alive, ..longest };
             let text = all.line(record).text();
             assert_eq!((text.len(), all.record(&Line::parse(&text).unwrap())), (LINE_LEN, record));
             assert_eq!(Line::parse(&text.replace('\n', "\r\n")), Line::parse(&text));
