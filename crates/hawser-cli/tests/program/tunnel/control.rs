@@ -684,3 +684,18 @@ fn sockets_that_close_before_their_datagrams_are_read_go_on_at_a_fixed_port() {
         assert!(!(0..3).any(|_| is_served(b"stale")));
     }
 }
+
+/// With one, a write would be taken before its connection has been seen, whoever has control.
+#[test]
+fn no_client_gets_a_cookie_for_tcp_fast_open() {
+    let Some(()) = may_make_devices() else { return };
+    let _port = Port::start("");
+    on("crane", "sysctl -qw net.ipv4.tcp_fastopen=1027");
+    let server = within("crane", || TcpListener::bind("10.88.0.2:502").unwrap());
+    reaches("north", "10.88.0.2");
+    let write = "import socket as s; s.socket().sendto(b'go', s.MSG_FASTOPEN, ('10.88.0.2', 502))";
+    within("north", || crate::fixture::output(Command::new("python3").args(["-c", write])));
+    assert_eq!(std::io::read_to_string(server.accept().unwrap().0).unwrap(), "go");
+    let known = within("north", || crate::fixture::output(Command::new("ip").arg("tcp_metrics")));
+    assert!(!known.contains("fo_cookie"), "{known}");
+}

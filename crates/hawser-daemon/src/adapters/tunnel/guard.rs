@@ -202,7 +202,14 @@ impl Guard {
         ended.filter(|it| it.may_be_at(key.ends[0].port())).or(Some(found))
     }
 
-    /// Takes note of a packet from the crane's side, which always passes. Returns an error for its sender if a packet
+    /// Whether a packet from the crane's side must not pass, since it would let a client write before its next
+    /// connection has been seen. The server repeats it without that offer.
+    pub fn withholds(&self, packet: &[u8], rules: &Rules) -> bool {
+        let segment = || Segment::parse(&slice(self.layer, packet)?, packet);
+        !rules.keep_all && segment().is_some_and(|it| it.grants_fast_open())
+    }
+
+    /// Takes note of a packet from the crane's side that passes. Returns an error for its sender if a packet
     /// to that sender has been refused, since a client there would wait for ever.
     pub fn note_answer(&mut self, now: Time, packet: &[u8]) -> Option<Vec<u8>> {
         self.neighbours.iter_mut().for_each(|it| it.note_answer(now, packet));

@@ -1,0 +1,15 @@
+# TB10. TCP Fast Open carries a write that had no control
+
+Status: fixed
+
+**Found by** the fourth outside test of clients and connectors (a model).
+
+**How it showed.** A host behind the console wrote with `MSG_FASTOPEN` while the crane was released and its own link was down. The PLC got that after the next take.
+
+**Cause.** The repeated SYN was the first that the tunnel saw, and looks like any new one.
+
+**Fix.** The crane's tunnel drops a server's offer of a cookie, unless `keep_tcp` is set. To blank the option would change packets.
+
+**Cost.** A second for each connection on which both sides want Fast Open. A client that is set to write with no cookie, or has one from elsewhere, is as before.
+
+**Test.** `no_client_gets_a_cookie_for_tcp_fast_open`, which failed before.
