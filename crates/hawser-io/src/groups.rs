@@ -101,3 +101,14 @@ pub(crate) fn bind_on_every_link(
     let result = unsafe { libc::connect(socket.as_raw_fd(), &nowhere, size_of_val(&nowhere) as _) };
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
+
+/// Whether this is the broadcast address of all links, or of a network that this host is on now. It sends nothing.
+pub fn is_broadcast(address: SocketAddr) -> bool {
+    let may_send = |allowed| {
+        let socket = std::net::UdpSocket::bind("0.0.0.0:0")?;
+        socket.set_broadcast(allowed).and_then(|()| socket.connect(address))
+    };
+    let SocketAddr::V4(it) = address else { return false };
+    it.ip().is_broadcast()
+        || (it.ip().to_bits() & 3 == 3 && may_send(false).is_err() && may_send(true).is_ok())
+}

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use hawser_daemon::log::Event;
 use hawser_daemon::monitor::Target;
 use hawser_testkit::{TIMEOUT, eventually, reserve_address};
+use rustix::process::Signal;
 
 use crate::background::Background;
 use crate::direct::{LONG, peer, sends, start_end, write_end};
@@ -156,6 +157,47 @@ fn a_camera_that_sends_only_reports_is_silent_at_both_ends_until_it_comes_back()
     }
     let _pictures = keep_sending(RTP, 5000);
     eventually("the alarms end", || [&ends.crane, &centre].map(is_silent) == [Some(false); 2]);
+}
+
+#[test]
+fn a_player_that_replaces_another_has_the_camera_asked_from_the_address_that_it_calls() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let ends = Ends::new("", "");
+    ends.fixture.edit("crane.toml", "127.0.0.1:5000", "0.0.0.0:5002");
+    ends.crane.reload().unwrap();
+    let listen = || {
+        let it = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::DGRAM, None).unwrap();
+        it.set_reuse_address(true).and_then(|()| it.bind(&local(6000).into())).unwrap();
+        it.set_read_timeout(Some(TIMEOUT)).unwrap();
+        UdpSocket::from(it)
+    };
+    let (old, reports, camera) = (listen(), socket(6001), socket(0));
+    let _running = (ends.start_centre(), keep_sending(RTP, 5002));
+    camera.connect("127.0.0.2:5003").and_then(|()| camera.send(SENDER_REPORT)).unwrap();
+    let first = request(&camera);
+    // Another viewer, as of a camera that sends to a group.
+    socket(0).send_to(RECEIVER_REPORT, local(5003)).unwrap();
+    _ = [&reports, &reports, &old].map(next);
+    let _new = listen();
+    drop(old);
+    assert_eq!(request(&camera), first.wrapping_add(1));
+}
+
+#[test]
+fn a_pause_of_the_service_is_no_silence_of_its_camera() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let ends = Ends::new("silent_after = '2s'", "");
+    let (_screen, _centre) = (socket(6000), ends.start_centre());
+    let began = Instant::now();
+    socket(0).send_to(RTP, local(5000)).unwrap();
+    thread::sleep(Duration::from_millis(200));
+    ends.crane.signal(Signal::STOP);
+    let ran = began.elapsed();
+    thread::sleep(Duration::from_secs(3));
+    let woke = Instant::now();
+    ends.crane.signal(Signal::CONT);
+    ends.crane.wait_for(|it| matches!(it, Event::Alarm { alarm, .. } if alarm.name() == "silent"));
+    assert!(ran + woke.elapsed() > Duration::from_millis(1_500));
 }
 
 /// Its own keyframes are an hour apart, so a player gets a picture only if the gateway asks for one.

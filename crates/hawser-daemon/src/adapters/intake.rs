@@ -63,6 +63,11 @@ impl Intake {
         Options { coalesce: false, ..Options::default() }
     }
 
+    /// Those of a socket that applications call, and that may answer them.
+    pub fn gateway_options() -> Options {
+        Options { destinations: true, answers_broadcasts: true, ..Self::socket_options() }
+    }
+
     /// Gives `take` each datagram that waits in `socket`, or a bounded number of them.
     pub fn read(
         &mut self,

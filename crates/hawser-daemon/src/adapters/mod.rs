@@ -1,5 +1,6 @@
 //! Adapters: the ways in which an application that does not link Hawser reaches its streams.
 
+mod caller;
 mod check_marks;
 mod echoes;
 mod fate;

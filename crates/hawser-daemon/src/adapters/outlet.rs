@@ -18,7 +18,7 @@ use std::{io, iter};
 
 use hawser::now;
 use hawser::runtime::backlog::{Record, StreamEvent};
-use hawser_io::{GroupInterface, GroupUse, IcmpError, Notice, Outgoing, Socket};
+use hawser_io::{GroupInterface, GroupUse, IcmpError, Notice, Outgoing, Socket, is_broadcast};
 use hawser_proto::{ConnectionEvent, DELIVERY_MARGIN, Seq, Time, TimeDelta};
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
@@ -58,6 +58,8 @@ pub(super) struct Outlet {
     /// is a message.
     unconfirmed: VecDeque<(Time, SocketAddr, Option<Seq>)>,
     told: Told,
+    /// The cookie of the last socket of this host for which it has had a message.
+    pub last_reader: Option<u32>,
     /// The length of the last message, if there was no room for it.
     refused_len: Option<usize>,
 }
@@ -159,6 +161,7 @@ impl Outlet {
             lanes: FxHashMap::default(),
             unconfirmed: VecDeque::new(),
             told: Told::Nobody,
+            last_reader: None,
             refused_len: None,
         })
     }
@@ -211,6 +214,7 @@ impl Outlet {
         ledger: &mut Ledger,
     ) -> Option<usize> {
         let reader = Reader::of(socket, run.clone().next()?.1);
+        self.last_reader = reader.queue().map(|it| it.cookie).or(self.last_reader);
         let knows_controller = match reader {
             Reader::Found(queue) => self.told == Told::Socket(queue.cookie),
             Reader::Absent => true,
@@ -627,9 +631,8 @@ fn host(mut address: SocketAddr) -> SocketAddr {
 }
 
 /// The address that the kernel would send from. To connect sends nothing, and waits for no lock.
-fn route(from: SocketAddr, to: SocketAddr, may_broadcast: bool) -> io::Result<IpAddr> {
+fn route(from: SocketAddr, to: SocketAddr) -> io::Result<IpAddr> {
     let socket = UdpSocket::bind(from)?;
-    socket.set_broadcast(may_broadcast)?;
     socket.connect(to)?;
     socket.local_addr().map(|it| it.ip())
 }
@@ -641,11 +644,7 @@ pub(super) fn is_own(address: SocketAddr) -> bool {
         IpAddr::V6(_) => address,
     };
     let from = if to.is_ipv4() { host(to) } else { source_for(to) };
-    route(from, to, false).is_ok_and(|source| source == to.ip())
-}
-
-fn is_broadcast(to: SocketAddr) -> bool {
-    route(source_for(to), to, false).is_err() && route(source_for(to), to, true).is_ok()
+    route(from, to).is_ok_and(|source| source == to.ip())
 }
 
 #[cfg(test)]

@@ -347,3 +347,12 @@ fn a_gateway_with_no_interface_sends_from_the_address_of_the_groups_route() {
     ends.send(0, 8);
     assert_eq!(plc.recv_from(&mut []).unwrap().1.ip().to_string(), "10.9.0.7");
 }
+
+#[test]
+fn a_gateway_at_a_subnets_broadcast_address_shares_its_port() {
+    let Some(()) = network() else { return };
+    let _ends = Ends::start(ONE_WAY, "10.9.0.255:7300", "127.0.0.1:7301", "5s");
+    let other = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::DGRAM, None).unwrap();
+    other.set_reuse_address(true).unwrap();
+    other.bind(&std::net::SocketAddr::from(([0; 4], 7300)).into()).unwrap();
+}

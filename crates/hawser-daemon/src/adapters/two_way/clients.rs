@@ -1,16 +1,17 @@
 //! The end at which the clients are. They all send to one socket, and get their replies from it.
 
 use std::collections::HashMap;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::{io, iter};
 
 use hawser::now;
 use hawser::runtime::clock::entropy;
-use hawser_io::{Datagram, Options, Outgoing, Socket};
+use hawser_io::{Datagram, Socket};
 use hawser_proto::Time;
 use rustc_hash::FxHashMap;
 
 use super::{DEFAULT_CLIENTS, IDLE_TIMEOUT};
+use crate::adapters::caller::Caller;
 use crate::adapters::intake::Intake;
 use crate::adapters::kept::KeptSockets;
 use crate::adapters::ledger::{Ledger, Message};
@@ -24,27 +25,17 @@ pub(super) struct Listener {
 
 pub(super) struct Clients {
     /// Each with the time of its last datagram, in either direction.
-    by_id: FxHashMap<u64, (Client, Time)>,
-    ids: HashMap<Client, u64>,
+    by_id: FxHashMap<u64, (Caller, Time)>,
+    ids: HashMap<Caller, u64>,
     /// Ids count up from a random number. So after a restart of this end, a reply for an old flow
     /// cannot reach another client.
     last_id: u64,
     most: usize,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct Client {
-    address: SocketAddr,
-    /// The address of this host that it sent to, which is where it expects the reply from. For a
-    /// broadcast or a multicast, the kernel chooses.
-    called: Option<IpAddr>,
-}
-
 impl Listener {
     pub fn bind(address: SocketAddr, most: Option<usize>, kept: &KeptSockets) -> io::Result<Self> {
-        let options =
-            Options { destinations: true, answers_broadcasts: true, ..Intake::socket_options() };
-        let socket = kept.take_or_bind(address, &options)?;
+        let socket = kept.take_or_bind(address, &Intake::gateway_options())?;
         let last_id = u64::from_be_bytes(*entropy()?.first_chunk().expect("it is longer"));
         let ((by_id, ids), most) = (Default::default(), most.unwrap_or(DEFAULT_CLIENTS));
         let clients = Clients { by_id, ids, last_id, most };
@@ -56,7 +47,7 @@ impl Listener {
             return ledger.lose(message.seq);
         };
         *used_at = now();
-        let datagram = Outgoing { from: client.called, ..(client.address, reply).into() };
+        let datagram = client.answer(reply);
         self.outlet.send(&self.socket, iter::once((message, datagram)), ledger);
     }
 }
@@ -64,7 +55,7 @@ impl Listener {
 impl Clients {
     /// The id of a request's flow. There is none for a new client if the entry is at its limit.
     pub fn admit(&mut self, request: &Datagram<'_>) -> Option<u64> {
-        let client = Client { address: request.from, called: request.to };
+        let client = Caller::of(request);
         let id = match self.ids.get(&client) {
             Some(&id) => id,
             None if self.ids.len() >= self.most => return None,

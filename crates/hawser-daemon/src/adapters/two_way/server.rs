@@ -210,13 +210,15 @@ mod tests {
     #[test]
     fn a_server_that_ignores_a_stand_in_gets_the_usual_address_after_two_minutes() {
         let (mut fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
-        fixture.forwarder.ports = Ports::for_first_start(directory.path()).into();
+        fixture.forwarder.ports = Ports::for_first_start(directory.path(), now()).into();
         let [ignored, answered] = [1, 2].map(|id| fixture.port_of(id));
         fixture.forwarder.flows.get_mut(&2).unwrap().is_on_trial = false;
         fixture.forwarder.forget_idle(now(), 0);
         assert_eq!(fixture.port_of(1), ignored);
 
-        fixture.forwarder.forget_idle(now() + IDLE_TIMEOUT, 0);
+        let older = tempfile::tempdir().unwrap();
+        fixture.forwarder.ports = Ports::for_first_start(older.path(), now() - IDLE_TIMEOUT).into();
+        fixture.forwarder.forget_idle(now(), 0);
         let usual = source_for(fixture.forwarder.server).ip();
         assert_ne!(ignored.ip(), usual);
         assert_eq!((fixture.port_of(1).ip(), fixture.port_of(2)), (usual, answered));

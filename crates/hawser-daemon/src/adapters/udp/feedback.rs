@@ -1,11 +1,10 @@
 //! A send stream's target rate, on its way back to an application that speaks UDP.
 
-use std::net::SocketAddr;
-
-use hawser_io::Socket;
+use hawser_io::{Datagram, Socket};
 use hawser_proto::{ConnectionEvent, Epoch, TargetRate, Time, TimeDelta};
 
 use super::frame::{Body, Frame};
+use crate::adapters::caller::Caller;
 
 /// A datagram can be lost, and an application can restart, so the target is repeated.
 const REPEAT_EVERY: TimeDelta = TimeDelta::from_secs(1);
@@ -15,7 +14,7 @@ pub(super) struct Feedback {
     frame_id: u32,
     epoch: Epoch,
     target: Option<TargetRate>,
-    application: Option<SocketAddr>,
+    application: Option<Caller>,
     due: Time,
 }
 
@@ -24,8 +23,8 @@ impl Feedback {
         Self { frame_id, epoch: Epoch(0), target: None, application: None, due: Time::default() }
     }
 
-    pub fn set_application(&mut self, address: SocketAddr) {
-        self.application = Some(address);
+    pub fn set_application(&mut self, datagram: &Datagram<'_>) {
+        self.application = Some(Caller::of(datagram));
     }
 
     pub fn handle_event(&mut self, event: ConnectionEvent) {
@@ -48,7 +47,7 @@ impl Feedback {
         let mut datagram = Vec::new();
         let body = Body::TargetRate(target);
         Frame { id: self.frame_id, epoch: self.epoch, body }.write(&mut datagram);
-        socket.send([(to, &datagram[..])]);
+        socket.send_run([to.answer(&datagram)]).ok();
         self.due = now + REPEAT_EVERY;
     }
 }

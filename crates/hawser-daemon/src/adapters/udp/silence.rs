@@ -10,17 +10,27 @@ const ALARM: (Fault, &str) = (
     "the stream has had no message for its `silent_after`; check the camera or the program that sends it",
 );
 
+/// A longer time between two looks is a pause of this end, and counts only so much.
+const LONGEST_STEP: TimeDelta = TimeDelta::from_millis(100);
+
 pub(super) struct Silence {
     limit: Option<TimeDelta>,
     /// Whether a message has come since the last look. So no message needs the clock.
     has_heard: bool,
-    since: Time,
+    looked_at: Time,
+    length: TimeDelta,
     is_raised: bool,
 }
 
 impl Silence {
     pub fn new(limit: Option<TimeDelta>) -> Self {
-        Self { limit, has_heard: true, since: Time::default(), is_raised: false }
+        Self {
+            limit,
+            has_heard: true,
+            looked_at: Time::default(),
+            length: TimeDelta::ZERO,
+            is_raised: false,
+        }
     }
 
     pub fn note_message(&mut self) {
@@ -35,9 +45,11 @@ impl Silence {
     pub fn maintain(&mut self, can_hear: bool, log: &StreamLog) {
         let Some(limit) = self.limit else { return };
         let now = hawser::now();
+        let step = now - std::mem::replace(&mut self.looked_at, now);
+        self.length = self.length + step.min(LONGEST_STEP);
         if std::mem::take(&mut self.has_heard) || !can_hear {
-            (self.since, self.is_raised) = (now, false);
-        } else if !self.is_raised && now - self.since >= limit {
+            (self.length, self.is_raised) = (TimeDelta::ZERO, false);
+        } else if !self.is_raised && self.length >= limit {
             self.is_raised = true;
             log.write_alarm(ALARM);
         }

@@ -21,8 +21,8 @@ struct Life {
 }
 
 impl Ports {
-    pub fn for_first_start(directory: &Path) -> Self {
-        Self::with_keeper(directory, None, Some(directory), now()).unwrap().0
+    pub fn for_first_start(directory: &Path, at: Time) -> Self {
+        Self::with_keeper(directory, None, Some(directory), at).unwrap().0
     }
 }
 

@@ -4,11 +4,12 @@ use std::io;
 use std::net::SocketAddr;
 
 use hawser::runtime::SendStream;
-use hawser_io::{Options, Poller, Socket};
+use hawser_io::{Datagram, Options, Poller, Socket};
 use hawser_proto::{Time, TimeDelta};
 
 use super::packet::{self, is_rtcp, may_be_rtcp};
 use super::send;
+use crate::adapters::caller::Caller;
 use crate::adapters::intake::Intake;
 
 /// A keyframe is a burst, so viewers that come closer together than this share the next one.
@@ -22,7 +23,7 @@ pub struct Camera {
     /// Where the file says that the camera reads RTCP.
     stated: Option<SocketAddr>,
     /// Where its last RTCP came from, and to which port. It is never guessed, since a guess could reach any program.
-    learnt: Option<(SocketAddr, Port)>,
+    learnt: Option<(Caller, Port)>,
     /// The last SSRC of each payload type. Only the camera knows which is its video, so all are asked.
     sources: Vec<(u8, [u8; 4])>,
     wants_keyframe: bool,
@@ -39,7 +40,7 @@ enum Port {
 impl Camera {
     pub fn bind(rtcp: SocketAddr, stated: Option<SocketAddr>) -> io::Result<Self> {
         Ok(Self {
-            rtcp: Socket::bind(rtcp, &Options { free_bind: true, ..Intake::socket_options() })?,
+            rtcp: Socket::bind(rtcp, &Options { free_bind: true, ..Intake::gateway_options() })?,
             has_rtcp: false,
             stated,
             learnt: None,
@@ -61,10 +62,12 @@ impl Camera {
     }
 
     /// Takes note of a datagram at the gateway's first port.
-    pub fn note(&mut self, from: SocketAddr, bytes: &[u8]) {
-        if is_rtcp(bytes) {
-            self.learnt = Some((from, Port::Rtp));
-        } else if let Some(new) = source_of(bytes)
+    pub fn note(&mut self, datagram: &Datagram<'_>) {
+        if is_rtcp(datagram.bytes) {
+            if is_cameras(&self.sources, datagram.bytes) {
+                self.learnt = Some((Caller::of(datagram), Port::Rtp));
+            }
+        } else if let Some(new) = source_of(datagram.bytes)
             && !self.sources.contains(&new)
         {
             self.sources.retain(|it| it.0 != new.0 && it.1 != new.1);
@@ -87,7 +90,9 @@ impl Camera {
             {
                 submit.send(datagram.bytes);
             } else if may_be_rtcp(datagram.bytes) {
-                self.learnt = Some((datagram.from, Port::Rtcp));
+                if is_cameras(&self.sources, datagram.bytes) {
+                    self.learnt = Some((Caller::of(&datagram), Port::Rtcp));
+                }
                 match is_rtcp(datagram.bytes) {
                     true => submit.send(datagram.bytes),
                     false => submit.send(&packet::with_report(datagram.bytes)),
@@ -130,12 +135,20 @@ impl Camera {
     }
 
     fn send(&self, rtp: &Socket, packet: &[u8]) -> bool {
-        match self.stated.map(|it| (it, Port::Rtcp)).or(self.learnt) {
-            Some((to, Port::Rtp)) => send(rtp, to, packet),
-            Some((to, Port::Rtcp)) => send(&self.rtcp, to, packet),
-            None => false,
+        match (self.stated, self.learnt) {
+            (Some(to), _) => send(&self.rtcp, (to, packet).into()),
+            (_, Some((it, Port::Rtp))) => send(rtp, it.answer(packet)),
+            (_, Some((it, Port::Rtcp))) => send(&self.rtcp, it.answer(packet)),
+            (None, None) => false,
         }
     }
+}
+
+/// Whether this RTCP is not that of another viewer, which may report to the camera's group.
+fn is_cameras(sources: &[(u8, [u8; 4])], rtcp: &[u8]) -> bool {
+    rtcp[1] == packet::SENDER_REPORT
+        || sources.is_empty()
+        || sources.iter().any(|it| rtcp.get(4..8) == Some(&it.1))
 }
 
 /// An RTP packet's payload type and SSRC.

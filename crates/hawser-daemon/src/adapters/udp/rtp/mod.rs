@@ -12,7 +12,7 @@ mod splice;
 use std::borrow::Cow;
 use std::net::SocketAddr;
 
-use hawser_io::Socket;
+use hawser_io::{Datagram, Outgoing, Socket};
 
 pub(super) use self::camera::Camera;
 pub(super) use self::packet::{Translation, is_rtcp};
@@ -50,11 +50,12 @@ impl Player {
 
 impl Application {
     /// The message for a datagram at the stream's own port, if it is to be sent.
-    pub fn admit<'a>(&mut self, from: SocketAddr, bytes: &'a [u8]) -> Option<Cow<'a, [u8]>> {
+    pub fn admit<'a>(&mut self, datagram: &Datagram<'a>) -> Option<Cow<'a, [u8]>> {
+        let &Datagram { from, bytes, .. } = datagram;
         let mut message = Cow::Borrowed(bytes);
         match self {
             Self::Plain => {}
-            Self::Camera(camera) => camera.note(from, bytes),
+            Self::Camera(camera) => camera.note(datagram),
             // A player that has had no RTCP yet guesses a port, which may be another stream's.
             Self::Player(it)
                 if packet::may_be_rtcp(bytes) && (it.is_port_known || it.address == Some(from)) =>
@@ -74,12 +75,12 @@ impl Application {
             Self::Camera(camera) => camera.pass(socket, packet),
             Self::Player(it) => {
                 it.address = player;
-                player.is_some_and(|to| send(socket, to, packet))
+                player.is_some_and(|to| send(socket, (to, packet).into()))
             }
         }
     }
 }
 
-fn send(socket: &Socket, to: SocketAddr, packet: &[u8]) -> bool {
-    socket.send_run([(to, packet).into()]).is_ok()
+fn send(socket: &Socket, datagram: Outgoing<'_>) -> bool {
+    socket.send_run([datagram]).is_ok()
 }

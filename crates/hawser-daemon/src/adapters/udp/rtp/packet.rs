@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 const VERSION: u8 = 2;
-const SENDER_REPORT: u8 = 200;
+pub const SENDER_REPORT: u8 = 200;
 const RECEIVER_REPORT: u8 = 201;
 const SOURCE_DESCRIPTION: u8 = 202;
 const BYE: u8 = 203;
