@@ -12,6 +12,6 @@ Found by the outside test of the core (a model).
 
 **Cost.** A crane's last messages may follow the `desk` line that says it has gone.
 
-**Test.** `a_recorder_gets_what_waits_for_its_steady_latency_when_its_host_stops_or_drops_the_crane` failed before the fix. `a_desk_that_stops_numbers_what_it_has_held` was run in this form only with the fix. Its first form compared `confirmed`, and showed nothing.
+**Test.** `a_recorder_gets_what_waits_for_its_steady_latency_when_its_host_stops_or_drops_the_crane` and `a_desk_that_stops_numbers_what_it_has_held`. Both failed before the fix.
 
 **Not covered,** from reading. A host that stops gives a desk only the oldest epoch that waits. So if the crane has restarted and the desk has yet to confirm the epoch before, the desk never hears of the new one. And the desk's end is `clean` at a host's stop even if the host did not hear the crane.

@@ -20,7 +20,7 @@ pub(super) struct Board {
     pub desks: BTreeMap<String, Desk>,
     pub history: History,
     last_ticket: u64,
-    /// A crane that has no streams may be about to get new ones.
+    /// A stream that closes may be about to get a successor.
     is_reloading: bool,
 }
 
@@ -170,6 +170,7 @@ impl Board {
         let Some(desk) = self.desks.get_mut(name) else { return false };
         let Some(Held { assignment, pending }) = desk.held.take() else { return false };
         desk.ends.unplug();
+        desk.ends.drop_vacant();
         if assignment.mode == Mode::Control {
             match cause {
                 Cause::DeskGone => self.crane(&assignment.crane).run_out(),
@@ -242,6 +243,21 @@ impl Board {
         for crane in Vec::from_iter(empty.map(|it| it.0.clone())) {
             self.follow_crane(now, &crane, false);
         }
+        self.desks.values_mut().for_each(|it| it.ends.drop_vacant());
+        for desk in Vec::from_iter(self.desks.keys().cloned()) {
+            self.follow_desk(now, &desk, false);
+        }
+    }
+
+    /// Keeps the queue of a desk's stream that closes, if a reload may start that again. Returns whether it does.
+    pub fn vacate(&mut self, desk: &str, stream: &str) -> bool {
+        let desk = self.desks.get_mut(desk).filter(|it| self.is_reloading && it.held.is_some());
+        let Some(output) = desk.and_then(|it| it.ends.outputs.get_mut(stream)) else {
+            return false;
+        };
+        output.is_vacant = true;
+        output.queue.leave_stream();
+        true
     }
 
     /// The same for a desk. It `has_broken` if an epoch that went to its crane has ended.

@@ -16,6 +16,8 @@ pub(super) struct Ends {
     pub commanded: Date,
     pub sources: BTreeMap<String, Arc<Source>>,
     pub outputs: BTreeMap<String, Output>,
+    /// A crane's outputs that are closing. It may deliver a former desk's messages of them until they have gone.
+    pub closing: Vec<Arc<Queue>>,
 }
 
 pub(super) struct Output {
@@ -23,6 +25,8 @@ pub(super) struct Output {
     /// An empty message in it asks a camera for a keyframe.
     is_rtcp: bool,
     from: Option<Arc<Source>>,
+    /// A reload has closed its stream, and its queue waits for the next of that name.
+    pub is_vacant: bool,
 }
 
 impl Ends {
@@ -35,7 +39,7 @@ impl Ends {
     }
 
     pub fn has_answered(&self) -> bool {
-        self.queues().all(Queue::is_answered)
+        self.closing.is_empty() && self.queues().all(Queue::is_answered)
     }
 
     /// Stops all that goes to it, and leaves its epochs as they are.
@@ -84,6 +88,10 @@ impl Ends {
         }
     }
 
+    pub fn drop_vacant(&mut self) {
+        self.outputs.retain(|_, it| !it.is_vacant);
+    }
+
     pub fn ask_for_keyframes(&self) {
         let cameras = self.outputs.values().filter(|it| it.is_rtcp);
         cameras.for_each(|it| it.queue.ask_for_keyframe());
@@ -96,7 +104,7 @@ impl Ends {
 
 impl Output {
     pub fn new(queue: Arc<Queue>, is_rtcp: bool) -> Self {
-        Self { queue, is_rtcp, from: None }
+        Self { queue, is_rtcp, from: None, is_vacant: false }
     }
 
     fn plug(&mut self, source: &Arc<Source>, wanted: Option<u16>) {

@@ -120,7 +120,7 @@ impl Adapter for HostAdapter {
         settings: &StreamSettings,
         _: Watcher<'_>,
     ) -> Result<(), Error> {
-        let stream = Stream {
+        let mut stream = Stream {
             peer: peer.name.clone(),
             name: settings.name.clone(),
             is_of_crane: settings.switched == Some(Switched::Crane),
@@ -157,11 +157,14 @@ impl Adapter for HostAdapter {
 
     fn close_stream(&mut self, stream: &mut SendStream<'_>, _: Watcher<'_>) {
         self.feed(stream);
-        self.streams.get_mut(&stream.key).expect("it was added").leave(&mut self.board.0.lock());
+        self.streams.get_mut(&stream.key).expect("it was added").close(&mut self.board.0.lock());
     }
 
     fn remove_stream(&mut self, key: StreamKey, _: Watcher<'_>) {
-        self.streams.remove(&key).into_iter().for_each(|mut it| it.leave(&mut self.board.0.lock()));
+        self.streams
+            .remove(&key)
+            .into_iter()
+            .for_each(|mut it| it.remove(&mut self.board.0.lock()));
     }
 
     fn read(&mut self, _: u32, _: Option<Time>, waiting: &mut Vec<StreamKey>) {
@@ -266,7 +269,7 @@ impl Stream {
         }
     }
 
-    fn join(&self, board: &mut Board, peer: &PeerSettings, settings: &StreamSettings) {
+    fn join(&mut self, board: &mut Board, peer: &PeerSettings, settings: &StreamSettings) {
         if matches!(
             (&self.role, self.is_of_crane),
             (Role::Output(_), true) | (Role::Source(..), false)
@@ -285,15 +288,41 @@ impl Stream {
             &mut desk.ends
         };
         ends.number = peer.number();
-        match &self.role {
+        match &mut self.role {
             Role::Source(source, _) => _ = ends.sources.insert(name, source.clone()),
-            Role::Output(queue) => {
-                let is_rtcp = settings.rtp == Some(Rtp::Control);
-                ends.outputs.insert(name, Output::new(queue.clone(), is_rtcp));
-            }
+            Role::Output(queue) => match ends.outputs.get_mut(&name).filter(|it| it.is_vacant) {
+                Some(kept) => (*queue, kept.is_vacant) = (kept.queue.clone(), false),
+                None => {
+                    let is_rtcp = settings.rtp == Some(Rtp::Control);
+                    ends.outputs.insert(name, Output::new(queue.clone(), is_rtcp));
+                }
+            },
             Role::Offers(_) | Role::Answers(_) => {}
         }
         self.follow(board, false);
+    }
+
+    /// Call it once a send stream has been fed for the last time.
+    fn close(&mut self, board: &mut Board) {
+        if let Role::Output(queue) = &mut self.role {
+            if self.is_of_crane {
+                board
+                    .cranes
+                    .get_mut(&self.peer)
+                    .into_iter()
+                    .for_each(|it| it.closing.push(queue.clone()));
+            } else if board.vacate(&self.peer, &self.name) {
+                *queue = Queue::for_messages().into();
+            }
+        }
+        self.leave(board);
+    }
+
+    fn remove(&mut self, board: &mut Board) {
+        if let Some((queue, ends)) = self.queue().zip(self.ends(board)) {
+            ends.closing.retain(|it| !Arc::ptr_eq(it, queue));
+        }
+        self.leave(board);
     }
 
     /// A stream of the same name may have taken its place already.

@@ -15,7 +15,7 @@ use super::note::NOBODY;
 
 /// Beyond so many bytes, messages are numbered losses. So a slow desk holds up nobody.
 const MOST_WAITING: usize = 4 << 20;
-/// Beyond so many ended epochs that wait, the peer is not answering, and they end with no word on their messages.
+/// Beyond so many ended epochs that wait, the peer is not answering, and further ones become losses of the next.
 const MOST_ENDED: usize = 4;
 /// A correction by this much names every message, since no deadline is as long.
 const LONGEST_CORRECTION: TimeDelta = TimeDelta::from_secs(120);
@@ -48,7 +48,7 @@ struct State {
     phase: Phase,
     /// Since when the stream has asked for an epoch, unless it has one.
     left_at: Option<Time>,
-    /// What comes before the epoch is open is no part of it.
+    /// An assignment's first epoch is not open yet, and what comes before that is no part of it.
     joins_late: bool,
     /// When the stream was last given an item.
     fed_at: Time,
@@ -65,6 +65,8 @@ struct State {
 #[derive(Default)]
 struct Backlog {
     origin: u16,
+    /// The losses that go before the items. They are of earlier epochs, which the peer never got.
+    missed: u64,
     items: Packed<Item>,
     /// The losses that follow the items.
     overflow: u64,
@@ -133,15 +135,26 @@ impl Queue {
         let mut state = self.state.lock();
         let last = replace(&mut state.newest, Backlog::new(next_origin));
         state.joins_late = false;
-        if state.is_open() || !last.items.is_empty() {
+        if state.ended.len() >= MOST_ENDED && last.origin == next_origin {
+            state.newest.count_as_missed(&last);
+        } else if state.is_open() || !last.items.is_empty() || last.missed > 0 {
             state.ended.push_back((last, clean));
         } else if state.ended.is_empty() && last.origin != next_origin {
             state.start_anew();
         }
-        if state.is_refused || state.ended.len() > MOST_ENDED {
+        if state.is_refused {
             state.drop_ended();
         }
         state.ring();
+    }
+
+    /// Its stream has closed, with all that it was fed. The rest is for the next stream.
+    pub fn leave_stream(&self) {
+        let mut state = self.state.lock();
+        if replace(&mut state.phase, Phase::Due) == Phase::Open {
+            state.ended.pop_front();
+        }
+        (state.bell, state.is_refused) = (None, false);
     }
 
     pub fn origin(&self) -> u16 {
@@ -167,7 +180,7 @@ impl Queue {
 
     pub fn push<'a>(&self, items: impl Iterator<Item = (Item, &'a [u8])>) {
         let mut state = self.state.lock();
-        if state.joins_late && state.phase != Phase::Open {
+        if state.joins_late {
             return;
         }
         let Backlog { items: waiting, overflow, .. } = &mut state.newest;
@@ -222,12 +235,13 @@ impl Queue {
             ConnectionEvent::NewEpoch(_) => {
                 (state.is_refused, state.is_heard, state.left_at) = (false, true, None);
                 if state.phase == Phase::Opening {
-                    state.phase = Phase::Open;
+                    (state.phase, state.joins_late) = (Phase::Open, false);
                     state.ring();
                 }
             }
             ConnectionEvent::EpochEnded { .. } if state.phase == Phase::Open => {
-                (state.phase, state.joins_late, state.is_heard) = (Phase::Opening, true, false);
+                (state.phase, state.is_heard) = (Phase::Opening, false);
+                state.newest.missed = state.newest.numbers();
                 (state.newest.items, state.newest.overflow) = Default::default();
                 state.drop_ended();
                 return true;
@@ -258,7 +272,8 @@ impl Queue {
         batch.clear();
         let oldest = state.oldest();
         swap(&mut oldest.items, batch);
-        let (overflow, upstream) = (take(&mut oldest.overflow), oldest.upstream);
+        let (missed, overflow, upstream) =
+            (take(&mut oldest.missed), take(&mut oldest.overflow), oldest.upstream);
         if state.is_open() && take(&mut state.wants_keyframe) {
             batch.push(
                 Item::Message {
@@ -270,7 +285,10 @@ impl Queue {
                 |_| (),
             );
         }
-        if !batch.is_empty() {
+        if missed > 0 {
+            sink.skip(now, missed).ok();
+        }
+        if missed > 0 || !batch.is_empty() {
             state.fed_at = now;
         } else if let Some(&(_, clean)) = state.ended.front() {
             // With no last number to follow, the peer needs time to find its losses too.
@@ -312,6 +330,18 @@ impl Backlog {
     fn new(origin: u16) -> Self {
         Self { origin, ..Self::default() }
     }
+
+    fn numbers(&self) -> u64 {
+        let items = self.items.iter().map(|it| it.0.numbers());
+        items.chain([self.overflow]).fold(self.missed, u64::saturating_add)
+    }
+
+    /// Numbers the messages of an epoch that is `dropped`, if they have the same origin.
+    fn count_as_missed(&mut self, dropped: &Self) {
+        if dropped.origin == self.origin {
+            self.missed = self.missed.saturating_add(dropped.numbers());
+        }
+    }
 }
 
 impl State {
@@ -346,6 +376,7 @@ impl State {
 
     fn drop_ended(&mut self) {
         if !self.ended.is_empty() {
+            self.ended.iter().for_each(|it| self.newest.count_as_missed(&it.0));
             self.start_anew();
         }
     }

@@ -1,14 +1,18 @@
 //! A desk gets all that its host knows of a crane's stream, whichever of the three stops, reloads or crashes.
 
 use std::net::UdpSocket;
+use std::thread;
+use std::time::Duration;
 
 use hawser_daemon::log::Event;
-use hawser_testkit::TIMEOUT;
+use hawser_testkit::{TIMEOUT, eventually};
 use rustix::process::Signal;
 
 use super::desks::{Terminal, write_files};
 use crate::applications::Applications;
+use crate::background::Background;
 
+const CRANE: &str = "fleet/cranes/crane-0007.toml";
 const MESSAGE: u8 = 1;
 const LOST: u8 = 2;
 
@@ -103,4 +107,82 @@ fn a_crane_keeps_its_watchers_through_a_reload_for_as_long_as_it_is_in_the_file(
     Applications::new(7300, 7420).assert_messages_come_through();
     change("north-1 = \"7\"", "north-1 = \"8\"");
     assert_eq!(terminal.modes(), "- - -");
+}
+
+/// Has `disturb` change the terminal while the crane films. A recorder must then have a number for each of the crane's.
+fn expect_every_number(disturb: impl FnOnce(&Terminal)) {
+    let Some(mut terminal) = Terminal::start_with("deadline = '20s'\ndelivery = '300ms'") else {
+        return;
+    };
+    let screen = UdpSocket::bind("127.0.0.1:7410").unwrap();
+    screen.set_nonblocking(true).unwrap();
+    terminal.assign(1, "watch");
+    let pictures = Background::repeat(|| {
+        film(b"picture");
+        thread::sleep(Duration::from_millis(2));
+    });
+    thread::sleep(Duration::from_millis(200));
+    disturb(&terminal);
+    thread::sleep(Duration::from_millis(600));
+    drop(pictures);
+    // What has waited comes in a burst, which may overflow the socket.
+    eventually("the desk has caught up", || {
+        film(b"end");
+        std::iter::from_fn(|| screen.recv(&mut [0; 9]).ok()).any(|len| len == 3)
+    });
+    let [at_crane, at_desk] = [&mut terminal.crane, &mut terminal.desks[0]].map(|service| {
+        service.stop(Signal::TERM);
+        let ends = service.last_events().into_iter().filter_map(|it| match it {
+            Event::EpochEnded { next, epoch, .. } => Some((epoch.origin(), next)),
+            _ => None,
+        });
+        Vec::from_iter(ends)
+    });
+    let numbered: u64 = at_desk.iter().filter(|it| it.0 == 7).map(|it| it.1).sum();
+    assert_eq!(numbered, at_crane.iter().map(|it| it.1).sum::<u64>(), "{at_desk:?} {at_crane:?}");
+}
+
+#[test]
+fn a_recorder_has_every_number_through_a_reload_of_its_host() {
+    expect_every_number(|terminal| {
+        terminal.port.0.edit("inventory.toml", "'20s'", "'21s'");
+        write_files(&terminal.port);
+        terminal.host.reload().unwrap();
+    });
+}
+
+#[test]
+fn a_recorder_has_every_number_however_many_epochs_end_while_it_is_away() {
+    expect_every_number(|terminal| {
+        terminal.desks[0].signal(Signal::STOP);
+        for seconds in 20..28 {
+            terminal.port.0.edit(CRANE, &format!("\"{seconds}s"), &format!("\"{}s", seconds + 1));
+            // This way leaves its log unread.
+            terminal.port.0.run(&format!("reload {}", terminal.crane.pid()));
+            thread::sleep(Duration::from_millis(200));
+        }
+        terminal.desks[0].signal(Signal::CONT);
+    });
+}
+
+/// The crane holds the old desk's message for its steady latency.
+#[test]
+fn no_assignment_is_confirmed_while_a_stream_that_closes_may_deliver_the_old_desks_messages() {
+    const PLANS: &str = "name = 'plans'\nfrom = 'centre'\ndeadline = '20s'\ndelivery = '3s'
+        crane_gateway = '127.0.0.1:7304'\ndesk_gateway = '127.0.0.1:7404'\n[[stream]]\n";
+    let Some(terminal) = Terminal::start_with_first_stream(&format!("{PLANS}name = 'video'"))
+    else {
+        return;
+    };
+    let crane = UdpSocket::bind("127.0.0.1:7304").unwrap();
+    terminal.assign(1, "control");
+    crane.send_to(b"plan", "127.0.0.1:7414").unwrap();
+    terminal.port.0.edit("inventory.toml", PLANS, "");
+    write_files(&terminal.port);
+    terminal.host.reload().unwrap();
+    terminal.assign(2, "control");
+    crane.set_nonblocking(true).unwrap();
+    crane.recv(&mut []).ok();
+    terminal.crane.wait_for(|it| matches!(it, Event::EpochEnded { next: 1, .. }));
+    assert!(crane.recv(&mut []).is_err());
 }
