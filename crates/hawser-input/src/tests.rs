@@ -108,3 +108,21 @@ fn anything_else_is_refused_with_its_line_and_its_cause() {
         assert!(error.starts_with("line 2: ") && error.contains(cause), "{typed}: {error}");
     }
 }
+
+#[test]
+fn keys_that_a_shell_appends_to_utf_16_do_not_vanish_in_its_last_comment() {
+    for order in [u16::to_le_bytes, u16::to_be_bytes] {
+        let file = utf_16("\u{feff}a = 1\n# 上海港 「佛山工程」 北京起重机 Süd 中", order);
+        assert!(file::decode(&file).is_ok());
+        for more in [
+            "id=12\n",
+            "\nrevoked = [17]\n",
+            "\r\n[centre]\r\nb = 1 ",
+            "b = [\n  1,\n]\n\n",
+            "b = 'Süd'\n\n",
+        ] {
+            let error = file::decode(&[&file, more.as_bytes()].concat()).unwrap_err().to_string();
+            assert!(error.starts_with("line 2 ") && error.contains("UTF-16"), "{error}");
+        }
+    }
+}
