@@ -374,3 +374,30 @@ fn a_host_that_a_lost_revocation_has_not_reached_does_not_take_the_stolen_crane(
         );
     });
 }
+
+#[test]
+fn an_operators_copies_are_set_aside_with_a_word_and_are_no_hosts() {
+    let fixture = after(&[INVENTORY]);
+    for folder in ["1", "2"] {
+        sh(&fixture, "cd out && cp -aT centres/north centres/north.bak");
+        sh(&fixture, "cd out/cranes && cp -a crane-0001.toml crane-0001.old.toml");
+        let [list, said] = run(&fixture, INVENTORY, "");
+        assert_eq!(list, "");
+        for (copy, of) in [
+            ("centres/north.bak/a.toml", "centres/north/a.toml"),
+            ("cranes/crane-0001.old.toml", "cranes/crane-0001.toml"),
+        ] {
+            assert!(said.contains(copy), "{said}");
+            let kept = fixture.read(&format!("out/strays/{folder}/{copy}"));
+            assert_eq!(kept, fixture.read(&format!("out/{of}")));
+        }
+    }
+}
+
+#[test]
+fn hidden_files_such_as_those_of_macos_are_left_alone() {
+    let (fixture, hidden) = (after(&[INVENTORY]), "out/cranes/._crane-0001.toml");
+    fs::write(fixture.path(hidden), b"\0\x05\x16\x07\0\x02\0\0Mac OS X").unwrap();
+    assert_eq!(fixture.run(RUN), "");
+    assert!(fixture.path(hidden).exists());
+}

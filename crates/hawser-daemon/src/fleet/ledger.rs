@@ -182,6 +182,13 @@ impl Ledger {
         Lineage::new(self.series, runs).follows(lineage)
     }
 
+    /// Whether it is sure that a file which the last run lacks was no host's in any other.
+    pub(super) fn never_had(&self, name: &str) -> bool {
+        self.origin == Origin::Kept
+            && !self.departed.contains_key(name)
+            && !self.unlisted.contains_key(name)
+    }
+
     /// Whether this is one of its own runs.
     pub(super) fn has_run(&self, lineage: &Lineage) -> bool {
         self.runs.get(..lineage.run()).is_some_and(|it| Lineage::new(self.series, it) == *lineage)
