@@ -3,6 +3,7 @@
 use fastrand::Rng;
 
 pub const CUTS: [Option<&str>; 4] = [None, Some("fibre"), Some("5g"), Some("radio")];
+pub const FIRST_SEED: u64 = 106_439;
 pub const SURVEY_SECONDS: u64 = 60;
 
 pub struct Site {

@@ -13,7 +13,7 @@ use hawser_survey::Recording;
 use hawser_testkit::{eventually, reserve_address};
 use parking_lot::RwLock;
 
-use super::drawn::{CUTS, SURVEY_SECONDS, Site};
+use super::drawn::{CUTS, FIRST_SEED, SURVEY_SECONDS, Site};
 use super::{listen, paste};
 use crate::background::Background;
 use crate::fixture::Fixture;
@@ -63,21 +63,31 @@ impl Site {
         (0..2).map(|it| 1.0 - got[it] as f64 / sent[it] as f64).fold(0.0, f64::max)
     }
 
+    /// Surveys it with these flags. Returns what was printed, with the centre's own addresses in its lines.
+    fn survey(
+        &self,
+        fixture: &Fixture,
+        [fronts, centre]: [[SocketAddr; 3]; 2],
+        flags: &str,
+    ) -> String {
+        let real = self.scenario(self.seed, None);
+        let _running = (listen(fixture, &centre), emulate(real, fronts, centre));
+        let [a, b, c] = fronts;
+        let paths = format!("--path fibre={a} --path 5g={b} --path radio={c}");
+        let mut printed = fixture.run(&format!("survey probe site {flags} {paths}"));
+        for (front, own) in fronts.iter().zip(centre) {
+            printed =
+                printed.replace(&format!("listen = \"{front}\""), &format!("listen = \"{own}\""));
+        }
+        printed
+    }
+
     /// Returns the worst error of a rate, and whether the verdict agrees, if the survey can tell.
     fn check(&self, cores: &RwLock<()>) -> (f64, Option<bool>) {
         let (fixture, in_real_time) = (Fixture::new(), cores.read());
         let [fronts, centre] = [(); 2].map(|()| [(); 3].map(|()| reserve_address()));
         let real = self.scenario(self.seed, None);
-        let mut printed = {
-            let _running = (listen(&fixture, &centre), emulate(real.clone(), fronts, centre));
-            let [a, b, c] = fronts;
-            let paths = format!("--path fibre={a} --path 5g={b} --path radio={c}");
-            fixture.run(&format!("survey probe site --for {SURVEY_SECONDS}s {paths}"))
-        };
-        for (front, own) in fronts.iter().zip(centre) {
-            printed =
-                printed.replace(&format!("listen = \"{front}\""), &format!("listen = \"{own}\""));
-        }
+        let printed = self.survey(&fixture, [fronts, centre], &format!("--for {SURVEY_SECONDS}s"));
         // Each run has losses of its own, and none has the survey's.
         let runs = (1..).zip(CUTS).map(|(number, cut)| {
             let _links = emulate(self.scenario(self.seed + (number << 32), cut), fronts, centre);
@@ -159,11 +169,35 @@ fn emulate(site: Scenario, fronts: [SocketAddr; 3], centre: [SocketAddr; 3]) -> 
     })
 }
 
+/// What no load on this machine can change. The survey's own `long_run` judges these sites' rates and verdicts.
+#[test]
+fn ten_sites_get_no_false_claim_and_lines_with_which_real_endpoints_connect() {
+    let check = |site: Site| {
+        let fixture = Fixture::new();
+        let [fronts, centre] = [(); 2].map(|()| [(); 3].map(|()| reserve_address()));
+        let printed = site.survey(&fixture, [fronts, centre], "--for 12s --up-to 5Mbit/s");
+        let real = site.scenario(site.seed, None);
+        let recording = Recording::load(&fixture.path("site")).unwrap();
+        assert_eq!(recording.paths.len(), real.paths.len());
+        for (found, real) in recording.paths.iter().zip(&real.paths) {
+            for ((_, it), direction) in found.directions().into_iter().zip(Direction::BOTH) {
+                let is_true = it.min_delay_ms <= as_millis(real.far.delay(direction));
+                assert!(is_true && it.mtu <= real.mtu, "site {}\n{printed}", site.seed);
+            }
+        }
+        let _links = emulate(real, fronts, centre);
+        paste(&fixture, &printed);
+    };
+    thread::scope(|scope| {
+        (FIRST_SEED..).take(10).for_each(|it| _ = scope.spawn(move || check(Site::draw(it))));
+    });
+}
+
 #[test]
 #[ignore = "it measures, and takes three minutes of ten idle cores"]
 fn ten_sites_get_their_rates_and_a_verdict_that_real_runs_bear_out() {
     let given = std::env::var("HAWSER_SEED").map(|it| it.parse().unwrap());
-    let (first, cores) = (given.unwrap_or(106_439), &RwLock::new(()));
+    let (first, cores) = (given.unwrap_or(FIRST_SEED), &RwLock::new(()));
     let results = thread::scope(|scope| {
         let check = |it| scope.spawn(move || Site::draw(first + it as u64).check(cores));
         std::array::from_fn::<_, 10, _>(check).map(|it| it.join().unwrap())
