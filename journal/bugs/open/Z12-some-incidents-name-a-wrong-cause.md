@@ -8,9 +8,11 @@ Status: open
 On seed 0, on quiet cores, 372 of 376 accounts then had the right cause and 4 were unknown.
 The first rule for heavy loss took the late return of killed relays for that, and left 26 of 370 unknown on seed 949592626. With that mended, 368 of 371 were right there, and none wrong.
 
-**What is left.** On a starved host 19 of 378 were wrong before this change, 13 of them floods. That was not measured again, and a flood that also delays the packets is still called `paths_slow`.
-An end that is cut off while its peer restarts says `peer_restarted` for the whole silence.
+Late packets are `unknown` too, and not `paths_slow`, if a direction had over twice its usual messages through the gap. So is a restart of the peer in a silence in which no relay of any path answered for a second.
 
-**Test.** `incidents::random`, which `scripts/test` runs alone, `stray_losses_do_not_join_two_outages_under_one_cause` and `a_full_peer_is_not_blamed_for_the_losses_of_a_surge`. None shows what is left.
+**What is left.** On a starved host 19 of 378 were wrong before these changes, 13 of them floods. That was not measured again.
+A cut of a direct path, of the hop beyond the relay, or of under about 1.4 s is still called `peer_restarted` if the peer restarts meanwhile. This end sees the same as for a peer that was dead, and even the peer's start time would not show when its predecessor died.
+
+**Test.** `incidents::random`, which `scripts/test` runs alone, `stray_losses_do_not_join_two_outages_under_one_cause` and `a_full_peer_is_not_blamed_for_the_losses_of_a_surge`. `paths_that_a_flood_has_filled_are_not_called_slow` failed before its fix, and `a_restart_is_not_blamed_for_a_silence_in_which_no_relay_answered` was run only with it. None shows what is left.
 
 [The README](../../../README.md#known-issues) lists it.

@@ -25,6 +25,8 @@ pub struct Vitals {
     pub tick: TimeDelta,
     /// Whether this console has released the crane, and no other has had it since.
     pub has_released: bool,
+    /// Whether each path has relays, and none of them answers. That fault is not the peer's.
+    pub is_cut_off: bool,
     /// Whether any path towards the peer delivers in time.
     pub has_path: bool,
     /// The shortest round trip of the session.
@@ -134,6 +136,8 @@ impl Connection {
             has_released: self.is_releasing(),
             ..Vitals::default()
         };
+        vitals.is_cut_off = vitals.contact != Contact::Up
+            && self.hops.iter().all(|it| it.link.obstacle(now) == Some(crate::Obstacle::NoRelay));
         if let Some(session) = self.confirmed_session() {
             vitals.silences = session.liveness.silences;
             vitals.peer_is_full = session.peer_load == ThreadLoad::Full;

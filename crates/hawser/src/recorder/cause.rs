@@ -29,6 +29,8 @@ const ANSWER_MS: u64 = 30;
 const NOTICED_AFTER_MS: u64 = 120;
 /// A step with so many times the usual messages is a surge.
 const SURGE: u64 = 3;
+/// So many times the usual messages through the whole gap, and so many more, are a flood. A keyframe is none.
+const FLOOD: (u64, u64) = (2, 100);
 
 /// Why messages did not get through.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -161,7 +163,7 @@ impl<'a> Evidence<'a> {
             }
         };
         let around = self.loss_around(&longest);
-        match (of_pause, self.of_losses(longest.ms)) {
+        let cause = match (of_pause, self.of_losses(longest.ms)) {
             (Some(Cause::PathsDown), _) if pause_ms < NO_CHANCE_MS && around > LOSSY => {
                 Cause::Unknown
             }
@@ -171,7 +173,9 @@ impl<'a> Evidence<'a> {
             // The pause may be only a part of the loss around it.
             (Some(_), Cause::PathsLossy) if pause_ms < NO_CHANCE_MS => Cause::Unknown,
             (of_pause, of_losses) => of_pause.unwrap_or(of_losses),
-        }
+        };
+        // A flood fills the paths' queues, so their delay may be only its effect.
+        if cause == Cause::PathsSlow && self.has_flood() { Cause::Unknown } else { cause }
     }
 
     /// Packet numbers tell packets that were dropped from those that were never sent, and timestamps tell those from
@@ -296,10 +300,22 @@ impl<'a> Evidence<'a> {
         longest.filter(|&it| it > 0).map_or(0, |it| it + NOTICED_AFTER_MS)
     }
 
+    /// The steps that show what is usual.
+    fn before(&self) -> &[Step] {
+        &self.trace.steps[..self.trace.steps.len().min(self.within.start + 3)]
+    }
+
+    fn has_flood(&self) -> bool {
+        let counts: [fn(&Step) -> u32; 2] =
+            [|it| it.sent.into(), |it| u32::from(it.received) + u32::from(it.lost)];
+        let (ms, before_ms) = (self.total(|it| it.ms), sum(self.before(), |it| it.ms).max(1));
+        let usual = |count| sum(self.before(), count) * ms / before_ms;
+        counts.into_iter().any(|count| self.total(count) > FLOOD.0 * usual(count) + FLOOD.1)
+    }
+
     fn has_surge(&self, direction: Direction) -> bool {
-        let steps = &self.trace.steps;
         let count = |it: &Step| u64::from([it.sent, it.received][direction as usize]);
-        let before = &steps[..steps.len().min(self.within.start + 3)];
+        let before = self.before();
         let (usual, ms) = (before.iter().map(count).sum::<u64>(), sum(before, |it| it.ms));
         self.steps().iter().any(|it| count(it) * ms > SURGE * usual.max(1) * u64::from(it.ms))
     }

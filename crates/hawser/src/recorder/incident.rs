@@ -18,6 +18,8 @@ const LONGEST: TimeDelta = TimeDelta::from_secs(10);
 pub(super) const LASTING: TimeDelta = TimeDelta::from_millis(300);
 /// A sender may hear of the last losses of a gap, or that its paths work again, so long after its end.
 const LATE_NEWS: TimeDelta = TimeDelta::from_millis(300);
+/// An end that has had no relay for so long had a fault of its own, whatever its peer did meanwhile.
+const CUT_OFF: TimeDelta = TimeDelta::from_secs(1);
 /// A connection whose streams are all left out is judged as if they had this deadline.
 const NO_DEADLINE: TimeDelta = TimeDelta::from_millis(200);
 
@@ -69,6 +71,8 @@ pub(super) struct Open {
     pub already_down: Vec<usize>,
     pub sums: [Period; 2],
     pub was_down: bool,
+    /// For how long no relay has answered.
+    pub cut_off: TimeDelta,
     pub is_of_closed_stream: bool,
     /// The longest time for which a stream carried nothing or little, and the time up to its last sign.
     pub longest_outage: TimeDelta,
@@ -101,6 +105,7 @@ impl Open {
             already_down: down,
             sums: Default::default(),
             was_down: false,
+            cut_off: TimeDelta::ZERO,
             is_of_closed_stream: false,
             longest_outage: TimeDelta::ZERO,
             out_for: TimeDelta::ZERO,
@@ -152,13 +157,14 @@ impl Open {
         let is_same_session = after.last_session_ended == before.last_session_ended;
         // Only what comes after a silence shows its cause.
         let is_still_down = trace.steps.last().is_some_and(|it| it.down_ms > 0);
+        let of_restart = if self.cut_off < CUT_OFF { Cause::PeerRestarted } else { Cause::Unknown };
         let cause = match after.contact {
             _ if self.is_of_closed_stream && self.was_down => Cause::NoEpoch,
             _ if self.is_of_closed_stream || before.contact == Contact::Searching => Cause::Unknown,
             _ if is_same_session && is_still_down => Cause::Unknown,
             _ if is_same_session => evidence.cause(),
-            Contact::Waiting => Cause::PeerRestarted,
-            Contact::Up if after.controller == before.controller => Cause::PeerRestarted,
+            Contact::Waiting => of_restart,
+            Contact::Up if after.controller == before.controller => of_restart,
             _ if after.controller != before.controller => Cause::Handover,
             _ => Cause::Unknown,
         };

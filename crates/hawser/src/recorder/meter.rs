@@ -19,6 +19,8 @@ pub(super) const USUAL_START: TimeDelta = TimeDelta::from_secs(3);
 const HAND_OVER: TimeDelta = TimeDelta::from_secs(1);
 /// A host sends one ICMP error a second, however many messages it drops. So each stands for the messages of this time.
 const ERROR_COVERS: TimeDelta = TimeDelta::from_millis(1_200);
+/// The status has forgotten an outage after this long.
+const REMEMBERED: TimeDelta = TimeDelta::from_secs(70);
 
 /// One stream's part of its connection's recorder.
 pub(crate) struct StreamMeter {
@@ -40,8 +42,10 @@ pub(crate) struct StreamMeter {
     losing_since: Option<Time>,
     /// At the last step it had no crane to send to: that waited for a take, or this desk had none.
     had_no_crane: bool,
-    /// It is not yet known whether it was opened only to stand by.
+    /// It has not run since it was opened or last stood by. If it stands by next, this wait was no outage of its own.
     may_be_standby: bool,
+    /// Its time down that is no such wait, and until when that shows in the status.
+    own_outages: (TimeDelta, Time),
     /// What it has refused while starting. That counts only if the start takes too long.
     refused_at_start: u64,
     looked: Time,
@@ -104,6 +108,7 @@ impl StreamMeter {
             losing_since: None,
             had_no_crane: false,
             may_be_standby: true,
+            own_outages: (TimeDelta::ZERO, now),
             refused_at_start: 0,
             looked: now,
         }
@@ -175,18 +180,28 @@ impl StreamMeter {
         }
         if stands_by {
             // What a change of control leaves unconfirmed is for an incident, but no trouble of a standby.
-            let starting = if self.may_be_standby { self.total.down } else { TimeDelta::ZERO };
+            let is_excused = self.may_be_standby && now >= self.own_outages.1;
+            let starting = if is_excused { self.unexcused() } else { TimeDelta::ZERO };
             self.total.add(&Period { standby: length, starting, ..Period::default() });
         } else {
             self.total.add(&period);
             self.second.add(&period);
         }
-        if stands_by || (matches!(self.phase, Phase::Running) && vitals.contact == Contact::Up) {
-            self.may_be_standby = false;
+        let has_session = matches!(vitals.contact, Contact::Up | Contact::Silent);
+        let runs = has_session && matches!(self.phase, Phase::Running);
+        self.may_be_standby = stands_by || (self.may_be_standby && !runs);
+        if !self.may_be_standby && self.unexcused() != self.own_outages.0 {
+            self.own_outages = (self.unexcused(), now + REMEMBERED);
+        } else if self.unexcused() == TimeDelta::ZERO {
+            self.own_outages.0 = TimeDelta::ZERO;
         }
         self.counts = self.counts_from.is_some_and(|lowest| stream.priority <= lowest);
         let losing_since = self.losing_since.filter(|_| period.missed() > 0);
         self.counts.then_some(Seen { direction: self.direction, period, outage, losing_since })
+    }
+
+    fn unexcused(&self) -> TimeDelta {
+        self.total.down - self.total.starting
     }
 
     /// Ends a second, and gives its part in the connection's.

@@ -191,6 +191,9 @@ impl Recorder {
             let down_since = is_down.then(|| down_since.unwrap_or(began - open.out_for));
             open.add(now, &streams.sums, down_since.into_iter().chain(streams.losing_since).min());
             open.was_down |= is_down || has_restarted;
+            if last.is_cut_off && vitals.is_cut_off && !is_stall {
+                open.cut_off = open.cut_off + (now - began);
+            }
             if is_down || has_restarted || is_unanswered || open.out_for > TimeDelta::ZERO {
                 open.last_outage = Some(now);
             }

@@ -44,7 +44,7 @@ period! {
     down,
     /// For how long it was not meant to, because this console was not in control, or none was.
     standby,
-    /// The first part of `down`, if that was a short wait for its first epoch, or a wait to become a standby.
+    /// The first part of `down`, if that was a short wait for its first epoch, or a standby's waits and old outages.
     starting,
     /// The part of `up` in which this end's thread did not serve it.
     stalled,

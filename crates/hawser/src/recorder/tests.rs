@@ -493,3 +493,49 @@ fn the_application_is_not_blamed_for_messages_whose_age_was_not_proven() {
         assert_eq!((incident.cause, incident.lost), (cause, 30));
     }
 }
+
+#[test]
+fn a_standby_is_not_charged_with_a_wait_that_another_console_ends() {
+    use Contact::{Searching, Silent, Standby, Up, Waiting};
+    let boot = |end| [(20, Searching), (200, Waiting), (40, end)];
+    for (before, end, is_missed) in [
+        (&[(20, Standby)][..], Standby, false),
+        (&[(20, Standby), (200, Waiting), (20, Standby)], Standby, false),
+        (&[(20, Up), (20, Standby)], Standby, false),
+        (&[(20, Up), (20, Silent), (20, Standby)], Standby, true),
+        (&[(20, Standby)], Up, true),
+    ] {
+        let mut bench = Bench::starting(None);
+        bench.begin_epochs();
+        for &(steps, contact) in before.iter().chain(&boot(end)) {
+            bench.vitals.contact = contact;
+            (0..steps).for_each(|_| bench.step(TICK));
+        }
+        assert_eq!(bench.meters[0].total.breaks_the_promise(), is_missed, "{before:?} {end:?}");
+    }
+}
+
+#[test]
+fn paths_that_a_flood_has_filled_are_not_called_slow() {
+    for (more, cause) in [(0, Cause::PathsSlow), (400, Cause::Unknown)] {
+        for is_inwards in [false, true] {
+            let mut bench = Bench::new();
+            let delay = |it: &mut Bench, ms| {
+                for path in &mut it.paths {
+                    let flow = if is_inwards { &mut path.receive } else { &mut path.send };
+                    flow.delay = TimeDelta::from_millis(ms);
+                }
+            };
+            delay(&mut bench, 90);
+            bench.flow(10, |it| match is_inwards {
+                true => it.video.lost += more + 5,
+                false => {
+                    it.commands.sent += more;
+                    it.commands.lost += more + 5;
+                }
+            });
+            delay(&mut bench, 10);
+            assert_eq!(bench.verdicts()[0].0, cause);
+        }
+    }
+}

@@ -85,3 +85,22 @@ fn incidents_are_stored_in_the_state_directory_that_the_file_names() {
     std::fs::remove_dir_all(site.quickstart.fixture.path("sender.state")).ok();
     site.quickstart.fixture.run("explain console");
 }
+
+#[test]
+fn a_restart_is_not_blamed_for_a_silence_in_which_no_relay_answered() {
+    for (is_cut_off, cause) in [(false, Cause::PeerRestarted), (true, Cause::Unknown)] {
+        let mut site = Site::start(Default::default(), [100, 100]);
+        let has = |site: &Site, wanted: &dyn Fn(&Event) -> bool| {
+            site.lines(0).iter().any(|line| wanted(&line.event))
+        };
+        site.relays.retain(|_| !is_cut_off);
+        site.ends[1] = None;
+        eventually("it is blocked", || has(&site, &|it| matches!(it, Event::Obstacle { .. })));
+        if is_cut_off {
+            site.relays = site.quickstart.start_relays().into();
+        }
+        site.start_end(1);
+        let is_it = |it: &Event| matches!(it, Event::Incident(it) if it.gap_ms > 2_000 && it.cause == cause);
+        eventually("the incident has its cause", || has(&site, &is_it));
+    }
+}
