@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 
-use super::drawn::{self, CUTS, SURVEY_SECONDS};
+use super::drawn::{self, CUTS, FIRST_SEED, SURVEY_SECONDS};
 use super::*;
 
 const RUN_SECONDS: u64 = 600;
@@ -67,6 +67,6 @@ fn check(seed: u64) -> bool {
 fn no_verdict_on_ten_sites_is_wrong_and_most_get_one() {
     let count = std::env::var("HAWSER_SEEDS").map_or(10, |it| it.parse().unwrap());
     // Real runs at the last two have missed over 0.1%, where no miss was foretold.
-    let seeds = Vec::from_iter((106_439..).take(count).chain([851_133, 214_722]));
+    let seeds = Vec::from_iter((FIRST_SEED..).take(count).chain([851_133, 214_722]));
     assert!(2 * seeds.par_iter().filter(|&&it| check(it)).count() > seeds.len());
 }
