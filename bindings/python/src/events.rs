@@ -108,6 +108,9 @@ fn describe<'py>(
         Event::Late { epoch, numbers, .. } => {
             ("Late", fields!(py, epoch = epoch.0, numbers = range(numbers)?))
         }
+        Event::LostAfterEnd { epoch, numbers, .. } => {
+            ("LostAfterEnd", fields!(py, epoch = epoch.0, numbers = range(numbers)?))
+        }
         Event::Shed { among, count, .. } => {
             ("Shed", fields!(py, among = range(among)?, count = count))
         }

@@ -57,6 +57,9 @@ pub enum hawser_event_kind {
     /// The console that `text` names is now in control of the responder. If none is, `text` is null. Each of the
     /// peer's streams gets it, at the responder and at every console.
     HAWSER_CONTROLLER = 15,
+    /// At a receiver: `epoch` ended while the sender was not heard, and its last `count` messages from `seq` on were
+    /// never delivered. It comes near the start of the next epoch.
+    HAWSER_LOST_AFTER_END = 16,
 }
 
 /// What a stream tells its application. The fields that its kind does not name are zero. It and all
@@ -141,6 +144,9 @@ impl Owned {
             Event::Shed { among, count, .. } => of_range(HAWSER_SHED, among, Some(*count)),
             Event::Late { epoch, numbers, .. } => {
                 hawser_event { epoch: epoch.0, ..of_range(HAWSER_LATE, numbers, None) }
+            }
+            Event::LostAfterEnd { epoch, numbers, .. } => {
+                hawser_event { epoch: epoch.0, ..of_range(HAWSER_LOST_AFTER_END, numbers, None) }
             }
             Event::NewEpoch(epoch) => hawser_event { epoch: epoch.0, ..of(HAWSER_NEW_EPOCH) },
             &Event::EpochEnded { epoch, next, confirmed, clean, .. } => {

@@ -30,16 +30,7 @@ unsafe impl Sync for SharedMemory {}
 impl SharedMemory {
     /// New memory, and the descriptor with which another process can [`open`](Self::open) it.
     pub fn create(len: usize) -> io::Result<(Self, OwnedFd)> {
-        let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
-        // SAFETY: `limit` is valid for writing.
-        sys::check(unsafe { libc::getrlimit(libc::RLIMIT_FSIZE, &mut limit) })?;
-        // The kernel would answer with a signal that ends the process.
-        if limit.rlim_cur < len as libc::rlim_t {
-            let cause = format!(
-                "shared memory of {len} bytes is over the limit on the size of files; raise `LimitFSIZE` or `ulimit -f`"
-            );
-            return Err(io::Error::new(ErrorKind::FileTooLarge, cause));
-        }
+        check_size_limit(len)?;
         let flags = libc::MFD_CLOEXEC | libc::MFD_ALLOW_SEALING;
         // SAFETY: the name is a C string, and the call returns a new descriptor or an error.
         let file = unsafe { sys::own(libc::memfd_create(c"hawser".as_ptr(), flags)) }?;
@@ -75,6 +66,17 @@ impl SharedMemory {
         Self::map(len, libc::MAP_SHARED, fd)
     }
 
+    /// Maps a part of a file that only this user can change, and makes the file that long. `offset` is that of a page.
+    pub fn of_own_file(file: BorrowedFd<'_>, offset: usize, len: usize) -> io::Result<Self> {
+        check_size_limit(offset + len)?;
+        // Or a full file system would make an access fault.
+        // SAFETY: it takes only integers.
+        sys::check(unsafe {
+            libc::fallocate(file.as_raw_fd(), 0, offset as libc::off_t, len as libc::off_t)
+        })?;
+        Self::map_from(offset, len, libc::MAP_SHARED, file.as_raw_fd())
+    }
+
     /// Memory for the threads of this process alone.
     pub fn private(len: usize) -> io::Result<Self> {
         let memory =
@@ -85,9 +87,19 @@ impl SharedMemory {
     }
 
     fn map(len: usize, flags: libc::c_int, fd: libc::c_int) -> io::Result<Self> {
+        Self::map_from(0, len, flags, fd)
+    }
+
+    fn map_from(
+        offset: usize,
+        len: usize,
+        flags: libc::c_int,
+        fd: libc::c_int,
+    ) -> io::Result<Self> {
         let access = libc::PROT_READ | libc::PROT_WRITE;
         // SAFETY: the kernel chooses the address, so nothing that is in use is replaced.
-        let start = unsafe { libc::mmap(ptr::null_mut(), len, access, flags, fd, 0) };
+        let start =
+            unsafe { libc::mmap(ptr::null_mut(), len, access, flags, fd, offset as libc::off_t) };
         let start = NonNull::new(start.cast()).filter(|_| start != libc::MAP_FAILED);
         Ok(Self { start: start.ok_or_else(io::Error::last_os_error)?, len })
     }
@@ -174,6 +186,20 @@ impl SharedMemory {
         assert!(offset <= self.len && len <= self.len - offset);
         self.start.as_ptr().wrapping_add(offset)
     }
+}
+
+fn check_size_limit(len: usize) -> io::Result<()> {
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: `limit` is valid for writing.
+    sys::check(unsafe { libc::getrlimit(libc::RLIMIT_FSIZE, &mut limit) })?;
+    // The kernel would answer with a signal that ends the process.
+    if limit.rlim_cur < len as libc::rlim_t {
+        let cause = format!(
+            "shared memory of {len} bytes is over the limit on the size of files; raise `LimitFSIZE` or `ulimit -f`"
+        );
+        return Err(io::Error::new(ErrorKind::FileTooLarge, cause));
+    }
+    Ok(())
 }
 
 impl Drop for SharedMemory {

@@ -51,6 +51,14 @@ class LostAmong(Event):
 
 
 @dataclass(frozen=True, kw_only=True, slots=True)
+class LostAfterEnd(Event):
+    """At a receiver: the last messages of an earlier epoch, which ended while the sender was not heard."""
+
+    epoch: int
+    numbers: range
+
+
+@dataclass(frozen=True, kw_only=True, slots=True)
 class Late(Event):
     """At a receiver: these had passed their deadline when the program was done with them."""
 

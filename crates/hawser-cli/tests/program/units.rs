@@ -26,6 +26,10 @@ const FILES: &str = r#"
         printf '[Service]\nStateDirectory=\nStateDirectory=%s\n' ${unit#*@} >/etc/systemd/system/hawser-$unit.service.d/own.conf
     done"#;
 
+/// It has the dependencies of `systemd-suspend.service`, and does nothing.
+const PREPARE_FOR_SLEEP: &str =
+    "systemd-run -p Type=oneshot -p Requires=sleep.target -p After=sleep.target true";
+
 /// A script that starts the relays and the ends whose files have this prefix.
 fn start(prefix: &str) -> String {
     format!(
@@ -47,8 +51,10 @@ fn carries(host: &str, port: u16) -> String {
 fn the_units_work_under_a_real_systemd() {
     let Some(machine) = Machine::boot() else { return };
     machine.run(FILES);
+    machine.run(PREPARE_FOR_SLEEP);
     nothing_waits_for_a_dead_link(&machine);
     the_sandbox_allows_every_feature(&machine);
+    the_host_cannot_sleep(&machine);
     only_its_user_attaches_to_a_ring(&machine);
     only_a_good_file_is_reloaded(&machine);
     a_stuck_service_is_restarted(&machine);
@@ -100,6 +106,10 @@ fn the_sandbox_allows_every_feature(machine: &Machine) {
     machine.run(&format!("hawser release console --pid {pid}; ls /var/lib/hawser/controller-1"));
     machine.run(&format!("hawser take console --pid {pid}"));
     machine.run("systemctl start hawser-tunnel@crane; ip link show hawser0");
+}
+
+fn the_host_cannot_sleep(machine: &Machine) {
+    machine.run(&format!("if {PREPARE_FOR_SLEEP}; then exit 1; fi; systemctl reset-failed"));
 }
 
 fn only_its_user_attaches_to_a_ring(machine: &Machine) {

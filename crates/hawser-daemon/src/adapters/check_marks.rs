@@ -45,6 +45,11 @@ impl CheckMarks {
         self.next = self.checks.next().min(next);
     }
 
+    /// There is none if all that was handed over is checked.
+    pub fn first_unchecked(&self) -> Option<Seq> {
+        self.checks.waits_since().map(|_| self.next)
+    }
+
     pub fn take_frame(&mut self) -> Option<StreamEvent> {
         (self.are_wanted && self.next > self.framed).then(|| {
             self.framed = self.next;

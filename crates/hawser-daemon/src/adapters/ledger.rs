@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use hawser::now;
-use hawser::runtime::Outcomes;
 use hawser::runtime::backlog::{Backlog, Record, StreamEvent, only};
+use hawser::runtime::{Note, NoteKind, Outcomes};
 use hawser::stats::Failures;
 use hawser_io::IcmpError;
 use hawser_proto::{
@@ -17,7 +17,7 @@ use super::check_marks::CheckMarks;
 use super::late_events;
 use super::udp::frame::{Body, Frame};
 use crate::diagnosis::icmp_cause;
-use crate::log::StreamLog;
+use crate::log::{Event as Logged, Numbers, StreamLog};
 
 /// How long messages must draw no error for the alarm to end. A host says once a second that a port is closed. But a
 /// router may send only its first few errors, so the others are kept for longer than any usual scrape interval.
@@ -47,6 +47,9 @@ pub(super) struct Ledger {
     pub has_several_senders: bool,
     /// The latest run of losses, until it is in the log. A line for each would flood it.
     pub unlogged: Option<Range<Seq>>,
+    /// What the next run must say after a crash: that run, and the messages that may be late by a hidden pause.
+    unlogged_note: Option<Note>,
+    unchecked_note: Option<Note>,
     /// When the first message was handed over since the last ICMP error.
     tried_at: Option<Time>,
     /// The errors that have had their line since messages last got through.
@@ -56,7 +59,7 @@ pub(super) struct Ledger {
 impl Ledger {
     pub fn new(log: StreamLog, framing: Option<(SocketAddr, u32)>) -> Self {
         let (failures, deliveries, frames, unlogged, tried_at, announced) = Default::default();
-        Self {
+        let mut ledger = Self {
             log,
             failures,
             deliveries,
@@ -69,7 +72,25 @@ impl Ledger {
             unlogged,
             tried_at,
             announced,
+            unlogged_note: None,
+            unchecked_note: None,
+        };
+        ledger.name_what_a_crash_left_unchecked();
+        ledger
+    }
+
+    fn name_what_a_crash_left_unchecked(&mut self) {
+        for note in self.log.take_notes(NoteKind::Unchecked) {
+            let among = Numbers::new(note.epoch(), note.numbers());
+            self.log.write_earlier(Logged::LateEarlier { among, late: among.count });
+            let event = StreamEvent::Late(note.numbers());
+            self.frames.push(Record { at: now(), epoch: note.epoch(), event });
         }
+    }
+
+    /// Call it before a gateway can hand the message over.
+    pub fn expect(&self, seq: Seq) {
+        self.unchecked_note.iter().for_each(|it| it.add(&only(seq)));
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -83,10 +104,12 @@ impl Ledger {
 
     /// A gateway holds no message beyond its epoch.
     pub fn report(&mut self, event: StreamEvent) {
-        if let StreamEvent::Connection(ConnectionEvent::NewEpoch(_)) = event {
-            self.outcomes = Outcomes::default();
-        }
+        let StreamEvent::Connection(ConnectionEvent::NewEpoch(_)) = event else {
+            return self.report_and_hold(event);
+        };
+        self.outcomes = Outcomes::default();
         self.report_and_hold(event);
+        self.unchecked_note = self.log.note(NoteKind::Unchecked, Seq(0)..Seq(0));
     }
 
     /// The same for a ring, whose reader may still take those of earlier epochs.
@@ -157,6 +180,9 @@ impl Ledger {
         }
         let next = self.undelivered().held_from.map_or(checked.next, |it| it.min(checked.next));
         self.marks.advance(Checked { next, ..checked });
+        if let Some(note) = &self.unchecked_note {
+            note.set(self.marks.first_unchecked().unwrap_or(next)..note.numbers().end);
+        }
         if let Some(event) = self.framing.and_then(|_| self.marks.take_frame()) {
             self.frames.push(Record { at: checked.until, epoch: checked.epoch, event });
         }
@@ -267,11 +293,16 @@ impl Ledger {
             self.log_losses();
         }
         self.unlogged.get_or_insert(only(seq)).end = only(seq).end;
+        match &self.unlogged_note {
+            Some(note) => note.add(&only(seq)),
+            None => self.unlogged_note = self.log.note(NoteKind::Unlogged, only(seq)),
+        }
     }
 
     fn log_losses(&mut self) {
         if let Some(run) = self.unlogged.take() {
             self.log.write(StreamEvent::lost(run));
+            self.unlogged_note = None;
         }
     }
 }

@@ -454,6 +454,8 @@ impl Outlet {
                 Cargo::Message(message) if is_unheard => ledger.lose_unheard(message.seq),
                 // A listener on this host may have it all the same.
                 Cargo::Message(it) if is_cut_off || may_be_dropped => ledger.give_up(it.seq),
+                // On this route, nothing tells a datagram that has left from one that was dropped.
+                Cargo::Message(it) if needs_receipt => ledger.give_up(it.seq),
                 Cargo::Message(message) => ledger.hand_over(message, now),
                 _ => {}
             }

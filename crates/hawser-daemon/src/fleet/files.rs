@@ -341,6 +341,7 @@ impl Stream {
             deadline,
             framed,
             checked: self.checked,
+            splice: self.splice,
             frame_id,
             delivery,
             interface: interface_for(self.rtcp_gateway(side, crane), &self.interface),

@@ -171,6 +171,7 @@ pub struct Stream {
     // journal/decisions/checked-marks.md.
     #[serde(default)]
     pub checked: bool,
+    pub splice: Option<bool>,
     pub frame_id: Option<u32>,
     #[serde(default, with = "text::optional")]
     pub deadline: Option<TimeDelta>,

@@ -4,12 +4,15 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use hawser::runtime::backlog::{Record, StreamEvent};
+use hawser::runtime::{Note, NoteKind, Notebook};
 use hawser_proto::{Epoch, Seq};
 
 /// The runs in one line. With more, it could pass the 48 KiB at which journald cuts a line.
 const RUNS_IN_A_LINE: usize = 1_000;
 /// The runs of a stream that wait for an output that is blocked.
 const MOST_RUNS: usize = 4 * RUNS_IN_A_LINE;
+/// So many of their epochs get a note.
+const MOST_NOTES: usize = 8;
 
 /// Runs of lost and of late messages, in the order of their records.
 #[derive(Default)]
@@ -18,6 +21,8 @@ pub(super) struct Runs {
     late: VecDeque<(Epoch, Range<Seq>)>,
     /// Some are missing.
     has_overflowed: bool,
+    /// Their span in each epoch, for the next run if this one never writes them.
+    pub notes: Vec<Note>,
 }
 
 impl Runs {
@@ -38,6 +43,18 @@ impl Runs {
             }
             _ if is_full => self.has_overflowed = true,
             _ => runs.push_back((record.epoch, run.clone())),
+        }
+    }
+
+    /// Makes sure that the next run hears of a record, if this one ends before it is written.
+    pub fn note(&mut self, Record { epoch, event, .. }: &Record, notebook: &Notebook) {
+        let (StreamEvent::Lost { among: span, .. } | StreamEvent::Late(span)) = event else {
+            return;
+        };
+        if let Some(note) = self.notes.iter().find(|it| it.epoch() == *epoch) {
+            note.add(span);
+        } else if self.notes.len() < MOST_NOTES {
+            self.notes.extend(notebook.write(NoteKind::Unlogged, *epoch, span.clone()));
         }
     }
 

@@ -7,12 +7,14 @@
 //!
 //! Where the log is an application's only report of its losses, it keeps every number: see [`Losses::Exact`].
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use hawser::config::{ConsoleNames, PeerSettings, StreamSettings};
 use hawser::now;
 use hawser::runtime::backlog::{Backlog, Record, StreamEvent};
-use hawser_proto::{ConnectionEvent, Epoch, TargetRate, Time, TimeDelta};
+use hawser::runtime::{Note, NoteKind, Notebook};
+use hawser_proto::{ConnectionEvent, Epoch, Seq, TargetRate, Time, TimeDelta};
 
 use super::line::StreamName;
 use super::rate_limit::RateLimit;
@@ -52,6 +54,7 @@ pub(crate) struct StreamLog {
     held: Backlog,
     /// Whether one of those is about messages.
     holds_messages: bool,
+    notebook: Option<Notebook>,
 }
 
 /// How much the log must say about lost and late messages.
@@ -83,6 +86,7 @@ impl StreamLog {
             epochs: limit(EPOCHS),
             held: Backlog::summary(),
             holds_messages: false,
+            notebook: None,
             losses,
             share: logger.new_share(losses),
         }
@@ -95,12 +99,33 @@ impl StreamLog {
         losses: Losses,
     ) -> Self {
         let paths = peer.sockets.iter().map(|path| path.name.clone()).collect();
-        Self::new(
-            logger,
-            StreamName::new(&peer.name, &stream.name),
-            (paths, peer.consoles.clone()),
-            losses,
-        )
+        let name = StreamName::new(&peer.name, &stream.name);
+        let mut log = Self::new(logger, name, (paths, peer.consoles.clone()), losses);
+        log.notebook = Some(Notebook::of(peer, stream));
+        for note in log.take_notes(NoteKind::Unlogged) {
+            log.write_earlier(super::Event::Unreported(super::Numbers::new(
+                note.epoch(),
+                note.numbers(),
+            )));
+            log.queue.backlog.lock().1.notes.push(note);
+        }
+        log
+    }
+
+    /// A note about its latest epoch, for the run that follows a crash. One of misses is made only if the log is their
+    /// only report.
+    pub fn note(&self, kind: NoteKind, numbers: Range<Seq>) -> Option<Note> {
+        let is_needed = self.losses == Losses::Exact || !matches!(kind, NoteKind::Unlogged);
+        self.notebook.as_ref().filter(|_| is_needed)?.write(kind, self.epoch, numbers)
+    }
+
+    /// Those that the last run has left.
+    pub fn take_notes(&self, kind: NoteKind) -> Vec<Note> {
+        self.notebook
+            .iter()
+            .flat_map(|it| it.take(kind))
+            .filter(|it| !it.numbers().is_empty())
+            .collect()
     }
 
     /// Another log of the same stream, for what happens after its end.
@@ -170,6 +195,7 @@ impl StreamLog {
             std::iter::from_fn(|| self.held.pop()).for_each(|it| backlog.push(it));
             backlog.push(record.clone());
             runs.push(record);
+            self.notebook.iter().for_each(|it| runs.note(record, it));
         });
     }
 

@@ -1,6 +1,7 @@
 //! One worker's switched streams, at a host: those of its cranes and of its desks.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use hawser::config::{PeerSettings, Rtp, StreamSettings, Switched};
@@ -10,7 +11,7 @@ use hawser::runtime::{Adapter, Luggage, PeerKey, SendStream, StreamKey, Watcher}
 use hawser::stats::Failures;
 use hawser::{Direction, Error, now};
 use hawser_io::Waker;
-use hawser_proto::{ConnectionEvent, Event, Time, TimeDelta};
+use hawser_proto::{ConnectionEvent, Epoch, Event, Seq, Time, TimeDelta};
 use rustc_hash::FxHashMap;
 
 use super::Switchboard;
@@ -182,6 +183,14 @@ impl Adapter for HostAdapter {
         let as_of = now();
         let offer = self.board.0.lock().offer(as_of, peer);
         offer.iter().for_each(|offer| note::send(sink, as_of, offer));
+    }
+
+    fn handle_lost_after_end(&mut self, key: StreamKey, epoch: Epoch, numbers: Range<Seq>) {
+        self.streams
+            .get_mut(&key)
+            .expect("it was added")
+            .log
+            .write(StreamEvent::LostAfterEnd(epoch, numbers));
     }
 
     fn handle_event(&mut self, key: StreamKey, event: Event<'_>) {

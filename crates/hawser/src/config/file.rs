@@ -324,6 +324,8 @@ pub struct ReceiveEntry {
     // Off by default: `SendEntry::rtp` says why, and when to turn it on. See journal/decisions/rtp.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub rtp: bool,
+    /// A desk rewrites RTP, so that its player sees one source. It does by default. SRTP and RTX need `false`.
+    pub splice: Option<bool>,
     /// Where the player sends RTCP; by default where the camera's comes from.
     #[serde(default, with = "text::optional")]
     pub rtcp_gateway: Option<SocketAddr>,

@@ -111,6 +111,8 @@ pub struct StreamSettings {
     pub silent_after: Option<TimeDelta>,
     /// Its gateway tells each step of the clock's check.
     pub tells_checked: bool,
+    /// At a desk, its RTP is joined into one source.
+    pub splices: bool,
     /// If it carries packets of the tunnel, the name of their class.
     pub tunnel_class: Option<String>,
     /// If it passes a switchboard, what its peer is to that.
@@ -133,6 +135,7 @@ impl StreamSettings {
             rtp: None,
             silent_after: None,
             tells_checked: false,
+            splices: true,
             tunnel_class: None,
             switched: None,
         }

@@ -57,8 +57,9 @@ impl Switched {
 impl StreamSettings {
     /// At a desk: whether two hosts' streams of one name can use the same open port.
     pub fn has_same_port(&self, other: &Self) -> bool {
-        let port =
-            |it: &Self| (it.direction, it.gateway, it.rtp, it.silent_after, it.tells_checked);
+        let port = |it: &Self| {
+            (it.direction, it.gateway, it.rtp, it.silent_after, it.tells_checked, it.splices)
+        };
         port(self) == port(other)
     }
 

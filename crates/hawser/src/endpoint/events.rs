@@ -27,7 +27,8 @@ const EPOCH_IS_KEPT: Duration = Duration::from_secs(10);
 /// Yields the events of many streams, each with its stream. The events of one stream keep their order.
 ///
 /// It comes from [`Endpoint::events`](crate::Endpoint::events) or [`Peer::events`]. When it is dropped,
-/// the events that it has not yielded stay with their streams, for the next reader.
+/// the events that it has not yielded stay with their streams, for the next reader. That includes the last 4,096
+/// streams that have closed.
 pub struct Events {
     queue: Arc<Queue>,
     /// The peers whose own queue it is.
@@ -143,6 +144,7 @@ impl Events {
             place => *place = Some(queue.clone()),
         }
         registry.peers().iter().for_each(Peer::update_queue);
+        registry.find_queues_for_closed_streams();
         Ok(Self::new(queue, Some(registry.clone())))
     }
 }
@@ -158,6 +160,10 @@ impl Drop for Events {
             *registry.queue.lock() = None;
             registry.peers().iter().for_each(Peer::update_queue);
         }
+        let mut registries =
+            Vec::from_iter(self.peers.iter().map(Peer::registry).chain(self.endpoint.as_deref()));
+        registries.dedup_by_key(|it| std::ptr::from_ref(*it));
+        registries.into_iter().for_each(Registry::find_queues_for_closed_streams);
     }
 }
 
@@ -283,6 +289,10 @@ impl Queue {
         if state.sources == 0 {
             self.wake(&mut state);
         }
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        self.state.lock().is_abandoned
     }
 
     /// A listed stream refers to its queue, so neither would ever be freed without this.

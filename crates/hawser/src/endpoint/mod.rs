@@ -16,6 +16,7 @@ mod account;
 mod adapter;
 mod attached;
 mod changing;
+mod closed;
 mod event;
 mod events;
 mod instant;
@@ -81,6 +82,7 @@ struct Registry {
     readers: SpellReaders,
     accounts: account::Accounts,
     changing: Changing,
+    closed: closed::ClosedStreams,
     process: Process,
 }
 
@@ -253,6 +255,7 @@ impl Drop for Endpoint {
         {
             service.stop(&self.registry, threads);
         }
+        self.registry.closed.end();
         self.registry.queue.lock().iter().for_each(|queue| queue.remove_source());
     }
 }

@@ -215,7 +215,17 @@ impl Peer {
         queue.add_source();
         state.queue = Some(queue.clone());
         self.assign_queue(&state);
+        drop(state);
+        self.0.registry.find_queues_for_closed_streams();
         Ok(())
+    }
+
+    pub(super) fn own_queue(&self) -> Option<Arc<Queue>> {
+        self.0.state.lock().queue.clone()
+    }
+
+    pub(super) fn registry(&self) -> &Registry {
+        &self.0.registry
     }
 
     /// Sends its events to the endpoint's queue again.

@@ -34,6 +34,7 @@ const SPELL: u32 = 16;
 const MISSED: u32 = 17;
 const TAKEN_LATE: u32 = 18;
 const CHECKED: u32 = 19;
+const LOST_AFTER_END: u32 = 20;
 
 /// All of a record but a message's bytes. Times are on the service's clock.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -140,6 +141,7 @@ fn encode_event(event: &StreamEvent) -> (u32, [u64; 3]) {
         StreamEvent::Lost { ref among, count } => (LOST, numbers(among, count)),
         StreamEvent::Shed { ref among, count } => (SHED, numbers(among, count)),
         StreamEvent::Late(ref range) => (LATE, numbers(range, 0)),
+        StreamEvent::LostAfterEnd(epoch, ref range) => (LOST_AFTER_END, numbers(range, epoch.0)),
         StreamEvent::Dropped(count) => (SKIPPED, [count, 0, 0]),
         StreamEvent::NamedController(console, _) => (CONTROLLER, [console.number().into(), 1, 0]),
         StreamEvent::Refused { .. } | StreamEvent::Checked { .. } | StreamEvent::Unchecked(_) => {
@@ -189,6 +191,7 @@ fn decode_event(kind: u32, epoch: Epoch, [first, second, third]: [u64; 3]) -> Op
         LOST => return Some(StreamEvent::Lost { among: numbers?, count: third }),
         SHED => return Some(StreamEvent::Shed { among: numbers?, count: third }),
         LATE => return Some(StreamEvent::Late(numbers?)),
+        LOST_AFTER_END => return Some(StreamEvent::LostAfterEnd(Epoch(third), numbers?)),
         SKIPPED => return Some(StreamEvent::Dropped(first)),
         EPOCH_ENDED => ConnectionEvent::EpochEnded {
             epoch,
@@ -258,7 +261,7 @@ mod tests {
 
     #[test]
     fn every_kind_reads_back_and_writes_the_same_words_again() {
-        let used: [[u64; 3]; 19] = [
+        let used: [[u64; 3]; 20] = [
             [3, 4, 5],
             [3, 9, 2],
             [3, 9, 0],
@@ -278,6 +281,7 @@ mod tests {
             [3, 9, 0],
             [3, 9, 2],
             [3, 0, 0],
+            [3, 9, 5],
         ];
         for (kind, [first, second, third]) in (1..).zip(used) {
             let epoch = if [CORRECTION, SPELL].contains(&(kind as u32)) { 0 } else { 77 };
@@ -285,6 +289,6 @@ mod tests {
             let (label, len) = Label::decode(words).unwrap();
             assert_eq!(label.encode(len), words, "{label:?}");
         }
-        assert_eq!([0, 20].map(|kind| Label::decode([kind, 0, 0, 0, 0])), [None, None]);
+        assert_eq!([0, 21].map(|kind| Label::decode([kind, 0, 0, 0, 0])), [None, None]);
     }
 }

@@ -46,6 +46,8 @@ pub enum StreamEvent {
     },
     /// These messages may have been handed over late.
     Late(Range<Seq>),
+    /// An earlier epoch has ended without these, its last messages.
+    LostAfterEnd(Epoch, Range<Seq>),
     /// At a gateway: each message before `next` is checked for hidden pauses.
     Checked {
         /// The first number that is not.

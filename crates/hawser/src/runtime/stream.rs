@@ -13,6 +13,7 @@ use super::adapter::{Adapter, PeerKey, SendStream, Sink, StreamKey, Watcher};
 use super::clock::now;
 use super::removal::CloseGuard;
 use super::spell::{Spell, Spells};
+use super::tail::Tail;
 use crate::config::{ConsoleNames, Direction};
 use crate::recorder::StreamMeter;
 use crate::stats::{ClockSettings, ProtocolStats, StreamSnapshot};
@@ -52,6 +53,7 @@ pub(super) struct Stream {
     pub origin: Cell<Option<u16>>,
     /// The latest epoch of a receive stream that its adapter has been told of.
     pub epoch: Cell<Option<Epoch>>,
+    pub tail: Tail,
     pub closing: Option<CloseGuard>,
     /// Its last counters, once the protocol may have forgotten it.
     pub last: Option<ProtocolStats>,
@@ -78,7 +80,8 @@ impl Stream {
         }
         if now >= self.settle_at.get() {
             self.tell_outcomes(connection, adapters, now);
-            self.tell_checked(connection, adapters, now);
+            // The hand-overs of this round were later than `now`.
+            self.tell_checked(connection, adapters, super::clock::quick_now());
         }
     }
 
@@ -97,6 +100,15 @@ impl Stream {
         });
         let holds = undelivered.flatten().is_some_and(|it| it.held_from.is_some());
         self.settle_at.set(if holds { Time::default() } else { now + SETTLE_EVERY });
+    }
+
+    /// Has a send stream's next epoch tell the peer how the last one ended, if that may not know.
+    pub fn tell_earlier_end(&self, connection: &mut Connection) {
+        if self.direction == Direction::Send
+            && let Some((epoch, next)) = self.tail.earlier()
+        {
+            connection.tell_earlier_end(&self.name, epoch, next);
+        }
     }
 
     pub fn remove(&self, adapters: &mut Adapters) {
@@ -174,6 +186,21 @@ impl<'a> Dispatcher<'a> {
             self.follow_spell(scope, change, connection);
             self.prepare_for_epoch(scope, change, connection);
             self.dispatch(scope, Event::Connection(change));
+            if let (Scope::Stream(id), ConnectionEvent::EpochEnded { .. }) = (scope, change) {
+                self.streams
+                    .iter()
+                    .filter(|it| it.1.id == id)
+                    .for_each(|it| it.1.tell_earlier_end(connection));
+            }
+        }
+        while let Some((epoch, next)) = connection.poll_earlier_end() {
+            for (_, stream) in self.streams {
+                if let Some(numbers) = stream.tail.take_unreported(epoch, next) {
+                    self.flush();
+                    self.adapters.all[stream.adapter]
+                        .handle_lost_after_end(stream.key, epoch, numbers);
+                }
+            }
         }
     }
 
@@ -238,6 +265,7 @@ impl<'a> Dispatcher<'a> {
         if let (Event::Delivered { .. }, Some(origin)) = (&event, stream.origin.get()) {
             self.spells.note_message(origin);
         }
+        stream.tail.follow(&event);
         if let Event::Connection(event) = event {
             stream.meter.note(event);
         }

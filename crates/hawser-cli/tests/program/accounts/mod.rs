@@ -323,5 +323,5 @@ fn the_next_queue_gets_what_a_reloaded_stream_has_left() {
             _ => {}
         }
     }
-    hawser_testkit::known_bug("LE1", "had no end", || assert!(has_ended, "the epoch had no end"));
+    assert!(has_ended, "the epoch had no end");
 }

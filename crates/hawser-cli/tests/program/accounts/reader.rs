@@ -5,9 +5,8 @@ use std::net::UdpSocket;
 use std::ops::Range;
 use std::path::PathBuf;
 
-use hawser::{Endpoint, Epoch, Event, Events, Message, Stream};
+use hawser::{Endpoint, Epoch, Event, Events, Message};
 use hawser_daemon::adapters::udp::frame::{Body, Frame};
-use hawser_testkit::TIMEOUT;
 use socket2::SockRef;
 
 use super::crane::Crane;
@@ -21,8 +20,6 @@ pub struct Reader {
     socket: UdpSocket,
     rings: PathBuf,
     events: Option<(Events, Option<Endpoint>)>,
-    /// Those that have given events, at a linked endpoint. The oldest is first.
-    streams: Vec<Stream>,
     /// It keeps its last message until the next read, so a stall makes that late.
     kept: Option<Message>,
     /// The losses that this program heard of in a read that was cut short. A ring is released only once no report waits.
@@ -51,7 +48,6 @@ impl Reader {
             socket,
             rings,
             events,
-            streams: Vec::new(),
             kept,
             last_told,
             told_before,
@@ -67,15 +63,6 @@ impl Reader {
         match (self.adapter, crane) {
             _ if self.is_alive => {}
             (_, Crane::Linked { endpoint, .. }) => {
-                // A new queue lacks what a closed stream has left (LE1), so that is read through the stream's handle.
-                let open = endpoint.peers()[0].streams();
-                for closed in Vec::from_iter(self.streams.extract_if(.., |it| !open.contains(it))) {
-                    let mut rest = closed.events().unwrap();
-                    while let Ok(event) = rest.recv_timeout(TIMEOUT) {
-                        self.note_event(event);
-                        self.kept = None;
-                    }
-                }
                 self.events = Some((endpoint.events().unwrap(), None))
             }
             (Adapter::Ring, _) => {
@@ -105,11 +92,7 @@ impl Reader {
         self.kept = None;
         let mut buffer = [0; 2_048];
         for _ in 0..if self.adapter == Adapter::Tunnel { usize::MAX } else { most } {
-            if let Some((stream, event)) = self.events.as_mut().and_then(|it| it.0.try_recv().ok())
-            {
-                if self.adapter == Adapter::Linked && !self.streams.contains(&stream) {
-                    self.streams.push(stream);
-                }
+            if let Some((_, event)) = self.events.as_mut().and_then(|it| it.0.try_recv().ok()) {
                 self.note_event(event);
             } else if let Ok(len) = self.socket.recv(&mut buffer) {
                 match self.adapter {

@@ -29,9 +29,13 @@ fn all(socket: &UdpSocket) -> Vec<Vec<u8>> {
 
 impl Site {
     fn start() -> Option<Self> {
-        let terminal = Terminal::start_with(
-            "rtp = true\ndeadline = '5s'\ncrane_rtcp_gateway = '127.0.0.1:7305'",
-        )?;
+        Self::start_with("")
+    }
+
+    fn start_with(keys: &str) -> Option<Self> {
+        let terminal = Terminal::start_with(&format!(
+            "rtp = true\ndeadline = '5s'\ncrane_rtcp_gateway = '127.0.0.1:7305'\n{keys}"
+        ))?;
         let [camera, screen, reports] =
             [7305, 7410, 7411].map(|port| UdpSocket::bind(("127.0.0.1", port)).unwrap());
         [&camera, &screen, &reports].into_iter().for_each(|it| it.set_nonblocking(true).unwrap());
@@ -96,6 +100,19 @@ fn a_sounds_clock_goes_on_at_its_own_rate_across_a_restart() {
     site.restart_desk(|_| ());
     let ticks = site.show(&rtp(0, 0, 0, b"SSRC")).1.wrapping_sub(last.1);
     assert!((ticks / 8_000).unsigned_abs() <= last.0.elapsed().as_secs() as u32 + 10, "{ticks}");
+}
+
+#[test]
+fn with_no_splice_a_player_gets_the_cameras_bytes() {
+    let Some(site) = Site::start_with("splice = false") else { return };
+    let picture = [&rtp(96, 7, 9, b"SSRC")[..], b"and its tag"].concat();
+    let report = [&b"\x80\xc8\0\x06SSRC"[..], &[7; 34]].concat();
+    for (packet, port, player) in [(picture, 7300, &site.screen), (report, 7301, &site.reports)] {
+        eventually("it comes as it was", || {
+            site.camera.send_to(&packet, ("127.0.0.1", port)).unwrap();
+            all(player).contains(&packet)
+        });
+    }
 }
 
 #[test]

@@ -33,7 +33,7 @@ struct Pair {
     gateway: SocketAddr,
     is_way_back_cut: Arc<AtomicBool>,
     console: Service,
-    _crane: Option<Service>,
+    crane: Option<Service>,
     _link: Background,
     fixture: Fixture,
 }
@@ -88,7 +88,7 @@ impl Pair {
             Role::Responder,
             &(top + &table(Role::Responder, path, stream)),
         );
-        let _crane = (adapter != Adapter::Linked).then(|| start_crane(&fixture));
+        let crane = (adapter != Adapter::Linked).then(|| start_crane(&fixture));
         let endpoint = match adapter {
             Adapter::Linked => Some(Endpoint::open(fixture.path("crane.toml")).unwrap()),
             Adapter::Ring => Some(Endpoint::attach(fixture.path("crane.sock")).unwrap()),
@@ -99,7 +99,7 @@ impl Pair {
         let console = start_end(&fixture, "console.toml", CONSOLE, &table);
         console.wait_for(|it| matches!(it, Logged::NewEpoch { .. }));
         let told = Told::default();
-        Self { told, events, socket, gateway, is_way_back_cut, console, _crane, _link, fixture }
+        Self { told, events, socket, gateway, is_way_back_cut, console, crane, _link, fixture }
     }
 
     fn deliver(&mut self, count: u64) {
@@ -210,4 +210,17 @@ fn the_last_messages_of_a_clean_epoch_are_checked_although_the_next_has_begun() 
         pair.console.wait_for(|it| matches!(it, Logged::NewEpoch { .. }));
         eventually("they are checked", || pair.read().checked == 10);
     }
+}
+
+#[test]
+fn the_successor_of_a_killed_gateway_names_what_that_had_not_checked() {
+    let mut pair = Pair::new(Adapter::Framed, "checked = true");
+    pair.leave_ten_unchecked();
+    pair.crane = None;
+    let (_crane, mut bytes) = (start_crane(&pair.fixture), [0; 100]);
+    eventually("a frame names them", || {
+        pair.socket.recv(&mut bytes).is_ok_and(|len| {
+            matches!(Frame::parse(&bytes[..len]).unwrap().body, Body::Late(it) if it.start.0 <= 10 && it.end.0 == 20)
+        })
+    });
 }

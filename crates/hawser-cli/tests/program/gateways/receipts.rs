@@ -213,6 +213,21 @@ fn a_datagram_that_is_dropped_straight_after_its_send_has_the_frame_of_a_loss() 
     eventually("each number has its frame", || plc.framed() == [0, 1, 2]);
 }
 
+#[test]
+fn each_fragmented_message_that_is_dropped_straight_after_its_send_is_named() {
+    let Some(()) = network() else { return };
+    switch_plc_on();
+    let (plc, ends) = (Plc::new(), Ends::towards(ONE_WAY, "10.9.0.2:7301", "30s"));
+    ends.send(0, 8);
+    eventually("the first has come", || plc.numbers() == [0]);
+    run("ip ntable change name arp_cache dev near mcast_probes 0; ip neighbour flush dev near");
+    (1..6).for_each(|number| ends.send(number, 4_000));
+    eventually("all are named", || {
+        let [late, lost] = ends.late_and_lost();
+        late.union(&lost).copied().eq(1..6)
+    });
+}
+
 /// The kernel drops what waits for a neighbour if the interface changes, and sends no error.
 #[test]
 fn a_fragmented_message_that_is_dropped_in_silence_has_the_frame_of_a_loss() {

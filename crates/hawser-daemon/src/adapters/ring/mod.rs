@@ -31,6 +31,7 @@ mod taken;
 
 use std::cell::Cell;
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, mpsc};
 
 use hawser::config::{PeerSettings, StreamSettings};
@@ -40,7 +41,9 @@ use hawser::runtime::{Adapter, Bond, Luggage, PeerKey, SendStream, Spell, Stream
 use hawser::stats::Failures;
 use hawser::{Direction, Error};
 use hawser_io::{Poller, Waker};
-use hawser_proto::{Checked, ConnectionEvent, Console, Event, Time, TimeDelta, Undelivered};
+use hawser_proto::{
+    Checked, ConnectionEvent, Console, Epoch, Event, Seq, Time, TimeDelta, Undelivered,
+};
 use rustc_hash::FxHashMap;
 
 use self::inflow::Inflow;
@@ -334,6 +337,10 @@ impl Adapter for RingAdapter {
 
     fn count(&mut self, stream: &mut SendStream<'_>) {
         self.take_in(stream, false);
+    }
+
+    fn handle_lost_after_end(&mut self, key: StreamKey, epoch: Epoch, numbers: Range<Seq>) {
+        self.entry(key).outflow.report(StreamEvent::LostAfterEnd(epoch, numbers));
     }
 
     fn handle_event(&mut self, key: StreamKey, event: Event<'_>) {

@@ -230,6 +230,13 @@ impl Outflow {
         self.tell(event);
     }
 
+    /// Gives an event of a receive stream to the log and to the application.
+    pub fn report(&mut self, event: StreamEvent) {
+        self.receiving.iter_mut().for_each(|it| it.ledger.report_and_hold(event.clone()));
+        self.tell(event);
+        self.flush();
+    }
+
     /// Takes any event but a message, of a stream in either direction.
     pub fn tell(&mut self, mut event: StreamEvent) {
         match event {

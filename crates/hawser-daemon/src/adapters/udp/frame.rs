@@ -223,6 +223,7 @@ impl Body<'static> {
                 | ConnectionEvent::TargetRate(_),
             )
             | StreamEvent::Unchecked(_)
+            | StreamEvent::LostAfterEnd(..)
             | StreamEvent::Shed { .. }
             | StreamEvent::Refused { .. }
             | StreamEvent::NamedController(..)

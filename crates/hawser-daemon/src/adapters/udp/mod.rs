@@ -12,13 +12,15 @@ mod silence;
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 
 use hawser::config::{PeerSettings, StreamSettings};
+use hawser::runtime::backlog::StreamEvent;
 use hawser::runtime::{Adapter, Luggage, PeerKey, SendStream, Spell, StreamKey, Watcher};
 use hawser::stats::Failures;
 use hawser::{Direction, Error, Role};
 use hawser_io::Poller;
-use hawser_proto::{Checked, Event, Time, TimeDelta, Undelivered};
+use hawser_proto::{Checked, Epoch, Event, Seq, Time, TimeDelta, Undelivered};
 use rustc_hash::FxHashMap;
 
 use self::egress::{Deliveries, Egress};
@@ -146,7 +148,9 @@ impl Adapter for UdpAdapter {
                 if peer.config.role == Role::Responder {
                     egress.expect_hand_overs();
                 }
-                if let Some(saved) = stream.rtcp_address().and(self.sources.as_ref()) {
+                if let Some(saved) =
+                    stream.rtcp_address().filter(|_| stream.splices).and(self.sources.as_ref())
+                {
                     egress.splice(saved, &self.notices);
                 }
                 if let Some(old) = self.parting.take_predecessor(&egress) {
@@ -244,6 +248,12 @@ impl Adapter for UdpAdapter {
 
     fn count(&mut self, stream: &mut SendStream<'_>) {
         self.sender(stream.key).count(stream);
+    }
+
+    fn handle_lost_after_end(&mut self, key: StreamKey, epoch: Epoch, numbers: Range<Seq>) {
+        if let Some(receiver) = self.receivers.get_mut(&key) {
+            receiver.report(StreamEvent::LostAfterEnd(epoch, numbers));
+        }
     }
 
     fn handle_event(&mut self, key: StreamKey, event: Event<'_>) {

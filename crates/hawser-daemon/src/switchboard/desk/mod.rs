@@ -6,13 +6,16 @@ mod blame;
 mod port;
 
 use std::io;
+use std::ops::Range;
 
 use hawser::config::{PeerSettings, StreamSettings, Switched};
 use hawser::runtime::backlog::StreamEvent;
 use hawser::runtime::{Adapter, PeerKey, SendStream, StreamKey, Watcher};
 use hawser::stats::Failures;
 use hawser::{Direction, Error, now};
-use hawser_proto::{Checked, ConnectionEvent, Event, Given, Time, TimeDelta, Undelivered};
+use hawser_proto::{
+    Checked, ConnectionEvent, Epoch, Event, Given, Seq, Time, TimeDelta, Undelivered,
+};
 use rustc_hash::FxHashMap;
 
 use self::port::Port;
@@ -343,6 +346,12 @@ impl Adapter for DeskAdapter {
 
     fn count(&mut self, stream: &mut SendStream<'_>) {
         self.lend(stream, UdpAdapter::count);
+    }
+
+    fn handle_lost_after_end(&mut self, key: StreamKey, epoch: Epoch, numbers: Range<Seq>) {
+        if let Some(port) = self.ports.iter().find(|it| it.streams.contains(&key)) {
+            self.gateways.handle_lost_after_end(port.key, epoch, numbers);
+        }
     }
 
     fn handle_event(&mut self, key: StreamKey, event: Event<'_>) {

@@ -18,7 +18,7 @@ pub use self::loan::Loan;
 use super::attached::Feed;
 use super::events::Queue;
 use super::sender::Outgoing;
-use super::unread::{Header, Unread};
+use super::unread::{Header, Item, Unread};
 use super::{Event, Peer, Receiver, Sender, StreamStats};
 use crate::config::{Direction, StreamSettings};
 use crate::runtime::Bond;
@@ -56,6 +56,8 @@ struct State {
     queue: Option<Arc<Queue>>,
     /// That is the queue of a [`Receiver`], and not its peer's or its endpoint's.
     has_receiver: bool,
+    /// Many programs never read a send stream's events.
+    has_had_queue: bool,
     /// It is on the queue's list of streams that have events.
     is_listed: bool,
     /// It has begun to close, so another stream may have its name.
@@ -249,8 +251,21 @@ impl Stream {
         let mut state = self.lock();
         state.has_receiver = false;
         self.set_queue(&mut state, None);
+        let is_closed = state.unread.is_closed();
         drop(state);
         self.peer().update_queue();
+        if is_closed {
+            self.peer().registry().find_queues_for_closed_streams();
+        }
+    }
+
+    /// Gives the rest of a closed stream to `queue`, ahead of its successor, unless it has a reader.
+    pub(super) fn offer_queue(&self, queue: Arc<Queue>) {
+        let mut state = self.lock();
+        if state.queue.as_ref().is_none_or(|it| it.is_abandoned()) {
+            queue.list_first(self.clone());
+            (state.queue, state.is_listed) = (Some(queue), true);
+        }
     }
 
     /// Takes its next event for `queue`, which has just taken it off its list.
@@ -281,6 +296,9 @@ impl Stream {
             false => self.list(&mut state),
         }
         drop(state);
+        if let Some(Item::Closed) = item {
+            self.peer().registry().closed.remove(self);
+        }
         Some(Event::new(item?, self))
     }
 
@@ -307,6 +325,7 @@ impl Stream {
         if queue.as_ref().is_some_and(|queue| is_same(&state.queue, queue)) {
             return;
         }
+        state.has_had_queue |= queue.is_some();
         let old = std::mem::replace(&mut state.queue, queue);
         if let Some(old) = old.filter(|_| std::mem::take(&mut state.is_listed)) {
             old.unlist(self);
@@ -382,9 +401,11 @@ impl Stream {
         (state.unread.bond, state.agreed_deadline) = (bond, deadline);
     }
 
-    /// Makes losses of the messages that nobody has read in time.
-    pub(super) fn expire(&self, now: Time) {
-        self.lock().unread.expire(now);
+    /// Makes losses of the messages that nobody has read in time. Returns whether any is left.
+    pub(super) fn expire(&self, now: Time) -> bool {
+        let unread = &mut self.lock().unread;
+        unread.expire(now);
+        unread.account.outcomes().is_some_and(|it| it.held() > 0)
     }
 
     pub(super) fn note_checked(&self, Checked { epoch, until, next }: Checked) {
@@ -423,6 +444,9 @@ impl Stream {
         self.begin_closing();
         let mut state = self.lock();
         state.unread.close();
+        if state.has_had_queue || self.outgoing().is_none() {
+            self.peer().registry().closed.add(self);
+        }
         self.list(&mut state);
         if let Some(queue) = state.queue.as_ref().filter(|_| state.has_receiver) {
             queue.remove_source();

@@ -54,6 +54,8 @@ pub struct Receivers {
     ended_checks: VecDeque<(Epoch, Option<Time>)>,
     /// It has sent Invite frames in this session, so a Mark does not show that the peer has the Accept.
     has_invited: bool,
+    /// See [`Connection::poll_earlier_end`](crate::Connection::poll_earlier_end).
+    pub earlier_ends: Vec<(Epoch, Seq)>,
     /// Some forwarded stream has a timer running.
     awaits_upstream: bool,
 }
@@ -124,6 +126,7 @@ impl Default for Receivers {
             unchecked: [None; 2],
             ended_checks: VecDeque::new(),
             has_invited: false,
+            earlier_ends: Vec::new(),
             awaits_upstream: false,
         }
     }

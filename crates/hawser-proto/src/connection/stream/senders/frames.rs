@@ -51,6 +51,9 @@ impl Senders {
             return false;
         };
         let sender = &mut self.senders[index];
+        if matches!(frame, StreamFrame::Accept { .. }) {
+            self.earlier_ends.forget(sender.name);
+        }
         match (frame, &sender.state) {
             (StreamFrame::Accept { deadline, .. }, State::Opening(_)) => {
                 sender.start_epoch(now, (number, deadline), session, entropy, events);
@@ -210,7 +213,10 @@ impl Senders {
             // The peer would answer Stop to a closing Mark that came before the Open.
             let closing = sender.closing_until.is_some() && !sender.awaits_accept;
             frames.extend(sender.stream().map(|it| it.mark_frame(now, path, closing)));
-            frames.extend(sender.open_frame());
+            if let Some(open) = sender.open_frame() {
+                frames.extend(self.earlier_ends.frame_of(sender.name));
+                frames.push(open);
+            }
             frames.extend(sender.upstream_frame());
         }
         frames.extend(self.closed.iter().map(|&Closed { number, mark, ref open, .. }| {

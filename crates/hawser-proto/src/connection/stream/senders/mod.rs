@@ -23,6 +23,7 @@ use super::send::{Competing, SendStream};
 use super::set::StreamSet;
 use super::sharing;
 use crate::connection::basis::Basis;
+use crate::connection::earlier_ends::EarlierEnds;
 use crate::connection::path::Path;
 use crate::connection::pause::Demand;
 use crate::connection::session::Session;
@@ -56,6 +57,7 @@ pub struct Senders {
     pub shedding: Option<StreamId>,
     /// See [`Connection::poll_session_end`](crate::Connection::poll_session_end).
     pub has_session_ended: bool,
+    pub earlier_ends: EarlierEnds,
 }
 
 struct Sender {

@@ -88,6 +88,10 @@ impl Senders {
         open.is_some_and(|it| it.tally().confirmed() < it.next_seq())
     }
 
+    pub fn next_number(&self, stream: StreamId) -> Option<hawser_wire::Seq> {
+        Some(self.senders[self.position(stream)?].stream()?.next_seq())
+    }
+
     pub fn is_upstream_down(&self) -> bool {
         self.senders.iter().filter_map(|it| it.origin.as_ref()).any(|it| it.upstream.is_down)
     }

@@ -1,0 +1,221 @@
+//! The numbers that a stream still owes a report of, in a file in memory, for the run that follows a crash.
+//!
+//! A [`Note`] is four words of a mapped file, so to change it needs no system call. It is erased when it is dropped.
+//! So what a run finds there is what its predecessor had no time to tell. An endpoint with no configuration file, or
+//! whose file in memory cannot be had, keeps its notes only for as long as its process lasts.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fs::File;
+use std::ops::Range;
+use std::os::fd::AsFd;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Relaxed, Release};
+use std::sync::{Arc, LazyLock, Weak};
+
+use hawser_io::{SharedMemory, open_boot_file, remove_boot_file};
+use hawser_proto::{Epoch, Seq};
+use parking_lot::Mutex;
+
+use super::state::hash;
+use crate::config::{PeerSettings, StreamSettings};
+
+/// The file grows by so many bytes, which is a multiple of every size of page.
+const CHUNK: usize = 64 << 10;
+const MOST_CHUNKS: usize = 256;
+/// A note has a cache line of its own.
+const NOTE_LEN: usize = 64;
+/// So many subjects may have notes that wait for a stream.
+const MOST_KEPT: usize = 1 << 16;
+
+/// The open files, by their names.
+static FILES: Mutex<BTreeMap<String, Weak<NoteFile>>> = Mutex::new(BTreeMap::new());
+
+/// What the numbers of a note are.
+#[derive(Clone, Copy)]
+pub enum NoteKind {
+    /// They end at the next number of an epoch whose two ends may not agree on that.
+    End = 1,
+    /// A gateway may have handed them over, and they are not checked for hidden pauses.
+    Unchecked = 2,
+    /// Some of them were missed, and the log has not said so.
+    Unlogged = 3,
+}
+
+/// Where the streams of one name keep their notes.
+#[derive(Clone)]
+pub struct Notebook {
+    file: Arc<NoteFile>,
+    name: u64,
+}
+
+/// Some numbers of one epoch.
+pub struct Note {
+    file: Arc<NoteFile>,
+    slot: Slot,
+    is_kept: bool,
+}
+
+/// Its words are the subject, which is zero while it is free, the epoch, and the start and the end of the numbers.
+#[derive(Clone)]
+struct Slot(Arc<SharedMemory>, usize);
+
+#[derive(Default)]
+struct NoteFile {
+    /// With its name. It is locked against other processes.
+    file: Option<(String, File)>,
+    slots: Mutex<Slots>,
+}
+
+#[derive(Default)]
+struct Slots {
+    chunks: usize,
+    free: Vec<Slot>,
+    /// By subject, those that no `Note` has.
+    kept: HashMap<u64, Vec<Slot>>,
+}
+
+impl Notebook {
+    /// That of this stream, its predecessors and its successors.
+    pub fn of(peer: &PeerSettings, stream: &StreamSettings) -> Self {
+        static PRIVATE: LazyLock<Arc<NoteFile>> = LazyLock::new(Arc::default);
+        let of_file = peer.file.as_ref().map(|it| hash(it.as_os_str().as_encoded_bytes()));
+        let file = of_file.and_then(|it| NoteFile::shared(format!("hawser-notes-{it:016x}")));
+        let owner = of_file.unwrap_or_else(|| hash(peer.config.key.0.mac("notes", &[])));
+        let name = hash(format!("{owner} {:?}", (&peer.name, stream.direction, &stream.name)));
+        Self { file: file.unwrap_or_else(|| PRIVATE.clone()), name }
+    }
+
+    /// A new note, unless there is no room for one.
+    pub fn write(&self, kind: NoteKind, epoch: Epoch, numbers: Range<Seq>) -> Option<Note> {
+        let mut slots = self.file.slots.lock();
+        while slots.free.is_empty() {
+            self.file.grow(&mut slots)?;
+        }
+        let note = self.note(slots.free.pop()?);
+        note.slot.word(1).store(epoch.0, Relaxed);
+        note.set(numbers);
+        note.slot.word(0).store(self.subject(kind), Release);
+        Some(note)
+    }
+
+    /// Takes those that were [kept](Note::keep), or that an earlier run has left.
+    pub fn take(&self, kind: NoteKind) -> Vec<Note> {
+        let slots = self.file.slots.lock().kept.remove(&self.subject(kind));
+        slots.into_iter().flatten().map(|it| self.note(it)).collect()
+    }
+
+    fn note(&self, slot: Slot) -> Note {
+        Note { file: self.file.clone(), slot, is_kept: false }
+    }
+
+    fn subject(&self, kind: NoteKind) -> u64 {
+        self.name << 2 | kind as u64
+    }
+}
+
+impl Note {
+    /// The epoch of its numbers.
+    pub fn epoch(&self) -> Epoch {
+        Epoch(self.slot.word(1).load(Relaxed))
+    }
+
+    /// They may be none.
+    pub fn numbers(&self) -> Range<Seq> {
+        let [start, end] = [2, 3].map(|it| Seq(self.slot.word(it).load(Relaxed)));
+        start.min(end)..end
+    }
+
+    /// Replaces its numbers.
+    pub fn set(&self, numbers: Range<Seq>) {
+        self.slot.word(2).store(numbers.start.0, Relaxed);
+        self.slot.word(3).store(numbers.end.0, Relaxed);
+    }
+
+    /// Widens its numbers to have these too.
+    pub fn add(&self, more: &Range<Seq>) {
+        let own = self.numbers();
+        self.set(own.start.min(more.start)..own.end.max(more.end));
+    }
+
+    /// Leaves it in its notebook.
+    pub fn keep(mut self) {
+        self.is_kept = true;
+    }
+}
+
+impl Drop for Note {
+    fn drop(&mut self) {
+        let (mut slots, slot) = (self.file.slots.lock(), self.slot.clone());
+        if !self.is_kept || slots.kept.len() >= MOST_KEPT {
+            slot.word(0).store(0, Relaxed);
+        }
+        slots.put(slot);
+    }
+}
+
+impl Slot {
+    fn word(&self, index: usize) -> &AtomicU64 {
+        self.0.word(self.1 + 8 * index)
+    }
+}
+
+impl Slots {
+    fn put(&mut self, slot: Slot) {
+        match slot.word(0).load(Relaxed) {
+            0 => self.free.push(slot),
+            subject => self.kept.entry(subject).or_default().push(slot),
+        }
+    }
+}
+
+impl NoteFile {
+    fn shared(name: String) -> Option<Arc<Self>> {
+        loop {
+            let mut files = FILES.lock();
+            match files.get(&name).map(Weak::upgrade) {
+                Some(Some(file)) => return Some(file),
+                // Another thread is closing it.
+                Some(None) => drop(files),
+                None => {
+                    let file = Arc::new(Self::open(name.clone())?);
+                    files.insert(name, Arc::downgrade(&file));
+                    return Some(file);
+                }
+            }
+            std::thread::yield_now();
+        }
+    }
+
+    fn open(name: String) -> Option<Self> {
+        let file = open_boot_file(&name, true).ok().filter(|it| it.try_lock().is_ok())?;
+        let chunks = file.metadata().ok()?.len() as usize / CHUNK;
+        let own = Self { file: Some((name, file)), slots: Mutex::default() };
+        (0..chunks).try_for_each(|_| own.grow(&mut own.slots.lock()));
+        Some(own)
+    }
+
+    fn grow(&self, slots: &mut Slots) -> Option<()> {
+        let memory = Arc::new(match &self.file {
+            _ if slots.chunks == MOST_CHUNKS => return None,
+            Some((_, file)) => {
+                SharedMemory::of_own_file(file.as_fd(), slots.chunks * CHUNK, CHUNK).ok()?
+            }
+            None => SharedMemory::private(CHUNK).ok()?,
+        });
+        slots.chunks += 1;
+        (0..CHUNK).step_by(NOTE_LEN).for_each(|it| slots.put(Slot(memory.clone(), it)));
+        Some(())
+    }
+}
+
+impl Drop for NoteFile {
+    fn drop(&mut self) {
+        let Some((name, file)) = self.file.take() else { return };
+        if self.slots.get_mut().kept.is_empty() {
+            remove_boot_file(&name);
+        }
+        // Its mappings would hold the lock.
+        file.unlock().ok();
+        FILES.lock().remove(&name);
+    }
+}
