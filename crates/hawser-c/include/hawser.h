@@ -95,6 +95,9 @@ typedef enum hawser_event_kind {
   // The console that `text` names is now in control of the responder. If none is, `text` is null. Each of the
   // peer's streams gets it, at the responder and at every console.
   HAWSER_CONTROLLER = 15,
+  // At a receiver: `epoch` ended while the sender was not heard, and its last `count` messages from `seq` on were
+  // never delivered. It comes near the start of the next epoch.
+  HAWSER_LOST_AFTER_END = 16,
 } hawser_event_kind;
 
 // Connections to any number of peers, carried by threads of its own. Threads may share it. It does

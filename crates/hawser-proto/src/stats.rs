@@ -62,6 +62,8 @@ pub struct SendStats {
     pub paused: u64,
     /// Messages that the peer has confirmed as received in time.
     pub received: u64,
+    /// Messages that are only known to have left the peer's gateway in time.
+    pub passed_on: u64,
     /// Messages that the peer has confirmed as lost, the shed ones included.
     pub lost: u64,
     /// Messages whose epoch ended before the peer had confirmed either.

@@ -349,7 +349,8 @@ mod tests {
         ledger.hand_over(Message { seq: Seq(4), valid_until: now() + ALARM_LASTS }, now());
         ledger.lose(Seq(6));
         ledger.lose_unheard(Seq(8));
-        let expected = Undelivered { epoch: Epoch(0), held_from: Some(Seq(5)), lost: 3 };
+        let expected =
+            Undelivered { epoch: Epoch(0), held_from: Some(Seq(5)), lost: 3, is_unseen: false };
         assert_eq!(ledger.undelivered(), expected);
         ledger.report(StreamEvent::Connection(ConnectionEvent::NewEpoch(Epoch(9))));
         assert_eq!(ledger.undelivered(), Undelivered::none(Epoch(9)));

@@ -409,6 +409,7 @@ impl Outlet {
             }
             None => {}
         }
+        ledger.outcomes.is_unseen |= reader.queue().is_none();
         // An error that comes later must stand for one datagram.
         let is_unseen = matches!(reader, Reader::Unseen);
         let most = if self.way == Way::Loopback && !is_unseen { usize::MAX } else { 1 };

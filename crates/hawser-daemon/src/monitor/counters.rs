@@ -102,8 +102,10 @@ counters! {
     over_burst as "over_burst_messages_total" { Sender: stats.over_burst }
     /// Messages that the sender did not accept, and so did not number.
     refused as "refused_messages_total" { Sender: failures.refused }
-    /// Messages that the receiver has handed over in time. For an application on another host, that means only that they left its gateway.
+    /// Messages that the receiver has handed over in time, on its own host.
     peer_received as "sent_outcomes_total" ["outcome" = "received"] { Sender: stats.received }
+    /// Messages that left the receiver's gateway in time, for a socket that it cannot see, as on another host.
+    passed_on as "sent_outcomes_total" ["outcome" = "passed_on"] { Sender: stats.passed_on }
     /// Messages that the receiver has confirmed as lost.
     peer_lost as "sent_outcomes_total" ["outcome" = "lost"] { Sender: stats.lost }
     /// Messages whose epoch ended before the receiver had confirmed either.

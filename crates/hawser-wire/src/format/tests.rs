@@ -83,6 +83,7 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
             origin: Some(17),
         },
         StreamFrame::Onward { number, time: TICK },
+        StreamFrame::Unseen { number },
         StreamFrame::Ended { epoch: 7, next: Seq(300) },
         StreamFrame::Upstream {
             number,

@@ -286,7 +286,7 @@ fn counts(counters: Counters<'_>, failures: &Failures) -> Period {
             shed: stats.shed,
             lost_upstream: stats.lost_upstream,
             refused: failures.refused,
-            arrived: stats.received,
+            arrived: stats.received + stats.passed_on,
             lost: stats.lost.saturating_add(stats.unconfirmed - stats.abandoned),
             paused: stats.paused,
             ..both

@@ -13,6 +13,8 @@ pub struct Outcomes {
     /// The latest epoch, and how many of its messages have been missed.
     epoch: u64,
     missed: u64,
+    /// Some of that epoch have gone to a socket that this host cannot see.
+    pub is_unseen: bool,
     /// A slow reader may still have some of earlier epochs.
     held: BTreeSet<(u64, Seq)>,
 }
@@ -20,7 +22,7 @@ pub struct Outcomes {
 impl Outcomes {
     /// A new epoch begins.
     pub fn begin(&mut self, epoch: Epoch) {
-        (self.epoch, self.missed) = (epoch.0, 0);
+        (self.epoch, self.missed, self.is_unseen) = (epoch.0, 0, false);
     }
 
     /// The message waits for its application.
@@ -46,6 +48,11 @@ impl Outcomes {
     /// What the sender must not count as received.
     pub fn undelivered(&self) -> Undelivered {
         let first = self.held.range((self.epoch, Seq(0))..).next().filter(|it| it.0 == self.epoch);
-        Undelivered { epoch: Epoch(self.epoch), held_from: first.map(|it| it.1), lost: self.missed }
+        Undelivered {
+            epoch: Epoch(self.epoch),
+            held_from: first.map(|it| it.1),
+            lost: self.missed,
+            is_unseen: self.is_unseen,
+        }
     }
 }

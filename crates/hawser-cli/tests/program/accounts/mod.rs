@@ -83,7 +83,7 @@ impl Adapter {
     }
 }
 
-fn status(pid: u32) -> EndpointStatus {
+pub fn status(pid: u32) -> EndpointStatus {
     let own = Target::local().unwrap().into_iter().find(|it| it.pid() == Some(pid));
     crate::watch::endpoint_status(&own.unwrap())
 }

@@ -197,6 +197,19 @@ fn messages_that_have_waited_are_confirmed_once_they_have_left_or_are_lost() {
     }
 }
 
+#[test]
+fn what_only_left_for_another_host_is_not_counted_as_received() {
+    let Some(()) = network() else { return };
+    switch_plc_on();
+    for kind in [ONE_WAY, TWO_WAY] {
+        let ends = Ends::towards(kind, "10.9.0.2:7301", "30s");
+        (0..20).for_each(|number| ends.send(number, 8));
+        let counts = || crate::accounts::status(ends.console.pid()).messages;
+        eventually("all are confirmed", || counts().passed_on + counts().peer_received == 20);
+        assert_eq!(counts().peer_received, 0);
+    }
+}
+
 /// With no questions allowed, the kernel drops a datagram within its send, and says nothing.
 #[test]
 fn a_datagram_that_is_dropped_straight_after_its_send_has_the_frame_of_a_loss() {

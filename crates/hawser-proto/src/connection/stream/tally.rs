@@ -28,6 +28,10 @@ impl Account {
         Self { lost: 0, undelivered: Undelivered::none(epoch), onward: None }
     }
 
+    pub fn is_unseen(&self) -> bool {
+        self.undelivered.is_unseen
+    }
+
     pub fn epoch(&self) -> Epoch {
         self.undelivered.epoch
     }

@@ -194,6 +194,11 @@ impl Receivers {
         });
     }
 
+    fn is_unseen(&self, number: StreamNumber) -> bool {
+        self.receivers.iter().any(|it| it.account.is_unseen() && it.number() == Some(number))
+            || self.ended.iter().any(|it| it.0 == number && it.2.is_unseen())
+    }
+
     fn last_tally(&self, number: StreamNumber) -> Option<Tally> {
         let (_, next, account) = self.ended.iter().find(|(ended, ..)| *ended == number)?;
         Some(account.tally(*next))
@@ -222,7 +227,7 @@ impl Receivers {
         }));
         let closing = self.receivers.iter().filter(|receiver| receiver.closing.is_some());
         frames.extend(closing.filter_map(|it| Some(StreamFrame::Close { number: it.number()? })));
-        frames.extend(self.answers.iter().map(|(frame, _)| {
+        frames.extend(self.answers.iter().flat_map(|(frame, _)| {
             let mut frame = frame.clone();
             if let StreamFrame::Tally { number, tally, .. } | StreamFrame::Stop { number, tally } =
                 &mut frame
@@ -236,7 +241,8 @@ impl Receivers {
             {
                 arrived.extend(paths.iter().map(|it| it.incoming.by_stream.get(number.tag())));
             }
-            frame
+            let unseen = frame.number().filter(|&it| self.is_unseen(it));
+            unseen.map(|number| StreamFrame::Unseen { number }).into_iter().chain([frame])
         }));
         frames.extend(self.answers.iter().filter_map(|(frame, _)| {
             let &StreamFrame::Tally { number, .. } = frame else { return None };

@@ -88,6 +88,10 @@ impl Senders {
                 sender.handle_tally(now, tally);
                 false
             }
+            (StreamFrame::Unseen { .. }, State::Open(_)) => {
+                sender.is_unseen = true;
+                false
+            }
             (StreamFrame::Onward { time, .. }, _) => {
                 if let Some(stream) = sender.stream_mut() {
                     stream.elsewhere.onward = time.min(stream.parameters.deadline);
