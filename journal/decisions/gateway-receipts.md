@@ -2,7 +2,7 @@
 
 **The problem.** A send succeeds while the next hop does not answer ARP, and the kernel holds the datagram for up to three seconds ([T21](../bugs/fixed/T21-waiting-for-arp.md)).
 Version 0.2.0 (a4f87b33, `adapters/unsent.rs`) guessed what had become of it from the neighbour table. Five expected failures showed it wrong, and its netlink requests ran on the worker.
-It also turned another host's "port unreachable" into a `lost` line for the last batch, which could name a delivered message ([O1](../bugs/open/O1-no-listener-no-numbers.md)), and it ignored all other ICMP errors.
+It also turned another host's "port unreachable" into a `lost` line for the last batch, which could name a delivered message ([O1](../bugs/limits/O1-no-listener-no-numbers.md)), and it ignored all other ICMP errors.
 
 | option | outcome |
 | --- | --- |

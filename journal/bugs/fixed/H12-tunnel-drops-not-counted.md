@@ -32,3 +32,7 @@ and that time does not move while a backlog is read. The new `no_packet_that_has
 By reading only: if an operator shortens the queue to under 500 packets after the start, its drops are not counted. Not tried: a full queue between two workers.
 
 **A third review** read the further turns and the change to the workers' loop, and found no fault. A call that comes meanwhile wakes the worker again. The test with `pause` is as strict as before.
+
+## Why the rest can have no number
+
+The kernel drops such a packet before any program has read it, and keeps only a count for the device. Two runs in which it was for different peers leave the same count, so a number or an alarm at any one peer is false in one of them.

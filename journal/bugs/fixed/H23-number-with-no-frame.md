@@ -15,10 +15,7 @@ A message that the kernel drops after its epoch's end now gets its `lost` frame 
 **Tests.** `mcast_probes 0` makes the second race certain: `a_datagram_that_is_dropped_straight_after_its_send_has_the_frame_of_a_loss`. `a_fragmented_message_that_is_dropped_in_silence_has_the_frame_of_a_loss`.
 Both failed before. The first race is played in `an_error_that_comes_just_after_the_socket_is_empty_still_decides`.
 
-**What stays.** By reading, a route that copies fragments, as IPsec does, gives them no receipt. Nothing then tells a silent drop from a send. [The manual](../../../docs/limits.md#wrong-answers) lists that.
+## Unknown is no longer good
 
-## What users still see
-
-| when | what happens | what to do |
-| --- | --- | --- |
-| The kernel drops a gateway's fragmented datagram with no error, before any as long has left or on a route through IPsec | It is only named `late`, and has no frame of its own. If it is dropped at once, later ones are not named | Keep messages under 1,200 bytes |
+After one such datagram, the later ones with no receipt counted as handed over. Each is now named `late`. Test: `each_fragmented_message_that_is_dropped_straight_after_its_send_is_named`.
+**Cost:** on a route that gives fragments no receipt, every long message is named, although it is sent. To refuse all long messages would have stopped programs that the manual allows. No real IPsec route was tried.

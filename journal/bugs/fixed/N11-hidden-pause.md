@@ -71,7 +71,7 @@ By reading: a pause and then a new session is the case of the blackout, since a 
 **A third review** read those fixes, and found one fault that they had caused. A stream with no epoch got no correction. So if a short cut hid a pause until the epoch had ended, its last messages were silently late: 5 in the first run.
 Such a stream gets corrections again. Test: `a_pause_that_shows_only_after_the_epoch_has_ended_makes_nothing_silently_late`, which failed before. The cost: an ended epoch can get one doubt more than once, and then more
 of its messages are named than need be. The lab took a `late` after its epoch's end for mixed epochs. It now passes over one that comes before the next epoch, and takes no excuse from it. That change has not had a second reading.
-No other fault was found by reading. The five unit tests that gained `until`, and the changed test of [N1](../open/N1-suspended-receiver.md), are as strict as before; the last is stricter.
+No other fault was found by reading. The five unit tests that gained `until`, and the changed test of [N1](../limits/N1-suspended-receiver.md), are as strict as before; the last is stricter.
 
 One more review covered c763fad6 and 41fb7a53. The loopback tests have their exact assertions again. The lab now passes over a `late` frame only for the epoch that has just ended, and only until the next begins. That mixes no epochs, and it excuses no late message.
 

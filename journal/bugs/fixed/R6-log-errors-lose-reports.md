@@ -18,3 +18,8 @@ losses and count what must go. At a stop it waits, for the usual second, only fo
 ## The attack
 
 By reading only: partial writes, an output that never comes back, and a stop while it fails. Nothing was found.
+
+## A stop while the log is blocked
+
+Reports that still waited vanished with the process. Their span is now in [a note](../../decisions/notes.md) until the log has taken them, and the next run writes it as `unreported`.
+Test: `losses_that_waited_for_a_blocked_log_are_told_by_the_next_run`, with SIGKILL and SIGTERM. That line has only the span, as has one that stands for over 4,000 runs. Both put more in doubt than was lost.

@@ -24,3 +24,5 @@ A black-box test then attacked this fix and that of [T21](T21-waiting-for-arp.md
 [G9](G9-two-way-overflows-silently.md) covers two-way flows, framed streams and the host's other addresses. Another sender can still take the room between the question and the send. So if a batch leaves the socket over half full, its drops are read again.
 If they have risen, the batch is named `late`, and its sender counts it as missed. Test: `a_message_that_a_crowded_socket_may_have_dropped_is_not_confirmed`.
 Left: a kernel with no `udp_diag`, a listener at a group, and another sender that fills half the socket during one send.
+
+With no `udp_diag`, and at a group, the sender now counts the messages as `passed_on`, and not as `received`: see [O1](../limits/O1-no-listener-no-numbers.md). Those two cases were not played, and get no `lost` line.

@@ -28,8 +28,10 @@ When the *receiver* closes, or control changes hands, the sender's epoch ends at
 **Tests.** The expected failure demanded a number at the receiver, which no fix can give if the sender's host dies. `a_message_that_gets_no_number_is_among_those_that_its_sender_reports_as_unconfirmed` replaces it, for either end.
 `a_stop_confirms_only_what_the_receiver_has_numbered` has the last row, and `a_sender_that_stops_in_a_blackout_logs_what_was_never_confirmed` real processes.
 
-## What users still see
+## The numbers, told later
 
-| when | what happens | what to do |
-| --- | --- | --- |
-| An end stops while its peer cannot be reached | The epoch's last messages get no number | Take all from the receiver's `next` on as lost. The sender names them as unconfirmed |
+It needs no disk after all. Each end keeps its next number in [a note](../../decisions/notes.md), and the sender tells its own with the next epoch. The receiver reports the difference as `lost_after_end`, or `LostAfterEnd`.
+Tests: `program/last_numbers.rs`, with a killed receiver, and a sender that goes on, is stopped or is killed.
+
+**What stays.** Nobody can tell after a boot of either host, or if the two never meet again. Only the latest epoch is remembered, so one of another console in between loses it too.
+Frames have no such report, since the released manual lets none follow an epoch's end. In those cases all from the receiver's `next` on is lost, as before.

@@ -6,10 +6,12 @@ use std::process::Stdio;
 
 use hawser::{Endpoint, Epoch, Sender};
 use hawser_daemon::log::{Event, Numbers};
+use hawser_daemon::monitor::EndpointStatus;
 use hawser_proto::Role;
 use hawser_testkit::{TIMEOUT, eventually, reserve_address};
 use rustix::process::Signal;
 
+use crate::accounts::status;
 use crate::direct::{LONG, peer, receives, write_end};
 use crate::fixture::{Fixture, Program, Service};
 use crate::test_network::CONSOLE;
@@ -47,16 +49,10 @@ impl Console {
         Self { service, epoch: sender.wait_for_epoch(TIMEOUT).unwrap(), sender, _program }
     }
 
-    /// Sends so many, and waits until `counter` is at `total`.
-    fn send(&self, count: u64, fixture: &Fixture, (counter, total): (&str, u64)) {
+    /// Sends so many, and waits until its counters show that.
+    fn send(&self, count: u64, is_done: impl Fn(EndpointStatus) -> bool) {
         (0..count).for_each(|_| _ = self.sender.send(b"stop").unwrap());
-        eventually(counter, || {
-            let status =
-                fixture.command(&format!("status --json {}", self.service.pid())).output().unwrap();
-            serde_json::from_slice::<serde_json::Value>(&status.stdout).unwrap()["messages"]
-                [counter]
-                == total
-        });
+        eventually("they are counted", || is_done(status(self.service.pid())));
     }
 }
 
@@ -67,9 +63,9 @@ fn what_was_sent_to_a_dead_receiver_gets_its_numbers_however_the_sender_goes_on(
         let (_reader, crane) =
             (UdpSocket::bind(reader).unwrap(), fixture.start("endpoint crane.toml"));
         let mut console = Console::start(&fixture);
-        console.send(3, &fixture, ("peer_received", 3));
+        console.send(3, |it| it.messages.peer_received == 3);
         drop(crane);
-        console.send(7, &fixture, ("sent", 10));
+        console.send(7, |it| it.messages.sent == 10);
         let expected = Numbers { epoch: console.epoch, first: 3, count: 7 };
         if signal == Some(Signal::TERM) {
             console.service.stop(Signal::TERM);
@@ -89,9 +85,9 @@ fn a_program_hears_of_the_last_numbers_that_its_predecessor_never_had() {
     let (fixture, _) = files(Some("ring = true"));
     let crane = fixture.start("endpoint crane.toml");
     let console = Console::start(&fixture);
-    console.send(3, &fixture, ("peer_lost", 3));
+    console.send(3, |it| it.messages.peer_lost == 3);
     drop(crane);
-    console.send(7, &fixture, ("sent", 10));
+    console.send(7, |it| it.messages.sent == 10);
     let _crane = fixture.start("endpoint crane.toml");
     let endpoint = Endpoint::attach(fixture.runtime_directory().join("crane.sock")).unwrap();
     let mut events = endpoint.events().unwrap();
@@ -113,7 +109,7 @@ fn losses_that_waited_for_a_blocked_log_are_told_by_the_next_run() {
         let mut command = fixture.command("endpoint crane.toml");
         let mut crane = Program(command.stdout(log).stderr(Stdio::null()).spawn().unwrap());
         let console = Console::start(&fixture);
-        console.send(5, &fixture, ("peer_lost", 5));
+        console.send(5, |it| it.messages.peer_lost == 5);
         crane.signal(signal);
         eventually("it ends", || crane.has_ended());
         let _crane = fixture.start_logging("endpoint crane.toml", "log");

@@ -52,7 +52,7 @@ impl Senders {
         };
         let sender = &mut self.senders[index];
         if matches!(frame, StreamFrame::Accept { .. }) {
-            self.earlier_ends.forget(sender.name);
+            self.earlier_ends.handle_accept(now, sender.name);
         }
         match (frame, &sender.state) {
             (StreamFrame::Accept { deadline, .. }, State::Opening(_)) => {
@@ -217,10 +217,9 @@ impl Senders {
             // The peer would answer Stop to a closing Mark that came before the Open.
             let closing = sender.closing_until.is_some() && !sender.awaits_accept;
             frames.extend(sender.stream().map(|it| it.mark_frame(now, path, closing)));
-            if let Some(open) = sender.open_frame() {
-                frames.extend(self.earlier_ends.frame_of(sender.name));
-                frames.push(open);
-            }
+            let open = sender.open_frame();
+            frames.extend(self.earlier_ends.frame_of(now, sender.name, open.is_some()));
+            frames.extend(open);
             frames.extend(sender.upstream_frame());
         }
         frames.extend(self.closed.iter().map(|&Closed { number, mark, ref open, .. }| {

@@ -1,6 +1,6 @@
 # Z20. Anybody on the host can write to a gateway
 
-Status: open
+Status: a limit
 
 **Found by** a review of the manual, the tests and the journal (a model).
 
@@ -13,4 +13,4 @@ Any rule passes both or refuses both. To believe the first sender would give the
 
 **Not built.** A gateway could name its user. But a datagram has no credentials, and its socket may have closed before the service asks who owns it, so that would refuse honest programs that send once. The host's firewall sees the owner in time (`meta skuid`).
 
-[The README](../../../README.md#known-issues) lists it.
+[The manual](../../../docs/limits.md#security) says so.

@@ -57,10 +57,9 @@ A fourth review covered the proof again. It holds for the messages that draw no 
 
 **No fix is left** for the messages that draw no error.
 
-[The README](../../../README.md#known-issues) lists it.
+## The sender's count
 
-## What users still see
+The sender still counted such messages as `received`. Now the receiver says with each tally that it cannot see the application's socket, and the sender counts them as `passed_on`.
+Test: `what_only_left_for_another_host_is_not_counted_as_received`, at a gateway and in two-way UDP. A tunnel and a host with desks answer only for the way to that host, and still count as `received`.
 
-| when | what happens | what to do |
-| --- | --- | --- |
-| The application is on another host than its gateway | What is delayed or dropped beyond the gateway's interface has no number | Run Hawser on the application's host |
+[The manual](../../../docs/limits.md#what-no-transport-can-do) has what is left.

@@ -73,10 +73,10 @@ The others are expected failures now.
 
 By a black-box test, at 68912aa6. With a long deadline, all 5,347 messages that a suspension had outdated were named. The build before left out 505 of 1,600.
 
-[The README](../../../README.md#known-issues) lists it.
+## The package refuses the suspension
 
-## What users still see
+The proof covers a host that sleeps, but an endpoint's host need not. `sleep.target` now requires `hawser-awake.service`, which fails while an endpoint's unit is active.
+`the_units_work_under_a_real_systemd` reaches that target with no endpoint, and cannot with one. No real host was suspended.
+A second version of the frame was not built: it would help only programs that change, and those have the manual's recipe.
 
-| when | what happens | what to do |
-| --- | --- | --- |
-| An application keeps a `valid_until` while its host is suspended | That time does not run out | Ask the message's expiry |
+[The manual](../../../docs/limits.md#wrong-answers) has what is left.

@@ -1,11 +1,0 @@
-# Z15. A desk's splice breaks SRTP and RTX
-
-Status: open
-
-**Found by** a review of the manual, the tests and the journal (a model).
-
-**Fix.** Not tried yet.
-
-**Test.** None yet.
-
-[The README](../../../README.md#known-issues) lists it.
