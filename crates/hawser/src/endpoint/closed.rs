@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use hawser_proto::Time;
 use parking_lot::Mutex;
 
-use super::{Registry, Stream};
+use super::{Peer, Registry, Stream};
 
 /// Beyond so many, the oldest is left to its handles.
 const MOST_STREAMS: usize = 4_096;
@@ -39,6 +39,7 @@ impl ClosedStreams {
     pub fn remove(&self, stream: &Stream) {
         let mut state = self.0.lock();
         state.all.iter().position(|it| it == stream).map(|it| state.all.remove(it));
+        state.unsettled.retain(|it| it != stream);
     }
 
     /// Makes losses of the messages that nobody has read in time, so that their successors count them.
@@ -58,6 +59,16 @@ impl ClosedStreams {
 }
 
 impl Registry {
+    /// A peer that has gone for good has no next reader once its own queue is dropped. A queue that already has its
+    /// streams keeps them.
+    pub fn forget_if_gone(&self, peer: &Peer) {
+        if !self.peers.lock().contains_key(peer.name()) {
+            let mut state = self.closed.0.lock();
+            state.all.retain(|it| it.peer() != peer);
+            state.unsettled.retain(|it| it.peer() != peer);
+        }
+    }
+
     /// Call it when a queue has been made or dropped.
     pub fn find_queues_for_closed_streams(&self) {
         let all = self.closed.0.lock().all.clone();

@@ -164,6 +164,7 @@ impl Drop for Events {
             Vec::from_iter(self.peers.iter().map(Peer::registry).chain(self.endpoint.as_deref()));
         registries.dedup_by_key(|it| std::ptr::from_ref(*it));
         registries.into_iter().for_each(Registry::find_queues_for_closed_streams);
+        self.peers.iter().for_each(|it| it.registry().forget_if_gone(it));
     }
 }
 

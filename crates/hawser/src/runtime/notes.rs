@@ -188,6 +188,10 @@ impl NoteFile {
 
     fn open(name: String) -> Option<Self> {
         let file = open_boot_file(&name, true).ok().filter(|it| it.try_lock().is_ok())?;
+        if SharedMemory::of_own_file(file.as_fd(), 0, CHUNK).is_err() {
+            remove_boot_file(&name);
+            return None;
+        }
         let chunks = file.metadata().ok()?.len() as usize / CHUNK;
         let own = Self { file: Some((name, file)), slots: Mutex::default() };
         (0..chunks).try_for_each(|_| own.grow(&mut own.slots.lock()));
