@@ -1,7 +1,7 @@
 //! `hawsersink`: sends each buffer as one message.
 
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use gst::glib::{self, ParamSpec};
 use gst::prelude::*;
@@ -18,6 +18,8 @@ use crate::{HawserSink, LOG, pad_template, post_numbers, report};
 pub struct Sink {
     location: Mutex<Location>,
     encoder_name: Mutex<Option<String>>,
+    /// One of those two has been set since the start.
+    has_new_settings: AtomicBool,
     /// There is none until the application sets it.
     share: Mutex<Option<f64>>,
     /// No property needs this lock, so a handler of a notification may read them all.
@@ -64,6 +66,7 @@ impl Sink {
 
 impl BaseSinkImpl for Sink {
     fn start(&self) -> Result<(), gst::ErrorMessage> {
+        self.has_new_settings.store(false, Relaxed);
         let (element, location) = (self.obj(), self.location.lock().clone());
         let name = self.encoder_name.lock().clone();
         let encoder = name.map(|name| Encoder::find(element.upcast_ref(), &name));
@@ -91,7 +94,8 @@ impl BaseSinkImpl for Sink {
         let mut running = self.running.lock();
         let Running { sender, events, encoder, .. } =
             running.as_mut().ok_or(gst::FlowError::Flushing)?;
-        let outcome = sender.send(&buffer.map_readable().map_err(|_| gst::FlowError::Error)?);
+        let outcome =
+            sender.send_or_shed(&buffer.map_readable().map_err(|_| gst::FlowError::Error)?);
         while let Ok(event) = events.try_recv() {
             self.handle(event, encoder.as_ref());
         }
@@ -157,10 +161,14 @@ impl ObjectImpl for Sink {
     }
 
     fn set_property(&self, _: usize, value: &glib::Value, property: &ParamSpec) {
+        let set = |field: &mut Option<String>| {
+            let old = std::mem::replace(field, checked(value));
+            self.has_new_settings.fetch_or(old != *field, Relaxed);
+        };
         match property.name() {
-            "encoder" => *self.encoder_name.lock() = checked(value),
+            "encoder" => set(&mut self.encoder_name.lock()),
             "share" => *self.share.lock() = Some(checked(value)),
-            _ => *self.location.lock().field(property) = checked(value),
+            _ => set(self.location.lock().field(property)),
         }
     }
 
@@ -176,6 +184,21 @@ impl ObjectImpl for Sink {
 }
 
 impl ElementImpl for Sink {
+    /// A base sink starts on its way to `READY`, and its properties may still change there.
+    fn change_state(
+        &self,
+        change: gst::StateChange,
+    ) -> Result<gst::StateChangeSuccess, gst::StateChangeError> {
+        if change == gst::StateChange::ReadyToPaused
+            && (self.has_new_settings.load(Relaxed) || self.running.lock().is_none())
+            && let Err(error) = self.stop().and_then(|()| self.start())
+        {
+            self.post_error_message(error);
+            return Err(gst::StateChangeError);
+        }
+        self.parent_change_state(change)
+    }
+
     /// A base sink holds each buffer until its timestamp plus the pipeline's latency, so this one never learns
     /// that latency. A live buffer's timestamp has passed, so it leaves at once, and a file is still paced.
     fn send_event(&self, event: gst::Event) -> bool {

@@ -200,3 +200,40 @@ fn a_very_slow_path_is_checked_with_no_costs() {
         assert!(fixture.read("output").contains("too slow"));
     }
 }
+
+#[test]
+fn two_bare_streams_may_not_reach_one_socket_by_two_of_its_names() {
+    use crate::direct::{peer, receives, write_end};
+    let (fixture, role) = (crate::fixture::Fixture::new(), crate::test_network::CONSOLE);
+    let streams = [("a", "0.0.0.0:6000"), ("b", "127.0.0.1:6000")]
+        .map(|(name, to)| receives(name, to.parse().unwrap(), "").replace("framed = true", ""));
+    write_end(
+        &fixture,
+        "end.toml",
+        role,
+        &peer(role, "crane", 1, hawser_testkit::reserve_address(), &streams),
+    );
+    fixture.refuses("check end.toml", &["also sends to 127.0.0.1:6000"]);
+}
+
+#[test]
+fn a_linked_reload_reads_the_same_file_after_a_change_of_directory() {
+    use crate::direct::{peer, write_end};
+    let Some(()) = crate::namespace::on_own_host() else { return };
+    let (fixture, role) = (crate::fixture::Fixture::new(), crate::test_network::CONSOLE);
+    std::fs::create_dir(fixture.path("other")).unwrap();
+    for (file, name) in [("end.toml", "meant"), ("other/end.toml", "other")] {
+        let stream = "[[peer.send]]\nname = 'stop'\n".into();
+        write_end(
+            &fixture,
+            file,
+            role,
+            &peer(role, name, 1, hawser_testkit::reserve_address(), &[stream]),
+        );
+    }
+    std::env::set_current_dir(fixture.path("")).unwrap();
+    let endpoint = hawser::Endpoint::open("end.toml").unwrap();
+    std::env::set_current_dir("other").unwrap();
+    endpoint.reload().unwrap();
+    assert_eq!(endpoint.peers()[0].name(), "meant");
+}

@@ -69,12 +69,12 @@ pub use host::{Host, Isolated, System};
 pub use lineage::Lineage;
 pub use prefix::{Prefix, PrefixMap};
 pub use rtp::Rtp;
-#[cfg(feature = "internals")]
-pub use settings::source_for;
 pub use settings::{
     Direction, EndpointSettings, GatewaySettings, PathSocket, PeerSettings, RelaySettings,
     RingSettings, StreamSettings, TwoWayEnd,
 };
+#[cfg(feature = "internals")]
+pub use settings::{destination, source_for};
 pub use source::{Answers, EndpointSource};
 #[cfg(feature = "internals")]
 pub use switched::NOTE_DEADLINE;

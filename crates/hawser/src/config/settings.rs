@@ -229,6 +229,17 @@ pub(super) fn plain(mut address: SocketAddr) -> SocketAddr {
     address
 }
 
+/// Where a datagram to this address goes. The kernel takes "any address" for loopback.
+pub fn destination(address: SocketAddr) -> SocketAddr {
+    let mut address = plain(address);
+    address.set_ip(match address.ip() {
+        IpAddr::V4(Ipv4Addr::UNSPECIFIED) => Ipv4Addr::LOCALHOST.into(),
+        IpAddr::V6(Ipv6Addr::UNSPECIFIED) => Ipv6Addr::LOCALHOST.into(),
+        other => other,
+    });
+    address
+}
+
 /// One end of a pair of streams that carries UDP requests and their replies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TwoWayEnd {

@@ -102,6 +102,8 @@ impl Endpoint {
     /// Starts the peers of a file, as `hawser endpoint` does. The file's `gateway`, `ring` and `metrics` keys
     /// are ignored. It does not wait for the peers, nor over 200 ms for DNS names: a path that needs a slower one follows.
     pub fn open(file: impl AsRef<Path>) -> Result<Self, Error> {
+        // The working directory may change before a reload.
+        let file = std::path::absolute(&file).unwrap_or_else(|_| file.as_ref().into());
         let mut source = EndpointSource::read(file)?;
         let settings = source.resolve_promptly()?;
         let (peers, endpoint) = (settings.peers.clone(), Self::with_settings(settings)?);

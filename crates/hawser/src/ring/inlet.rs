@@ -4,9 +4,10 @@
 
 use hawser_proto::{Epoch, Seq, Time};
 
-use super::{Corrupt, Label, Reader, Ring};
+use super::{Corrupt, Label, MOST_SHED, Reader, Ring};
 use crate::now;
 use crate::runtime::Sink;
+use crate::runtime::backlog::StreamEvent;
 
 /// The most messages and bytes that one feed takes, so that a fast application cannot starve the others.
 const MOST_MESSAGES: usize = 512;
@@ -71,9 +72,14 @@ impl Inlet {
         let (now, until, mut unread) = (now(), self.reader.position() + MOST_BYTES, 0);
         let outcome = (0..MOST_MESSAGES).try_for_each(|_| {
             let label = if self.reader.position() < until { self.reader.pop() } else { Ok(None) };
-            let Label::Message { epoch, seq, sent_at, then } = label.map_err(Some)?.ok_or(None)?
-            else {
-                return Err(Some(Corrupt));
+            let (epoch, seq, count, times) = match label.map_err(Some)?.ok_or(None)? {
+                Label::Message { epoch, seq, sent_at, then } => {
+                    (epoch, seq, 1, Some((sent_at, then)))
+                }
+                Label::Event(epoch, StreamEvent::Shed { among, count: count @ 1..=MOST_SHED }) => {
+                    (epoch, among.start, count, None)
+                }
+                _ => return Err(Some(Corrupt)),
             };
             let Some((_, next)) = next.as_mut().filter(|it| it.0 == epoch) else {
                 note(Intook::Stale);
@@ -82,11 +88,12 @@ impl Inlet {
             if seq != *next {
                 return Err(Some(Corrupt));
             }
-            next.0 += 1;
-            let Some(message) = scratch.as_deref_mut() else {
-                unread += 1;
+            next.0 += count;
+            let Some((message, (sent_at, then))) = scratch.as_deref_mut().zip(times) else {
+                unread += count;
                 return Ok(());
             };
+            skip(sink, now, std::mem::take(&mut unread)).map(&mut note);
             self.reader.read_payload(message);
             let sent = sink.send_queued(now, sent_at, then.max(empty_at), message);
             let sent = sent.expect("the stream has an epoch");
@@ -97,9 +104,12 @@ impl Inlet {
             Ok(())
         });
         self.reader.release(self.reader.position());
-        if unread > 0 {
-            note(Intook::Shed(sink.skip(now, unread).expect("the stream has an epoch"), unread));
-        }
+        skip(sink, now, unread).map(note);
         outcome.err().flatten().map_or(Ok(()), Err)
     }
+}
+
+fn skip(sink: &mut Sink<'_>, now: Time, count: u64) -> Option<Intook> {
+    (count > 0)
+        .then(|| Intook::Shed(sink.skip(now, count).expect("the stream has an epoch"), count))
 }

@@ -35,6 +35,7 @@ const MISSED: u32 = 17;
 const TAKEN_LATE: u32 = 18;
 const CHECKED: u32 = 19;
 const LOST_AFTER_END: u32 = 20;
+const ACCOUNTED: u32 = 21;
 
 /// All of a record but a message's bytes. Times are on the service's clock.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,6 +53,8 @@ pub enum Label {
     },
     /// An epoch begins, or goes on from this number for an application that has just attached.
     NewEpoch(Epoch, Seq),
+    /// Earlier applications have had these later numbers of that epoch too.
+    Accounted(Range<Seq>),
     /// Any other event, and the stream's latest epoch.
     Event(Epoch, StreamEvent),
     /// The clock bound was too generous.
@@ -97,6 +100,7 @@ impl Label {
                 (kind, epoch, [numbers.start.0, numbers.end.0, late.unwrap_or(0)])
             }
             Self::Checked(epoch, until) => (CHECKED, epoch, [until.as_nanos(), 0, 0]),
+            Self::Accounted(ref it) => (ACCOUNTED, Epoch(0), [it.start.0, it.end.0, 0]),
             Self::NewEpoch(epoch, next) => (NEW_EPOCH, epoch, [next.0, 0, 0]),
             Self::Event(epoch, ref event) => {
                 let (kind, values) = encode_event(event);
@@ -120,6 +124,7 @@ impl Label {
             }
             NEW_EPOCH => Self::NewEpoch(epoch, Seq(first)),
             CHECKED => Self::Checked(epoch, time(first)),
+            ACCOUNTED if first <= second => Self::Accounted(Seq(first)..Seq(second)),
             SPELL => Self::Spell(Stamp { word: first, mask: second }),
             kind @ (MISSED | TAKEN_LATE) if first <= second => {
                 let late = (kind == TAKEN_LATE).then_some(third);
@@ -261,7 +266,7 @@ mod tests {
 
     #[test]
     fn every_kind_reads_back_and_writes_the_same_words_again() {
-        let used: [[u64; 3]; 20] = [
+        let used: [[u64; 3]; 21] = [
             [3, 4, 5],
             [3, 9, 2],
             [3, 9, 0],
@@ -282,13 +287,15 @@ mod tests {
             [3, 9, 2],
             [3, 0, 0],
             [3, 9, 5],
+            [3, 9, 0],
         ];
         for (kind, [first, second, third]) in (1..).zip(used) {
-            let epoch = if [CORRECTION, SPELL].contains(&(kind as u32)) { 0 } else { 77 };
+            let epoch =
+                if [CORRECTION, SPELL, ACCOUNTED].contains(&(kind as u32)) { 0 } else { 77 };
             let words = [kind | 12 << 32, epoch, first, second, third];
             let (label, len) = Label::decode(words).unwrap();
             assert_eq!(label.encode(len), words, "{label:?}");
         }
-        assert_eq!([0, 21].map(|kind| Label::decode([kind, 0, 0, 0, 0])), [None, None]);
+        assert_eq!([0, 22].map(|kind| Label::decode([kind, 0, 0, 0, 0])), [None, None]);
     }
 }

@@ -7,6 +7,7 @@
 //! | `bell` | which streams have new records, and who must be woken |
 //! | `inlet` | from a ring of messages to a send stream |
 //! | `spells` | how a reader learns that control has changed |
+//! | `tally` | which numbers the programs have had |
 //! | [`socket`] | how an application asks `hawser endpoint` for a stream |
 //!
 //! Either side may find anything in the memory. Each word is read once, and is checked before it is used.
@@ -43,6 +44,7 @@ mod label;
 mod queue;
 pub mod socket;
 mod spells;
+mod tally;
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
@@ -58,6 +60,7 @@ pub use self::label::{Label, Miss};
 use self::queue::OVERHANG;
 pub use self::queue::{Corrupt, Reader, Ring, Writer};
 pub use self::spells::{PeerReaders, SpellReaders, SpellTable, SpellWord, Stamp};
+pub use self::tally::Tally;
 use crate::config::{DEFAULT_DEADLINE, Direction};
 
 /// A receive stream's misses still count for so long after its end and its deadline, since a reader may keep a message.
@@ -71,6 +74,8 @@ pub const SEND_RING: usize = 1 << 20;
 const EVENT_RING: usize = 1 << 16;
 /// The same for the ring in which an application names the messages that it has missed.
 const MISS_RING: usize = 1 << 18;
+/// One record of an application sheds at most so many messages.
+pub(crate) const MOST_SHED: u64 = 1 << 16;
 /// The page at the start, with the positions and the [`Word`]s.
 const HEADER: usize = 4096;
 

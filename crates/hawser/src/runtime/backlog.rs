@@ -125,6 +125,12 @@ impl Backlog {
         }
     }
 
+    /// Whether it reports any lost or late message.
+    pub fn has_misses(&self) -> bool {
+        use StreamEvent::{Late, Lost, LostAfterEnd};
+        self.records.iter().any(|it| matches!(it.event, Lost { .. } | Late(_) | LostAfterEnd(..)))
+    }
+
     /// The oldest record.
     pub fn front(&self) -> Option<&Record> {
         self.records.front()

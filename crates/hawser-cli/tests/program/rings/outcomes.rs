@@ -162,3 +162,32 @@ fn a_service_that_stops_names_what_it_leaves_in_a_ring() {
     let among = hawser_daemon::log::Numbers { epoch, first: 2, count: 3 };
     assert!(pair.crane.last_events().contains(&Logged::LeftUnread { among, unread: 3 }));
 }
+
+#[test]
+fn the_next_program_hears_of_what_was_lost_before_two_reloads() {
+    let pair = Pair::new(&[("video", "")]);
+    let (_console, sender, epoch) = pair.sender("video");
+    send(&sender, 0..20, 0);
+    arrive(&pair.crane, 20);
+    for keys in ["deadline = '21s'", "deadline = '22s'"] {
+        pair.rewrite(CRANE, &[("video", keys)]);
+        pair.crane.reload().unwrap();
+    }
+    let (_crane, mut receiver) = pair.receiver("video");
+    assert_eq!([(); 2].map(|()| next(&mut receiver)), [Event::NewEpoch(epoch), Event::Lost(0..20)]);
+    assert!(matches!(next(&mut receiver), Event::EpochEnded { next: 20, .. }));
+}
+
+#[test]
+fn what_is_shed_at_a_full_ring_is_a_numbered_loss() {
+    let pair = Pair::new(&[("video", "deadline = '2s'")]);
+    let ((_console, sender, _), (_crane, mut receiver)) =
+        (pair.sender("video"), pair.receiver("video"));
+    meet(&sender, &mut receiver);
+    pair.console.signal(Signal::STOP);
+    (0..3_000)
+        .for_each(|seq| assert_eq!(sender.send_or_shed(&message(seq, 1_200)).unwrap().seq, seq));
+    pair.console.signal(Signal::CONT);
+    send(&sender, 3_000..3_001, 0);
+    assert_ne!(read(&mut receiver, 0..3_001).lost, []);
+}

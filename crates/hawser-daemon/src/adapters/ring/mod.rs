@@ -137,7 +137,10 @@ impl RingAdapter {
         };
         let outcome = match (question, entry.outflow.holder(), &mut entry.inflow) {
             (Question::Attach(_), Some(holder), _) => Answer::Taken(holder.clone()),
-            (Question::Attach(attachment), None, _) => entry.attach(attachment),
+            (Question::Attach(attachment), None, _) => {
+                entry.inherit(&self.places);
+                entry.attach(attachment)
+            }
             (Question::Bind(id, bell), Some(holder), Some(_)) if holder.id == id => {
                 waiting.push(key);
                 let slot = self.lines.add(id, bell, key, &self.poller);
@@ -287,6 +290,10 @@ impl Adapter for RingAdapter {
             self.places.remove(&entry.place);
             entry.outflow.close();
             if entry.inflow.is_none() {
+                entry.inherit(&self.places);
+                if let Some(unread) = entry.outflow.take_unread() {
+                    self.places.keep_unread(&entry.place.name, unread);
+                }
                 let outflow = std::mem::replace(&mut entry.outflow, Outflow::of_send_stream());
                 self.places.follow_ended(entry.place.clone(), outflow, entry.counted.get());
             }
@@ -407,6 +414,12 @@ impl Drop for RingAdapter {
 }
 
 impl Entry {
+    fn inherit(&mut self, places: &Places) {
+        if let Some(unread) = places.take_unread(&self.place.name) {
+            self.outflow.inherit(unread);
+        }
+    }
+
     fn attach(&mut self, attachment: Attachment) -> Answer {
         let next = self.inflow.as_mut().and_then(|it| it.attach(&attachment.memory));
         self.outflow.attach(attachment, next);

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use hawser::ring::{Label, Miss, Word};
+use hawser::ring::{Label, Miss, Tally, Word};
 use hawser::runtime::Bond;
 use hawser::runtime::backlog::{Backlog, Record, StreamEvent, only};
 use hawser::stats::Failures;
@@ -25,9 +25,12 @@ use crate::log::{Event as Logged, Numbers};
 
 /// The misses of earlier epochs get so many lines at once. Beyond that, one line stands for several runs.
 const EARLIER_LINES: usize = 8;
+/// So many separate runs of an unordered stream fit into a new ring, with room to spare.
+const MOST_GREETED_RUNS: usize = 12_000;
 
 pub(super) struct Outflow {
     client: Option<Client>,
+    has_had_client: bool,
     /// The stream's latest epoch, and whether that goes on.
     epoch: Epoch,
     is_live: bool,
@@ -61,12 +64,14 @@ struct Earlier(Vec<(Epoch, Range<Seq>, u64)>);
 #[derive(Default)]
 struct Context {
     controller: Option<StreamEvent>,
-    /// The epoch, and the number after the highest that is accounted for.
-    epoch: Option<(Epoch, Seq)>,
+    epoch: Option<Tally>,
     /// The target rate, or that the stream is refused.
     sending: Option<ConnectionEvent>,
     is_link_down: bool,
 }
+
+/// What no application has read of a receive stream that has ended.
+pub(super) struct Unread(Context, Backlog);
 
 impl Outflow {
     pub fn of_send_stream() -> Self {
@@ -74,6 +79,7 @@ impl Outflow {
         Self {
             client,
             epoch: Epoch(0),
+            has_had_client: false,
             is_live: false,
             backlog,
             context,
@@ -104,14 +110,18 @@ impl Outflow {
 
     /// `next` is a send stream's next number.
     pub fn attach(&mut self, attachment: Attachment, next: Option<Seq>) {
-        let Context { ref controller, epoch, sending, is_link_down } = self.context;
+        let Context { ref controller, ref epoch, sending, is_link_down } = self.context;
         let controller = controller.clone().map(|it| Label::Event(Epoch(0), it));
         let of_event = |it| Label::Event(Epoch(0), StreamEvent::Connection(it));
-        let epoch = epoch.map(|(epoch, first)| Label::NewEpoch(epoch, next.unwrap_or(first)));
+        let runs = epoch.iter().flat_map(|it| &it.beyond).take(MOST_GREETED_RUNS);
+        let runs = runs.map(|(&start, &end)| Label::Accounted(start..end));
+        let epoch = epoch.as_ref().map(|it| Label::NewEpoch(it.epoch, next.unwrap_or(it.next)));
         let link = is_link_down.then_some(ConnectionEvent::LinkDown);
         let greeting = [controller, epoch, sending.map(of_event), link.map(of_event)];
-        let client = self.client.insert(Client::new(attachment, greeting.into_iter().flatten()));
+        let client =
+            self.client.insert(Client::new(attachment, greeting.into_iter().flatten().chain(runs)));
         client.set_epoch(self.is_live.then_some(self.epoch));
+        self.has_had_client = true;
         self.receiving.iter_mut().for_each(|it| it.taken.begin());
         self.tell_deadline();
         self.flush();
@@ -129,6 +139,20 @@ impl Outflow {
             receiving.has_ended = true;
             receiving.ledger.maintain();
             receiving.ledger.log.flush();
+        }
+    }
+
+    /// Takes its events, if it has no application and they report any miss.
+    pub fn take_unread(&mut self) -> Option<Unread> {
+        (self.client.is_none() && self.backlog.has_misses())
+            .then(|| Unread(std::mem::take(&mut self.context), std::mem::take(&mut self.backlog)))
+    }
+
+    /// Puts those of its predecessor before its own, unless an application has read any of these.
+    pub fn inherit(&mut self, Unread(context, mut backlog): Unread) {
+        if self.receiving.is_some() && !self.has_had_client {
+            std::iter::from_fn(|| self.backlog.pop()).for_each(|it| backlog.push(it));
+            (self.context, self.backlog) = (context, backlog);
         }
     }
 
@@ -291,7 +315,7 @@ impl Outflow {
             }
             Progress::RanOut(epoch, seq) => receiving.lose(epoch, seq),
             Progress::Released(Listed::Message(epoch, seq)) => {
-                self.context.account_for(only(seq).end);
+                self.context.account_for(only(seq));
                 receiving.take(epoch, seq);
             }
             Progress::Released(Listed::Record(record)) => self.context.apply(&record.event),
@@ -402,17 +426,17 @@ impl Earlier {
 }
 
 impl Context {
-    fn account_for(&mut self, end: Seq) {
-        self.epoch.iter_mut().for_each(|(_, next)| *next = end.max(*next));
+    fn account_for(&mut self, numbers: Range<Seq>) {
+        self.epoch.iter_mut().for_each(|it| it.add(numbers.clone()));
     }
 
     fn apply(&mut self, event: &StreamEvent) {
         match *event {
             StreamEvent::NamedController(..) => self.controller = Some(event.clone()),
-            StreamEvent::Lost { ref among, .. } => self.account_for(among.end),
+            StreamEvent::Lost { ref among, .. } => self.account_for(among.clone()),
             StreamEvent::Connection(event) => match event {
                 ConnectionEvent::NewEpoch(epoch) => {
-                    (self.epoch, self.sending) = (Some((epoch, Seq(0))), None)
+                    (self.epoch, self.sending) = (Some(Tally::new(epoch, Seq(0))), None)
                 }
                 ConnectionEvent::EpochEnded { .. } => (self.epoch, self.sending) = (None, None),
                 ConnectionEvent::TargetRate(_) | ConnectionEvent::Refused => {
@@ -501,6 +525,19 @@ mod tests {
             assert_eq!(take(&mut outflow, &mut second), [[3, 5]], "{ends_first}");
             assert_eq!(outflow.failures().late, 3);
         }
+    }
+
+    #[test]
+    fn the_next_program_of_an_unordered_stream_learns_of_its_gaps() {
+        let mut outflow = in_an_epoch();
+        let mut first = attach(&mut outflow);
+        [0..5, 10..15].into_iter().for_each(|it| deliver(&mut outflow, it));
+        take(&mut outflow, &mut first);
+        outflow.detach();
+        let mut second = attach(&mut outflow);
+        second.look().unwrap();
+        let greeting = Vec::from_iter(std::iter::from_fn(|| second.pop().unwrap()));
+        assert_eq!(greeting, [Label::NewEpoch(EPOCH, Seq(5)), Label::Accounted(Seq(10)..Seq(15))]);
     }
 
     #[test]

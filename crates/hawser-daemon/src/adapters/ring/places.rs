@@ -13,7 +13,11 @@ use hawser_io::Waker;
 use parking_lot::Mutex;
 
 use super::ended::EndedRings;
+use super::outflow::Unread;
 use super::session::Session;
+
+/// So many ended streams keep their unread events. The log has their misses in any case.
+const MOST_UNREAD: usize = 1 << 14;
 
 /// A peer's name, and that of one of its streams.
 pub(super) type Name = (String, String);
@@ -23,6 +27,8 @@ pub(super) type Name = (String, String);
 pub(super) struct Places {
     running: Arc<Mutex<HashMap<Name, Arc<Place>>>>,
     pub ended: Arc<EndedRings>,
+    /// It waits for the next application of that name.
+    unread: Arc<Mutex<HashMap<Name, Unread>>>,
 }
 
 /// One stream, from its start to its end.
@@ -104,6 +110,18 @@ impl Places {
         let Some(place) = running.get(name) else { return false };
         place.inherited.lock().iter_mut().zip(misses).for_each(|(sum, more)| *sum += more);
         true
+    }
+
+    pub fn keep_unread(&self, name: &Name, unread: Unread) {
+        let mut all = self.unread.lock();
+        if all.len() >= MOST_UNREAD {
+            all.extract_if(|_, _| true).next();
+        }
+        all.insert(name.clone(), unread);
+    }
+
+    pub fn take_unread(&self, name: &Name) -> Option<Unread> {
+        self.unread.lock().remove(name)
     }
 
     /// It leaves a successor of the same name.

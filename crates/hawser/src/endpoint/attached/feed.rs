@@ -4,8 +4,6 @@
 //! before it is returned. That tells the service that it has been handed over. The clock is read after that, so a message
 //! that the service finds unreleased at its deadline is surely a loss.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
@@ -13,7 +11,9 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 use hawser_proto::{ConnectionEvent, Correction, Epoch, Event, Seq, Time, TimeDelta};
 
 use crate::endpoint::unread::{Header, Unread, is_too_late};
-use crate::ring::{Bell, Corrupt, Label, Reader, Ring, Sleeper, Stamp, StreamMemory, Word, Writer};
+use crate::ring::{
+    Bell, Corrupt, Label, Reader, Ring, Sleeper, Stamp, StreamMemory, Tally, Word, Writer,
+};
 use crate::runtime::backlog::{StreamEvent, only};
 
 /// Reads what the service writes.
@@ -27,7 +27,7 @@ pub(in crate::endpoint) struct Feed {
     /// The last [`Word::VoidBefore`] that it has acted on.
     voided: u64,
     released: u64,
-    /// The messages of the present epoch that it has read of.
+    /// The messages of the present epoch that it has read of. If the service dies, this says how that has ended.
     tally: Option<Tally>,
     /// Where a receive stream names the messages that it has missed.
     misses: Writer,
@@ -52,14 +52,6 @@ pub(in crate::endpoint) struct Doorbell {
 pub(super) struct WorkerBell {
     pub bell: Bell,
     pub waker: OwnedFd,
-}
-
-/// If the service dies, this says how its epoch has ended.
-struct Tally {
-    epoch: Epoch,
-    /// Every number before this is accounted for, and so are these ranges of an unordered stream.
-    next: Seq,
-    beyond: BTreeMap<Seq, Seq>,
 }
 
 impl Feed {
@@ -127,6 +119,7 @@ impl Feed {
                 Some(Label::Checked(epoch, until)) => {
                     unread.checks.pass(epoch, until.minus_nanos(self.ahead))
                 }
+                Some(Label::Accounted(_)) => {}
                 Some(Label::Miss(_)) => return Err(Corrupt),
                 Some(Label::Message { epoch, seq, sent_at, then }) => {
                     let [sent_at, valid_until] =
@@ -232,12 +225,11 @@ impl Feed {
         let label = self.reader.pop()?.map(|it| self.with_name(it));
         match (&label, &mut self.tally) {
             (&Some(Label::Message { seq, .. }), Some(tally)) => tally.add(only(seq)),
-            (Some(Label::Event(_, StreamEvent::Lost { among, .. })), Some(tally)) => {
-                tally.add(among.clone())
-            }
-            (&Some(Label::NewEpoch(epoch, next)), tally) => {
-                *tally = Some(Tally { epoch, next, beyond: BTreeMap::new() })
-            }
+            (
+                Some(Label::Event(_, StreamEvent::Lost { among, .. }) | Label::Accounted(among)),
+                Some(tally),
+            ) => tally.add(among.clone()),
+            (&Some(Label::NewEpoch(epoch, next)), tally) => *tally = Some(Tally::new(epoch, next)),
             (
                 Some(Label::Event(_, StreamEvent::Connection(ConnectionEvent::EpochEnded { .. }))),
                 tally,
@@ -245,20 +237,6 @@ impl Feed {
             _ => {}
         }
         Ok(label)
-    }
-}
-
-impl Tally {
-    fn add(&mut self, Range { start, mut end }: Range<Seq>) {
-        while let Some((&first, &last)) = self.beyond.range(start..=end).next() {
-            self.beyond.remove(&first);
-            end = end.max(last);
-        }
-        match self.beyond.range_mut(..start).next_back() {
-            _ if start <= self.next => self.next = self.next.max(end),
-            Some((_, before)) if *before >= start => *before = end.max(*before),
-            _ => _ = self.beyond.insert(start, end),
-        }
     }
 }
 
@@ -294,6 +272,15 @@ impl Outlet {
         is_taken
     }
 
+    /// See [`Writer::push_urgent`].
+    pub fn push_urgent(&mut self, label: &Label) -> bool {
+        let is_taken = self.writer.push_urgent(label);
+        if self.writer.publish() {
+            self.doorbell.ring();
+        }
+        is_taken
+    }
+
     pub fn note_refused(&self) {
         self.memory.word(Word::Refused).fetch_add(1, Relaxed);
     }
@@ -310,6 +297,8 @@ impl Doorbell {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use super::*;
     use crate::config::Direction;
     use crate::endpoint::account::Account;
