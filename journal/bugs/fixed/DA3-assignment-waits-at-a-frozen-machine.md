@@ -14,4 +14,4 @@ Found by the outside test of desks (a model).
 
 **Test.** `an_assignment_that_may_have_waited_for_a_frozen_host_undoes_none_of_another_host` and `an_assignment_that_is_delayed_undoes_no_later_one_of_its_desk_or_its_crane`. Both failed before the fix.
 
-**What no fix can mend.** If only the link was cut, the host gets the same packets as from a client that has just begun: a repeated SYN does not say so, and TLS starts after it. Only a date helps, and to demand one would refuse every client of 0.3. [The manual](../../../docs/limits.md#what-no-transport-can-do) lists it.
+**What no fix can mend while a request needs no date.** If only the link was cut, the host gets the same packets as from a client that has just begun: a repeated SYN does not say so, and TLS starts after it. Only a date helps, and to demand one would refuse every client of 0.3. [The manual](../../../docs/limits.md#what-no-transport-can-do) lists it.

@@ -10,4 +10,4 @@ Found by the outside test of control (a model), as a lead.
 
 **Fix.** It starts for each peer within a millisecond of that peer's start, and only then awaits any outcome.
 
-**Test.** `handover-ld1` of the system tests.
+**Test.** `handover-ld1` of the system tests. It failed before the fix.

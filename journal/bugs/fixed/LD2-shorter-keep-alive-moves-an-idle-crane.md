@@ -10,4 +10,4 @@ Found by the outside test of control (a model), as a lead.
 
 **Fix.** The crane's record in memory has the longest interval that its controller may still expect, and the silence counts from that.
 
-**Test.** `handover-ld2` of the system tests.
+**Test.** `handover-ld2` of the system tests. It failed before the fix.

@@ -13,6 +13,8 @@ Status: a limit
 
 The disk has nothing on term 9 in either. A boot's id in the term shows only that it is another boot's, in both. A comparison of ages would tell them apart, but clocks [stand still in a frozen machine](../../../docs/clocks.md#hidden-pauses), so the take can look younger in both. To go on in the first is to go on in the second, so the crane stops.
 
+A right clock is behind the last term too, for a second after each of several commands in one second. A crane that boots and is taken so soon meets the same choice.
+
 **Test.** `no_console_that_comes_back_gets_a_crane_that_was_taken_with_its_clock_behind` allows one stop, and no more.
 
 [The manual](../../../docs/limits.md#what-no-transport-can-do) lists it.

@@ -88,7 +88,7 @@ def sequences(group: str, module: ModuleType) -> Iterator[Case]:
         words += "; NOTE too starved to judge" * (is_timed and not held)
         return Outcome(findings, words, ["its-promise"] * is_timed, Rig.record)
 
-    for name in filter(re.compile(r"h\d|control_").match, vars(module)):
+    for name in filter(re.compile(r"(h|ld)\d|control_").match, vars(module)):
         yield Case(f"{group}-{name.replace('_', '-')}", 0, partial(play, name), 30 if "h5" in name else 5, 0.3)
 
 

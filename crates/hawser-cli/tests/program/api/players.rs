@@ -87,6 +87,24 @@ fn the_source_is_kept_in_the_named_state_directory_and_outlasts_an_old_or_empty_
 }
 
 #[test]
+fn a_desk_that_has_lost_its_disk_and_its_memory_sends_from_the_same_port() {
+    let Some(mut site) = Site::start() else { return };
+    let sender = |site: &Site| {
+        site.show(&rtp(96, 1, 1, b"SSRC"));
+        site.camera.send_to(&rtp(96, 2, 2, b"SSRC"), "127.0.0.1:7300").unwrap();
+        eventually("it is shown", || site.screen.peek_from(&mut []).is_ok());
+        site.screen.recv_from(&mut []).unwrap().1
+    };
+    let before = sender(&site);
+    eventually("it is saved", || site.terminal.port.0.path(DESK).with_extension("state").exists());
+    site.restart_desk(|it| {
+        it.port.0.boot();
+        fs::remove_dir_all(it.port.0.path(DESK).with_extension("state")).unwrap();
+    });
+    assert_eq!(sender(&site), before);
+}
+
+#[test]
 fn a_sounds_clock_goes_on_at_its_own_rate_across_a_restart() {
     let Some(mut site) = Site::start() else { return };
     let (began, mut last) = (Instant::now(), (Instant::now(), 0));
