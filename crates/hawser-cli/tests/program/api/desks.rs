@@ -186,6 +186,31 @@ fn no_command_of_the_old_desk_waits_in_a_cranes_ring_after_an_assignment() {
 }
 
 #[test]
+fn no_command_of_the_old_desk_waits_in_a_linked_crane_after_an_assignment() {
+    let slew = "name = 'slew'\nfrom = 'centre'\ndeadline = '20s'\ncrane_gateway = '127.0.0.1:7304'
+        desk_gateway = '127.0.0.1:7404'\n[[stream]]\nname = 'video'";
+    let Some(mut terminal) = Terminal::start_with_first_stream(slew) else { return };
+    terminal.crane.stop(Signal::TERM);
+    let crane =
+        hawser::Endpoint::open(terminal.port.0.path("fleet/cranes/crane-0007.toml")).unwrap();
+    let mut slew = crane.peers()[0].receiver("slew").unwrap();
+    let joystick = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let write = || joystick.send_to(b"left", "127.0.0.1:7414").unwrap();
+    let mut has = |wanted: fn(&hawser::Event) -> bool| {
+        std::iter::from_fn(|| slew.try_recv().ok()).any(|it| wanted(&it))
+    };
+    let is_command = |it: &hawser::Event| matches!(it, hawser::Event::Message(_));
+    eventually("it has a session", || has(|it| matches!(it, hawser::Event::NewEpoch(_))));
+    terminal.assign(1, "control");
+    eventually("the first desk is obeyed", || write() > 0 && has(is_command));
+    write();
+    // This is enough for the command to reach the crane, if the machine lets it.
+    thread::sleep(Duration::from_millis(300));
+    terminal.assign(2, "control");
+    assert!(!has(is_command));
+}
+
+#[test]
 fn the_commands_for_cranes_do_not_reach_a_desk() {
     let Some(terminal) = Terminal::start() else { return };
     let host = "fleet/centres/north/north-1.toml";
