@@ -30,7 +30,7 @@ Here the cut comes just before a keyframe of the size that was told.
 Under `lean` with a deadline of 60 ms, the one keyframe that the cut meets still lost about half of its 19 messages in two seeds of six. That policy has no time to react there.
 
 **The frame that a cut meets is less safe at 60 ms, whatever its size.** The test first counted it, and failed with 21 missed of 7,995. Over 60 seeds, frames of 5, 19, 28 and 38 messages lost some of them
-in 4, 3, 2 and 4 cuts, and no later keyframe lost any. So no smaller limit would help, and the test leaves that one frame out at this deadline. The scheduler was not changed, and [K15](../bugs/open/K15-the-keyframe-that-a-cut-meets.md) keeps the first form.
+in 4, 3, 2 and 4 cuts, and no later keyframe lost any. So no smaller limit would help, and the test leaves that one frame out at this deadline. The scheduler was not changed, and [K15](../bugs/fixed/K15-the-keyframe-that-a-cut-meets.md) keeps the first form.
 
 **It is cautious.** Streams are taken to send their bursts together, and the two radios to carry a copy each, although they could share a burst at a greater loss.
 

@@ -41,7 +41,7 @@ Each has a test that failed first.
 
 | test | verdict |
 | --- | --- |
-| `keyframes_of_the_largest_burst_...` | was weaker. Its first form is back, as [K15](../bugs/open/K15-the-keyframe-that-a-cut-meets.md), and misses the same 21 of 7,995 |
+| `keyframes_of_the_largest_burst_...` | was weaker. Its first form is back, as [K15](../bugs/fixed/K15-the-keyframe-that-a-cut-meets.md), and misses the same 21 of 7,995 |
 | `an_old_term_never_beats_...` | had lost its exact list of controllers, which is back |
 | `no_console_that_comes_back_...`, `another_id_that_runs_beside_...`, `removing_the_list_...` | each now expects a stop where the crane went on. That is the stated cost of the design, and none admits a wrong console |
 | `a_port_stays_bound_for_two_minutes_...` | weaker, by design: a port was also bound during its rest, and now another program may get it then |

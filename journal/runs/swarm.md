@@ -451,7 +451,7 @@ So were the second runs that compare with no faults, or with a stream alone. Tha
 | --- | --- | --- |
 | 1500009371, 1500039799 | a stall | [S21](../bugs/fixed/S21-predicted-queue-hides-a-new-receiver.md), fixed |
 | 1500013937 | a slow resumption | [S22](../bugs/fixed/S22-burst-while-a-restart-is-refused.md), fixed |
-| 1500021174 | a stall | [S23](../bugs/open/S23-burst-after-a-long-outage.md), open |
+| 1500021174 | a stall | [S23](../bugs/fixed/S23-burst-after-a-long-outage.md), open |
 | 1500037383 | half missed after healing | [S24](../bugs/fixed/S24-gap-repairs-of-mixed-sizes.md), fixed |
 | 1500016748, 1500021805 | late reports | The rest of S9: the last path is a radio of about 0.1 Mbit/s, and a little data beside the control packets fills it |
 | 1500033144 | late reports | The rest of S8: the last path falls at once to a quarter of what is sent on it |

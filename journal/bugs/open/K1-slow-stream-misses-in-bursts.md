@@ -121,6 +121,8 @@ By reading only, a separate review found `liar` as strict as before fdb36bb2. It
 A separate review played 24 cuts with four or eight light streams on shared radios of 1 to 8 Mbit/s. In most, each stream was told the whole radio's rate. 10 missed over 0.1%, against 15 at 05bc39f0.
 Five missed more than before, by up to 15 of 6,400 messages. The largest loss had eight streams that were each told 1 Mbit/s of a radio of 4. Nothing was changed.
 
+**Since c538f867** there was no time for a further attempt.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

@@ -89,6 +89,12 @@ These are percent missed in the simulator, with the fibre cut, far relays and fa
 
 None reaches 0.1%, so none was kept. With `target_miss = 0.00001`, which fills both radios, the first row missed 0.20% and the last 0.096%. Such a frame takes much of the encoding window to send, so its repeat probably leaves within the same fade.
 
+**With edge relays,** the hop repairs of a large frame now begin early enough for all to leave. In fades of 20 ms, one camera of 900 packets and 30 frames a second missed 0.116%, and now about 0.06%. One of 2,000 and 60 missed 0.101%, and now about 0.07%.
+Those are eight streams of 30 s on one seed. `the_last_repairs_of_a_large_frame_all_leave_in_time` is the test. Relays do not do that: it cost two scenarios with short queues more misses.
+
+**Also tried:** copies and sparse repairs in place of dense ones, where only the slower radio overflows. With 1,400 packets and 30 frames and far relays, fades of 10 ms then cost 0.14 to 0.20% in place of 0.31%, and those of 20 ms 0.4% in place of 0.67%.
+But bursts of 20 packets cost 0.03 to 0.06% in place of 0.012%, and one form 0.22% with edge relays. None reaches 0.1%, so none was kept. Expected to fail: `open/k10-one-camera-with-large-frames.toml`.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

@@ -81,6 +81,8 @@ Take the file of `found/k12-*` with 8 s, and give 5G `burst_packets = 20`. Let t
 So this breaks P27 beside a radio that loses only 5%, and needs no hostile relay. In the run that was checked, each miss was a numbered loss. It is now [K13](K13-brief-loss-under-a-budget.md).
 A lead: `can_carry` ignores bursts, so such a radio counts as a replacement, and the healed path is never forgiven.
 
+**Since c538f867** there was no time for a further attempt.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

@@ -30,6 +30,8 @@ So does `steady::frames_keep_their_spacing_through_a_fibre_cut` with no claims. 
 
 **Tests.** Each file has a ceiling in `known-failures.txt`. `HAWSER_SEEDS=64 HAWSER_FILES=NAME scripts/test --test folders -- --nocapture` prints each seed's figure, and `hawser sim FILE --seed N` replays one.
 
+**Since c538f867** there was no time for a further attempt.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

@@ -100,6 +100,8 @@ Source files are under `crates/hawser-proto/src/connection/`, and scenario files
 
 The mixes of [the second attack on K4](../fixed/K4-light-low-priority-stream-misses.md) include transfers. Those that fit miss as much as at 05bc39f0. Those that do not fit miss 12.2% in place of 11.6%, and 48% in place of 46% with low priority.
 
+**Since c538f867** there was no time for a further attempt.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

@@ -17,6 +17,8 @@ So it would have passed by luck, and TCP can get less. Without the test for grow
 
 The first figures are of 2b92335. Source files are under `crates/hawser-proto/src/`. `open/` is in `crates/hawser-sim/tests/`.
 
+**Since c538f867** there was no time for a further attempt.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

@@ -16,6 +16,8 @@ Status: open
 
 The first figures are of 2b92335. `open/` is in `crates/hawser-sim/tests/`.
 
+**Since c538f867** there was no time for a further attempt.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

@@ -10,9 +10,15 @@ Status: fixed in part
 
 **Fix.** [Both are mended](../../decisions/forwarding-out-of-order.md), and `repairs_leave_the_time_that_the_receiver_needs_to_pass_messages_on` keeps 99.9% in virtual time. The first case's cranes are now told a `largest_burst` of 8 kB, and that their frames do not survive a cut.
 
-**What is left.** The first case still missed 0.35%, in one run on a busy machine: 0.09 to 0.11% in bursts, and 0.4 to 0.85% in fades. In three runs side by side, with fades only, this build missed 0.35%, the one before 0.51%, and the control 0.12%.
-The hosts lost next to nothing. The desks gave up at true ages of 52 to 55 ms, so the two clock bounds together take about 5 ms. The microwave's copies need about as long, so they are probably just too late, and the plan still counts on them.
+**A second cause.** A crane's hop repairs took their last chance from the end of the lane's window, which still reached only the host. And on a path with little time, a copy waited behind a burst of repairs.
 
-**Lead.** Count a path as late once the onward time leaves it no window, so that the other one repairs as if it were alone.
+**Its fix.** The lane's whole window leaves the onward time. With a window of under 10 ms, repairs leave only while the path is nearly idle.
+`a_cranes_hop_repairs_and_copies_reach_its_desk_in_time` missed 0.22% before, and misses 0.075%. The second change gains nothing there. With no desk and a deadline of 47 ms, it takes 0.12% to 0.05% with edge relays, and 0.19% to 0.09% with far ones.
+The cost is that a host and its nearer desks no longer get what would be too late for the controlling one. `repairs_leave_the_time_…` misses 0.098%, against 0.089%.
+
+**What is left.** On four cores, three such cranes missed 0.17% before and 0.04% after, in one run each. The script's six cranes keep those cores 80% busy, and missed 0.20 and 0.48%.
+The microwave's copies then reach the desk at ages of 51 to 54 ms. The two clock bounds add 4 to 5 ms and the guard 2, so each further millisecond makes many of them late.
+
+**The old lead cannot work.** It was to plan as if 5G were alone. With 18 ms for its repairs, a fifth of its losses are in fades that last longer, which is about 1%.
 
 **Test.** [Its script](../../../tests/open-bugs/misses/ms1-video-misses-on-the-way-to-a-desk.py) is expected to fail. [The README](../../../README.md#known-issues) lists it.

@@ -104,6 +104,8 @@ A repeated one finds the stream open, and an overtaken one is ignored. The Open 
 **Second reading** of these fixes, by reading. A close cannot hang: it keeps the tick fast, its wait has the same bound as any other, and the end of that wait or of the session withdraws the invitation.
 The moved test keeps its assertions, and the diskless swarm's excuse is narrower than before.
 
+**Since c538f867** there was no time for a further attempt.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

@@ -23,4 +23,6 @@ The figures are of 2b92335.
 
 A separate review ran the liar's case again, on four fresh seeds of 30 s. It cost 0.001%, and the cut 0.038%.
 
+**Since c538f867** there was no time for a further attempt.
+
 [The README](../../../README.md#known-issues) lists it.

@@ -32,6 +32,8 @@ Source files are under `crates/hawser-proto/src/connection/`, and scenario files
 
 A separate review attacked the choice of the only copy with 30 runs: budgets of 1.05 to 1.15, three lossy paths and a cut. They missed 1.08%, against 1.07% at 05bc39f0. Nothing was changed.
 
+**Since c538f867** there was no time for a further attempt.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

@@ -21,6 +21,8 @@ That is mended where the report names no new packet. Beside a new one, the error
 
 **Tried a third time.** With the whole fix, `after_two_seconds_of_rain_…` had 9,550 whole frames of 9,600, where it needs 9,552 and otherwise has 9,553. Three tests of `stalls` failed too, in a build with another change that could explain those. It was left out again.
 
+**Since c538f867** there was no time for a further attempt.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

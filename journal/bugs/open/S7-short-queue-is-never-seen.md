@@ -92,6 +92,8 @@ The rest of the second row comes from [S8's limit on the queue](S8-late-reports-
 Another review covered both mends, and found no fault. With the fibre cut and a dip on each radio, eight seeds miss 76 messages, as at 05bc39f0. Before the mends they missed 1,613.
 `best_rate` is never forgotten, so a path whose link falls for good gets no limit for as long as that path lives. Three such links missed within 1.4% of 05bc39f0, or one message more. That is the cost named above.
 
+**Since c538f867** there was no time for a further attempt.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

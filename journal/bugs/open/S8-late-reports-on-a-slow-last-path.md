@@ -103,6 +103,8 @@ Another review covered the room for the highest priority, and played 16 seeds of
 
 With no such stream, or with two or three paths, the misses did not rise. On links far slower than configured they went both ways. The room is worth that cost, since it keeps commands whole.
 
+**Since c538f867** there was no time for a further attempt.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

@@ -28,6 +28,8 @@ The first figures are of 2b92335. Source files are under `crates/hawser-proto/sr
 [K1's fix](K1-slow-stream-misses-in-bursts.md) changed `open/S9-thin-path-seed-91114544.toml` from one connection to twelve, after it had passed by chance. The new form has the same limits, and is stricter. But the original fails again with the fix above.
 So it is back, unchanged, and the new form is beside it as `open/S9-twelve-thin-paths-seed-91114544.toml`. If the original passes by chance again, it moves to `found/`.
 
+**Since c538f867** there was no time for a further attempt.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

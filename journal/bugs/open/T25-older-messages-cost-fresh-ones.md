@@ -22,6 +22,8 @@ To wait would give up messages that are there and in time, all those of 20 ms fo
 
 By a black-box test, at 68912aa6. Of 12,082 fresh messages, 2 were lost, and no loss was reported late.
 
+**Since c538f867** there was no time for a further attempt.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

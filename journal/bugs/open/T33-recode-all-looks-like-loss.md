@@ -14,6 +14,8 @@ The relay also drops filler, which has no equation.
 
 **Test,** expected to fail: `a_relay_that_recodes_everything_does_not_make_a_clean_path_seem_lossy`.
 
+**Since c538f867** there was no time for a further attempt.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

@@ -4,7 +4,7 @@ Status: open
 
 **Found by** a review of the manual, the tests and the journal (a model).
 
-**Fix.** Not tried yet.
+**Fix.** There was no time to try one.
 
 **Test.** `a_narrow_hop_is_ready_for_a_cut_at_any_time` is expected to fail for cuts in the first 50 ms.
 

@@ -4,7 +4,7 @@ Status: open
 
 **Found by** a review of the manual, the tests and the journal (a model).
 
-**Fix.** Not tried yet.
+**Fix.** There was no time to try one.
 
 **Test.** `edge.rs` now plays it at full size. The mean of its eight seeds keeps the limit, so that passes. A single seed can still miss it by a hair.
 

@@ -8,6 +8,9 @@ use hawser_wire::{Time, TimeDelta};
 /// Each step of a handshake takes a round trip, so after this long one of its packets was probably lost.
 const STUCK_AFTER: TimeDelta = TimeDelta::from_millis(100);
 const REPEAT_INTERVAL: TimeDelta = TimeDelta::from_millis(5);
+/// In an outage they go on for seconds, and a dead peer must not be sent much more than a live one. With the usual calls,
+/// this ends a burst of 20 in about 250 ms.
+const CUT_OFF_INTERVAL: TimeDelta = TimeDelta::from_millis(15);
 /// There are no repeats once an end has been without a session for this long. Its peer may be gone.
 pub const REPEAT_WITHIN: TimeDelta = TimeDelta::from_millis(500);
 
@@ -18,12 +21,16 @@ pub enum Progress {
     Hops(usize),
     Agreed,
     Confirmed,
+    /// It has a session, and has not heard its peer since all its first hops were silent.
+    CutOff,
 }
 
 #[derive(Debug, Default)]
 pub struct RequestRepeats {
     /// The progress, and when the next repeat is due unless that changes.
     next: Option<(Progress, Time)>,
+    /// When an end with messages last had no first hop that answered.
+    pub cut_off_at: Option<Time>,
 }
 
 impl RequestRepeats {
@@ -35,7 +42,12 @@ impl RequestRepeats {
         };
         let is_due = *at <= now;
         if is_due {
-            *at = now + REPEAT_INTERVAL;
+            *at = now
+                + if progress == Some(Progress::CutOff) {
+                    CUT_OFF_INTERVAL
+                } else {
+                    REPEAT_INTERVAL
+                };
         }
         is_due
     }

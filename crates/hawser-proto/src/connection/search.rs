@@ -88,6 +88,10 @@ impl Search {
         self.missing_since.is_some()
     }
 
+    pub fn missing_since(&self) -> Option<Time> {
+        self.missing_since
+    }
+
     pub fn is_calling(&self, now: Time) -> bool {
         self.is_on() && now - self.first_call < CALL_FOR
     }

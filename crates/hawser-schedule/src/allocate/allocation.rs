@@ -15,6 +15,8 @@ pub struct Allocation {
     pub sources: Share,
     /// The symbols that are sent at once on this path, as sources or as copies.
     pub copies: Share,
+    /// It copies all the symbols of a keyframe, whatever its share of the others.
+    pub copies_keyframes: bool,
     /// Each copy on this path is coded with one older symbol near its deadline.
     pub staggered: bool,
     /// The ratios of sparse and of dense repairs.

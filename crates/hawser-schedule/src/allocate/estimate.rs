@@ -21,6 +21,8 @@ const REPAIRS_PER_LOSS: f64 = 2.0;
 const MIN_LATE_PER_LOST: f64 = 0.25;
 /// Below this [`PathEstimate::window_to_burst`], fades are long. On the port's 5G that is from about 12 ms on.
 const LONG_FADES: f64 = 2.4;
+/// An encoding window of this length holds one of the pacer's bursts, a frame behind it, and a radio's jitter.
+const SHORT_WINDOW: TimeDelta = TimeDelta::from_millis(10);
 
 /// How far a path that has dropped much is on its way back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -131,6 +133,14 @@ impl PathEstimate {
     /// Whether its sources have no time to wait behind repairs.
     pub fn is_tight(&self) -> bool {
         self.capacity < SPARE_CAPACITY || self.bursts_overflow
+    }
+
+    /// Whether a frame would be late behind one burst of repairs, however much room it has. Only a lossy path has so many.
+    /// Where a queue or a stall has taken that time, other rules hold the repairs back.
+    pub fn is_barely_in_time(&self) -> bool {
+        self.window.duration < SHORT_WINDOW
+            && self.proven_loss >= Some(LOSSY)
+            && !(self.has_queued || self.stalls())
     }
 
     /// Whether it fails by delivering late. A repair on such a path would only wait in the same

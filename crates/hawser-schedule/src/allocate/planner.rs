@@ -21,6 +21,8 @@ use crate::Policy;
 
 /// With a longer encoding window than this, a cut can be repaired as a gap, by dense repairs.
 pub const LONG_WINDOW: TimeDelta = TimeDelta::from_millis(200);
+/// With a shorter one than this, a keyframe cannot be sent again once a cut has been noticed.
+const TIME_TO_RESEND: TimeDelta = TimeDelta::from_millis(80);
 /// A budget that allows less than this ratio leaves a stream no redundancy to speak of.
 const ONLY_ONE_COPY: f64 = 1.05;
 /// Loss rates that are within this factor count as the same, since their estimates are rough.
@@ -130,10 +132,11 @@ impl<'a> Planner<'a> {
             let load @ &Load { sources, is_short, fast_reports, .. } = &loads[index];
             let protection = Protection::choose(self, &loads, path, filler_window);
             let is_planned = !self.only_copies();
-            let is_tight = is_planned && path.is_tight();
+            let is_tight = is_planned && (path.is_tight() || path.is_barely_in_time());
             allocations[index] = Allocation {
                 sources,
                 fast_reports,
+                copies_keyframes: self.copies_keyframes(path, load),
                 newest_first: congested && sources.size() > path.capacity,
                 is_tight,
                 relay_batches: !is_tight && relay_may_batch(path),
@@ -147,6 +150,21 @@ impl<'a> Planner<'a> {
             };
         }
         allocations
+    }
+
+    /// Beside a clean path the others share one copy, so one fade takes a part of the frame that a cut meets. A keyframe
+    /// is too much to lose, and a short window has no time to send it again. So each path with room has all of it.
+    fn copies_keyframes(&self, path: &PathEstimate, load: &Load) -> bool {
+        let is_short_of_room =
+            path.is_tight() || path.congested || path.has_queued || path.is_overloaded;
+        load.ratio > 0.0
+            && !load.is_whole()
+            && self.goal.has_no_limit()
+            && self.paths[0].is_clean()
+            && path.window.duration < TIME_TO_RESEND
+            && path.is_active()
+            && !path.is_metered
+            && !is_short_of_room
     }
 
     pub fn only_copies(&self) -> bool {

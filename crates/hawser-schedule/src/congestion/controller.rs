@@ -213,6 +213,11 @@ impl Controller {
         &self.rates
     }
 
+    /// The repair limit, without what it allows beyond a rate that the path has carried.
+    pub fn proven_repair_limit(&self) -> Rate {
+        self.rates.repairs.min(Rate(self.repair_limit.proven().max(MIN_CAPACITY) as u64))
+    }
+
     /// Returns whether the base delay must be measured again.
     #[must_use]
     pub fn handle_interval(

@@ -49,6 +49,10 @@ impl RepairLimit {
         self.backoff.map_or(unproven, |backoff| backoff.limit.min(unproven))
     }
 
+    pub fn proven(&self) -> f64 {
+        self.proven
+    }
+
     /// Whether congestion holds it below `rate`.
     pub fn is_below(&self, rate: f64) -> bool {
         self.backoff.is_some_and(|backoff| backoff.limit < rate)

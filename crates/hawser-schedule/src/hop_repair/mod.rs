@@ -33,6 +33,9 @@ const TOLERANCE: TimeDelta = TimeDelta::from_micros(300);
 /// a frame then all leave in time.
 const LEAD_PACKETS: u64 = 12;
 const LONGEST_PACKET_TIME: TimeDelta = TimeDelta::from_micros(400);
+/// That is enough for a frame of so many sources. The repairs of a larger one begin sooner, up to the second size.
+const USUAL_FRAME: usize = 8;
+const LARGEST_FRAME: usize = 64;
 /// A stream is slow with more than this time between its packets. Its probes are this far apart.
 pub const SLOW_GAP: TimeDelta = TimeDelta::from_millis(1);
 const PROBE_GAP: TimeDelta = TimeDelta::from_micros(700);
@@ -201,6 +204,21 @@ impl HopRepairs {
         };
         self.due = self.due.into_iter().chain(self.due_of(&open)).min();
         self.open.push_back(open);
+    }
+
+    /// Moves the last chances of a large frame's first sources, to leave time for the newest. Only a sender does that, since a
+    /// relay does not know whether its hop's queue could hold the repairs of a whole frame.
+    pub fn bring_forward(&mut self, packet_time: TimeDelta) {
+        let Some(&Open { expires, last_chance: mut latest, .. }) = self.open.back() else { return };
+        for index in (0..self.open.len()).rev().take(LARGEST_FRAME).skip(USUAL_FRAME) {
+            latest = latest - packet_time.min(LONGEST_PACKET_TIME);
+            let open = &mut self.open[index];
+            if open.last_chance <= latest || open.expires > expires {
+                break;
+            }
+            open.last_chance = latest;
+            self.due = self.due.into_iter().chain(self.due_of(&self.open[index])).min();
+        }
     }
 
     /// Takes in a receipt of the present session, which `arrived` then.

@@ -110,3 +110,15 @@ fn a_silent_hop_has_no_timeout_and_then_no_repairs() {
         [(true, true), (false, true), (false, false)]
     );
 }
+
+#[test]
+fn the_last_repairs_of_a_large_frame_all_leave_in_time() {
+    let (mut hop, packet_time) = (Hop::new(), TimeDelta::from_micros(250));
+    for number in 1..=40 {
+        hop.send(10_000, number, 1_200);
+        hop.0.bring_forward(packet_time);
+    }
+    let slots = (20_000..50_000).step_by(250).map(at);
+    let repaired = slots.filter_map(|now| Some(hop.0.pop(now, now)?.1));
+    assert_eq!(Vec::from_iter(repaired), Vec::from_iter(1..=40));
+}

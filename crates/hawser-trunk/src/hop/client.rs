@@ -9,6 +9,7 @@ use hawser_wire::format::{DatagramType, Kind, Reader};
 use hawser_wire::{ConnectionId, Console, DropReason, Role, Time, TimeDelta, Token, WallOffset};
 
 use super::mtu::HopLimits;
+use super::trunk::Trunk;
 use super::trunks::{TrunkIndex, Trunks};
 
 /// Interval between hop reports. It is a little under five ticks, so every fifth tick sends one.
@@ -16,6 +17,8 @@ pub const REPORT_EVERY: TimeDelta = TimeDelta::from_millis(90);
 /// After this much silence the client asks for a new trunk, because the two sides' truncated
 /// packet numbers may no longer match.
 const ABANDON_AFTER: TimeDelta = TimeDelta::from_secs(1);
+/// After this long a silence, a repeated request is an Initial, which a server that has restarted answers too.
+const REOPEN_AFTER: TimeDelta = TimeDelta::from_millis(500);
 /// A connection leaves the Initial to the others of its trunk for at most so many ticks in a row. Their
 /// tokens may all be refused.
 const MAX_YIELDED_TICKS: u8 = 10;
@@ -311,11 +314,15 @@ impl HopClient {
             return bytes;
         }
         self.yielded_ticks = 0;
-        let keep = self.heard_within(now, ABANDON_AFTER) || trunk.heard_within(now, ABANDON_AFTER);
-        bytes + trunk.send_initial(now, context, keep, outbox)
+        bytes + trunk.send_initial(now, context, self.hears(now, trunk, ABANDON_AFTER), outbox)
     }
 
-    /// Sends a hop report, or the last step of the opening if the trunk has never been open.
+    /// Whether the server has been heard within this time, by any connection of the `trunk`.
+    fn hears(&self, now: Time, trunk: &Trunk, within: TimeDelta) -> bool {
+        self.heard_within(now, within) || trunk.heard_within(now, within)
+    }
+
+    /// Sends a hop report, or the last step of the opening if the trunk has never been open or its server may have restarted.
     pub fn repeat_request(
         &mut self,
         now: Time,
@@ -324,8 +331,9 @@ impl HopClient {
         trunks: &mut Trunks,
     ) -> usize {
         let (trunk, outbox) = trunks.with_outbox(self.trunk);
-        if trunk.current.is_none() {
-            return trunk.repeat_opening(now, context, report, outbox);
+        if trunk.current.is_none() || !self.hears(now, trunk, REOPEN_AFTER) {
+            let keep = self.hears(now, trunk, ABANDON_AFTER);
+            return trunk.repeat_opening(now, context, (report, keep), outbox);
         }
         let is_attached = self.attached_in == trunk.openings;
         self.send_report(now, context, report, !is_attached, trunks)

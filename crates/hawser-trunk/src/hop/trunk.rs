@@ -360,7 +360,7 @@ impl Trunk {
         &mut self,
         now: Time,
         context: &mut ClientContext,
-        report: HopReport,
+        (report, keep): (HopReport, bool),
         outbox: &mut Outbox,
     ) -> usize {
         if self.pending.is_some() {
@@ -368,7 +368,7 @@ impl Trunk {
             return self.send_pending_initial(context, report, outbox);
         }
         let is_too_soon = self.last_initial.is_some_and(|(at, _)| now - at < TICK / 4);
-        if is_too_soon { 0 } else { self.send_initial(now, context, false, outbox) }
+        if is_too_soon { 0 } else { self.send_initial(now, context, keep, outbox) }
     }
 
     /// Whether an answer to a cookie may still be on its way.

@@ -23,11 +23,10 @@ impl Elsewhere {
         whole.shortened(self.least_age.unwrap_or_default().0 + self.onward)
     }
 
-    /// The same as ages, which is how a lane counts. It still sends whatever can reach the receiver in time.
+    /// The same as ages, which is how a lane counts. Its queue and its hop's repairs end before the onward time too.
     pub fn as_ages(&self, left: EncodingWindow, whole: EncodingWindow) -> EncodingWindow {
-        let mut ages = left;
-        (ages.duration, ages.last_chance) =
-            (whole.duration, whole.shortened(self.onward).last_chance);
+        let (mut ages, usable) = (left, whole.shortened(self.onward));
+        (ages.duration, ages.last_chance) = (usable.duration, usable.last_chance);
         ages
     }
 }

@@ -149,6 +149,7 @@ impl Senders {
             {
                 let packet_time = path.pacing.time_for(FULL_PACKET);
                 repairs.note_source(stream.source(index, symbols[0].start), packet_time);
+                repairs.bring_forward(packet_time);
             }
             *(if kind == Kind::Source { &mut stats.sources } else { &mut stats.repairs }) += 1;
             if is_filler && credit.records < fillers && credit.room() == Some(Room::Repairs) {
