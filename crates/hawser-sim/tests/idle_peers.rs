@@ -53,7 +53,7 @@ fn idle_peers_let_a_thread_recover_from_a_stall() {
 #[test]
 fn a_thread_with_many_idle_peers_resumes_within_500_ms_of_a_stall() {
     on_seeds([1], |run| {
-        run.share("on_time", on_time(run, 40.0, 4.5), 0.999).known_bug("D10", 0.9);
+        run.share("on_time", on_time(run, 40.0, 4.5), 0.999);
     });
 }
 
@@ -64,7 +64,7 @@ fn a_thread_that_its_idle_peers_nearly_fill_resumes_within_500_ms_of_a_short_sta
         let [before, soon, later] = [(5.7, 7.7), (8.5, 10.0), (10.5, 11.5)]
             .map(|times| play(run, 50, 64.0, times, (200, 8000)));
         run.share("before", before, 1.0);
-        run.share("soon after", soon, 0.999).known_bug("D10", 0.5);
+        run.share("soon after", soon, 0.999).known_bug("D10", 0.9);
         run.share("later", later, 1.0);
     });
 }

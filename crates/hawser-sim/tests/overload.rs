@@ -298,9 +298,30 @@ fn a_flood_on_one_path_does_not_keep_an_overloaded_thread_from_pausing() {
         });
         run.at_least("alarms", alarms(&light, "this host") as f64, 1.0);
         run.at_least("whole", light.report.whole_streams as f64, capacity as f64 / 3.0);
-        let second = run.at_least("alarms in the second", alarms(&heavy, "this host") as f64, 1.0);
-        if end == End::Sender {
-            second.known_bug("Z26", 0.0);
+        run.at_least("alarms in the second", alarms(&heavy, "this host") as f64, 1.0);
+    });
+}
+
+/// Its senders would answer with repairs, just when it has the least time for them. And it would refuse its own queue
+/// as replays, with the marks in it.
+#[test]
+fn a_receiver_that_sheds_and_defers_finds_no_loss_and_no_replay_on_a_clean_path() {
+    on_seeds([1], |run| {
+        for (count, pps) in [(4, 15_000), (1, 90_000)] {
+            let text = format!(
+                "about = 'A test.'\nseed = 1\nseconds = 0.4\ndeadline_ms = 100
+                [[streams]]\ncount = {count}\ntraffic = 'steady'\npps = {pps}\nbytes = 200\nmin_bytes = 4
+                [[paths]]\nname = 'only'\nrate_mbit = 1000\nnear = {{ delay_ms = 1 }}\nfar = {{ delay_ms = 1 }}
+                [receiver_thread]\nconnections = 4\npacket_us = 5\nmessage_us = 6\nsocket_kib = 65536
+                preempted = {{ for_ms = 15, every_ms = 50 }}"
+            );
+            let outcome = play_safely(run, &text.parse().unwrap_or_else(|error| panic!("{error}")));
+            let replays = outcome.diagnostics.refusals.get("receiver.replayed");
+            assert_eq!(
+                (outcome.diagnostics.paths[0].missing, replays),
+                (0, None),
+                "{count} cranes"
+            );
         }
     });
 }

@@ -20,7 +20,7 @@ pub const SLICE: TimeDelta = TimeDelta::from_micros(150);
 /// So a slice is longer by this many times the mean use of the other connections, in this turn or the last, up to the second figure.
 const FAIR_SHARES: u64 = 4;
 const MAX_EXTRA: TimeDelta = TimeDelta::from_millis(1);
-/// The most bytes that wait for one connection from one socket: as many as the socket holds.
+/// The most bytes that wait for one connection in one lane: as many as a socket holds.
 const QUEUE_BYTES: usize = 4 << 20;
 /// The memory that a queued datagram takes beside its bytes.
 const DATAGRAM_OVERHEAD: usize = 96;
@@ -45,7 +45,7 @@ pub struct FairQueue<K, L> {
     total_intake: TimeDelta,
     /// How many connections share the thread.
     sharers: usize,
-    /// Each deferred connection's queues. There is one for each socket, so that a flood on one path
+    /// Each deferred connection's queues. There is one for each *lane*, such as a path, so that a flood in one
     /// cannot push out the datagrams of another.
     deferred: FxHashMap<K, VecDeque<Queue<L>>>,
     /// The deferred connections, in the order of their next slices.
@@ -64,7 +64,7 @@ struct Intake {
 
 /// It is never empty.
 struct Queue<L> {
-    socket: usize,
+    lane: usize,
     /// Each with whether it is data.
     datagrams: VecDeque<(L, Vec<u8>, bool)>,
     bytes: usize,
@@ -208,15 +208,15 @@ impl<K: Copy + Eq + Hash, L> FairQueue<K, L> {
     pub fn push(
         &mut self,
         connection: K,
-        socket: usize,
+        lane: usize,
         label: L,
         datagram: &[u8],
         is_data: bool,
     ) -> u64 {
         self.defer(connection);
         let queues = self.deferred.entry(connection).or_default();
-        let index = queues.iter().position(|queue| queue.socket == socket).unwrap_or_else(|| {
-            queues.push_back(Queue { socket, datagrams: VecDeque::new(), bytes: 0 });
+        let index = queues.iter().position(|queue| queue.lane == lane).unwrap_or_else(|| {
+            queues.push_back(Queue { lane, datagrams: VecDeque::new(), bytes: 0 });
             queues.len() - 1
         });
         let queue = &mut queues[index];
@@ -233,6 +233,11 @@ impl<K: Copy + Eq + Hash, L> FairQueue<K, L> {
             dropped += 1;
         }
         dropped
+    }
+
+    /// Whether a connection has datagrams waiting in this lane.
+    pub fn has_queued(&self, connection: K, lane: usize) -> bool {
+        self.deferred.get(&connection).is_some_and(|all| all.iter().any(|it| it.lane == lane))
     }
 
     /// Whether any connection is deferred.
@@ -259,13 +264,13 @@ impl<K: Copy + Eq + Hash, L> FairQueue<K, L> {
         Some(connection)
     }
 
-    /// The label of a connection's oldest datagram from each of its sockets.
+    /// The label of a connection's oldest datagram from each of its lanes.
     pub fn oldest(&self, connection: K) -> impl Iterator<Item = &L> {
         let queues = self.deferred.get(&connection).into_iter().flatten();
         queues.filter_map(|queue| Some(&queue.datagrams.front()?.0))
     }
 
-    /// Takes a connection's next datagram, from each of its sockets in turn.
+    /// Takes a connection's next datagram, from each of its lanes in turn.
     pub fn pop(&mut self, connection: K) -> Option<(L, Vec<u8>)> {
         let queues = self.deferred.get_mut(&connection)?;
         let mut queue = queues.pop_front()?;

@@ -22,6 +22,6 @@ mod vectors;
 pub mod hop;
 
 pub use config::*;
-pub use relay::{Backlog, Relay};
+pub use relay::{Backlog, Relay, STALE_REQUEST};
 pub use rush::Rush;
 pub use stats::*;

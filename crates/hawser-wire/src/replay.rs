@@ -14,6 +14,8 @@ pub struct ReplayWindow<const WORDS: usize = 16> {
     settling: u64,
     /// How many numbers the last packet has skipped.
     gap: u64,
+    /// Skipped numbers that [count as arrived](Self::excuse), and are not settled yet. Ascending.
+    excused: Vec<u64>,
     counters: LossCounters,
 }
 
@@ -39,7 +41,14 @@ impl<const WORDS: usize> ReplayWindow<WORDS> {
 
     pub fn new(first: u64) -> Self {
         let counters = LossCounters { next: first, ..LossCounters::default() };
-        Self { seen: [0; WORDS], settled: first, settling: first, gap: 0, counters }
+        Self {
+            seen: [0; WORDS],
+            settled: first,
+            settling: first,
+            gap: 0,
+            excused: Vec::new(),
+            counters,
+        }
     }
 
     pub fn counters(&self) -> LossCounters {
@@ -60,7 +69,13 @@ impl<const WORDS: usize> ReplayWindow<WORDS> {
 
     /// Whether a packet with this number would count as arrived.
     pub fn would_count(&self, packet_number: u64) -> bool {
-        packet_number >= self.settled && self.is_fresh(packet_number)
+        packet_number >= self.settled
+            && self.is_fresh(packet_number)
+            && !self.is_excused(packet_number)
+    }
+
+    fn is_excused(&self, packet_number: u64) -> bool {
+        self.excused.binary_search(&packet_number).is_ok()
     }
 
     /// How many numbers the last packet has skipped.
@@ -85,9 +100,9 @@ impl<const WORDS: usize> ReplayWindow<WORDS> {
             counters.missing += Self::loss_in(self.gap);
             counters.next = packet_number.saturating_add(1);
             counters.arrived += 1;
-        } else if packet_number >= self.settled {
-            counters.missing = counters.missing.saturating_sub(1);
-            counters.arrived += 1;
+        } else if packet_number >= self.settled && !self.is_excused(packet_number) {
+            self.counters.missing = self.counters.missing.saturating_sub(1);
+            self.counters.arrived += 1;
         }
         let (word, bit) = Self::bit_position(packet_number);
         self.seen[word] |= bit;
@@ -96,14 +111,31 @@ impl<const WORDS: usize> ReplayWindow<WORDS> {
     /// Counts at `most` so many of the numbers that the last packet has skipped as arrived, and returns how many.
     /// It is not known which they are, so all gaps so far are settled, and their bursts are not measured.
     pub fn excuse_gap(&mut self, most: u64) -> u64 {
-        let gap = std::mem::take(&mut self.gap);
-        let (excused, counters) = (gap.min(most), &mut self.counters);
+        let excused = self.count_as_arrived(most);
         if excused > 0 {
-            counters.missing = counters.missing - Self::loss_in(gap) + Self::loss_in(gap - excused);
-            counters.arrived += excused;
-            (self.settled, self.settling) = (counters.next, counters.next);
+            (self.settled, self.settling) = (self.counters.next, self.counters.next);
         }
         excused
+    }
+
+    /// Counts those of these ascending `numbers` as arrived that the last packet has skipped. The rest of the gap
+    /// may only be reordered, so it stays open.
+    pub fn excuse(&mut self, numbers: impl Iterator<Item = u64>) {
+        let last = self.counters.next.saturating_sub(1);
+        let oldest = self.settled.max(last.saturating_sub(Self::WINDOW));
+        self.excused.drain(..self.excused.partition_point(|&number| number < oldest));
+        let (before, skipped) = (self.excused.len(), last - self.gap..last);
+        self.excused.extend(numbers.filter(|number| skipped.contains(number)));
+        self.count_as_arrived((self.excused.len() - before) as u64);
+    }
+
+    /// Takes at `most` so many out of the last gap, and returns how many.
+    fn count_as_arrived(&mut self, most: u64) -> u64 {
+        let gap = std::mem::take(&mut self.gap);
+        let (count, counters) = (gap.min(most), &mut self.counters);
+        counters.missing = counters.missing - Self::loss_in(gap) + Self::loss_in(gap - count);
+        counters.arrived += count;
+        count
     }
 
     fn loss_in(gap: u64) -> u64 {
@@ -118,7 +150,7 @@ impl<const WORDS: usize> ReplayWindow<WORDS> {
         let from = self.settled.max(self.counters.next.saturating_sub(Self::WINDOW));
         let mut run = from - self.settled;
         for packet_number in from..settled {
-            if self.is_fresh(packet_number) {
+            if self.would_count(packet_number) {
                 run += 1;
             } else if let gap @ 1..=Self::OUTAGE = std::mem::take(&mut run) {
                 self.counters.bursts += 1;

@@ -57,6 +57,8 @@ pub struct PathDiagnostics {
     pub useful_repairs: u64,
     /// Those of them that mixed a symbol already past its deadline.
     pub late_repairs: u64,
+    /// Packets that an end has counted as lost on the path.
+    pub missing: u64,
 }
 
 impl Diagnostics {
@@ -72,6 +74,7 @@ impl Diagnostics {
             path.arrived_repairs += theirs.recv.repairs;
             path.useful_repairs += theirs.recv.useful_repairs;
             path.late_repairs += theirs.recv.late_repairs;
+            path.missing += theirs.recv.missing;
         }
     }
 
@@ -127,6 +130,7 @@ impl Diagnostics {
             path.arrived_repairs += theirs.arrived_repairs;
             path.useful_repairs += theirs.useful_repairs;
             path.late_repairs += theirs.late_repairs;
+            path.missing += theirs.missing;
         }
         for (ours, theirs) in
             [(&mut self.refusals, &other.refusals), (&mut self.alarms, &other.alarms)]

@@ -41,7 +41,7 @@ use crate::{Recode, RelayConfig, RelayStats};
 
 /// An Initial or an Attach that waited longer in the socket is dropped, since its client has sent a newer one.
 /// In a rush that would wait as long, and only an answer makes the client slow down.
-const STALE_REQUEST: TimeDelta = TimeDelta::from_millis(100);
+pub const STALE_REQUEST: TimeDelta = TimeDelta::from_millis(100);
 /// Forwarding entries beyond `max_connections`, for connections that use this relay as a standby. The last
 /// relay of a pool that has room is every connection's standby, so this is sized for a whole pool.
 const STANDBY_ENTRIES: usize = 16_384;

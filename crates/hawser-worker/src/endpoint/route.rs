@@ -34,6 +34,21 @@ impl Input {
         let (Self::Opening(_, envelope) | Self::Record((.., envelope), _)) = self;
         envelope
     }
+
+    /// Whether it is a hop's request to a listener, which its client repeats until it has an answer.
+    pub fn is_repeated_request(self) -> bool {
+        match self {
+            Self::Opening(header, _) => header.kind == DatagramType::Initial,
+            Self::Record((_, arrival, _), head) => {
+                matches!((arrival.via, head.kind), (Via::Listener(_), Kind::Attach | Kind::Status))
+            }
+        }
+    }
+
+    fn path(self) -> usize {
+        let (Self::Opening(Header { path, .. }, _) | Self::Record((path, ..), _)) = self;
+        path
+    }
 }
 
 /// Sources and repairs that wait to be given to their connection.
@@ -142,6 +157,9 @@ impl Endpoint {
         if header.kind != DatagramType::Trunk {
             let handle = opener(self)?;
             self.end_run(intake, run);
+            if self.drops_stale(intake.driver, Input::Opening(header, envelope)) {
+                return Ok(());
+            }
             let connection = &mut self.slots[handle.0].connection;
             connection.screen_opening(self.clock, header, received, &mut self.trunks)?;
             self.offer(intake, handle, Input::Opening(header, envelope), bytes);
@@ -158,6 +176,7 @@ impl Endpoint {
                 connection.open(self.clock, header, received, &mut self.trunks)?
             }
         };
+        self.absence.note_datagram(header.path);
         if let Via::Client { trunk, .. } = arrival.via
             && !arrival.is_duplicate
         {
@@ -165,7 +184,7 @@ impl Endpoint {
                 intake.driver.note_answer(envelope.socket, self.trunks.get(trunk).address);
                 intake.last_trunk = found.map(|trunk| (way, trunk));
             }
-            if self.absence.overflow_before(envelope.arrived).is_some() {
+            if self.absence.overflow_before(header.path, envelope.arrived).is_some() {
                 self.trunks.forget_loss(trunk);
             }
         }
@@ -232,7 +251,15 @@ impl Endpoint {
                 tiny.note_queued(head.member, body);
             }
             let input = || Input::Record((header.path, arrival, envelope), head);
-            let is_shed = (is_deferred || self.is_short()) && self.sheds(handle, input(), body);
+            if !head.kind.has_symbols() && self.drops_stale(intake.driver, input()) {
+                continue;
+            }
+            // One that is shed counts as arrived. If it overtook queued ones, those would count as lost, and then as replays.
+            let may_shed = match is_deferred {
+                true => !self.fair_queue.has_queued(handle, header.path),
+                false => self.is_short(),
+            };
+            let is_shed = may_shed && self.sheds(handle, input(), body);
             if head.kind.is_data() && !is_deferred && !is_shed {
                 run.owner.get_or_insert(Owner { handle, header, arrival, head });
                 run.records.push((record, envelope));
@@ -241,9 +268,7 @@ impl Endpoint {
             self.end_run(intake, run);
             let began = self.clock;
             if is_shed {
-                self.count_unread(handle, input(), body);
-                intake.driver.count_shed();
-                self.read_clock(intake.driver);
+                self.count_unread(intake.driver, handle, input(), body);
             } else {
                 self.offer(intake, handle, input(), body);
             }
@@ -278,7 +303,7 @@ impl Endpoint {
             let taken = connection.handle_run(
                 self.clock,
                 (header.path, arrival),
-                self.absence.overflow_before(envelope.arrived),
+                self.absence.overflow_before(header.path, envelope.arrived),
                 records,
                 &mut self.trunks,
                 |reason| {
@@ -334,9 +359,10 @@ impl Endpoint {
         self.charge(intake.driver, handle);
     }
 
+    /// Each path is a lane, so its packets stay in order while it changes its socket.
     pub(super) fn queue(&mut self, handle: ConnectionHandle, input: Input, bytes: &[u8]) {
         let is_data = matches!(input, Input::Record(_, head) if head.kind.has_symbols());
-        let dropped = self.fair_queue.push(handle, input.envelope().socket, input, bytes, is_data);
+        let dropped = self.fair_queue.push(handle, input.path(), input, bytes, is_data);
         self.drop_excess(dropped);
     }
 
@@ -362,7 +388,7 @@ impl Endpoint {
             Input::Record(origin, head) => connection.handle_record(
                 now,
                 origin,
-                self.absence.overflow_before(origin.2.arrived),
+                self.absence.overflow_before(origin.0, origin.2.arrived),
                 Record { head, body: bytes },
                 &mut self.trunks,
                 &mut self.relay_budgets,

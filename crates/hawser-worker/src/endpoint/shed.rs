@@ -10,16 +10,20 @@
 //! socket drops because the thread was away, was not lost on its path. So the reports count it as arrived, and its
 //! sender adds no repairs for it.
 
+use hawser_trunk::STALE_REQUEST;
 use hawser_trunk::line::FRONT;
 use hawser_wire::format::Kind;
 use hawser_wire::format::trunk::Record;
-use hawser_wire::{TICK, Time, TimeDelta};
+use hawser_wire::{DropReason, MAX_PATHS, TICK, Time, TimeDelta};
 
 use super::route::Input;
-use super::{ConnectionHandle, Endpoint};
+use super::{ConnectionHandle, Driver, Endpoint};
 
 /// A thread that reads no socket for this long has been away.
 const ABSENT_AFTER: TimeDelta = TimeDelta::from_millis(10);
+/// For this long after a stall, old requests are dropped. A thread that is still behind then must answer them, since
+/// only an answer slows their callers down.
+const RECOVERY: TimeDelta = TimeDelta::from_secs(1);
 
 /// The last time that the thread read no socket for a while, and what the sockets have dropped by its fault. An
 /// overflow in a flood is not its fault: that path does lose packets, and the sender must know.
@@ -28,9 +32,14 @@ pub(super) struct Absence {
     /// When the thread last began to take in a batch, and when it last did that after an absence.
     read_at: Time,
     back_at: Time,
+    /// Until when its queue may be what a long absence has left.
+    recovers_until: Time,
     /// The next batch shows an overflow.
     has_overflowed: bool,
-    overflowed_at: Option<Time>,
+    /// When the present batch began, if it shows one that is the thread's fault.
+    batch_overflowed_at: Option<Time>,
+    /// The last such time for each path's socket. One socket's overflow must not hide another path's losses.
+    overflowed_at: [Option<Time>; MAX_PATHS],
 }
 
 impl Endpoint {
@@ -74,32 +83,64 @@ impl Endpoint {
     }
 
     /// Tells a connection of a record that has been shed. It must have had all the earlier ones.
-    pub(super) fn count_unread(&mut self, handle: ConnectionHandle, input: Input, body: &[u8]) {
+    pub(super) fn count_unread(
+        &mut self,
+        driver: &mut impl Driver,
+        handle: ConnectionHandle,
+        input: Input,
+        body: &[u8],
+    ) {
         if let Input::Record((path, arrival, envelope), head) = input
             && !arrival.is_duplicate
         {
-            let overflowed_at = self.absence.overflow_before(envelope.arrived);
+            let overflowed_at = self.absence.overflow_before(path, envelope.arrived);
             let connection = &mut self.slots[handle.0].connection;
             connection.count_unread((path, envelope), overflowed_at, Record { head, body });
         }
+        driver.count_shed();
+        self.read_clock(driver);
+    }
+
+    /// Drops a request that a stall has held up, and returns whether it has. Its caller has repeated it since. To answer
+    /// each would make the next ones wait as long, so that many idle peers would keep the thread behind.
+    pub(super) fn drops_stale(&mut self, driver: &mut impl Driver, input: Input) -> bool {
+        let is_stale = self.clock < self.absence.recovers_until
+            && self.clock - input.envelope().arrived > STALE_REQUEST
+            && input.is_repeated_request();
+        if is_stale {
+            self.drops.count(Err(DropReason::Stale));
+            driver.count_shed();
+            self.read_clock(driver);
+        }
+        is_stale
     }
 }
 
 impl Absence {
     /// Call it before each batch. The thread `is_busy` if its connections' own packets take all of its time.
     pub fn begin_batch(&mut self, now: Time, is_busy: bool) {
-        if now - std::mem::replace(&mut self.read_at, now) > ABSENT_AFTER {
+        let away = now - std::mem::replace(&mut self.read_at, now);
+        if away > STALE_REQUEST {
+            self.recovers_until = now + RECOVERY;
+        }
+        if away > ABSENT_AFTER {
             self.back_at = now;
         }
         let is_at_fault = is_busy || now - self.back_at < TICK;
-        if std::mem::take(&mut self.has_overflowed) && is_at_fault {
-            self.overflowed_at = Some(now);
+        self.batch_overflowed_at =
+            (std::mem::take(&mut self.has_overflowed) && is_at_fault).then_some(now);
+    }
+
+    /// Call it for each authentic datagram of the batch.
+    pub fn note_datagram(&mut self, path: usize) {
+        if self.batch_overflowed_at.is_some() {
+            self.overflowed_at[path] = self.batch_overflowed_at;
         }
     }
 
-    /// When its last overflow was noticed, if that may have taken packets just before one that `arrived` then.
-    pub fn overflow_before(&self, arrived: Time) -> Option<Time> {
-        self.overflowed_at.filter(|&at| arrived - at < TICK * 2)
+    /// When a path's last overflow was noticed, if that may have taken packets just before one that `arrived` then.
+    pub fn overflow_before(&self, path: usize, arrived: Time) -> Option<Time> {
+        self.overflowed_at[path].filter(|&at| arrived - at < TICK * 2)
     }
 }
 
@@ -115,8 +156,9 @@ mod tests {
             (0..=last_read).for_each(|millis| absence.begin_batch(at(millis), false));
             absence.has_overflowed = true;
             absence.begin_batch(at(100), is_busy);
-            assert_eq!(absence.overflow_before(at(200)), None);
-            absence.overflow_before(at(101)).is_some()
+            absence.note_datagram(0);
+            assert_eq!(absence.overflow_before(0, at(200)), None);
+            absence.overflow_before(0, at(101)).is_some()
         };
         assert_eq!([is_own(50, false), is_own(99, true), is_own(99, false)], [true, true, false]);
     }

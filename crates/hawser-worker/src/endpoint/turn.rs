@@ -276,11 +276,13 @@ impl Endpoint {
         let mut until = self.clock + slice.max(share) + self.fair_queue.owed(handle);
         if !std::mem::take(&mut self.slots[handle.0].needs_serving) {
             while let Some((input, bytes)) = self.fair_queue.pop(handle) {
-                if self.sheds(handle, input, &bytes) {
-                    self.count_unread(handle, input, &bytes);
+                let began = self.clock;
+                let is_shed = self.sheds(handle, input, &bytes);
+                if is_shed {
+                    self.count_unread(driver, handle, input, &bytes);
+                }
+                if is_shed || self.drops_stale(driver, input) {
                     self.fair_queue.recycle(bytes);
-                    driver.count_shed();
-                    let began = self.read_clock(driver);
                     until += self.clock - began;
                     continue;
                 }

@@ -402,8 +402,7 @@ fn one_sockets_overflow_hides_no_loss_of_another_path() {
         counters.map(|it| it.next - FIRST_NUMBER - it.arrived).sum::<u64>()
     });
     assert_eq!(calm, 200);
-    println!("{overflowed} of 200");
-    hawser_testkit::known_bug("D1", "are hidden", || assert!(overflowed >= 100, "they are hidden"));
+    assert!((100..200).contains(&overflowed), "{overflowed} of 200 are reported");
 }
 
 const LONG_KEEP_ALIVE: TimeDelta = TimeDelta::from_secs(5);

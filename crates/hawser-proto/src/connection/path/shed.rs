@@ -72,8 +72,11 @@ impl ShedPackets {
         };
         let next = window.counters().next;
         let passed = self.believed.partition_point(|&number| number < next);
-        let skipped = self.believed.drain(..passed).filter(|&number| window.is_fresh(number));
-        window.excuse_gap(dropped.max(skipped.count() as u64));
+        let skipped = self.believed.drain(..passed).filter(|&number| number + 1 < next);
+        match dropped {
+            0 => window.excuse(skipped),
+            _ => _ = window.excuse_gap(dropped.max(skipped.count() as u64)),
+        }
     }
 
     /// Whether a packet with this number has been believed, and no gap has shown it yet.
@@ -130,6 +133,20 @@ mod tests {
             shed.excuse_gap(at, &mut window, false);
         }
         assert_eq!(window.counters().missing, 2);
+    }
+
+    #[test]
+    fn a_reordered_packet_beside_one_that_is_shed_is_no_loss_and_a_copy_of_that_hides_none() {
+        let (mut window, mut entropy) = (ReplayWindow::new(0), Entropy::new([0; 32]));
+        let (mut shed, at) = (ShedPackets { to_believe: 1, ..Default::default() }, Time::default());
+        window.record(0);
+        shed.claim((2, at), &window, &mut entropy);
+        let missing = [4, 2, 1, 3].map(|number| {
+            window.record(number);
+            shed.excuse_gap(at, &mut window, false);
+            window.counters().missing
+        });
+        assert_eq!((missing, window.counters().arrived), ([2, 2, 1, 0], 5));
     }
 
     #[test]
