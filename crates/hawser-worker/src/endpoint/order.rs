@@ -16,6 +16,7 @@ use super::ConnectionHandle;
 /// give up streams would only lose more.
 const MIN_FULL_RATE: f64 = 3_000.0;
 /// The line creeps if it moves back by less than this. A further stream must then fit twice, since rates are uneven.
+/// So must one that fits only with the credit of earlier steps.
 const SMALL_STEP: f64 = 1.05;
 /// A stream is *large* with so many times the usual rate. Equal streams measure differently.
 const LARGE_FROM: f64 = 1.25;
@@ -101,10 +102,13 @@ impl Order {
         let spared = if factor >= 1.0 || high < before { high.max(1) } else { 1 };
         let (mut carried, mut has_resumed_huge) = (0.0, false);
         let fits = |(index, it): &(usize, &Entry)| {
-            let margin = if factor < SMALL_STEP && *index >= before { 2.0 } else { 1.0 };
+            let is_huge = huge.contains_key(&it.handle);
+            let needs_credit = !is_huge && carried + it.load.rate > (running + 1.0) * growth;
+            let margin =
+                if (factor < SMALL_STEP || needs_credit) && *index >= before { 2.0 } else { 1.0 };
             // The credit may be room that is not there. So huge streams are tried on it one by one, and not while
             // they are held. Otherwise they get half of what has just been measured.
-            let resumes_huge = !it.runs() && huge.contains_key(&it.handle);
+            let resumes_huge = !it.runs() && is_huge;
             let room =
                 if resumes_huge && (it.is_held || has_resumed_huge) { safe_room } else { room };
             let is_hopeless = resumes_huge && it.is_suspect && it.load.rate > hopeless;
@@ -114,9 +118,8 @@ impl Order {
             fits
         };
         let line = self.entries[..allowed].iter().enumerate().take_while(fits).count();
-        // Near its capacity, a thread earns each further stream afresh.
-        let has_crept = line > before && factor < SMALL_STEP;
-        self.credit = if line < self.entries.len() && !has_crept && !has_resumed_huge {
+        // The next measurement shows again what a resumed stream has left, so that is no credit.
+        self.credit = if line < self.entries.len() && line <= before && !has_resumed_huge {
             (room - carried - 1.0).max(0.0)
         } else {
             0.0
