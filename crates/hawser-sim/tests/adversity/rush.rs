@@ -183,3 +183,42 @@ fn a_lone_crane_resumes_within_500_ms_beside_a_rush() {
         }
     });
 }
+
+/// In a rush their calls back off, so each one that is lost costs more.
+#[test]
+fn cranes_on_lossy_paths_resume_within_a_second_although_they_restart_together() {
+    const COUNT: usize = 100;
+    on_seeds([1], |run| {
+        let mut rig = Setup::one_clean_path(run.seed).fading(0.1, 5.0).streams(COUNT, 0).build();
+        rig.ends.iter_mut().for_each(|it| it.config.keep_alive = TimeDelta::from_secs(5));
+        rig.start_relay(FIBRE);
+        (0..2 * COUNT).for_each(|end| rig.start(end));
+        rig.run(15 * SECOND);
+        let [few, all] = [10, COUNT].map(|count| {
+            let epochs = |rig: &Rig, crane| rig.epochs_of(crane, 2 * crane + CONSOLE).len();
+            let before = Vec::from_iter((0..count).map(|crane| epochs(&rig, crane)));
+            (0..count).for_each(|crane| rig.start(2 * crane + CRANE));
+            let have_resumed = |_: &u64| {
+                rig.run(100 * MS);
+                (0..count).all(|crane| epochs(&rig, crane) > before[crane])
+            };
+            (1..100).find(have_resumed).expect("they resume") as f64 / 10.0
+        });
+        run.at_most("seconds for ten", few, 1.0);
+        run.at_most("seconds for all", all, 1.0).known_bug("Z37", 4.0);
+    });
+}
+
+/// Until its next keep-alive is due, a dead peer and an idle one send the same: nothing.
+#[test]
+fn an_idle_cranes_death_is_noticed_within_500_ms() {
+    let mut rig = port_without_threads(1);
+    (0..10).for_each(|crane| rig.change_end(2 * crane + CRANE, Change::Kill));
+    rig.run(500 * MS);
+    let noticed = 2 * CRANES - ends_up(&rig);
+    rig.run(5 * SECOND);
+    assert_eq!(ends_up(&rig), 2 * CRANES - 10);
+    hawser_testkit::known_bug("Z38", "are noticed", || {
+        assert!(noticed == 10, "{noticed} are noticed")
+    });
+}

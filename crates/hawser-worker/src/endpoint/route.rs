@@ -89,6 +89,8 @@ struct Intake<'d, D> {
     /// The last datagram's header, socket and source, and their trunk. Only sources and repairs have come since.
     last_trunk: Option<((Header, usize, SocketAddr), TrunkIndex)>,
     outcome: Result<(), DropReason>,
+    /// The owner of each datagram that began with a record of a deferred connection.
+    deferred: Vec<ConnectionHandle>,
 }
 
 impl Endpoint {
@@ -103,8 +105,10 @@ impl Endpoint {
         let (reading, mut count, mut refused, mut wasted) =
             (self.clock - began, 0, 0, TimeDelta::ZERO);
         self.absence.begin_batch(self.clock, self.reads.is_pressed() && !self.line.load.is_flooded);
-        let (intake, run) =
-            (&mut Intake { driver, last_trunk: None, outcome: Ok(()) }, &mut Run::default());
+        let (intake, run) = (
+            &mut Intake { driver, last_trunk: None, outcome: Ok(()), deferred: Vec::new() },
+            &mut Run::default(),
+        );
         for received in datagrams {
             if !self.reads.is_in_flood {
                 self.line.note_wait(self.clock - received.envelope.arrived);
@@ -120,6 +124,9 @@ impl Endpoint {
             }
         }
         self.end_run(intake, run);
+        for &handle in &intake.deferred {
+            self.fair_queue.charge_intake(handle, reading / count);
+        }
         let wasted = wasted + reading * refused / count.max(1);
         let begins_flood = refused * 2 > count.max(FLOOD_FROM) && wasted * 2 > self.clock - began;
         self.reads.is_in_flood = begins_flood || (self.reads.is_in_flood && refused * 4 > count);
@@ -225,7 +232,7 @@ impl Endpoint {
         records: Records<'a>,
     ) {
         let (mut tiny, mut flooder) = (TinyRecords::default(), None);
-        for record @ Record { head, body } in records {
+        for (index, record @ Record { head, body }) in records.enumerate() {
             if tiny.drops(head.member, body) {
                 self.drop_excess(1);
                 continue;
@@ -242,6 +249,7 @@ impl Endpoint {
             }
             let is_deferred = in_run.is_none() && self.fair_queue.is_deferred(handle);
             if is_deferred {
+                intake.deferred.extend((index == 0).then_some(handle));
                 if head.kind == Kind::Repair && !self.fair_queue.admits_repair(handle, header.path)
                 {
                     self.drop_excess(1);
