@@ -185,6 +185,26 @@ The overload rules were [replaced](../../decisions/one-line.md). Figures are fro
 Silence on all paths is now taken for a stall. A stall of 100 ms makes the senders send 6% more in that half second, where it was 16%, and a nearly full receiver misses nothing that is sent after it.
 **Left:** stalls of 30 ms in every 300 still add 8%, since the quickest path is doubted at once. To wait for that one too gave 3 to 5%, but made a true cut four times as costly. A relay on an only path that stalls for 100 ms [loses 87 to 94 ms](../../decisions/one-line.md#the-relays-return), where an end loses under 85. Expected to fail: that figure of `a_relay_keeps_its_bars`.
 
+## False losses at a busy receiver
+
+**How it showed.** On a clean path, a real receiver that was 67% busy counted about 3,700 packets as lost in 1.6 s. When it was overloaded, it also refused up to 1,380 of them as replays.
+
+**Causes.**
+
+1. A deferred connection's packet was shed as it was read, and so counted as arrived before those in its queue. They then counted as lost. Beyond 1,024 they were refused as replays, marks too.
+2. To count a shed packet settled every gap so far. A trunk reorders short records as it packs them, so those were lost too.
+3. An overflow was noted for the whole thread, and excused the gaps of all paths.
+
+**Fix.** A packet is shed as it is read only if none of its path is queued. The replay window notes which numbers it has excused, and leaves the other gaps open. An overflow is noted for the paths of the batch that shows it.
+
+**Tests.** `a_receiver_that_sheds_and_defers_finds_no_loss_and_no_replay_on_a_clean_path` had about 3,600 false losses before. With only the first fix it had 220, and with only the second its other load had 5,000 replays.
+`one_sockets_overflow_hides_no_loss_of_another_path` was an expected failure.
+
+**Cost.** A deferred connection's needless packets are copied into its queue before they are shed.
+
+**Left.** Stalls of 30 ms in 300 still add 6 to 8% to what the senders send, against 6 to 11%. There was no time for long deadlines that are shed beside a short one, nor for a relay's stall.
+Two sockets that serve the same path's index for different connections still excuse each other's gaps.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

@@ -149,11 +149,26 @@ The draft's text was not kept, so it was written again from those figures. It fa
 The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
 A swamped thread no longer reads 32 batches in a turn. The live stream now misses nothing from 2 s after the start, where it missed 39%. After the two stalls it has 93% and 73 to 94% on time, about as before. To treat the thread as swamped sooner was worse: 80% and 47%.
 
+## Requests that a stall has held up
+
+**Cause,** from a count of each window's input. After a stall of 200 ms, the thread of 50 idle peers read about 2,000 Initials, 1,700 initiations and 800 hop reports, and answered each. That made the next ones wait for 0.9 s.
+
+**Fix, in part.** For a second after a stall, a listener drops Initials, Attaches and hop reports that have waited for over 100 ms, as a relay does. It does so in the fair queue too: at the sockets alone, the second case below gained nothing.
+
+| on time from 500 ms after the stall | before | now |
+| --- | --- | --- |
+| `a_thread_with_many_idle_peers_resumes_within_500_ms_of_a_stall`, which now passes | 93% | 100% |
+| `a_thread_that_its_idle_peers_nearly_fill_resumes_within_500_ms_of_a_short_stall` | 57 to 83% | 94 to 100% |
+
+**Tried.** To drop old initiations too gave 98.7 to 100%. It was left out, since they carry takes and releases.
+
+**Left.** The second case, and the late `link_down` on a crowded thread. It was not played on real processes.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see
 
 | when | what happens | what to do |
 | --- | --- | --- |
-| Idle peers nearly fill a thread, and it stalls | Streams resume after up to 2.3 s, and losses are reported up to 1.4 s late. On half of a slow core, they cost live streams most of their messages | Use more `threads`, or a longer `keep_alive` |
+| Idle peers nearly fill a thread, and it stalls | Streams can need over 0.5 s to resume, and losses are reported late. On half of a slow core, they cost live streams most of their messages | Use more `threads`, or a longer `keep_alive` |
 | A thread with a hundred connections is full | An idle one says `link_down` up to 400 ms late | Use more `threads` |

@@ -44,6 +44,10 @@ So no expected failure can be written. One run on real processes is too few to c
 The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
 Two drafts brought it back in virtual time: one took the long catching up for a standing queue, and one the sockets' drops for an overload. Both are mended. It was not played again on real processes.
 
+## Since then
+
+There was no time to play `cranes-paused` again. Its test in virtual time still passes.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

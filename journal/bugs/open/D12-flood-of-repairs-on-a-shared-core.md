@@ -51,6 +51,13 @@ The neighbour loses 247 of 250 messages, and none with the whole core or with no
 The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
 The line does not act in a flood, and the fair queue is unchanged. So it cannot mend this.
 
+## Traced in virtual time
+
+The attacker's repairs come one in each datagram, and the thread reads 205,000 a second. It sheds them all by their headers. That alone takes its whole fifth of the core, so the sockets hold 70 ms and overflow.
+No rule of a thread can mend that: the neighbour's datagrams are in the same sockets. The attacker needs a socket of its own, or a filter in the kernel. There was no time for either.
+
+**Tried.** To count the reading as the attacker's intake, which lengthens the neighbour's slices: 249 lost, against 248.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

@@ -39,6 +39,11 @@ The fix of [A5](../fixed/A5-unordered-losses-wait-in-overload.md) gives losses r
 At twice its capacity, a relay should carry 80% of that in video from 0.3 s on. From 0.3 to 2 s it carries 53 to 88% on the eight seeds, and from 2.3 s on it keeps the bar.
 `a_relay_keeps_its_bars` judges both times again, and the first is expected to fail. No fix was tried.
 
+## The receiver that is all but full
+
+A trace of each window shows that the thread of the first row is really overloaded. From its start it is 100% busy, with a queue that grows before the first stall, and it has not caught up when the next one comes.
+It then pauses a tenth, and after that it does catch up. To pause nothing it needs a cheaper packet, or senders that start with fewer repairs. There was no time for that, nor for the other rows.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

@@ -220,6 +220,10 @@ It changed little here. With a quarter of its core, a sender still misses 0.7% o
 - With a second look at the commands in a long turn too, 16 seeds kept 99.9%. But two seeds of eight then reported over 3,000 losses late.
 - It gained nothing to flush sooner, or to limit the time for reading.
 
+## Since then
+
+There was no time for another fix. The changes at the receiver left the figures of its expected failures as they were.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

@@ -32,6 +32,10 @@ A separate review found no way to an expected failure, by reading. Simulated pro
 The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
 It was not played again. No rule of one thread can give it the core that the waking cranes take.
 
+## Since then
+
+There was no time to play it again.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

@@ -62,6 +62,22 @@ e94edd5d was read by a separate review, which found no fault. It weakens no exis
 The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
 No better: the neighbour is delayed by 5.2 ms in place of 4.0, since a full thread now takes a turn every 5 ms. Its stream of low priority still stands behind the false claims.
 
+## Why the delay is 5 or 10 ms
+
+On some seeds the thread resumed one stream too many. It was then 100% busy with turns of 7 ms, which is too short a queue to move the line. The room that a step had not used was kept as credit, and the next measurement counted it again.
+
+Now a step that resumes a stream leaves no credit, and a stream that needs credit must fit twice. These are the seeds of 32 with over 9 ms:
+
+| | seeds |
+| --- | --- |
+| before [D1's false losses](D1-deferred-connection-never-catches-up.md#false-losses-at-a-busy-receiver) were mended | 1 |
+| after that | 8 |
+| no credit after a step | 4 |
+| **that, and the margin** | 1 |
+| no credit, and 25 or 50 ms more before the next measurement | 3; 2 |
+
+The line still creeps on by 1% a second, so a long overload ends at 10 ms on any seed. The 5 ms, and the stream of low priority, are as before: there was no time for a priority in the receiver's own file.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

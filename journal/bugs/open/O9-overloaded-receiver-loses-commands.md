@@ -135,6 +135,11 @@ The changed fixture keeps its three assertions. A relapse with less than a fifth
 The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
 At four times its capacity, a receiver keeps every command from 300 ms on. Over the first 0.8 s it still misses 7 to 8%. A shorter patience gave 7% too: reading alone takes more than the core until the senders have stopped.
 
+## A trace of the fourfold overload
+
+The sockets overflow 30 ms after the start. The first step comes at 110 ms, the second at 200, and the overflow ends at 220. Until then the thread only reads and sheds, at 240,000 records a second.
+A pause takes a round trip, so even a step in the first window would come after the sockets are full. Commands need a socket of their own, and there was no time for that.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

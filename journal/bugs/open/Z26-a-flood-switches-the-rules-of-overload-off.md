@@ -10,6 +10,8 @@ Status: fixed in part
 
 **What failed.** With a limit of half of the thread, an overloaded one paused streams under a flood that took a fifth of it. But a receiver at 85% of its capacity then paused 13 to 16 cranes under a larger flood, where it must pause none.
 
-**Left.** A flood that takes over 8% still stops the line, and so does junk from a peer or a relay.
+**Second fix.** Beside a larger flood, the line moves for the part of the excess that the flood's time does not explain. A packet that is shed still costs half, so a flood explains an excess of twice its share.
 
-**Test.** `a_flood_on_one_path_does_not_keep_an_overloaded_thread_from_pausing`. Its second flood is expected to fail at a sender. [The README](../../../README.md#known-issues) lists it.
+**Left.** A flood that takes half of the thread explains any excess, so it still stops the line. So does junk from a peer or a relay, whose time is not measured. No test shows those two.
+
+**Test.** `a_flood_on_one_path_does_not_keep_an_overloaded_thread_from_pausing`. Its second flood was an expected failure at a sender, and now passes. [The README](../../../README.md#known-issues) lists it.

@@ -4,9 +4,11 @@ Status: open
 
 **Found by** a review of the manual, the tests and the journal (a model).
 
-**Fix.** Not tried yet.
+**Cause.** In a rush, calls back off up to 2 s, so each one that is lost costs more.
 
-**Test.** None yet.
+**Fix.** No time.
+
+**Test.** `cranes_on_lossy_paths_resume_within_a_second_although_they_restart_together` is expected to fail: the last of a hundred needs up to 1.8 s. The takeover has none.
 
 [The README](../../../README.md#known-issues) lists it.
 

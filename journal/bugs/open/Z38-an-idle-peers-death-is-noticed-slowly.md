@@ -4,9 +4,9 @@ Status: open
 
 **Found by** a review of the manual, the tests and the journal (a model).
 
-**Fix.** Not tried yet.
+**Fix.** None exists for the notice: until its keep-alive is due, a dead peer and an idle one both send nothing. A standby's question could make the crane call its controller, which would hasten a takeover. There was no time for that.
 
-**Test.** None yet.
+**Test.** `an_idle_cranes_death_is_noticed_within_500_ms` is expected to fail.
 
 [The README](../../../README.md#known-issues) lists it.
 
