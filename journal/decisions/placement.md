@@ -1,5 +1,7 @@
 # Placing connections on threads by their load
 
+Moves are now off by default, because [they can lose messages](../bugs/open/A2-move-drops-queued-packets.md).
+
 **The problem (Z2).** A group of 32 ids was tied to one thread, whatever it carried. Ten neighbouring cranes at 100 Mbit/s filled one thread of four, and the only remedy was to renumber them.
 
 ## Options

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Four connections send bursts to a thread that is about 60% busy, so that some move to the idle threads.
 
-The path is clean, so nothing may be lost. The receiver is started 20 times, to get more moves.
+Moves are off by default, so this turns them on. The path is clean, so nothing may be lost.
+The receiver is started 20 times, to get more moves.
 The control has one thread, which carries the same load alone. Set RATE so that it takes 55 to 75% of a core.
 """
 
@@ -13,6 +14,7 @@ from rig import CONTROL, Site, centre, main, now, sleep
 
 def play():
     os.environ["HAWSER_LOG"] = "hawser::runtime::placement=debug"
+    os.environ.setdefault("HAWSER_SPREAD_LOAD", "1")
     site = Site()
     centre(site, cranes=4, deadline=100)
     site.files["a"]["threads"] = 1 if CONTROL else 4

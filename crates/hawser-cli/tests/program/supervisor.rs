@@ -35,6 +35,14 @@ impl Supervisor {
     }
 
     fn start_with(kind: &str, file: &str, watchdog: Duration) -> (TestNetwork, Self) {
+        Self::start_in(kind, file, Some(("WATCHDOG_USEC", watchdog.as_micros().to_string())))
+    }
+
+    fn start_in(
+        kind: &str,
+        file: &str,
+        environment: Option<(&str, String)>,
+    ) -> (TestNetwork, Self) {
         let mut network = TestNetwork { preamble: "threads = 2".into(), ..TestNetwork::new() };
         network.pool.insert("a", "127.0.0.1:9".into());
         network.add_connection(1);
@@ -43,7 +51,7 @@ impl Supervisor {
         let socket = UnixDatagram::bind(network.fixture.path("notify")).unwrap();
         let mut command = network.fixture.command(&format!("{kind} {file}"));
         command.env("NOTIFY_SOCKET", network.fixture.path("notify"));
-        command.env("WATCHDOG_USEC", watchdog.as_micros().to_string());
+        command.envs(environment);
         (network, Self { socket, service: Service::start(&mut command) })
     }
 
@@ -76,10 +84,15 @@ impl Supervisor {
     }
 
     fn thread(&self, name: &str) -> Pid {
+        self.find_thread(name).unwrap()
+    }
+
+    fn find_thread(&self, name: &str) -> Option<Pid> {
         let threads = fs::read_dir(format!("/proc/{}/task", self.service.pid())).unwrap();
         let mut threads = threads.map(|thread| thread.unwrap().path());
-        let named = threads.find(|it| fs::read_to_string(it.join("comm")).unwrap().trim() == name);
-        Pid::from_raw(named.unwrap().file_name().unwrap().to_str().unwrap().parse().unwrap())
+        let named = threads
+            .find(|it| fs::read_to_string(it.join("comm")).is_ok_and(|it| it.trim() == name));
+        Some(Pid::from_raw(named?.file_name().unwrap().to_str().unwrap().parse().unwrap()))
     }
 }
 
@@ -207,4 +220,18 @@ fn a_services_whole_life_needs_nothing_that_its_unit_forbids() {
             );
         }
     }
+}
+
+/// A move can lose messages.
+#[test]
+fn nothing_moves_between_threads_unless_the_units_environment_says_so() {
+    let [unset, off, on] = [None, Some("0"), Some("1")].map(|value| {
+        let setting = value.map(|it| ("HAWSER_SPREAD_LOAD", it.to_owned()));
+        let (network, systemd) = Supervisor::start_in("endpoint", "console.toml", setting);
+        assert!(systemd.notification().starts_with("READY=1"));
+        (network, systemd)
+    });
+    let moves = |systemd: &Supervisor| systemd.find_thread("hawser-balance");
+    eventually("it spreads its load", || moves(&on.1).is_some());
+    assert_eq!([moves(&unset.1), moves(&off.1)], [None; 2]);
 }

@@ -153,6 +153,14 @@ pub(super) struct Balancer {
 }
 
 impl Balancer {
+    /// Whether the environment has `HAWSER_SPREAD_LOAD=1`.
+    // Off by default. It lets one group's busy connections use several cores. But a move adds work to the busy thread
+    // before it takes any away, and so can lose messages that the thread would have carried. Turn it on if a group
+    // overloads its thread for good, and its ids cannot be spread. See journal/bugs/open/A2-move-drops-queued-packets.md.
+    pub fn is_wanted() -> bool {
+        std::env::var_os("HAWSER_SPREAD_LOAD").is_some_and(|it| it == "1")
+    }
+
     pub fn start(control: EndpointControl) -> io::Result<Self> {
         let ((stop, stopped), thread) = (mpsc::channel(), thread::Builder::new());
         // A worker that has stopped has said why.
