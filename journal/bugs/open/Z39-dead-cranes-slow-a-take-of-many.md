@@ -1,12 +1,16 @@
 # Z39. Dead cranes slow a take of many
 
-Status: open
+Status: fixed in part
 
 **Found by** a review of the manual, the tests and the journal (a model).
 
-**Fix.** Not tried yet.
+**Cause.** A command goes through its cranes by name, in batches of 16. One that is off holds the next batch up for 200 ms, and is tried three times. This is from reading.
 
-**Test.** None yet.
+**Fix, in part.** The cranes that the console hears go first, so none of them waits for a batch of dead ones.
+
+**Left.** The command itself still ends 0.6 s later for each 16 that are off, and needs 3 s to fail in an outage. An idle crane that has just died counts as heard. There was no time for those, and no test shows them.
+
+**Test.** `cranes_that_are_not_heard_come_last`. No take was timed.
 
 [The README](../../../README.md#known-issues) lists it.
 
