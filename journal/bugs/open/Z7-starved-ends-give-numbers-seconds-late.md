@@ -15,6 +15,8 @@ A loss's first late report came 5 to 80 ms after its limit. Seed 2681 passes, bu
 
 **Fix, in part.** The first two are mended. With the first, twelve seeds had up to 258 late reports of commands, and 770 in all. With both, they had up to 33, and 56 in all.
 
+**What failed.** To count the reading beside neighbours too gave a runaway crane longer slices, and cost a neighbour up to 0.9%. So it counts only while most connections are deferred.
+
 **Left.** The third. And the relay of seed 221, whose socket overflows and which drops 3,700 records as stale: there was no time for that.
 
 **Test.** `crates/hawser-sim/tests/open/Z7-*` are expected to fail.

@@ -124,7 +124,9 @@ impl Endpoint {
             }
         }
         self.end_run(intake, run);
-        for &handle in &intake.deferred {
+        // Their slices must grow with the reading too, unless that would take the time from neighbours that keep up.
+        let defers_most = self.defers_most();
+        for &handle in intake.deferred.iter().filter(|_| defers_most) {
             self.fair_queue.charge_intake(handle, reading / count);
         }
         let wasted = wasted + reading * refused / count.max(1);
