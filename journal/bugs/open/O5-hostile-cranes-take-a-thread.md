@@ -74,6 +74,7 @@ Now a step that resumes a stream leaves no credit, and a stream that needs credi
 | after that | 8 |
 | no credit after a step | 4 |
 | **that, and the margin** | 1 |
+| the margin only for a step's first stream | 5 |
 | no credit, and 25 or 50 ms more before the next measurement | 3; 2 |
 
 The line still creeps on by 1% a second, so a long overload ends at 10 ms on any seed. The 5 ms, and the stream of low priority, are as before: there was no time for a priority in the receiver's own file.

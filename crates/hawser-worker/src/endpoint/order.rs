@@ -336,8 +336,10 @@ mod tests {
     fn streams_are_kept_by_priority_then_importance_then_id() {
         use Priority::{High, Low, Normal};
         let streams = [(Low, 9), (Normal, -1), (Normal, 0), (Normal, 0), (Normal, 1), (High, -9)];
-        let [most, few, again] = running(&streams.map(|(a, b)| (a, b, 2_000.0)), [0.9, 0.5, 1.7]);
+        let [most, few, more, again] =
+            running(&streams.map(|(a, b)| (a, b, 2_000.0)), [0.9, 0.5, 1.7, 1.4]);
         assert_eq!([&most[..], &few, &again], [&[5, 4, 2, 3, 1][..], &[5, 4], &[5, 4, 2, 3]]);
+        assert_eq!(more, [5, 4, 2], "room for 1.7 times the load is no room for twice");
     }
 
     #[test]
