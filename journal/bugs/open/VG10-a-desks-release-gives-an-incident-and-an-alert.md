@@ -12,4 +12,6 @@ Found by the outside test of the fixes of monitoring, reloads and fleets (a mode
 
 **Test.** `the_application_is_not_blamed_for_messages_whose_age_was_not_proven`, run only with the fix. The finder's script had six `undelivered` before it, and has six `unknown`.
 
-**Still open.** Those messages still count as missed, so `deadline_missed` remains, as in c538f867. The cause should be `handover`, but the recorder does not know that an assignment has ended. What a ring's reader or the linked library names late is not counted apart, so their applications can still be blamed.
+**Second fix.** The connection counts the changes of its epochs' origins. A short incident across one, with nothing missed but messages that had arrived, has the cause `handover`, for every adapter. `a_change_of_desks_explains_the_messages_that_it_names_late_and_no_others` was run only with the fix.
+
+**Still open.** Those messages still count as missed, so `deadline_missed` remains, as in c538f867. To leave them out would count unproven messages as good. The real fix is to finish the clock's check of an epoch after the next has begun, and there was no time for it. `a_change_of_desks_raises_no_alert` is the expected failure.

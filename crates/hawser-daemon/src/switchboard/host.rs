@@ -7,7 +7,7 @@ use std::sync::Arc;
 use hawser::config::{PeerSettings, Rtp, StreamSettings, Switched};
 use hawser::runtime::backlog::StreamEvent;
 use hawser::runtime::packed::Packed;
-use hawser::runtime::{Adapter, Luggage, PeerKey, SendStream, StreamKey, Watcher};
+use hawser::runtime::{Adapter, Bond, Luggage, PeerKey, SendStream, StreamKey, Watcher};
 use hawser::stats::Failures;
 use hawser::{Direction, Error, now};
 use hawser_io::Waker;
@@ -83,15 +83,17 @@ impl HostAdapter {
             return false;
         };
         let (item, bytes) = match *event {
-            Event::Delivered { seq, payload, sent_at, valid_until, .. } => {
+            Event::Delivered { seq, payload, sent_at, .. } => {
                 let ahead = seq.0.wrapping_sub(*next).cast_signed();
-                (Item::Message { ahead, sent_at, valid_until, queued_at: *queued_at }, payload)
+                (Item::Message { ahead, sent_at, queued_at: *queued_at }, payload)
             }
-            Event::Lost(ref numbers) => (Item::Lost(numbers.end.0.saturating_sub(*next)), &[][..]),
+            Event::Lost(ref numbers) => {
+                (Item::Lost { ahead: numbers.end.0.wrapping_sub(*next).cast_signed() }, &[][..])
+            }
             _ => return false,
         };
         *next += item.numbers();
-        if source.is_some() && !matches!(item, Item::Lost(0)) {
+        if source.is_some() {
             self.batch.push(item, |out| out.extend_from_slice(bytes));
         }
         true
@@ -225,6 +227,12 @@ impl Adapter for HostAdapter {
         if let Some(Unflushed { key, source, next, .. }) = self.unflushed.take() {
             self.streams.entry(key).and_modify(|it| it.next = next);
             source.iter().for_each(|it| it.pass_on(&self.batch));
+        }
+    }
+
+    fn set_terms(&mut self, key: StreamKey, _: Bond, deadline: Option<TimeDelta>) {
+        if let Role::Source(source, _) = &self.streams[&key].role {
+            source.set_deadline(deadline);
         }
     }
 

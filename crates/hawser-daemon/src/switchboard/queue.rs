@@ -46,6 +46,8 @@ struct State {
     newest: Backlog,
     /// That of the oldest epoch.
     phase: Phase,
+    /// The limit on the deadline with which the stream has asked for that.
+    asked_with: Option<TimeDelta>,
     /// Since when the stream has asked for an epoch, unless it has one.
     left_at: Option<Time>,
     /// An assignment's first epoch is not open yet, and what comes before that is no part of it.
@@ -71,6 +73,8 @@ struct Backlog {
     /// The losses that follow the items.
     overflow: u64,
     upstream: Upstream,
+    /// The one that its source has agreed on. It is set before the first item.
+    deadline: Option<TimeDelta>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -85,9 +89,9 @@ enum Phase {
 #[derive(Clone, Copy)]
 pub(super) enum Item {
     /// Its number is `ahead` of the next one. It has overtaken others if that is positive, and was overtaken if negative.
-    Message { ahead: i64, sent_at: Time, valid_until: Time, queued_at: Time },
-    /// So many of the next numbers.
-    Lost(u64),
+    Message { ahead: i64, sent_at: Time, queued_at: Time },
+    /// Nothing more comes below the number that is `ahead` of the next one. A source reports its losses in order.
+    Lost { ahead: i64 },
 }
 
 impl Item {
@@ -95,7 +99,7 @@ impl Item {
     pub fn numbers(self) -> u64 {
         match self {
             Self::Message { ahead, .. } => u64::try_from(ahead).map_or(0, |it| it + 1),
-            Self::Lost(count) => count,
+            Self::Lost { ahead } => u64::try_from(ahead).unwrap_or(0),
         }
     }
 }
@@ -134,7 +138,9 @@ impl Queue {
     pub fn end(&self, next_origin: u16, clean: bool) {
         let mut state = self.state.lock();
         let last = replace(&mut state.newest, Backlog::new(next_origin));
-        state.joins_late = false;
+        state.newest.deadline = last.deadline;
+        // Its source is not heard until it says so.
+        (state.joins_late, state.newest.upstream.is_down) = (false, next_origin != NOBODY);
         if state.ended.len() >= MOST_ENDED && last.origin == next_origin {
             state.newest.count_as_missed(&last);
         } else if state.is_open() || !last.items.is_empty() || last.missed > 0 {
@@ -208,6 +214,13 @@ impl Queue {
         }
     }
 
+    pub fn set_deadline(&self, deadline: Option<TimeDelta>) {
+        let mut state = self.state.lock();
+        if deadline.is_some() && replace(&mut state.newest.deadline, deadline) != deadline {
+            state.ring();
+        }
+    }
+
     pub fn correct(&self, Correction { since, by, .. }: Correction) {
         let mut state = self.state.lock();
         let Upstream { corrected_by, corrected_since, .. } = &mut state.newest.upstream;
@@ -261,7 +274,7 @@ impl Queue {
     pub fn feed(&self, sink: &mut Sink<'_>, batch: &mut Packed<Item>) {
         let (mut state, now) = (self.state.lock(), now());
         state.has_rung = false;
-        if state.phase == Phase::Due {
+        if state.phase == Phase::Due || state.has_wrong_deadline(sink.deadline()) {
             state.open(now, sink, false);
         }
         let Some(deadline) = sink.deadline().filter(|_| state.phase == Phase::Open) else {
@@ -275,15 +288,7 @@ impl Queue {
         let (missed, overflow, upstream) =
             (take(&mut oldest.missed), take(&mut oldest.overflow), oldest.upstream);
         if state.is_open() && take(&mut state.wants_keyframe) {
-            batch.push(
-                Item::Message {
-                    ahead: 0,
-                    sent_at: now,
-                    valid_until: now + deadline,
-                    queued_at: now,
-                },
-                |_| (),
-            );
+            batch.push(Item::Message { ahead: 0, sent_at: now, queued_at: now }, |_| ());
         }
         if missed > 0 {
             sink.skip(now, missed).ok();
@@ -301,15 +306,13 @@ impl Queue {
         let until = if batch.is_empty() { state.check_until } else { Some(now + deadline * 2) };
         state.check_until =
             until.filter(|&it| upstream.unchecked_since.is_some_and(|since| since < it));
+        let has_ended = !state.ended.is_empty();
         drop(state);
 
         // The epoch cannot end during this call, so nothing is refused.
-        let overflow = (overflow > 0).then_some((Item::Lost(overflow), &[][..]));
-        for (item, bytes) in batch.iter().chain(overflow) {
+        for (item, bytes) in batch.iter() {
             match item {
-                Item::Message { ahead, sent_at, valid_until, queued_at } => {
-                    // The first connection may have agreed on a shorter deadline than this one.
-                    let sent_at = sent_at.min(valid_until - deadline);
+                Item::Message { ahead, sent_at, queued_at } => {
                     if ahead < 0 {
                         sink.send_passed_over(now, ahead.unsigned_abs(), sent_at, bytes);
                         continue;
@@ -319,8 +322,19 @@ impl Queue {
                     }
                     sink.send_queued(now, sent_at, queued_at, bytes).ok();
                 }
-                Item::Lost(count) => _ = sink.skip(now, count),
+                Item::Lost { ahead } => {
+                    sink.give_up_passed_over(now, ahead.min(0).unsigned_abs());
+                    if ahead > 0 {
+                        sink.skip(now, item.numbers()).ok();
+                    }
+                }
             }
+        }
+        if overflow > 0 {
+            sink.skip(now, overflow).ok();
+        }
+        if has_ended {
+            sink.give_up_passed_over(now, 0);
         }
         sink.set_upstream(now, upstream);
     }
@@ -354,15 +368,24 @@ impl State {
         self.ended.front_mut().map_or(&mut self.newest, |it| &mut it.0)
     }
 
+    /// Whether the source's deadline has changed so that an epoch that is asked for now could agree on another.
+    fn has_wrong_deadline(&mut self, agreed: Option<TimeDelta>) -> bool {
+        let limit = self.oldest().deadline;
+        limit != self.asked_with
+            && (agreed.is_none() || agreed > limit || agreed == self.asked_with)
+    }
+
     /// Ends the stream's epoch, and asks the peer for the oldest that waits.
     fn open(&mut self, now: Time, sink: &mut Sink<'_>, ends_cleanly: bool) {
         self.phase = Phase::Opening;
         self.left_at.get_or_insert(now);
-        let &mut Backlog { origin, upstream, .. } = self.oldest();
+        let &mut Backlog { origin, upstream, deadline, .. } = self.oldest();
         match ends_cleanly {
             true => sink.finish(now, origin),
             false => sink.renew(now, origin),
         }
+        self.asked_with = deadline;
+        deadline.into_iter().for_each(|it| sink.limit_deadline(it));
         // A correction must follow the messages that it is for.
         sink.set_upstream(now, Upstream { corrected_by: TimeDelta::ZERO, ..upstream });
     }

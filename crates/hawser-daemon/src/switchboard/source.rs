@@ -22,6 +22,8 @@ struct State {
     is_live: bool,
     is_down: bool,
     unchecked_since: Option<Time>,
+    /// That of its latest epoch.
+    deadline: Option<TimeDelta>,
 }
 
 impl Source {
@@ -32,6 +34,7 @@ impl Source {
         // A crane's stream with no epoch brings nothing. A desk's is about to begin one.
         state.is_down |= wanted.is_none() && !state.is_live;
         queue.set_source(state.is_down, state.unchecked_since);
+        queue.set_deadline(state.deadline);
         state.queues.push(queue.clone());
     }
 
@@ -68,6 +71,13 @@ impl Source {
 
     pub fn correct(&self, correction: Correction) {
         self.0.lock().live().for_each(|queue| queue.correct(correction));
+    }
+
+    /// Call it between two epochs.
+    pub fn set_deadline(&self, deadline: Option<TimeDelta>) {
+        let mut state = self.0.lock();
+        state.deadline = deadline;
+        state.queues.iter().for_each(|it| it.set_deadline(deadline));
     }
 
     pub fn set_unchecked(&self, since: Option<Time>) {

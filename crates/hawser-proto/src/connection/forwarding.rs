@@ -24,11 +24,24 @@ impl Connection {
         self.tell_soon(now);
     }
 
+    /// Call it right after [`renew`](Self::renew) or [`finish`](Self::finish). The epochs of that origin then agree on
+    /// no longer a deadline than this.
+    pub fn limit_deadline(&mut self, stream: StreamId, limit: TimeDelta) {
+        self.senders.limit_deadline(stream, limit);
+    }
+
     /// Keeps the next `count` numbers of a [renewed](Self::renew) stream for messages that have not come yet, and were
     /// sent by the given time. Those that do not come by their deadline are losses.
     pub fn pass_over(&mut self, now: Time, stream: StreamId, count: u64, sent_by: Time) {
         self.note_message(now, stream);
         self.senders.pass_over(stream, count, sent_by.min(now));
+    }
+
+    /// Makes losses of the kept numbers that are more than `back` before the next one.
+    pub fn give_up_passed_over(&mut self, now: Time, stream: StreamId, back: u64) {
+        if self.senders.give_up_passed_over(stream, back) {
+            self.note_message(now, stream);
+        }
     }
 
     /// Sends the message whose number is `back` before the next one, if that number is still kept.

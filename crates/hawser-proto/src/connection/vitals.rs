@@ -41,6 +41,8 @@ pub struct Vitals {
     pub is_switched: bool,
     /// Whether that, at either end, does not hear the desk or the crane on its other side.
     pub is_upstream_down: bool,
+    /// How often a switchboard has given a receive stream another desk or crane, or none. It wraps around.
+    pub origin_changes: u16,
 }
 
 /// One stream at one moment.
@@ -128,6 +130,7 @@ impl Connection {
         let upstream = self.receivers.is_upstream_down();
         let mut vitals = Vitals {
             is_switched: upstream.is_some(),
+            origin_changes: self.receivers.origin_changes,
             is_upstream_down: upstream == Some(true) || self.senders.is_upstream_down(),
             contact: self.contact(now),
             controller: self.controller.flatten(),

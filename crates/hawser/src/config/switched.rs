@@ -57,10 +57,16 @@ impl Switched {
 impl StreamSettings {
     /// At a desk: whether two hosts' streams of one name can use the same open port.
     pub fn has_same_port(&self, other: &Self) -> bool {
-        let port = |it: &Self| {
-            (it.direction, it.gateway, it.rtp, it.silent_after, it.tells_checked, it.splices)
-        };
-        port(self) == port(other)
+        let mut shared = self.clone();
+        shared.share_port_of(other);
+        shared == *self && self.direction == other.direction
+    }
+
+    /// Takes the settings that belong to a desk's port, and not to one host's stream.
+    fn share_port_of(&mut self, other: &Self) {
+        (self.gateway, self.interface) = (other.gateway, other.interface.clone());
+        (self.rtp, self.silent_after) = (other.rtp, other.silent_after);
+        self.tells_checked = other.tells_checked;
     }
 
     /// How its connection delivers. A host passes each message on as it comes, and the far end restores the order.
@@ -127,8 +133,7 @@ pub(super) fn share_ports(peers: &mut [PeerSettings]) {
     sent.flat_map(|it| &mut it.gateway).for_each(|it| it.frame_id &= u32::from(u16::MAX));
     for stream in without {
         if let Some(port) = with.iter().find(|it| it.name == stream.name) {
-            (stream.gateway, stream.rtp, stream.silent_after) =
-                (port.gateway, port.rtp, port.silent_after);
+            stream.share_port_of(port);
         }
     }
 }

@@ -141,6 +141,15 @@ impl Open {
         self.was_down || self.sums.iter().any(|it| it.missed() > 0)
     }
 
+    /// Such a change cannot wait for the clock's check, so the last deliveries before it are named as late.
+    fn is_only_a_change_of_desks(&self, after: &Vitals) -> bool {
+        let [sent, received] = &self.sums;
+        after.origin_changes != self.before.origin_changes
+            && !self.was_down
+            && self.times.end - self.times.start < LASTING
+            && (sent.missed(), received.missed()) == (0, received.undelivered)
+    }
+
     /// The incident so far, given the tape and the figures of its last step.
     pub fn explain(&self, now: Time, after: &Vitals, tape: &Tape) -> Incident {
         let Open { times, before, sums: [sent, received], .. } = self;
@@ -162,6 +171,7 @@ impl Open {
             _ if self.is_of_closed_stream && self.was_down => Cause::NoEpoch,
             _ if self.is_of_closed_stream || before.contact == Contact::Searching => Cause::Unknown,
             _ if is_same_session && is_still_down => Cause::Unknown,
+            _ if is_same_session && self.is_only_a_change_of_desks(after) => Cause::Handover,
             _ if is_same_session => evidence.cause(),
             Contact::Waiting => of_restart,
             Contact::Up if after.controller == before.controller => of_restart,

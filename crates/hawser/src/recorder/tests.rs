@@ -539,3 +539,23 @@ fn paths_that_a_flood_has_filled_are_not_called_slow() {
         }
     }
 }
+
+#[test]
+fn a_change_of_desks_explains_the_messages_that_it_names_late_and_no_others() {
+    for (unproven, lost, is_handover) in [(30, 0, true), (0, 0, true), (30, 5, false)] {
+        let mut bench = Bench::new();
+        bench.failures[1] = Failures { late: 30, unproven, ..Failures::default() };
+        (bench.vitals.origin_changes, bench.video.lost) = (1, lost);
+        let [incident] = &bench.incidents()[..] else { panic!("not one incident") };
+        assert_eq!(incident.cause == Cause::Handover, is_handover, "{unproven} {lost}");
+    }
+}
+
+#[test]
+#[should_panic = "VG10"]
+fn a_change_of_desks_raises_no_alert() {
+    let mut bench = Bench::new();
+    bench.failures[1] = Failures { late: 150, unproven: 150, ..Failures::default() };
+    bench.vitals.origin_changes = 1;
+    assert_eq!(bench.judge(|_| ()).1, [false; 2], "VG10");
+}

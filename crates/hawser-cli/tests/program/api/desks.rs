@@ -17,7 +17,7 @@ use crate::background::Background;
 use crate::docs::blocks;
 use crate::fixture::{Fixture, Service};
 
-const GUIDE: &str = include_str!("../../../../../docs/desks.md");
+pub const GUIDE: &str = include_str!("../../../../../docs/desks.md");
 pub const HOST: u16 = 9746;
 const API: &str = "
 [api]

@@ -1,20 +1,29 @@
 //! A desk gets all that its host knows of a crane's stream, whichever of the three stops, reloads or crashes.
 
 use std::net::UdpSocket;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use hawser::config::EndpointSource;
 use hawser_daemon::log::Event;
 use hawser_testkit::{TIMEOUT, eventually};
 use rustix::process::Signal;
 
-use super::desks::{Terminal, write_files};
+use super::desks::{GUIDE, Terminal, write_files};
 use crate::applications::Applications;
 use crate::background::Background;
+use crate::docs::blocks;
+use crate::fixture::Fixture;
 
 const CRANE: &str = "fleet/cranes/crane-0007.toml";
 const MESSAGE: u8 = 1;
 const LOST: u8 = 2;
+const NEW_EPOCH: u8 = 4;
+const EPOCH_ENDED: u8 = 5;
+const LINK_DOWN: u8 = 6;
+const LINK_UP: u8 = 7;
 
 /// The application at a desk's framed port for video.
 struct Recorder(UdpSocket);
@@ -185,4 +194,93 @@ fn no_assignment_is_confirmed_while_a_stream_that_closes_may_deliver_the_old_des
     crane.recv(&mut []).ok();
     terminal.crane.wait_for(|it| matches!(it, Event::EpochEnded { next: 1, .. }));
     assert!(crane.recv(&mut []).is_err());
+}
+
+/// The path drops every long packet, so the host awaits the long message when the crane crashes.
+#[test]
+fn a_message_that_a_crash_has_lost_does_not_hold_up_the_cranes_next_epoch() {
+    let keys = "framed = true\ndeadline = '60s'\ndelivery = 'unordered'";
+    let Some(mut terminal) = Terminal::start_with(keys) else { return };
+    let (path, relay) = (UdpSocket::bind("127.0.0.1:7101").unwrap(), ([127, 0, 0, 1], 7100).into());
+    path.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
+    let (mut packet, mut crane) = ([0; 2_000], relay);
+    static LONGEST: AtomicUsize = AtomicUsize::new(usize::MAX);
+    let _path = Background::repeat(move || {
+        if let Ok((len, from)) = path.recv_from(&mut packet)
+            && len <= LONGEST.load(Relaxed)
+        {
+            crane = if from == relay { crane } else { from };
+            path.send_to(&packet[..len], if from == relay { crane } else { relay }).unwrap();
+        }
+    });
+    terminal.port.0.edit(CRANE, ":7100", ":7101");
+    let restart = |terminal: &mut Terminal| {
+        terminal.crane.signal(Signal::KILL);
+        eventually("it is dead", || UdpSocket::bind("127.0.0.1:7300").is_ok());
+        LONGEST.store(usize::MAX, Relaxed);
+        terminal.crane = terminal.port.0.start(&format!("endpoint {CRANE}"));
+        (0..2).for_each(|_| _ = terminal.crane.wait_for(|it| matches!(it, Event::NewEpoch { .. })));
+    };
+    restart(&mut terminal);
+    let recorder = Recorder::watching(&terminal, 1);
+    LONGEST.store(300, Relaxed);
+    film(&[0; 400]);
+    film(b"before");
+    assert_eq!(recorder.next(&[MESSAGE, LOST]), (MESSAGE, 1, b"before".into()));
+    restart(&mut terminal);
+    film(b"after");
+    assert_eq!(recorder.next(&[MESSAGE, LOST]), (LOST, 0, vec![]));
+    assert_eq!(recorder.next(&[MESSAGE, LOST]), (MESSAGE, 0, b"after".into()));
+}
+
+#[test]
+fn a_new_epoch_does_not_tell_a_desk_that_a_dead_crane_is_heard() {
+    let Some(terminal) = Terminal::start_with("framed = true") else { return };
+    let recorder = Recorder::watching(&terminal, 1);
+    terminal.crane.signal(Signal::KILL);
+    recorder.next(&[LINK_DOWN]);
+    terminal.port.0.command("release crane-0007").output().unwrap();
+    recorder.next(&[EPOCH_ENDED]);
+    recorder.next(&[NEW_EPOCH]);
+    terminal.desks[0].signal(Signal::TERM);
+    assert_eq!(recorder.next(&[LINK_UP, EPOCH_ENDED]).0, EPOCH_ENDED);
+}
+
+#[test]
+fn a_desks_steady_latency_holds_while_its_crane_has_a_shorter_deadline() {
+    let keys = "framed = true\ndeadline = '40s'\ndelivery = '1s'";
+    let Some(terminal) = Terminal::start_with(keys) else { return };
+    let first = Recorder::watching(&terminal, 1);
+    terminal.port.0.edit(CRANE, "\"40s", "\"20s");
+    terminal.crane.signal(Signal::HUP);
+    terminal.crane.wait_for(|it| matches!(it, Event::EpochEnded { clean: true, .. }));
+    terminal.crane.wait_for(|it| matches!(it, Event::NewEpoch { .. }));
+    let expect_the_latency = |recorder: Recorder| {
+        let sent = Instant::now();
+        film(b"picture");
+        recorder.next(&[MESSAGE]);
+        assert!(sent.elapsed() > Duration::from_millis(500), "{:?}", sent.elapsed());
+    };
+    expect_the_latency(first);
+    expect_the_latency(Recorder::watching(&terminal, 2));
+}
+
+#[test]
+fn every_host_of_a_desk_has_its_ports_interface() {
+    let fixture = Fixture::new();
+    let hosts = "centre.east.hosts = { east-1 = '8' }\ncentre.north";
+    fixture.write("inventory.toml", &blocks(GUIDE, "toml").concat().replace("centre.north", hosts));
+    fixture.command("fleet inventory.toml --out fleet").output().unwrap();
+    let file = "fleet/desks/desk-0001.toml";
+    let commands_after = |from, to| {
+        fixture.edit(file, from, to);
+        let settings =
+            EndpointSource::read(fixture.path(file)).unwrap().resolve_promptly().unwrap();
+        let streams = settings.peers.into_iter().flat_map(|it| it.streams);
+        Vec::from_iter(streams.filter(|it| it.name == "commands"))
+    };
+    let old = commands_after("\"127.0.0.1:7412\"", "'239.1.1.1:7412', interface = 'old'");
+    assert!(old.iter().map(|it| it.interface.as_deref()).eq([Some("old"); 2]), "{old:?}");
+    assert!(old[0].has_same_port(&old[1]));
+    assert!(!old[0].has_same_port(&commands_after("'old'", "'new'")[0]));
 }

@@ -66,6 +66,8 @@ struct Stream {
     /// The origin that a send stream gets when it is next fed.
     renewal: Option<u16>,
     is_refused: bool,
+    /// What its connection last said of its link, whether a port showed that or not.
+    is_down: bool,
 }
 
 impl DeskAdapter {
@@ -214,6 +216,18 @@ impl DeskAdapter {
         }
     }
 
+    /// Gives a port that has changed its stream the link of the new one. That waits for the next turn, since news of the
+    /// link comes after the epoch's start.
+    fn follow_links(&mut self) {
+        for port in &mut self.ports {
+            if let Some(shown) = &port.shown
+                && port.set_link(self.streams[&shown.stream].is_down, &mut self.gateways)
+            {
+                self.gateways.flush();
+            }
+        }
+    }
+
     /// Lets the gateways name the ports that have datagrams, and puts the streams to feed in their place.
     fn route(
         &mut self,
@@ -286,7 +300,8 @@ impl Adapter for DeskAdapter {
         if log.is_some() && direction == Direction::Send {
             host.answers = Some(key);
         }
-        let mut stream = Stream { name, direction, log, renewal: None, is_refused: false };
+        let mut stream =
+            Stream { name, direction, log, renewal: None, is_refused: false, is_down: false };
         if stream.is_for_crane() {
             let controlled =
                 self.held.filter(|it| (it.host, it.mode) == (key.peer(), Mode::Control));
@@ -326,6 +341,7 @@ impl Adapter for DeskAdapter {
     }
 
     fn poll(&mut self, now: Time, waiting: &mut Vec<StreamKey>) {
+        self.follow_links();
         waiting.append(&mut self.due);
         self.route(waiting, |it, waiting| it.poll(now, waiting));
     }
@@ -357,6 +373,9 @@ impl Adapter for DeskAdapter {
     fn handle_event(&mut self, key: StreamKey, event: Event<'_>) {
         let stream = self.streams.get_mut(&key).expect("it was added");
         let change = if let Event::Connection(change) = event { Some(change) } else { None };
+        if let Some(link @ (ConnectionEvent::LinkDown | ConnectionEvent::LinkUp)) = change {
+            stream.is_down = link == ConnectionEvent::LinkDown;
+        }
         if let Some(log) = &mut stream.log {
             change.into_iter().for_each(|it| _ = log.write(StreamEvent::Connection(it)));
             return self.handle_note_event(key, event);
@@ -377,7 +396,6 @@ impl Adapter for DeskAdapter {
                     port.blame.pass_to(key, self.gateways.failures(port.key));
                     port.show(key, epoch);
                     port.pass(event, &mut self.gateways);
-                    port.pass(Event::Connection(ConnectionEvent::LinkUp), &mut self.gateways);
                     if stream.is_for_crane() {
                         self.answer(key.peer());
                     }

@@ -88,14 +88,22 @@ impl Port {
                 self.shown = None;
             }
             Event::Connection(it @ (ConnectionEvent::LinkDown | ConnectionEvent::LinkUp)) => {
-                let is_down = *it == ConnectionEvent::LinkDown;
-                if std::mem::replace(&mut self.is_down, is_down) == is_down {
-                    return;
-                }
+                self.set_link(*it == ConnectionEvent::LinkDown, gateways);
+                return;
             }
             _ => {}
         }
         gateways.handle_event(self.key, event);
+    }
+
+    /// Tells the application of its link, if that is news. Returns whether it is.
+    pub fn set_link(&mut self, is_down: bool, gateways: &mut impl Adapter) -> bool {
+        let is_news = std::mem::replace(&mut self.is_down, is_down) != is_down;
+        if is_news {
+            let link = if is_down { ConnectionEvent::LinkDown } else { ConnectionEvent::LinkUp };
+            gateways.handle_event(self.key, Event::Connection(link));
+        }
+        is_news
     }
 
     /// Stops the epoch at once. A receiver cannot wait for its end, since that host may be dead. A sender's end follows

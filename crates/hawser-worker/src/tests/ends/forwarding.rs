@@ -119,3 +119,35 @@ fn a_number_that_was_passed_over_is_kept_until_its_deadline_and_is_then_a_loss()
     assert_eq!(ends.ends[1].stats().receivers[0].lost, 1);
     assert_eq!(ends.ends[0].stats().senders[0].lost_upstream, 1);
 }
+
+#[test]
+fn numbers_that_the_forwarder_gives_up_are_losses_before_their_deadline_and_later_ones_are_kept() {
+    let mut ends = Ends::forwarding();
+    ends.run(500, true);
+    ends.run(100, false);
+    let (stream, sent_at, before) = (ends.streams[0], ends.now, ends.delivered);
+    ends.ends[0].pass_over(sent_at, stream, 5, sent_at);
+    ends.ends[0].give_up_passed_over(sent_at, stream, 2);
+    ends.run(25, false);
+    assert_eq!(ends.ends[1].stats().receivers[0].lost, 3);
+    assert_eq!(ends.ends[0].stats().senders[0].lost_upstream, 3);
+    (1..=5).for_each(|back| ends.ends[0].send_passed_over(ends.now, stream, back, sent_at, b"up"));
+    ends.run(12, false);
+    assert_eq!(ends.delivered, before + 2);
+}
+
+#[test]
+fn a_new_epoch_begins_with_the_true_state_of_its_link() {
+    let mut ends = Ends::forwarding();
+    let [down, up] = [ConnectionEvent::LinkDown, ConnectionEvent::LinkUp].map(Event::Connection);
+    for (is_down, news) in [(true, Some(&down)), (true, None), (false, Some(&up))] {
+        ends.run(100, false);
+        ends.told.clear();
+        ends.ends[0].renew(ends.now, ends.streams[0], 7);
+        let upstream = Upstream { is_down, ..Upstream::default() };
+        ends.ends[0].set_upstream(ends.now, ends.streams[0], upstream);
+        ends.run(12, false);
+        let told = ends.told.iter().filter(|it| [&down, &up].contains(it));
+        assert!(told.eq(news), "{is_down}: {:?}", ends.told);
+    }
+}

@@ -83,9 +83,13 @@ impl Receivers {
                         StreamParameters::new(&session.agreement, sender, number, deadline)
                             .with_origin(origin);
                     let stream = RecvStream::new(parameters, written, receiver.delivery);
+                    let is_change =
+                        receiver.has_origin && origin != Some(receiver.account.epoch().origin());
+                    self.origin_changes = self.origin_changes.wrapping_add(is_change.into());
                     self.start_epoch(now, index, stream, events);
                     self.receivers[index].priority = priority;
-                    self.receivers[index].forwarded = origin.map(|_| Forwarded::new(now).into());
+                    self.receivers[index].forwarded =
+                        origin.map(|_| Forwarded::new(now, self.receivers[index].link_down).into());
                     self.receivers[index].has_origin = origin.is_some();
                     self.awaits_upstream |= origin.is_some();
                     self.remove_closed();

@@ -27,9 +27,10 @@ pub(super) struct Forwarded {
 }
 
 impl Forwarded {
-    pub fn new(now: Time) -> Self {
+    /// Until the first frame, the link stays as it was last reported.
+    pub fn new(now: Time, is_down: bool) -> Self {
         Self {
-            told: Default::default(),
+            told: (Upstream { is_down, ..Upstream::default() }, Time::default()),
             unchecked_since: Some((Time::default(), now)),
             waiting: None,
             gives_up_at: Some(now + PATIENCE),

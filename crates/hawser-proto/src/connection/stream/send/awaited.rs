@@ -47,6 +47,17 @@ impl Awaited {
         std::mem::take(&mut self.given_up)
     }
 
+    /// Returns whether any was awaited.
+    pub fn give_up_before(&mut self, limit: Seq) -> bool {
+        let before = self.given_up;
+        while let Some(gap) = self.gaps.first_entry().filter(|it| *it.key() < limit) {
+            let (start, (end, until)) = gap.remove_entry();
+            self.given_up += end.min(limit).0 - start.0;
+            self.add(limit..end, until);
+        }
+        self.given_up > before
+    }
+
     fn give_up_oldest(&mut self) {
         self.given_up += self.gaps.pop_first().map_or(0, |(start, (end, _))| end.0 - start.0);
     }

@@ -167,7 +167,7 @@ impl Senders {
             return false;
         };
         self.number_new_streams(now);
-        let is_invited = |it: &&mut Sender| it.name == name && it.config.deadline >= shortest;
+        let is_invited = |it: &&mut Sender| it.name == name && it.own_deadline() >= shortest;
         for sender in self.senders.iter_mut().filter(is_invited) {
             if let State::Opening(number) = sender.state {
                 sender.start_epoch(now, (number, deadline), session, entropy, events);

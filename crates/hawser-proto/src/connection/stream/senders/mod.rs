@@ -578,7 +578,7 @@ impl Sender {
     /// The Open that it repeats until the peer has accepted it.
     fn open_frame(&self) -> Option<StreamFrame> {
         let (number, deadline) = match &self.state {
-            &State::Opening(number) => (number, self.config.deadline),
+            &State::Opening(number) => (number, self.own_deadline()),
             State::Open(it) if self.awaits_accept => (it.parameters.number, it.parameters.deadline),
             _ => return None,
         };
@@ -595,7 +595,7 @@ impl Sender {
         entropy: &mut Entropy,
         events: &mut EventQueue,
     ) {
-        let deadline = deadline.min(self.config.deadline);
+        let deadline = deadline.min(self.own_deadline());
         let parameters = StreamParameters::new(&session.agreement, session.role, number, deadline)
             .with_origin(self.origin());
         events.push(self.stats.stream, ConnectionEvent::NewEpoch(parameters.epoch));

@@ -11,6 +11,8 @@ use crate::event_queue::EventQueue;
 pub(super) struct Origin {
     number: u16,
     upstream: Upstream,
+    /// That of the connection which brings the messages.
+    deadline: Option<TimeDelta>,
     /// The epoch before, if it has ended cleanly. The peer may not have its last number yet.
     finished: Option<StreamNumber>,
 }
@@ -43,6 +45,12 @@ impl Senders {
         self.awake.insert(index);
     }
 
+    /// See [`Connection::limit_deadline`](crate::Connection::limit_deadline).
+    pub fn limit_deadline(&mut self, stream: StreamId, limit: TimeDelta) {
+        let origin = self.position(stream).and_then(|it| self.senders[it].origin.as_mut());
+        origin.into_iter().for_each(|it| it.deadline = Some(limit));
+    }
+
     /// See [`Connection::pass_over`](crate::Connection::pass_over).
     pub fn pass_over(&mut self, stream: StreamId, count: u64, sent_by: Time) {
         let sender = self.position(stream).map(|it| self.senders[it].accepting());
@@ -51,6 +59,12 @@ impl Senders {
         open.skip(count);
         open.awaited.add(first..open.next_seq(), sent_by + open.parameters.deadline - GUARD);
         stats.sent += count;
+    }
+
+    /// See [`Connection::give_up_passed_over`](crate::Connection::give_up_passed_over). Returns whether there were any.
+    pub fn give_up_passed_over(&mut self, stream: StreamId, back: u64) -> bool {
+        let open = self.position(stream).and_then(|it| self.senders[it].stream_mut());
+        open.is_some_and(|it| it.awaited.give_up_before(Seq(it.next_seq().0.saturating_sub(back))))
     }
 
     /// See [`Connection::send_passed_over`](crate::Connection::send_passed_over).
@@ -107,15 +121,26 @@ impl Senders {
 impl Sender {
     /// Returns the one before.
     fn set_origin(&mut self, number: u16, finished: Option<StreamNumber>) -> Option<Box<Origin>> {
-        self.origin.replace(Box::new(Origin { number, upstream: Upstream::default(), finished }))
+        self.origin.replace(Box::new(Origin {
+            number,
+            upstream: Upstream::default(),
+            deadline: None,
+            finished,
+        }))
+    }
+
+    /// The deadline that it asks of its peer.
+    pub(super) fn own_deadline(&self) -> TimeDelta {
+        self.origin.iter().filter_map(|it| it.deadline).fold(self.config.deadline, Ord::min)
     }
 
     pub(super) fn origin(&self) -> Option<u16> {
         self.origin.as_ref().map(|it| it.number)
     }
 
+    /// It follows the Open too, so that an epoch does not begin with a guess about its link.
     pub(super) fn upstream_frame(&self) -> Option<StreamFrame> {
         let upstream = self.origin.as_ref()?.upstream;
-        Some(StreamFrame::Upstream { number: self.stream()?.parameters.number, upstream })
+        Some(StreamFrame::Upstream { number: self.number()?, upstream })
     }
 }
