@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** The repeated SYN was the first that the tunnel saw, and looks like any new one.
 
-**Fix.** The crane's tunnel drops a server's offer of a cookie, unless `keep_tcp` is set. To blank the option would change packets.
+**Fix.** The crane's tunnel blanks a server's cookie, unless `keep_tcp` is set. To drop that packet came first, and caused VH7.
 
-**Cost.** A second for each connection on which both sides want Fast Open. A client that is set to write with no cookie, or has one from elsewhere, is as before.
+**Cost.** No Fast Open through the tunnel. A client that is set to write with no cookie, or has one from elsewhere, is as before.
 
 **Test.** `no_client_gets_a_cookie_for_tcp_fast_open`, which failed before.

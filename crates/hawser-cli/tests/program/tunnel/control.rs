@@ -691,6 +691,11 @@ fn no_client_gets_a_cookie_for_tcp_fast_open() {
     let Some(()) = may_make_devices() else { return };
     let _port = Port::start("");
     on("crane", "sysctl -qw net.ipv4.tcp_fastopen=1027");
+    // Only the first answer is so long, so the connection must open with that.
+    on(
+        "crane",
+        "nft 'table ip t { chain c { type filter hook output priority 0; tcp flags & syn == syn ip length <= 60 drop; }; }'",
+    );
     let server = within("crane", || TcpListener::bind("10.88.0.2:502").unwrap());
     reaches("north", "10.88.0.2");
     let write = "import socket as s; s.socket().sendto(b'go', s.MSG_FASTOPEN, ('10.88.0.2', 502))";
@@ -698,4 +703,5 @@ fn no_client_gets_a_cookie_for_tcp_fast_open() {
     assert_eq!(std::io::read_to_string(server.accept().unwrap().0).unwrap(), "go");
     let known = within("north", || crate::fixture::output(Command::new("ip").arg("tcp_metrics")));
     assert!(!known.contains("fo_cookie"), "{known}");
+    on("north", "nstat -asz TcpInCsumErrors | grep -q 'Errors  *0 '");
 }

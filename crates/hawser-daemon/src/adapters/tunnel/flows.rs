@@ -135,6 +135,11 @@ impl Flows {
 
     /// The same for a packet of any other protocol, with its sender if that is known.
     pub fn follow_datagram(&mut self, mut key: FlowKey, sender: Option<Sender>) -> bool {
+        // Each datagram of a closed socket has its mark, so this one may be from behind a NAT.
+        if sender.is_none() && self.sender(key) == Some(Sender::CLOSED) {
+            self.all.entry(key).and_modify(|it| it.first = 0);
+            self.remember(key);
+        }
         let of =
             |sender: Option<Sender>| FlowKey { displaced: sender.map(Sender::identity), ..key };
         let (own, last) = (of(sender), of(self.sender(key)));
@@ -153,11 +158,7 @@ impl Flows {
         } else if self.all.get(&key).is_none_or(|it| it.has_ended) {
             self.begin(key, first);
         }
-        // Each datagram of a closed socket has its mark.
-        let is_outdated = |it: &&mut Flow| {
-            it.first != first && (first != 0 || it.first == Sender::CLOSED.0.get())
-        };
-        if let Some(flow) = self.all.get_mut(&key).filter(is_outdated) {
+        if let Some(flow) = self.all.get_mut(&key).filter(|it| first != 0 && it.first != first) {
             flow.first = first;
             self.remember(key);
         }

@@ -17,6 +17,7 @@ use hawser_io::Layer;
 use hawser_proto::{Console, Time};
 use nix::net::if_::if_nametoindex;
 
+use super::fast_open::without_cookie;
 use super::flows::{FlowKey, Flows};
 use super::memory::Memory;
 use super::neighbours::Neighbours;
@@ -202,14 +203,13 @@ impl Guard {
         ended.filter(|it| it.may_be_at(key.ends[0].port())).or(Some(found))
     }
 
-    /// Whether a packet from the crane's side must not pass, since it would let a client write before its next
-    /// connection has been seen. The server repeats it without that offer.
-    pub fn withholds(&self, packet: &[u8], rules: &Rules) -> bool {
-        let segment = || Segment::parse(&slice(self.layer, packet)?, packet);
-        !rules.keep_all && segment().is_some_and(|it| it.grants_fast_open())
+    /// What passes in place of a packet from the crane's side, if that [offers a cookie](super::fast_open).
+    pub fn replace_answer(&self, packet: &[u8], rules: &Rules) -> Option<Vec<u8>> {
+        let net = slice(self.layer, packet).filter(|_| !rules.keep_all)?;
+        without_cookie(&Segment::parse(&net, packet)?, packet)
     }
 
-    /// Takes note of a packet from the crane's side that passes. Returns an error for its sender if a packet
+    /// Takes note of a packet from the crane's side, which always passes. Returns an error for its sender if a packet
     /// to that sender has been refused, since a client there would wait for ever.
     pub fn note_answer(&mut self, now: Time, packet: &[u8]) -> Option<Vec<u8>> {
         self.neighbours.iter_mut().for_each(|it| it.note_answer(now, packet));
@@ -325,6 +325,19 @@ mod tests {
         let mut guard = Guard::new(Layer::Ip, None, 0, Memory::default());
         guard.set_controller(Time::default(), NORTH);
         guard
+    }
+
+    /// As behind a NAT that has forgotten the flow for a while.
+    #[test]
+    fn an_answer_that_has_bounced_frees_no_flow_whose_sender_is_unknown() {
+        let (mut guard, now) = (crane(), hawser::now());
+        let [write, answer] = exchange(IpNumber::UDP, 1);
+        assert!(lets_by(&mut guard, now, &write));
+        guard.note_answer(now, &answer);
+        let answer = Segment::parse(&slice(Layer::Ip, &answer).unwrap(), &answer).unwrap();
+        assert!(lets_by(&mut guard, now, &Sender::CLOSED.mark(&answer.reset_for_source())));
+        [None, NORTH].into_iter().for_each(|it| guard.set_controller(now, it));
+        assert!(!lets_by(&mut guard, now, &write));
     }
 
     #[test]

@@ -8,6 +8,7 @@
 
 mod adapter;
 mod carrier;
+mod fast_open;
 mod flows;
 mod guard;
 mod memory;

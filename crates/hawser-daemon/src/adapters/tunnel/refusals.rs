@@ -21,18 +21,16 @@ pub(super) enum Reason {
     NoPeer,
     NoControl,
     Reset,
-    FastOpen,
 }
 
 /// The words for each [`Reason`], in its order.
-const WORDS: [&str; 7] = [
+const WORDS: [&str; 6] = [
     "the queue of the tunnel's device was full",
     "the tunnel's queue for a worker thread was full",
     "the tunnel's stream for them was not open",
     "no peer of the tunnel has their destination among its `allowed` addresses",
     "they may have been written while this console had no control",
     "their connections were reset, since they were not opened under the present control; UDP needs a new socket, or its port in `keep_udp`",
-    "they offered TCP Fast Open, whose writes could outlast a change of control; turn it off at the server",
 ];
 
 /// The device's own counter of drops, which all workers share.

@@ -110,19 +110,6 @@ impl<'a> Segment<'a> {
             && addresses.contains(&self.ends[0].ip())
     }
 
-    /// Whether it is a server's SYN with a cookie for TCP Fast Open. See RFC 7413, and RFC 6994 for the older form.
-    pub fn grants_fast_open(&self) -> bool {
-        let Some((header, _)) = self.tcp.as_ref().filter(|it| it.0.syn() && it.0.ack()) else {
-            return false;
-        };
-        let mut options = std::iter::successors(Some(header.options()), |it| match it {
-            [1, rest @ ..] => Some(rest),
-            [2..=255, len @ 2..=255, ..] => it.get(usize::from(*len)..),
-            _ => None,
-        });
-        options.any(|it| matches!(it, [34, 3..=255, ..] | [254, 5..=255, 0xf9, 0x89, ..]))
-    }
-
     /// Whether it has Linux's whole hop limit, which a packet that this host has forwarded does not.
     pub fn is_unforwarded(&self) -> bool {
         let hop_limit = if self.ends[0].is_ipv4() { 8 } else { 7 };
