@@ -7,8 +7,8 @@ And a process that has lost its files sees exactly what a first start sees. Eith
 
 **The default** is the quarantine below, whose tests stay. It is stricter than UDP itself: between plain sockets on one host, 30 to 42 of 1,000 late replies reached another client.
 
-**On loopback,** a start that finds no record sends from a random address of 127.0.0.0/8 until its table is two minutes old. A flow that has had no answer by then moves to 127.0.0.1, so a server that admits only that address loses no more than a wait would cost.
-Tests: `a_forwarder_that_has_lost_all_its_files_uses_none_of_its_old_addresses_on_loopback`, and `a_server_that_ignores_a_stand_in_gets_the_usual_address_after_two_minutes`.
+**On loopback,** a start that finds no record sends from a random address of 127.0.0.0/8 until its table is two minutes old. Each flow then moves to 127.0.0.1, so a server that admits only that address loses no more than a wait would cost.
+Tests: `a_forwarder_that_has_lost_all_its_files_uses_none_of_its_old_addresses_on_loopback`, and `a_flow_with_a_stand_in_gets_the_usual_address_after_two_minutes`.
 
 **For other servers** the only remedy is that every first start waits. That was built once, and taken out (below). A first record from `init` or `fleet` would be copied into a container's image, and then be an old record at each start, which is the very case.
 Expected failure: `a_forwarder_that_has_lost_all_its_files_uses_none_of_its_old_ports`.

@@ -42,8 +42,8 @@ pub(super) struct Flow {
     pub port: FlowSocket,
     pub outlet: Outlet,
     pub used_at: Time,
-    /// It has a [stand-in](Ports::stand_in) address, which the server has not answered yet and may not admit.
-    pub is_on_trial: bool,
+    /// It has a [stand-in](Ports::stand_in) address, which the server may not admit.
+    pub has_stand_in: bool,
 }
 
 impl Forwarder {
@@ -102,7 +102,7 @@ impl Forwarder {
         let outlet = Outlet::new(&port.socket, self.server, self.interface.as_deref())?;
         self.last_key += 1;
         poller.add(&port.socket, self.last_key)?;
-        Ok(Flow { id: Some(id), port, outlet, used_at: now(), is_on_trial: stand_in.is_some() })
+        Ok(Flow { id: Some(id), port, outlet, used_at: now(), has_stand_in: stand_in.is_some() })
     }
 
     pub fn end_epoch(&mut self) {
@@ -127,11 +127,11 @@ impl Forwarder {
     /// Call it often. It closes at most `most` sockets, and returns how many.
     pub fn forget_idle(&mut self, now: Time, most: usize) -> usize {
         self.flows.values_mut().for_each(|flow| flow.port.renew(now));
-        let mut on_trial = self.flows.values_mut().filter(|it| it.is_on_trial).peekable();
-        if on_trial.peek().is_some() && self.ports.stand_in(now, self.server).is_none() {
+        let mut stand_ins = self.flows.values_mut().filter(|it| it.has_stand_in).peekable();
+        if stand_ins.peek().is_some() && self.ports.stand_in(now, self.server).is_none() {
             // The next request opens another flow. An answer to this one still finds its client.
-            for flow in on_trial {
-                flow.is_on_trial = false;
+            for flow in stand_ins {
+                flow.has_stand_in = false;
                 flow.id.and_then(|id| self.keys.remove(&id));
             }
         }
@@ -208,20 +208,19 @@ mod tests {
     }
 
     #[test]
-    fn a_server_that_ignores_a_stand_in_gets_the_usual_address_after_two_minutes() {
+    fn a_flow_with_a_stand_in_gets_the_usual_address_after_two_minutes() {
         let (mut fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
         fixture.forwarder.ports = Ports::for_first_start(directory.path(), now()).into();
-        let [ignored, answered] = [1, 2].map(|id| fixture.port_of(id));
-        fixture.forwarder.flows.get_mut(&2).unwrap().is_on_trial = false;
+        let first = fixture.port_of(1);
         fixture.forwarder.forget_idle(now(), 0);
-        assert_eq!(fixture.port_of(1), ignored);
+        assert_eq!(fixture.port_of(1), first);
 
         let older = tempfile::tempdir().unwrap();
         fixture.forwarder.ports = Ports::for_first_start(older.path(), now() - IDLE_TIMEOUT).into();
         fixture.forwarder.forget_idle(now(), 0);
         let usual = source_for(fixture.forwarder.server).ip();
-        assert_ne!(ignored.ip(), usual);
-        assert_eq!((fixture.port_of(1).ip(), fixture.port_of(2)), (usual, answered));
+        assert_ne!(first.ip(), usual);
+        assert_eq!(fixture.port_of(1).ip(), usual);
     }
 
     #[test]
