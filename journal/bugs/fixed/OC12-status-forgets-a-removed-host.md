@@ -15,4 +15,4 @@ Found by the third outside test of the operator's tools (a model), as a lead.
 **Test.** `the_status_names_a_removed_machine_for_as_long_as_it_runs`. It failed before the fix.
 
 **The first form failed for ever while a host that is not trusted ran on,** so no later rotation could get past its first step. J5's script showed it. Now a removed endpoint is listed, but fails the status only while the fleet uses one of its keys.
-Test: `a_removed_host_fails_the_status_until_its_keys_have_been_replaced`. Before the fix it was run only in a form with a mistake of its own; J5's script could not finish before, and holds now.
+Test: `a_removed_host_fails_the_status_until_its_keys_and_tokens_have_been_replaced`. Before the fix it was run only in a form with a mistake of its own; J5's script could not finish before, and holds now.

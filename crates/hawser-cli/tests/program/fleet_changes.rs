@@ -231,7 +231,7 @@ fn a_service_does_not_start_with_a_file_from_before_a_revocation() {
     for (machine, kind) in [(CRANE, "endpoint"), (CENTRE, "endpoint"), (RELAY, "relay")] {
         site.fixture.write(&format!("{machine}/main.toml"), &files[machine]);
         site.fixture.refuses(
-            &format!("{kind} {machine}/main.toml"),
+            &format!("{kind} out/../{machine}/main.toml"),
             &["is older", "main.state/fleet-run-"],
         );
         output(
@@ -275,27 +275,28 @@ fn the_status_names_a_removed_machine_for_as_long_as_it_runs() {
 
 /// Nobody may be able to stop a host that is not trusted, and a rotation waits for the status.
 #[test]
-fn a_removed_host_fails_the_status_until_its_keys_have_been_replaced() {
+fn a_removed_host_fails_the_status_until_its_keys_and_tokens_have_been_replaced() {
     let Some(()) = rerun_in_namespaces() else { return };
-    let mut site = Site::start(DIRECT, "");
-    site.inventory = site
-        .inventory
-        .replace("hosts.a", "hosts.c")
-        .replace(":9002", ":9003")
-        .replace(".1:5000", ".2:5000");
-    let mut successor = None;
-    for (version, is_harmless) in [(0, false), (1, true)] {
-        site.make(&format!(
-            "exception = [{{ cranes = '17', generation = 1, key_version = {version} }}]"
-        ));
-        site.deploy(CRANE);
-        drop(successor.take());
-        successor = Some(site.fixture.start("endpoint out/centres/north/c.toml"));
-        eventually("only the removed host is listed", || {
-            let status = site.fixture.command("fleet status --out out").output().unwrap();
-            status.stdout == b"removed centres/north/a.toml\n"
-                && status.status.success() == is_harmless
-        });
+    let stolen = "revoked_hosts = [{ host = 'a', cranes = '17' }]\n";
+    for route in [DIRECT, RELAYED] {
+        let mut site = Site::start(route, "");
+        for (old, new) in [("hosts.a", "hosts.c"), (":9002", ":9003"), (".1:5000", ".2:5000")] {
+            site.inventory = site.inventory.replace(old, new);
+        }
+        for (more, version, is_harmless) in
+            [("", 0, false), ("", 1, route == DIRECT), (stolen, 1, true)]
+        {
+            site.make(&format!(
+                "{more}exception = [{{ cranes = '17', generation = 1, key_version = {version} }}]"
+            ));
+            (0..site.services.len()).filter(|&it| it != CENTRE).for_each(|it| _ = site.deploy(it));
+            let _successor = site.fixture.start("endpoint out/centres/north/c.toml");
+            eventually("only the removed host is listed", || {
+                let status = site.fixture.command("fleet status --out out").output().unwrap();
+                status.stdout == b"removed centres/north/a.toml\n"
+                    && status.status.success() == is_harmless
+            });
+        }
     }
 }
 

@@ -194,12 +194,17 @@ impl Ledger {
         self.runs.get(..lineage.run()).is_some_and(|it| Lineage::new(self.series, it) == *lineage)
     }
 
-    /// Whether the last run uses none of the keys that this file's machine has had. Those of a relay are not known.
+    /// Whether the last run uses none of the keys and tokens that this file's machine has had. Those of a relay are not known.
     pub(super) fn shuts_out(&self, name: &str) -> bool {
         self.retired.holders.get(name).is_some_and(|held| {
+            let is_in_use = |id| self.deployed.keys.values().any(|it| it.ends.contains_key(id));
+            let has_tokens = !self.deployed.pools.is_empty()
+                && held.ends.keys().any(is_in_use)
+                && !held.all().all(|it| self.retired.stolen.contains(it));
             let held = BTreeSet::from_iter(held.all());
             // A key that has gone to another name is no longer listed under this one.
-            !held.is_empty()
+            !has_tokens
+                && !held.is_empty()
                 && !self.retired.is_renamed(name)
                 && !self.deployed.keys.values().flat_map(|it| it.all()).any(|it| held.contains(it))
         })

@@ -17,7 +17,8 @@ pub fn check(file: &Path, new: Option<&Lineage>) -> Result<(), ConfigError> {
     }
     let message = format!(
         "this file is older than the last one that ran here, or comes from an older copy of the fleet's output, so it \
-         could undo a revocation; put the newer file back, and see `hawser fleet status`. To insist, remove {}",
+         could undo a revocation; put the newer file back, and see `hawser fleet status`. To insist, as when this machine \
+         takes the place of another, remove {}",
         record.display()
     );
     Err(ConfigError::new("", message).in_file(file))
@@ -46,7 +47,8 @@ fn read(record: &Path) -> Option<Lineage> {
 
 /// Services may share a state directory. The file may be a link that each deployment points elsewhere.
 fn record_of(file: &Path) -> Option<PathBuf> {
-    let hash = blake3::hash(path::absolute(file).ok()?.as_os_str().as_bytes());
+    let name = path::absolute(file).ok()?.parent()?.canonicalize().ok()?.join(file.file_name()?);
+    let hash = blake3::hash(name.as_os_str().as_bytes());
     let directory = System::beside(file).state_directory(None)?;
     Some(directory.join(format!("fleet-run-{}", &hash.to_hex()[..16])))
 }
