@@ -29,6 +29,7 @@ pub fn connection(tape: &mut Tape<'_>) -> ConnectionConfig {
         let mtu = tape.pick(&[1_400, 576, 9_000]);
         PathConfig {
             rate,
+            is_rate_assumed: false,
             mtu,
             min_delay,
             min_delay_back: min_delay,

@@ -63,5 +63,14 @@ pub fn path_config(
         Direction::BOTH.map(|way| TimeDelta::from_nanos(scenario.claimed_delay(path, way)));
     let mtu = keys.hop_mtu(Hop::beside(end)).min(*MTU_RANGE.end());
     let rate = rate(scenario, stream, path, end);
-    PathConfig { rate, mtu, min_delay, min_delay_back, metered: keys.metered, route }
+    let is_rate_assumed = scenario.transport.rates == Some(false);
+    PathConfig {
+        rate,
+        is_rate_assumed,
+        mtu,
+        min_delay,
+        min_delay_back,
+        metered: keys.metered,
+        route,
+    }
 }

@@ -10,6 +10,8 @@ use rustc_hash::FxHashMap;
 pub struct PathConfig {
     /// The most that this connection may send on this end's hop.
     pub rate: Rate,
+    /// Nobody has given that rate, so the link may well have far less.
+    pub is_rate_assumed: bool,
     /// The MTU of this end's hop, within `MTU_RANGE`.
     pub mtu: u16,
     /// The operator's claim of the minimum one-way delay from initiator to responder. Zero means no

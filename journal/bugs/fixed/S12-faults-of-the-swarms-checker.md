@@ -26,7 +26,7 @@ All three seeds were played again as they were drawn then.
 
 `swarm/tight.rs` has dice of its own. So about two thirds of the seeds draw the same paths as before, and the others differ only in those three ways and in the demands that follow. The tests play seeds 0 to 599 in both forms.
 
-**What it exposed.** [S15](../open/S15-no-rate-beside-bulk.md), which the swarm leaves out until it is fixed. Without it, 4,500 fresh runs had two late reports and no stall. Both reports fail the old checker too. Those builds also had the early requests that O10 left out.
+**What it exposed.** [S15](S15-no-rate-beside-bulk.md), which the swarm leaves out until it is fixed. Without it, 4,500 fresh runs had two late reports and no stall. Both reports fail the old checker too. Those builds also had the early requests that O10 left out.
 
 **Still excused.** The bound for a fall assumes a sender that filled the link. A fall from 40 to 13 Mbit/s with a round trip of 54 ms excuses 230 ms. S8's file passes with such a fall in the place of its radio.
 Bursts of random length with a mean of 20, and longer fades, are still judged by chance. No stall is timed on a `radio`.

@@ -125,6 +125,7 @@ pub fn peer(id: u32, role: Role, paths: &[Path]) -> PeerSettings {
     let key = |role| PrivateKey::from_bytes([1 + role as u8; 32]);
     let config = |path: &Path| PathConfig {
         rate: RATE,
+        is_rate_assumed: false,
         mtu: 1400,
         min_delay: TimeDelta::ZERO,
         min_delay_back: TimeDelta::ZERO,

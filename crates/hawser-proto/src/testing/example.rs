@@ -16,6 +16,7 @@ pub fn example_config(role: Role) -> ConnectionConfig {
     };
     let path = |(mbit, mtu): (u64, u16)| PathConfig {
         rate: Rate(mbit * 1_000_000),
+        is_rate_assumed: false,
         mtu,
         min_delay: TimeDelta::ZERO,
         min_delay_back: TimeDelta::ZERO,

@@ -209,6 +209,15 @@ impl Controller {
         }
     }
 
+    /// Call it first, if nobody has given the link's rate.
+    pub fn start_slowly(&mut self) {
+        self.rates.lower_effort = Some(self.lower_effort.start_slowly(self.link_rate));
+    }
+
+    pub fn starts_slowly(&self) -> bool {
+        self.lower_effort.starts_slowly
+    }
+
     pub fn rates(&self) -> &Rates {
         &self.rates
     }

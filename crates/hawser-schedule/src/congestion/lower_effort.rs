@@ -7,6 +7,7 @@
 //!
 //! It never gives way far below the controller's rate. But that rate runs up to the configured one while this limit keeps
 //! the queue away. So if the link has been full at far less than the configured rate, its [`Capacity`] counts instead.
+//! With no configured rate and no such measurement, the limit stays a little above what the link has carried.
 
 use hawser_wire::{Rate, TICK, TimeDelta};
 
@@ -23,6 +24,9 @@ const BELIEVED_SHARE: f64 = 0.5;
 const CAPACITY_GROWTH: f64 = 0.001;
 /// It is forgotten once the limit has grown to so many times as much, with no queue.
 const OUTGROWN: f64 = 1.5;
+/// In a slow start, a link is believed to have so many times its best delivery, and at least this rate.
+const START_GROWTH: f64 = 1.3;
+const START_RATE: f64 = 2e6;
 
 /// What a link has carried when it was full, if it has never come near its configured rate.
 #[derive(Debug, Default)]
@@ -41,9 +45,17 @@ pub struct LowerEffort {
     used_for: TimeDelta,
     limit: f64,
     capacity: Capacity,
+    pub starts_slowly: bool,
 }
 
 impl LowerEffort {
+    /// Makes it believe nothing of the `ceiling`. Returns the first limit.
+    pub fn start_slowly(&mut self, ceiling: Rate) -> Rate {
+        self.starts_slowly = true;
+        self.limit = self.believed(ceiling.0 as f64);
+        Rate(self.limit as u64)
+    }
+
     /// Call it before [`Self::update`]. `is_full` is the controller's verdict on the link.
     pub fn measure_capacity(&mut self, history: &History, is_full: bool, configured: Rate) {
         let (Capacity { rate, best_rate }, delivered) =
@@ -65,7 +77,8 @@ impl LowerEffort {
 
     /// As much of the controller's `rate` as the link is believed to have.
     pub fn believed(&self, rate: f64) -> f64 {
-        self.capacity.rate.map_or(rate, |capacity| capacity.min(rate))
+        let proven = (self.capacity.best_rate * START_GROWTH).max(START_RATE);
+        self.capacity.rate.or(self.starts_slowly.then_some(proven)).map_or(rate, |it| it.min(rate))
     }
 
     /// Returns the limit, if there is one. `rate` is the controller's, `loss` the path's usual loss rate, and
@@ -86,6 +99,9 @@ impl LowerEffort {
         if interval.queue
             > if is_full { DELAY_NOISE } else { (slack / 4).clamp(DELAY_NOISE, MIN_QUEUE) }
         {
+            if self.starts_slowly && delivered * 2.0 > self.limit {
+                self.capacity.rate.get_or_insert(delivered);
+            }
             (self.queued_at_rate, self.used_for) = (Some(delivered), TimeDelta::ZERO);
         } else if delivered * 2.0 > self.limit {
             self.used_for = self.used_for + TICK;
@@ -96,6 +112,7 @@ impl LowerEffort {
         let least = self.believed(rate.0 as f64) * BACKOFF * BACKOFF;
         let progress = self.used_for.as_secs_f64() / RECOVERY.as_secs_f64();
         let wanted = match self.queued_at_rate {
+            _ if self.starts_slowly && self.capacity.rate.is_none() => self.believed(rate.0 as f64),
             Some(delivered) => delivered * (1.0 + (1.0 - BACKOFF) * (progress - 1.0).powi(3)),
             None => least + (rate.0 as f64 - least) * progress,
         };

@@ -24,9 +24,7 @@ pub(super) fn tighten(roomy: Scenario) -> Scenario {
             add_bursts(&mut dice, path);
         }
     }
-    // With no rates, a bulk stream hurts the commands. That is the open bug S15.
-    let has_bulk = roomy.also_tables().any(|also| also.name == BULK);
-    scenario.transport.rates = (no_rates && !has_bulk).then_some(false);
+    scenario.transport.rates = no_rates.then_some(false);
     if scenario == roomy || fit_paths(&scenario, Room::ENOUGH).next().is_none() {
         return roomy;
     }

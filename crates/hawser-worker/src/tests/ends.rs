@@ -68,6 +68,7 @@ impl Ends {
         let mut ends = [(0, Role::Initiator), (1, Role::Responder)].map(|(end, role)| {
             let path = |path| PathConfig {
                 rate: Rate(10_000_000),
+                is_rate_assumed: false,
                 mtu: *MTU_RANGE.start(),
                 min_delay: TimeDelta::ZERO,
                 min_delay_back: TimeDelta::ZERO,

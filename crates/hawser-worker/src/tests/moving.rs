@@ -50,6 +50,7 @@ impl Port {
             config.peers = vec![keys[role.peer() as usize].public().into()];
             config.paths = vec![PathConfig {
                 rate: Rate(10_000_000),
+                is_rate_assumed: false,
                 mtu: 1_400,
                 min_delay: DELAY,
                 min_delay_back: DELAY,

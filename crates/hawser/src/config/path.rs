@@ -44,7 +44,15 @@ impl<H: Host> Resolver<'_, H> {
         let has_token_rate = path.rate.is_none() && matches!(route, Route::Relays { .. });
         let (ecn, metered) = (path.ecn.unwrap_or(true), path.metered.unwrap_or(false));
         Ok((
-            PathConfig { rate, mtu, min_delay, min_delay_back, metered, route: route.clone() },
+            PathConfig {
+                rate,
+                is_rate_assumed: path.rate.is_none() && !has_token_rate,
+                mtu,
+                min_delay,
+                min_delay_back,
+                metered,
+                route: route.clone(),
+            },
             PathSocket {
                 name,
                 bind,

@@ -24,6 +24,7 @@ impl Fixture {
         let (key, now) = (PrivateKey::from_bytes([1; 32]), Time::default());
         let path = PathConfig {
             rate: Rate(45_000_000),
+            is_rate_assumed: false,
             mtu: 1400,
             min_delay: TimeDelta::ZERO,
             min_delay_back: TimeDelta::ZERO,
