@@ -71,7 +71,10 @@ fn reports_that_wait_at_a_busy_sender_make_no_message_be_named_as_late() {
         let cut = "[[faults]]\ndo = 'cut'\npath = 'fibre'\nat_s = 2";
         let report = play(run, Sender, &cranes(15), (0.0, 5.0), &(stalls(4, 17) + cut)).report;
         let not_named = 1.0 - report.needlessly_late as f64 / report.sent as f64;
-        run.share("not named", not_named, 0.999_98).known_bug("N20", 0.996);
+        run.share("not named", not_named, 0.999_98)
+            .known_bug("N20", 0.999_95)
+            .at_worst(0.999_9)
+            .on_at_most(4);
     });
 }
 

@@ -1,6 +1,9 @@
 # N20. Busy hosts make a few messages be named as late that were on time
 
-Status: open
+Status: fixed in part
+
+With [the new check](../../decisions/brackets.md), the test's busy sender has 0.004% named needlessly, in place of 0.048%. The aim is 0.002%, and real processes were not measured again.
+A route with jitter that becomes shorter names nothing: `a_route_with_jitter_that_becomes_shorter_than_ever_makes_no_message_be_named_as_late`. The rest is the earlier record.
 
 **How it showed.** `scale/250-cranes-trunked` filled 32 cores to 85%, and [the second check](../../decisions/checking-deliveries-again.md) named 1 to 2% of its messages. No clock had paused. The aim is under 0.002%.
 
@@ -62,4 +65,3 @@ The kernel's time was played again too, on 14 seeds of the test: 30 were named i
 | when | what happens | what to do |
 | --- | --- | --- |
 | The ends and relays are nearly full, and messages are lost | A few messages that waited behind each loss are named `late` too: about 0.3% of all, when 2% are lost. A relay's wait looks just like a pause, so not all of that can be avoided | Leave the hosts more room, or set `clock_error` |
-| A route with jitter becomes shorter | That can look like a hidden pause, and 0.3 s of messages are named `late` | Set `clock_error` |

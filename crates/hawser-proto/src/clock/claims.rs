@@ -108,7 +108,7 @@ impl ClockBound {
     pub(super) fn correct_for_false_claim(&mut self, now: Time, by: Offset) {
         if by > TOLERANCE {
             let since = now - CORRECTED_FOR;
-            self.recheck.correct(Correction { since, until: now, by: duration(by) });
+            self.check.correct(Correction { since, until: now, by: duration(by) });
         }
     }
 

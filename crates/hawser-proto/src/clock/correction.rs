@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use hawser_wire::{Seq, Time, TimeDelta};
 
+use super::queues::PATIENCE;
 use crate::{DELIVERY_MARGIN, Epoch};
 
 /// Messages are remembered in runs, and a run is named as a whole. A new run lasts up to this long.
@@ -135,10 +136,13 @@ impl Deliveries {
     }
 
     fn join_old_runs(&mut self, now: Time) {
-        let recent = RECENT.max(self.most_slack);
+        let (recent, is_full) = (RECENT.max(self.most_slack), self.runs.len() >= MANY_RUNS / 2);
         self.runs.dedup_by(|next, run| {
             let age = now - next.last;
             let joins = age > recent && next.last - run.first < age / AGE_PER_RUN;
+            // A small correction after a long wait for an echo must not name a whole run for one message.
+            let joins =
+                joins && ((is_full && age > recent + PATIENCE) || run.has_about(next.slack));
             if joins {
                 run.append(next);
             }

@@ -3,17 +3,14 @@
 //! It cannot come up to the bound, but a pause would show against that path's own best echo. So it counts as higher by
 //! the path's *handicap*, which is how much longer its way back is than the quickest. A handicap that is too great would
 //! hide a pause for good. So it is not the difference of two paths' best echoes, which may have a pause between them. It
-//! grows only by an echo with higher samples both before and after it.
+//! grows only while the path is as quick as ever, by an echo with higher samples both before and after it.
 
+use hawser_wire::Time;
 use hawser_wire::format::control::Echo;
-use hawser_wire::{Time, TimeDelta};
 
 use super::ClockBound;
 use super::offset::{Offset, TOLERANCE};
-use super::recheck::PATIENCE;
-
-/// A path whose echoes are further behind another's than this may be cut.
-const LATELY: TimeDelta = TimeDelta::from_millis(100);
+use super::queues::PATIENCE;
 
 impl ClockBound {
     /// What may be added to a new echo, whose own lower bound is `direct`.
@@ -25,30 +22,33 @@ impl ClockBound {
         let below = |bound: Option<Offset>| bound.map_or(0, |it| (it - own).max(0));
         let most = below(self.highest_trusted(now));
         let mut handicap = samples.handicap.min(most);
-        if handicap < most && own - direct <= samples.jitter.range().max(TOLERANCE) {
+        let [forward, back] = samples.jitter.map(|it| it.range().max(TOLERANCE));
+        let has_risen = trusted.is_some_and(|it| own - claim - it > back);
+        if (has_risen || self.check.is_near_a_pause(now))
+            && let Some(shown) = self.shown_by_others(now, echo.path)
+        {
+            // Its route may have become shorter by as much as a pause, which only the other paths can show.
+            handicap = handicap.min(below(Some(shown)));
+        }
+        if handicap < most && own - direct <= back && samples.min_rtt.excess(own - claim) <= forward
+        {
             handicap = below(self.shown_around(now, echo)).clamp(handicap, most);
         }
-
-        let samples = &mut self.paths[echo.path];
         if echo.left >= self.stepped_at {
-            samples.handicap = handicap;
+            self.paths[echo.path].handicap = handicap;
         }
-        let may_restore = now - self.stepped_at <= PATIENCE;
-        let usual = if may_restore { samples.sampled(now, 0) } else { trusted };
-        if Some(direct - claim - TOLERANCE) > usual {
-            samples.quickened = echo.left.max(samples.quickened);
-        }
-        // A way back that has just become quicker could cover a pause.
-        if samples.quickened <= self.recheck.checked_until() { handicap } else { 0 }
+        handicap
     }
 
-    /// This path's heartbeats have fallen, so its way back may have become quicker too. If a path with no handicap is heard,
-    /// the check is left to that.
-    pub(super) fn doubt_handicap(&mut self, now: Time, path: usize) {
-        let since = self.paths[path].echoed.map(|it| it.at - LATELY);
-        if self.paths.iter().any(|it| it.handicap == 0 && it.echoed.map(|it| it.at) >= since) {
-            self.paths[path].quickened = now;
-        }
+    /// The most that the last echoes of the other paths count as. One that needs a handicap itself gets its jitter too.
+    fn shown_by_others(&self, now: Time, path: usize) -> Option<Offset> {
+        let others = self.paths.iter().enumerate().filter(|it| it.0 != path);
+        let shown = others.filter_map(|(path, it)| {
+            let echoed = it.echoed.filter(|it| now - it.at <= PATIENCE)?.as_lower(now);
+            let jitter = it.jitter[1].range().min(it.handicap);
+            Some(echoed + self.claim_in_use(path) + it.handicap + jitter)
+        });
+        shown.max()
     }
 
     /// The lower bound that samples have shown both before this echo's and after it.

@@ -3,9 +3,9 @@
 //! A queue can only lengthen a round trip. So this is either a shorter route, or this end's clock has stood still.
 //! Lowering the bound at once keeps the next messages from being late, and an echo soon tells which it was.
 
-use super::falls::Jitter;
+use super::jitter::Jitter;
 use super::offset::{Bound, Offset, TOLERANCE};
-use super::recheck::PATIENCE;
+use super::queues::PATIENCE;
 
 /// One path's shortest round trip. A round trip is a heartbeat's upper bound minus the path's lower bound.
 #[derive(Clone, Copy, Debug, Default)]
@@ -18,6 +18,11 @@ pub struct MinRtt {
 }
 
 impl MinRtt {
+    /// By how much the last heartbeat's round trip with this lower bound is longer than the shortest.
+    pub fn excess(&self, lower: Offset) -> Offset {
+        self.previous.zip(self.least).map_or(0, |(upper, least)| upper - lower - least)
+    }
+
     /// Returns by how much the offset may have stepped down. A pause shows on every path, so only
     /// the path that brings the sender's `newest` heartbeat reports it.
     pub fn sample(

@@ -46,7 +46,6 @@ impl Fixture {
     /// The same, and the echo is queued for `echo_queued`.
     fn round_trip_with(&mut self, queued: TimeDelta, echo_queued: TimeDelta) {
         let (left, arrived) = (self.now, self.now + self.delay + queued - self.ahead);
-        self.bound.handle_report(left);
         let control = Control {
             handover: Default::default(),
             at: arrived,

@@ -656,6 +656,18 @@ fn a_forward_queue_makes_no_message_be_named_as_late() {
     }
 }
 
+#[test]
+fn a_route_with_jitter_that_becomes_shorter_than_ever_makes_no_message_be_named_as_late() {
+    let routes = [(12.0, 0.0), (0.0, 12.0), (12.0, 12.0)].into_iter().cycle();
+    let named = Vec::from_iter((0..12).zip(routes).map(|(seed, (forward, back))| {
+        let setup = Setup::one_clean_path(seed).each_path(|path| path.far.jitter_ms = Some(2.0));
+        let mut rig = steady(queueing(setup, &[(0, forward, back), (4_000, 0.0, 0.0)]), [0, 25]);
+        rig.run(4 * SECOND);
+        named(&rig).count()
+    }));
+    assert_eq!(named, [0; 12]);
+}
+
 /// Queues of 20 ms that stand on the way back.
 const STANDING: [&[(u64, f64, f64)]; 4] = [
     &[(3_000, 0.0, 20.0), (6_000, 0.0, 0.0)],

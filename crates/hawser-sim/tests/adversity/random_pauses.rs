@@ -1,7 +1,7 @@
 //! Random days with pauses of either end, hidden or not, among jitter, route changes and cuts.
 //!
-//! The claims are exact and the latency is steady, so any error of the bound shows as a late message. Nothing may be
-//! silently late, except as far as `docs/clocks.md` says that the samples cannot show a pause.
+//! The claims are exact and the latency is steady, so any error of the bound shows as a late message. None may be
+//! silently late.
 
 use std::ops::Range;
 
@@ -14,12 +14,6 @@ use crate::pauses::{late, open, stop};
 use crate::rig::*;
 
 const DAY: Range<Nanos> = OPENED + 20 * MS..OPENED + 6 * SECOND;
-/// The wait for a heartbeat.
-const WAITS: Nanos = 20 * MS;
-/// That, and a round trip of 5G.
-const NEAR: Nanos = WAITS + 50 * MS;
-/// By then two heartbeats have shown a longer route.
-const JUST: Nanos = 80 * MS;
 
 #[derive(Debug)]
 struct Day {
@@ -88,17 +82,12 @@ impl Day {
         self
     }
 
-    fn expect_every_silence_excused(&self) {
-        assert_eq!(self.unexcused(&self.play()), None);
-    }
-
-    /// Describes the first message that was silently late by more than its excuse.
-    fn unexcused(&self, rig: &Rig) -> Option<String> {
-        late(rig).filter(|it| !it.is_named_late).find_map(|message| {
-            let at = message.delivered_at.unwrap();
-            let (sent, by) = (message.at, at - message.at - 60 * MS);
-            (by > self.excuse(at)).then(|| format!("sent at {sent}, late by {by}: {self:?}"))
-        })
+    /// Describes the messages that were silently late, if any was.
+    fn fault(&self, rig: &Rig) -> Option<String> {
+        let silent = Vec::from_iter(late(rig).filter(|it| !it.is_named_late));
+        let by = silent.iter().filter_map(|it| Some(it.delivered_at? - it.at - 60 * MS)).max()?;
+        let (count, sent) = (silent.len(), silent[0].at);
+        Some(format!("{count} silently late by up to {by}, the first sent at {sent}: {self:?}"))
     }
 
     fn fibre_delay(&self) -> Nanos {
@@ -139,118 +128,93 @@ impl Day {
         rig.run(last + 4 * SECOND - rig.now());
         rig
     }
-
-    /// By how much a message may be late, because no sample could show the pauses before its delivery.
-    fn excuse(&self, delivered_at: Nanos) -> Nanos {
-        let hidden = |end| self.pauses.iter().filter(move |it| it.is_hidden && it.end == end);
-        let unseen = |pause: &Pause| {
-            let around = |by| pause.during.start - by..pause.during.end + by;
-            // While the fibre is well, it shows a pause whatever the other paths do.
-            let is_troubled =
-                |it: &Trouble| it.path == FIBRE && overlap(&it.during, &around(NEAR + JUST));
-            let (changes, mut near) = if self.changes.iter().any(is_troubled) {
-                (&self.changes[..], around(NEAR))
-            } else {
-                (&[][..], around(WAITS + 2 * (self.fibre_delay() + self.jitter)))
-            };
-            // No round trip ends while the only path is cut, and a longer route takes longer.
-            for Trouble { during, longer, .. } in changes {
-                match longer {
-                    _ if !overlap(during, &near) => {}
-                    Some([forward, back]) => {
-                        near = near.start - forward - back..near.end + forward + back
-                    }
-                    None if self.paths == 1 => {
-                        near = near.start.min(during.start - NEAR)..near.end.max(during.end + NEAR)
-                    }
-                    None => {}
-                }
-            }
-            let of_sender = hidden(CONSOLE).filter(|it| overlap(&it.during, &near));
-            let just_before = near.start.min(pause.during.start - JUST)..near.end;
-            let grown = changes.iter().filter(|it| just_before.contains(&it.during.start));
-            let cover = of_sender
-                .map(|it| length(&it.during))
-                .chain(grown.filter_map(|it| Some(it.longer?[0])));
-            length(&pause.during).min(cover.sum::<Nanos>() + self.jitter)
-        };
-        hidden(CRANE).filter(|it| it.during.start < delivered_at).map(unseen).sum()
-    }
 }
 
-fn overlap(one: &Range<Nanos>, other: &Range<Nanos>) -> bool {
-    one.start < other.end && other.start < one.end
+fn expect_nothing_silently_late(days: impl IntoIterator<Item = Day>) {
+    let faults = Vec::from_iter(days.into_iter().filter_map(|day| day.fault(&day.play())));
+    assert!(faults.is_empty(), "{}", faults.join("\n"));
 }
 
-fn length(span: &Range<Nanos>) -> Nanos {
-    span.end - span.start
+fn in_turn(seed: u64) -> Day {
+    Day::draw(seed).with_pauses_in_turn()
+}
+
+/// The sender's clock shows its pauses.
+fn hidden_only_at_the_receiver(seed: u64) -> Day {
+    let mut day = in_turn(seed);
+    day.pauses.iter_mut().for_each(|it| it.is_hidden = it.end == CRANE);
+    day
+}
+
+// Each seed that is listed below once showed a fault.
+
+#[test]
+fn pauses_of_either_end_make_nothing_silently_late() {
+    let seeds = [88, 108, 227, 317, 424, 521, 552, 685, 965, 967, 1_465, 2_747, 6_229];
+    expect_nothing_silently_late((0..40).chain(seeds).map(Day::draw));
 }
 
 #[test]
-fn a_message_is_silently_late_only_by_a_pause_that_no_sample_could_show() {
-    // The later seeds each once showed a fault.
-    for seed in (0..40).chain([88, 108, 227, 317, 424, 521, 552, 685, 965, 967, 1_465, 2_747]) {
-        Day::draw(seed).expect_every_silence_excused();
-    }
+fn pauses_of_the_receiver_alone_make_nothing_silently_late() {
+    let days = (0..20).map(hidden_only_at_the_receiver);
+    expect_nothing_silently_late(days.chain([in_turn(902_310)]));
 }
 
 #[test]
 fn pauses_in_turn_do_not_cover_each_other() {
-    // Each once showed a fault.
-    for seed in [
-        5_040, 5_081, 5_086, 5_170, 5_242, 5_322, 5_378, 5_581, 5_619, 5_648, 6_170, 41_800,
-        41_864, 51_340, 51_656, 402_568, 601_903,
-    ] {
-        Day::draw(seed).with_pauses_in_turn().expect_every_silence_excused();
-    }
-}
-
-#[test]
-fn four_hidden_pauses_in_turn_make_nothing_silently_late() {
-    let silent = late(&Day::draw(6_229).play()).filter(|it| !it.is_named_late).count();
-    assert_eq!(silent, 0);
-}
-
-#[test]
-fn pauses_in_turn_while_a_route_becomes_shorter_make_nothing_silently_late() {
-    let rig = Day::draw(20_152).with_pauses_in_turn().play();
-    let silent = late(&rig).filter(|it| !it.is_named_late).count();
-    assert_eq!(silent, 0, "silently late");
+    let seeds = [
+        5_040, 5_081, 5_086, 5_170, 5_242, 5_322, 5_378, 5_581, 5_619, 5_648, 6_170, 20_129,
+        20_256, 41_800, 41_864, 51_340, 51_656, 70_013, 70_062, 70_171, 72_804, 402_568, 601_903,
+    ];
+    expect_nothing_silently_late(seeds.map(in_turn));
 }
 
 #[test]
 fn slower_paths_do_not_confirm_a_bound_that_pauses_in_turn_have_left_too_high() {
-    let rig = Day::draw(61_592).with_pauses_in_turn().play();
-    let silent = late(&rig).filter(|it| !it.is_named_late).count();
-    assert_eq!(silent, 0, "silently late");
-}
-
-#[test]
-fn no_day_with_pauses_in_turn_makes_a_message_silently_late() {
-    let rigs = [20_129, 20_256, 70_013, 70_062, 70_171, 72_804]
-        .map(|it| Day::draw(it).with_pauses_in_turn().play());
-    let silent = rigs.iter().flat_map(late).filter(|it| !it.is_named_late).count();
-    assert_eq!(silent, 0, "silently late");
+    expect_nothing_silently_late([61_592, 1_002_445, 1_003_343, 1_005_714].map(in_turn));
 }
 
 #[test]
 fn a_route_that_becomes_shorter_does_not_cover_pauses_in_turn() {
-    // Each once showed a fault.
-    for seed in
-        [202_962, 206_805, 214_290, 216_782, 230_393, 231_322, 237_498, 315_631, 318_233, 333_843]
-    {
-        Day::draw(seed).with_pauses_in_turn().expect_every_silence_excused();
-    }
+    let seeds = [
+        20_152, 202_962, 206_805, 214_290, 216_782, 230_393, 231_322, 237_498, 315_631, 318_233,
+        333_843, 802_800,
+    ];
+    expect_nothing_silently_late(seeds.map(in_turn));
 }
 
 #[test]
 fn pauses_in_turn_of_twice_the_jitter_do_not_cover_each_other() {
-    let day = Day::draw(506_666).with_pauses_in_turn();
-    let rig = day.play();
-    let silent = late(&rig).filter(|it| !it.is_named_late).count();
-    assert!(silent <= 62, "{silent} messages, which is worse than the open bug");
-    let fault = day.unexcused(&rig);
-    hawser_testkit::known_bug("N18", "silently late", || assert_eq!(fault, None, "silently late"));
+    expect_nothing_silently_late([506_666, 802_750, 812_279].map(in_turn));
+}
+
+#[test]
+fn pauses_in_turn_that_are_hardly_longer_than_the_jitter_do_not_cover_each_other() {
+    let seeds = [
+        3_000_072, 3_000_447, 3_000_712, 3_000_756, 3_001_293, 3_001_388, 3_001_430, 3_002_098,
+        3_002_118, 3_002_909,
+    ];
+    expect_nothing_silently_late(seeds.map(in_turn));
+}
+
+#[test]
+fn near_other_pauses_the_heartbeats_alone_show_a_pause_of_each_end() {
+    expect_nothing_silently_late([6_002_533, 6_007_973].map(in_turn));
+}
+
+#[test]
+fn a_way_back_that_drains_after_pauses_does_not_confirm_a_bound_that_is_too_high() {
+    expect_nothing_silently_late([3_004_565, 6_000_800].map(in_turn));
+}
+
+#[test]
+fn short_pauses_in_turn_on_a_route_that_has_just_grown_do_not_cover_each_other() {
+    let days = [3_002_623, 3_017_237].map(in_turn);
+    let rigs = days.each_ref().map(Day::play);
+    let silent = rigs.iter().flat_map(late).filter(|it| !it.is_named_late).count();
+    assert!(silent <= 70, "{silent} messages, which is worse than the open bug");
+    let faults = Vec::from_iter(days.iter().zip(&rigs).filter_map(|(day, rig)| day.fault(rig)));
+    hawser_testkit::known_bug("N18", "silently late", || assert_eq!(faults, [""; 0]));
 }
 
 /// Sweeps for a change of the clock's check. `HAWSER_DAYS` gives the first seed and their number.
@@ -268,15 +232,18 @@ mod many_days {
             let (all, late) = (&rig.history().messages, Vec::from_iter(late(&rig)));
             let silent = late.iter().filter(|it| !it.is_named_late).count();
             let needless = all.iter().filter(|it| it.is_named_late).count() + silent - late.len();
-            (day.unexcused(&rig), [1, usize::from(silent > 0), all.len(), silent, needless])
+            let lost = all.iter().filter(|it| it.delivered_at.is_none()).count();
+            (day.fault(&rig), [1, usize::from(silent > 0), all.len(), lost, silent, needless])
         };
         let days = (first..first + count).into_par_iter().filter_map(draw);
         let (faults, counts): (Vec<_>, Vec<_>) = days.map(play).unzip();
-        let names = ["days", "with a silence", "messages", "silently late", "named needlessly"];
+        let names =
+            ["days", "with a silence", "messages", "lost", "silently late", "named needlessly"];
         for (index, name) in names.iter().enumerate() {
             print!("{} {name}; ", counts.iter().map(|it| it[index]).sum::<usize>());
         }
-        assert_eq!(Vec::from_iter(faults.into_iter().flatten()), [""; 0]);
+        let faults = Vec::from_iter(faults.into_iter().flatten());
+        assert!(faults.is_empty(), "{}", faults.join("\n"));
     }
 
     #[test]
@@ -289,6 +256,12 @@ mod many_days {
     #[ignore = "a thousand days take a minute of processor time"]
     fn with_pauses_in_turn() {
         sweep(|seed| Some(Day::draw(seed).with_pauses_in_turn()));
+    }
+
+    #[test]
+    #[ignore = "a thousand days take a minute of processor time"]
+    fn with_pauses_of_the_receiver_alone() {
+        sweep(|seed| Some(hidden_only_at_the_receiver(seed)));
     }
 
     /// The hardest tenth of those days.

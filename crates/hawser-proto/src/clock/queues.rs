@@ -1,0 +1,313 @@
+//! Telling a queue on the way back from a dip of the offset.
+//!
+//! Both make an echo short of the bound, and the echoes after it good again. But a dip, which is a pause of this end and
+//! then one of the sender, lowers the heartbeats by as much. So a short echo is forgiven as far as the heartbeats around
+//! it were no lower than those around a better echo. That must hold for a better echo on *each* side, since a route
+//! that changes with one pause hides that pause from the heartbeats.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use hawser_wire::{TICK, Time, TimeDelta};
+
+use super::offset::{Bound, Offset, TOLERANCE, UNBOUNDED, between, drift};
+use super::shift::{BEFORE, Level, Shift, THRESHOLDS};
+
+/// How far from a short echo the better ones may be. Most queues and outages of a radio are shorter.
+pub const PATIENCE: TimeDelta = TimeDelta::from_millis(800);
+/// Of the samples in so much time, only the quickest is kept.
+pub const SLOT: TimeDelta = TimeDelta::from_millis(10);
+/// The most echoes, and heartbeats of a path. It covers twice the patience, and a long round trip.
+const MOST_SAMPLES: usize = 256;
+/// So many are kept however old they are, for a connection that has been idle.
+const FEWEST_SAMPLES: usize = 8;
+/// So many of the better echoes before a short one count. Older ones may be from before a route grew.
+const EARLIER: usize = 3;
+/// Jitter of up to this much has no long tail. Above it, `congestion/jitter-spells` needs twice the range.
+const CALM: Offset = 2 * TOLERANCE;
+
+/// What an echo shows.
+#[derive(Clone, Copy, Debug)]
+pub struct Answer {
+    /// When the report left, by this end's clock.
+    pub left: Time,
+    /// When it arrived, by the sender's.
+    pub arrived: Time,
+    /// The offset was at least this, with what this end had lost when it left and the sender when it arrived.
+    pub lower: Offset,
+}
+
+/// The recent samples, oldest first.
+#[derive(Debug)]
+pub struct RecentSamples {
+    answers: VecDeque<Answer>,
+    paths: Vec<Heartbeats>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Heartbeats(VecDeque<Heartbeat>);
+
+#[derive(Clone, Copy, Debug)]
+struct Heartbeat {
+    written: Time,
+    arrived: Time,
+}
+
+/// How low the heartbeats were at a short sample. A fall of up to `luck` is none.
+#[derive(Clone, Copy)]
+struct Dip {
+    at: Time,
+    upper: Offset,
+    luck: Offset,
+}
+
+impl RecentSamples {
+    pub fn new(paths: usize) -> Self {
+        Self { answers: VecDeque::new(), paths: vec![Heartbeats::default(); paths] }
+    }
+
+    pub fn add_heartbeat(&mut self, path: usize, upper: Bound) {
+        let (all, new) =
+            (&mut self.paths[path].0, Heartbeat { written: upper.stamp(), arrived: upper.at });
+        match all.back_mut() {
+            Some(last) if last.written > new.written => {}
+            Some(last) if slot(last.arrived) == slot(new.arrived) => {
+                *last = std::cmp::min_by_key(new, *last, Heartbeat::upper)
+            }
+            _ => {
+                all.drain(..(all.len() + 1).saturating_sub(MOST_SAMPLES));
+                all.push_back(new);
+            }
+        }
+    }
+
+    pub fn add_answer(&mut self, new: Answer) {
+        let all = &mut self.answers;
+        all.drain(..(all.len() + 1).saturating_sub(MOST_SAMPLES));
+        match all.iter().rposition(|it| slot(it.left) <= slot(new.left)) {
+            Some(index) if slot(all[index].left) == slot(new.left) => {
+                all[index] = std::cmp::max_by_key(new, all[index], |it| it.lower)
+            }
+            before => all.insert(before.map_or(0, |it| it + 1), new),
+        }
+    }
+
+    /// Keeps what is needed to judge the reports that left from this time on.
+    pub fn forget_before(&mut self, time: Time) {
+        let (all, oldest) = (&mut self.answers, time - PATIENCE);
+        while all.get(FEWEST_SAMPLES).is_some_and(|it| it.left < time) && all[0].left < oldest {
+            all.pop_front();
+        }
+        let oldest = all.front().map_or(oldest, |it| it.left);
+        for Heartbeats(all) in &mut self.paths {
+            while all.get(2).is_some_and(|it| it.arrived < oldest) {
+                all.pop_front();
+            }
+        }
+    }
+
+    /// By how much a path's last heartbeat is above the least since that time.
+    pub fn rise(&self, path: usize, since: Time) -> Offset {
+        let path = &self.paths[path];
+        let first = path.0.partition_point(|it| it.arrived <= since).saturating_sub(1);
+        path.0.back().map_or(0, |last| last.upper() - path.least(first, path.0.len()))
+    }
+
+    /// By how much it is below the one before it.
+    pub fn fall(&self, path: usize) -> Offset {
+        let mut all = self.paths[path].0.iter().rev().map(Heartbeat::upper);
+        all.next().zip(all.next()).map_or(0, |(last, previous)| previous - last)
+    }
+
+    /// By how much it is below those that have just come over other paths.
+    pub fn lead(&self, path: usize) -> Offset {
+        let Some(own) = self.paths[path].0.back() else { return 0 };
+        let others = self.paths.iter().enumerate().filter(|it| it.0 != path);
+        let others = others
+            .filter_map(|(_, it)| it.0.back().filter(|it| own.arrived - it.arrived < TICK * 2));
+        others.map(|it| it.upper() - own.upper()).fold(UNBOUNDED, Offset::min)
+    }
+
+    /// Whether the last few echoes and this path's heartbeats have [shifted](super::shift) as after a pause.
+    pub fn show_a_pause(&self, path: usize, jitter: Offset) -> bool {
+        THRESHOLDS.iter().any(|&it| self.have_shifted(&self.paths[path], jitter, it) == Some(true))
+    }
+
+    /// The same for the last `count` echoes, if there are enough samples.
+    fn have_shifted(
+        &self,
+        path: &Heartbeats,
+        jitter: Offset,
+        (count, eighths): (usize, Offset),
+    ) -> Option<bool> {
+        let (all, heartbeats) = (&self.answers, &path.0);
+        let split = all.len().checked_sub(count).filter(|&it| it >= BEFORE)?;
+        let level = |range| Level::of(all.range(range).map(|it| -it.lower));
+        let back = Shift { before: level(split - BEFORE..split)?, after: level(split..all.len())? };
+        if !back.has_moved() {
+            return Some(false);
+        }
+        let end = heartbeats.partition_point(|it| it.arrived <= all[split - 1].left);
+        let level = |range| Level::of(heartbeats.range(range).map(Heartbeat::upper));
+        let before = level(end.checked_sub(BEFORE)?..end)?;
+        Some(if back.is_slower() {
+            // This end may have paused before the first of those reports left, and the sender after the last arrived.
+            let from = heartbeats.partition_point(|it| it.arrived < all[split].left);
+            let to = heartbeats.partition_point(|it| it.written <= all[all.len() - 1].arrived);
+            let forward = Shift { before, after: level(from..to.max(from))? };
+            back.mirrors(forward, path.least(0, end - 1), jitter, eighths)
+        } else {
+            let from = heartbeats.partition_point(|it| it.written < all[split].arrived);
+            let forward = Shift { before, after: level(from..heartbeats.len())? };
+            let floor = all.range(..split).map(|it| -it.lower).min()?;
+            forward.is_slower() && forward.mirrors(back, floor, jitter, eighths)
+        })
+    }
+
+    /// The lower bound that a short answer counts as. There is no need to show more than `wanted`.
+    pub fn forgive(&self, short: Answer, wanted: Offset, jitter: Offset) -> Offset {
+        let around = || self.paths.iter().filter_map(|path| Some((path, path.around(short)?)));
+        // A heartbeat that crossed the report has any dip that the report had. A path with none can miss a dip, so it
+        // counts only if it comes closest.
+        let closest = around().map(|(path, ends)| path.span(ends)).min();
+        let witnesses = around()
+            .filter(|&(path, ends)| ends[1] - ends[0] > 1 || Some(path.span(ends)) == closest);
+        witnesses.fold(short.lower, |best, (path, [first, last])| {
+            let upper = path.least(first, last);
+            // The least of several heartbeats is luckier than those that it is compared with. So a dip of half the
+            // jitter cannot be seen, and a greater fall says nothing of an echo that is short by well under that.
+            let luck =
+                if wanted - short.lower > (jitter / 3).min(CALM) { jitter / 2 } else { UNBOUNDED };
+            let dip = Dip { at: short.left, upper, luck };
+            let by_later = path.carry(self.later(short), dip, best..wanted);
+            if by_later == best {
+                return best;
+            }
+            // A pause that made the echo short came before its report left, so the next heartbeat has it.
+            let upper = path.least(first, first + 1);
+            let dip = Dip { upper, ..dip };
+            let last_good = self.earlier(short, (by_later - short.lower) / 2).next();
+            let spread = last_good.map_or(0, |it| path.spread_before(*it));
+            // Much jitter comes in spells, which the last heartbeats show sooner than the mean does.
+            let jitter = jitter.max(2 * (jitter + spread - CALM));
+            // A pause during a queue lowers both bounds from where the queue had put them.
+            let fall_from =
+                |it: &Answer| Some((path.level(*it, dip)? - upper).min(it.lower - short.lower));
+            let fall = self.earlier(short, jitter + TOLERANCE).filter_map(fall_from).min();
+            let most = by_later.min(wanted - fall.filter(|&it| it > jitter).unwrap_or(0)).max(best);
+            // The nearest may be in a lesser queue themselves.
+            let gain = most - short.lower;
+            let earlier =
+                self.earlier(short, gain / 2).chain(self.earlier(short, gain - jitter - TOLERANCE));
+            let by_earlier = path.carry(earlier, dip, best..most - jitter);
+            // So few may all be unlucky.
+            if most - by_earlier <= jitter + TOLERANCE { most } else { by_earlier }
+        })
+    }
+
+    /// The same for a sample at which this path's heartbeats had become quicker. Their route is shorter, as far as they stay
+    /// that quick until an echo is good. A rise of up to `luck` is none.
+    pub fn forgive_step(&self, path: usize, step: Answer, luck: Offset) -> Offset {
+        let path = &self.paths[path];
+        let first = path.0.partition_point(|it| it.arrived <= step.left).saturating_sub(1);
+        let last = path.0.partition_point(|it| it.written < step.arrived).max(first);
+        let crossing = (first..=last).filter_map(|it| Some((path.0.get(it)?.upper(), it)));
+        let Some((upper, mut from)) = crossing.min() else { return step.lower };
+        let dip = Dip { at: step.left, upper, luck };
+        let (mut best, mut highest) = (step.lower, upper);
+        for &answer in self.later(step) {
+            let Some([_, last]) = path.around(answer) else { continue };
+            // Every rise counts, since another pause of this end can take it back.
+            highest = (from..=last).map(|it| path.0[it].upper()).fold(highest, Offset::max);
+            (best, from) = (best.max(dip.lower_by(answer, highest)), from.max(last));
+        }
+        best
+    }
+
+    /// The last few answers before this one that were higher `by` at least so much.
+    fn earlier(&self, than: Answer, by: Offset) -> impl Iterator<Item = &Answer> {
+        let all = self.answers.range(..self.answers.partition_point(|it| it.left < than.left));
+        all.rev().filter(move |it| it.lower - than.lower >= by).take(EARLIER)
+    }
+
+    fn later(&self, than: Answer) -> impl Iterator<Item = &Answer> {
+        self.answers.range(self.answers.partition_point(|it| it.left < than.left)..)
+    }
+}
+
+impl Dip {
+    /// The lower bound that another answer gives for it, if the heartbeats were at this level then.
+    fn lower_by(self, answer: Answer, level: Offset) -> Offset {
+        let fall = Some(level - self.upper).filter(|&it| it > self.luck);
+        answer.lower - drift(answer.left - self.at) - fall.unwrap_or(0)
+    }
+}
+
+impl Heartbeat {
+    fn upper(&self) -> Offset {
+        between(self.arrived, self.written)
+    }
+}
+
+impl Heartbeats {
+    /// The last that came before a report left, and the first that was written after it arrived.
+    fn around(&self, answer: Answer) -> Option<[usize; 2]> {
+        let first = self.0.partition_point(|it| it.arrived <= answer.left).checked_sub(1)?;
+        let last = self.0.partition_point(|it| it.written < answer.arrived);
+        (first < last && last < self.0.len()).then_some([first, last])
+    }
+
+    /// From the writing of one to the arrival of the other, plus the offset.
+    fn span(&self, [first, last]: [usize; 2]) -> Offset {
+        between(self.0[last].arrived, self.0[first].written)
+    }
+
+    /// The range of the last few heartbeats before an answer's report left.
+    fn spread_before(&self, answer: Answer) -> Offset {
+        let all = self.0.range(..self.0.partition_point(|it| it.arrived <= answer.left));
+        let last = all.rev().take(EARLIER).map(Heartbeat::upper);
+        last.clone().max().zip(last.min()).map_or(0, |(most, least)| most - least)
+    }
+
+    fn least(&self, first: usize, last: usize) -> Offset {
+        self.0
+            .range(first..)
+            .take(last + 1 - first)
+            .map(Heartbeat::upper)
+            .fold(UNBOUNDED, Offset::min)
+    }
+
+    /// How high the heartbeats were on the side of an answer that is away from the dip, and so beyond any pause between the two.
+    fn level(&self, answer: Answer, dip: Dip) -> Option<Offset> {
+        let [first, last] = self.around(answer)?;
+        let before = self.least(first.saturating_sub(1), first);
+        // After a later answer, this end may have paused again.
+        Some(if answer.left < dip.at { before } else { before.max(self.least(last, last + 1)) })
+    }
+
+    /// The best of these answers, each less the fall of the heartbeats from around it to the `dip`, and less the drift.
+    /// Only a result `within` this range is of interest.
+    fn carry<'a>(
+        &self,
+        answers: impl Iterator<Item = &'a Answer>,
+        dip: Dip,
+        within: Range<Offset>,
+    ) -> Offset {
+        let mut best = within.start;
+        for &answer in answers {
+            if within.end - best <= TOLERANCE {
+                break;
+            }
+            if answer.lower > best
+                && let Some(level) = self.level(answer, dip)
+            {
+                best = best.max(dip.lower_by(answer, level));
+            }
+        }
+        best
+    }
+}
+
+fn slot(time: Time) -> u64 {
+    time.as_nanos() / SLOT.as_nanos()
+}
