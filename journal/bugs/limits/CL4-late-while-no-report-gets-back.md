@@ -14,3 +14,4 @@ Status: a limit
 So a program that reads only `late` reports, as the script does, still learns nothing until the way back returns. [The manual](../../../docs/limits.md#wrong-answers) says so.
 
 **Test.** `program/clocks/marks.rs` cuts the way back behind a bare and a framed gateway, a ring and the linked library. C, Python and GStreamer each have a test that the number advances.
+With `checked = true`, and a judge that reads kind 10, the mark stayed short of all 2,400 late messages of the script, in 2 of 2 runs.
