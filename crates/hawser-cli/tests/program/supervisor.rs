@@ -213,7 +213,10 @@ fn a_services_whole_life_needs_nothing_that_its_unit_forbids() {
             let is_allowed = |family: &&str| arguments.starts_with(&format!("{family},"));
             assert!(call != "socket" || families.iter().any(is_allowed), "{name}: {arguments}");
             let is_incident = arguments.contains(&format!("/{name}.state/incidents/"));
-            let may_write = is_incident && setting("StateDirectory=").next().is_some();
+            // Under the unit, that file is in its `RuntimeDirectory`.
+            let is_of_notes = arguments.contains("\"/dev/shm/hawser-notes-");
+            let may_write = (is_incident && setting("StateDirectory=").next().is_some())
+                || (is_of_notes && setting("RuntimeDirectory=").next().is_some());
             assert!(
                 call != "openat" || may_write || arguments.contains("O_RDONLY"),
                 "{name}: {arguments}"

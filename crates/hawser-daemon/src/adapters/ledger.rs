@@ -15,6 +15,7 @@ use hawser_proto::{
 
 use super::check_marks::CheckMarks;
 use super::late_events;
+use super::reader::Reader;
 use super::udp::frame::{Body, Frame};
 use crate::diagnosis::icmp_cause;
 use crate::log::{Event as Logged, Numbers, StreamLog};
@@ -50,6 +51,8 @@ pub(super) struct Ledger {
     /// What the next run must say after a crash: that run, and the messages that may be late by a hidden pause.
     unlogged_note: Option<Note>,
     unchecked_note: Option<Note>,
+    /// The frames that name the last run's unchecked messages, each with the [reader](Note::reader) that it is for.
+    owed_frames: Vec<(u32, Record)>,
     /// When the first message was handed over since the last ICMP error.
     tried_at: Option<Time>,
     /// The errors that have had their line since messages last got through.
@@ -74,6 +77,7 @@ impl Ledger {
             announced,
             unlogged_note: None,
             unchecked_note: None,
+            owed_frames: Vec::new(),
         };
         ledger.name_what_a_crash_left_unchecked();
         ledger
@@ -84,8 +88,21 @@ impl Ledger {
             let among = Numbers::new(note.epoch(), note.numbers());
             self.log.write_earlier(Logged::LateEarlier { among, late: among.count });
             let event = StreamEvent::Late(note.numbers());
-            self.frames.push(Record { at: now(), epoch: note.epoch(), event });
+            self.owed_frames
+                .push((note.reader(), Record { at: now(), epoch: note.epoch(), event }));
         }
+    }
+
+    /// Makes those frames due that are for this socket. A new application never had their messages.
+    pub fn release_owed_frames(&mut self, reader: Reader) {
+        let own = self.owed_frames.drain(..).filter(|it| it.0 == reader.cookie());
+        own.for_each(|(_, record)| self.frames.push(record));
+    }
+
+    /// Messages are about to go to this socket.
+    pub fn note_reader(&mut self, reader: Reader) {
+        self.outcomes.is_unseen |= reader.queue().is_none();
+        self.unchecked_note.iter().for_each(|it| it.set_reader(reader.cookie()));
     }
 
     /// Call it before a gateway can hand the message over.

@@ -409,7 +409,9 @@ impl Outlet {
             }
             None => {}
         }
-        ledger.outcomes.is_unseen |= reader.queue().is_none();
+        if cargo.seq().is_some() {
+            ledger.note_reader(reader);
+        }
         // An error that comes later must stand for one datagram.
         let is_unseen = matches!(reader, Reader::Unseen);
         let most = if self.way == Way::Loopback && !is_unseen { usize::MAX } else { 1 };

@@ -52,6 +52,11 @@ impl Reader {
         if let Self::Found(queue) = self { Some(queue) } else { None }
     }
 
+    /// The kernel's name for the socket, or zero if none is seen.
+    pub fn cookie(self) -> u32 {
+        self.queue().map_or(0, |it| it.cookie)
+    }
+
     /// The same once its application has read all.
     pub fn emptied(self) -> Self {
         self.queue().map_or(self, |it| Self::Found(it.emptied()))

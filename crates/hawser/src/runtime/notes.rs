@@ -1,6 +1,6 @@
 //! The numbers that a stream still owes a report of, in a file in memory, for the run that follows a crash.
 //!
-//! A [`Note`] is four words of a mapped file, so to change it needs no system call. It is erased when it is dropped.
+//! A [`Note`] is five words of a mapped file, so to change it needs no system call. It is erased when it is dropped.
 //! So what a run finds there is what its predecessor had no time to tell. An endpoint with no configuration file, or
 //! whose file in memory cannot be had, keeps its notes only for as long as its process lasts.
 
@@ -55,7 +55,7 @@ pub struct Note {
     is_kept: bool,
 }
 
-/// Its words are the subject, which is zero while it is free, the epoch, and the start and the end of the numbers.
+/// Its words are the subject, which is zero while it is free, the epoch, the start and the end of the numbers, and the reader.
 #[derive(Clone)]
 struct Slot(Arc<SharedMemory>, usize);
 
@@ -94,6 +94,7 @@ impl Notebook {
         let note = self.note(slots.free.pop()?);
         note.slot.word(1).store(epoch.0, Relaxed);
         note.set(numbers);
+        note.set_reader(0);
         note.slot.word(0).store(self.subject(kind), Release);
         Some(note)
     }
@@ -135,6 +136,16 @@ impl Note {
     pub fn add(&self, more: &Range<Seq>) {
         let own = self.numbers();
         self.set(own.start.min(more.start)..own.end.max(more.end));
+    }
+
+    /// The kernel's cookie for the socket that was last given one of its numbers, or zero if that was not seen.
+    pub fn reader(&self) -> u32 {
+        self.slot.word(4).load(Relaxed) as u32
+    }
+
+    /// Changes that.
+    pub fn set_reader(&self, cookie: u32) {
+        self.slot.word(4).store(cookie.into(), Relaxed);
     }
 
     /// Leaves it in its notebook.
