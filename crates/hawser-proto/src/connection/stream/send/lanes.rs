@@ -24,9 +24,12 @@ impl SendStream {
     /// Takes the next message, or one that is awaited. Returns whether it will be sent. If no path could deliver it in time, it
     /// is shed, so that it does not make later messages late too. So is one that the window has no room for.
     pub fn send(&mut self, now: Time, label: Label, message: &[u8], competing: &Competing) -> bool {
+        let has_queue = || self.lanes.iter().any(|it| it.source_bytes() > 0);
+        let age =
+            now - label.sent_at + self.elsewhere.margin(now, self.parameters.deadline, has_queue);
         let mut lanes = self.lanes.iter().zip(competing);
         let displaced = self.window.displaced_by(message.len());
-        if !lanes.any(|(lane, &competing)| has_room(lane, now - label.sent_at, competing))
+        if !lanes.any(|(lane, &competing)| has_room(lane, age, competing))
             || self.would_displace_unsent(displaced.clone())
         {
             self.window.skip((label.seq == self.next_seq()).into());
