@@ -13,7 +13,7 @@ Status: fixed in part
 **A second cause.** A crane's hop repairs took their last chance from the end of the lane's window, which still reached only the host. And on a path with little time, a copy waited behind a burst of repairs.
 
 **Its fix.** The lane's whole window leaves the onward time. With a window of under 10 ms, repairs leave only while the path is nearly idle.
-`a_cranes_hop_repairs_and_copies_reach_its_desk_in_time` missed 0.22% before, and misses 0.075%. The second change gains nothing there. With no desk and a deadline of 47 ms, it takes 0.12% to 0.05% with edge relays, and 0.19% to 0.09% with far ones.
+`a_cranes_hop_repairs_and_copies_reach_its_desk_in_time` missed 0.22% before, and misses 0.075%. The second change gains nothing there. With no desk and a deadline of 47 ms, it takes 0.12% to 0.04% with edge relays, and 0.19% to 0.09% with far ones.
 The cost is that a host and its nearer desks no longer get what would be too late for the controlling one. `repairs_leave_the_time_…` misses 0.098%, against 0.089%.
 
 **What is left.** On four cores, three such cranes missed 0.17% before and 0.04% after, in one run each. The script's six cranes keep those cores 80% busy, and missed 0.20 and 0.48%.

@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** Probably `quickened` in `clock/handicap.rs`. That is from reading.
 
-**Fix.** Not tried yet.
+**Fix.** There was no time to try one. On the seeds 1 to 4 the script showed it once at c538f867, and not on a later build. That is too few runs to close it.
 
 **Test.** [Its script](../../../tests/open-bugs/stress/ra4-cut-with-jitter-loses-the-fibres-bound.py) is expected to fail. [The README](../../../README.md#known-issues) lists it.
