@@ -25,9 +25,11 @@ const HUGE_FROM: f64 = 2.5;
 /// Large streams keep the high priority that their peers claim, while together they are at most this share of all.
 /// Those on trial keep their tier while they are at most this share of what runs.
 const TRUSTED_SHARE: f64 = 0.25;
-/// A suspect's stream is not tried while it would add so many times the room that has just been measured. Fixed costs
-/// can hide room, but not as much as the second figure.
-const HOPELESS_FROM: (f64, f64) = (2.0, 10.0 * MIN_FULL_RATE);
+/// A suspect's stream is tried only if so many measurements in a row have shown room for it, which takes about a second.
+/// On a shared core, a single one can show twice the room that there is.
+const SURE_AFTER: usize = 8;
+/// Fixed costs can hide room, but not as much as this. A smaller stream is tried whatever was measured.
+const MOST_HIDDEN: f64 = 10.0 * MIN_FULL_RATE;
 
 /// A stream that has enough packets to be worth giving up.
 #[derive(Clone, Copy)]
@@ -65,6 +67,8 @@ pub(super) struct Order {
     pub entries: Vec<Entry>,
     /// By how much the line is behind the last stream that runs.
     credit: f64,
+    /// The room that the last steps back have measured, the newest first.
+    rooms: [f64; SURE_AFTER],
 }
 
 impl Order {
@@ -93,8 +97,12 @@ impl Order {
         // The one more keeps rounding from pausing the last stream that runs.
         let room = (running + credit + 1.0) * growth;
         let safe_room = running.midpoint((running + 1.0) * growth);
-        let measured = if growth < MOST_GROWTH { running * (growth - 1.0) } else { f64::INFINITY };
-        let hopeless = (measured * HOPELESS_FROM.0).max(HOPELESS_FROM.1);
+        if growth > 1.0 {
+            self.rooms.rotate_right(1);
+            self.rooms[0] =
+                if growth < MOST_GROWTH { running * (growth - 1.0) } else { f64::INFINITY };
+        }
+        let hopeless = self.rooms.into_iter().fold(f64::INFINITY, f64::min).max(MOST_HIDDEN);
         let before = self.entries.iter().filter(|it| it.runs()).count();
         // A step is a rough guess, so high priority is paused only once all else has been.
         let is_high = |it: &&Entry| it.runs() && it.load.priority == Priority::High;
@@ -260,7 +268,7 @@ mod tests {
     /// The rates of the streams that are paused, in the window in which connection 0 lags and in the two after it.
     fn paused_after_a_lag(streams: &[(usize, (Priority, i16, f64))]) -> [Vec<f64>; 3] {
         let entries = streams.iter().map(|it| Entry { lags: it.0 == 0, ..entry(it.0, it.1) });
-        let mut order = Order { entries: entries.collect(), credit: 0.0 };
+        let mut order = Order { entries: entries.collect(), ..Order::default() };
         [(); 3].map(|()| {
             let placed = order.place(1.0).map(|(it, place)| {
                 let (load, has_lagged) = (StreamLoad { place, ..it.load }, it.handle.0 == 0);
@@ -313,13 +321,26 @@ mod tests {
         assert!(is_tried(25_000.0, 1.1) && is_tried(80_000.0, MOST_GROWTH));
     }
 
+    /// On a shared core, one measurement can show twice the room of the next.
+    #[test]
+    fn a_suspect_is_not_tried_on_one_lucky_measurement() {
+        let mut suspect = Entry { is_suspect: true, ..entry(0, (Priority::Normal, 0, 75_000.0)) };
+        suspect.load.place = Place::Paused;
+        let mut order = Order::default();
+        for factor in [2.0, 1.0, 3.6, 1.0, MOST_GROWTH, 1.0].repeat(10) {
+            order.entries.push(suspect);
+            order.entries.extend((1..6).map(|it| entry(it, (Priority::Normal, 0, 3_000.0))));
+            assert!(order.place(factor).any(|(_, place)| place == Place::Paused), "at {factor}");
+        }
+    }
+
     /// The ids that run after each factor, of connections with one stream each.
     fn running<const N: usize>(
         streams: &[(Priority, i16, f64)],
         factors: [f64; N],
     ) -> [Vec<usize>; N] {
         let entries = streams.iter().enumerate().map(|(index, it)| entry(index, *it)).collect();
-        let mut order = Order { entries, credit: 0.0 };
+        let mut order = Order { entries, ..Order::default() };
         factors.map(|factor| {
             let placed = order.place(factor).map(|(it, place)| Entry {
                 load: StreamLoad { place, ..it.load },
