@@ -19,6 +19,11 @@ With half of the cranes parked, five innocent ones had only 67 to 94% of their v
 **Left.** If merely to read the crane's datagrams takes several times the thread, the shared sockets hold 100 ms before the pause has its effect. That costs the neighbours up to 0.3 s once, and
 some runs had several hundred reports that were up to 40 ms late. It was seen only on real processes, with a debug build on under half of a core, and has no test. A first step that does not wait for the debt would gain about 50 ms.
 
+## The first pause, timed
+
+In four runs of [L3's script](L3-runaway-crane-is-let-back-in.md), the crane was paused after 150 to 230 ms. Each neighbour lost 30 to 210 ms of its video before that had its effect. No loss was reported late in those four.
+There was no time to try an earlier first step.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

@@ -11,8 +11,11 @@ Status: fixed in part
 **Fix, in part.** A message counts as half a packet at least, and a paused stream's messages are counted from its marks. With only the first, the neighbours still missed 6 to 16%.
 So a stream that has put its thread behind, and is far beyond the measured room, is tried only every 30 s.
 
+**Second fix.** The stream was still tried when one measurement showed half the room for it. On a shared core those gave factors from 1.5 to 4, so that happened every few seconds.
+Now eight in a row must show room for all of it. The script held in 4 runs of 9 before, with up to 11% missed and 5,560 late reports. It then held in 7 of 8, with no late report.
+
 **Cost.** If the thread finds room for such a stream, and is still over 23% busy, the stream may wait for those 30 s.
 
-**Left.** Each try still costs the neighbours about 0.1 s. The script held in 3 runs of 5. In the others they missed up to 1.9 and 4.4%, and the second had 1,415 late reports, with a stall of 32 ms.
+**Left.** Each try still costs the neighbours about 0.1 s. In the eighth run one missed 1.1%, which was not traced.
 
-**Test.** `a_suspect_is_tried_only_if_it_may_fit`. [Its script](../../../tests/open-bugs/stress/l3-runaway-crane-is-let-back-in.py) still fails at times. [The README](../../../README.md#known-issues) lists it.
+**Test.** `a_suspect_is_tried_only_if_it_may_fit`, and `a_suspect_is_not_tried_on_one_lucky_measurement`, which failed before the second fix. [Its script](../../../tests/open-bugs/stress/l3-runaway-crane-is-let-back-in.py) still fails at times. [The README](../../../README.md#known-issues) lists it.

@@ -46,6 +46,10 @@ So in the simulator, dead cranes cost a message only on a thread that was overlo
 The overload rules were [replaced](../../decisions/one-line.md). Figures are from virtual time.
 A dead peer's streams weigh nothing in the order, as before. Its test now passes on all eight seeds. It was not played again on real processes.
 
+## Since then
+
+There was no time to play `bench neighbours` on idle cores. Its tests in virtual time pass.
+
 [The README](../../../README.md#known-issues) lists it.
 
 ## What users still see

@@ -14,4 +14,8 @@ But it shares the connection's slice with each new try of the upload. It missed 
 A paused stream's rate was also taken from its reported losses, which a long deadline delays, so it was tried every 0.6 s. It is now taken from its marks. The video then missed 3.0 and 4.5%, against 5.2% in one run before any of these changes.
 That is under the script's limit, but it is not whole.
 
-**Test.** [Its script](../../../tests/open-bugs/stress/ra2-upload-pauses-its-own-cranes-video.py) is expected to fail. [The README](../../../README.md#known-issues) lists it.
+Since a deferred connection's packets [stay in order](D1-deferred-connection-never-catches-up.md#false-losses-at-a-busy-receiver), the video missed nothing in four runs, and 0.2% in a fifth. The old build was not played beside them.
+
+**Left.** The video still waits in one queue with each try of the upload, and the script's paths have no delay. There was no time for a queue for each priority.
+
+**Test.** [Its script](../../../tests/open-bugs/stress/ra2-upload-pauses-its-own-cranes-video.py) held in those five runs, since it allows 10%. [The README](../../../README.md#known-issues) lists it.
