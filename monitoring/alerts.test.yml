@@ -234,6 +234,10 @@ tests:
         values: 0 0 500x18
       - series: 'hawser_dropped_datagrams_total{instance="flooded", reason="forged"}'
         values: 0+9000x20
+      - series: 'hawser_overloaded_seconds_total{instance="starved"}'
+        values: 0+15x20
+      - series: 'hawser_overloaded_seconds_total{instance="hiccup"}'
+        values: 0 0 1x18
       - series: 'hawser_paused_messages_total{instance="south"}'
         values: 0+9000x20
       - series: 'hawser_relay_shed_batches_total{instance="fibre-1"}'
@@ -249,6 +253,9 @@ tests:
           - exp_labels: { instance: south, severity: warning }
             exp_annotations:
               summary: south is not keeping up with its datagrams
+          - exp_labels: { instance: starved, severity: warning }
+            exp_annotations:
+              summary: starved is not keeping up with its datagrams
           - exp_labels: { instance: fibre-1, severity: warning }
             exp_annotations:
               summary: fibre-1 is not keeping up with its datagrams

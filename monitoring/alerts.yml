@@ -123,6 +123,8 @@ groups:
               or irate(hawser_dropped_datagrams_total{reason=~"overflowed|overloaded"}[4m]) > 0
               or hawser_paused_messages_total > hawser_paused_messages_total offset 1m
               or irate(hawser_paused_messages_total[4m]) > 0
+              or hawser_overloaded_seconds_total > hawser_overloaded_seconds_total offset 1m
+              or irate(hawser_overloaded_seconds_total[4m]) > 0
               or hawser_relay_shed_batches_total > hawser_relay_shed_batches_total offset 1m
               or irate(hawser_relay_shed_batches_total[4m]) > 0
           )

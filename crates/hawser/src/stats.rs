@@ -20,6 +20,8 @@ pub struct EndpointSnapshot {
     pub datagrams: Datagrams,
     /// The messages that were dropped before they came to a stream, as by a tunnel's full device.
     pub refused_without_stream: u64,
+    /// The time for which the alarm `overloaded` has stood, summed over its threads.
+    pub overloaded_for: hawser_proto::TimeDelta,
     /// Its peers, sorted by name.
     pub peers: Vec<PeerSnapshot>,
 }

@@ -93,6 +93,9 @@ pub struct EndpointStatus {
     /// For how many of them it is a console that stands by.
     #[serde(default)]
     pub standing_by: usize,
+    /// The time for which the alarm `overloaded` has stood, summed over its threads.
+    #[serde(default)]
+    pub overloaded_s: f64,
     /// How many streams send.
     pub senders: usize,
     /// How many streams receive.

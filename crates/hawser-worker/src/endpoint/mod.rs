@@ -37,7 +37,7 @@ use self::lag::Lag;
 use self::load::Meter;
 pub use self::moving::Moving;
 use self::order::Order;
-use self::overload::Strain;
+use self::overload::{AlarmTime, Strain};
 use self::read::Reads;
 use self::shed::Absence;
 use self::timers::Timers;
@@ -108,6 +108,7 @@ pub struct Endpoint {
     delivery_wait: TimeDelta,
     /// How many connections have a stream of normal priority paused.
     resting: usize,
+    alarm_time: AlarmTime,
     trunks: Trunks,
     relay_budgets: RelayBudgets,
     drops: Drops,

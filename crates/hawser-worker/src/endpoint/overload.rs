@@ -32,7 +32,20 @@ pub(super) struct Strain {
     has_raised_alarm: bool,
 }
 
+/// The time for which some connection's alarm has stood.
+#[derive(Default)]
+pub(super) struct AlarmTime {
+    total: TimeDelta,
+    /// The total includes the time up to this.
+    until: Time,
+}
+
 impl Endpoint {
+    /// For how long the alarm `overloaded` has stood for some connection. It is raised only once, so this shows that it lasts.
+    pub fn overloaded_for(&self) -> TimeDelta {
+        self.alarm_time.total
+    }
+
     /// Says how many bytes each path's socket holds, so that the endpoint never rests until one overflows.
     pub fn set_socket_size(&mut self, bytes: usize) {
         self.gathering.socket_size = Some(bytes);
@@ -189,5 +202,34 @@ impl Endpoint {
         {
             connection.report_overload();
         }
+        if strain.has_raised_alarm {
+            let AlarmTime { total, until } = &mut self.alarm_time;
+            let counted_to = std::mem::replace(until, now + BREAK).max(now);
+            *total = *total + (*until - counted_to);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_proto::testing::example_config;
+    use hawser_wire::Role;
+
+    use super::*;
+
+    #[test]
+    fn the_alarms_time_counts_once_for_a_thread_and_only_while_it_stands() {
+        let (mut endpoint, ms) = (Endpoint::default(), TimeDelta::from_millis);
+        let handles = [Role::Initiator, Role::Responder]
+            .map(|role| endpoint.add(Time::default(), example_config(role), &[0, 1], [0; 32]));
+        let totals = [400, 3_000, 400].map(|strained_for| {
+            endpoint.clock += ms(60_000);
+            for _ in 0..=strained_for / 25 {
+                endpoint.clock += ms(25);
+                handles.into_iter().for_each(|it| endpoint.note_strain(it, ALARM_AFTER));
+            }
+            endpoint.overloaded_for()
+        });
+        assert_eq!(totals, [0, 2_700, 2_700].map(ms));
     }
 }

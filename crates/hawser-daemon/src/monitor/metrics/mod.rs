@@ -84,6 +84,8 @@ impl Page<'_> {
             self.with("trouble", trouble.name()).put("troubled_streams", help, count);
         }
         self.seconds(endpoint.seconds);
+        let help = "The time for which the alarm overloaded has stood, summed over the threads.";
+        self.put("overloaded_seconds_total", help, endpoint.overloaded_s);
         let help = "The proven bound on a message's age when it was delivered.";
         self.put("delay_seconds", help, Value::Histogram(endpoint.delays.into()));
         self.clock(endpoint.clock_uncertainty_ms);
