@@ -16,7 +16,8 @@ A desk is an ordinary peer of every host. All streams stay open, and what change
 - A crane has one session, and so one host. There one lock guards the assignments, and each command stream has at most one source.
 - The protocol delivers nothing of an epoch once it has accepted the next. The offer waits for that on every stream, so two desks never overlap, not even on different streams.
 - A host passes on only a desk's epoch that began after step 1, for that crane. The desk refuses what the kernel stamped before that epoch began. So a pause carries no command into a later assignment.
-- An assignment lives only in memory, and ends with the desk's session. Control also ends with any epoch of the crane's commands that the host has not renewed itself, as at a restart or a take.
+- An assignment lives only in memory, and names one session of the desk and one of the crane. Only the connection's adapter owns a session, and the board has weak references. So all of the assignment ends with the first, and its control with the second, whatever ends them.
+  The board used to guess that from the epochs, which it renews itself. Each stream with no epoch then needed a patch, and a crane that reloaded one stream lost its controller. Whether a crane is heard is now asked of its connection, when an assignment begins.
 
 **No wrong crane's video.** A desk has one thread and one ticket. It shows an epoch only if that begins while it holds a ticket of that host, for the crane in its origin.
 A host fills an epoch from one source only, since a renewal empties the queue.

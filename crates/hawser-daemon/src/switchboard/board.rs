@@ -11,6 +11,7 @@ use super::ends::Ends;
 use super::history::{Controller, History};
 use super::note::{Answer, Assignment, Mode, NOBODY, Offer};
 use super::queue::Queue;
+use super::session::SessionName;
 use super::{ASSIGN_WITHIN, Cause, Date, DeskState, Refusal};
 use crate::log::{Event, Logger};
 
@@ -30,6 +31,8 @@ pub(super) struct Desk {
     pub may_control: bool,
     /// The stream of its offers. Nothing waits in it, since each offer is written when it is sent.
     pub offers: Option<Arc<Queue>>,
+    /// That stream has an epoch in every session, so it is told of each change of the link.
+    is_link_down: bool,
     ticket: u64,
     held: Option<Held>,
     cause: Cause,
@@ -38,6 +41,9 @@ pub(super) struct Desk {
 
 struct Held {
     assignment: Assignment,
+    /// All of it ends with the desk's session, and its control with the crane's.
+    of_desk: SessionName,
+    of_crane: SessionName,
     /// There is none once it is in force.
     pending: Option<Pending>,
 }
@@ -70,6 +76,7 @@ impl Board {
         (date, now): (Date, Time),
         name: &str,
         (assignment, if_free): (Assignment, bool),
+        hears_crane: bool,
         reply: SyncSender<Result<(), Refusal>>,
     ) -> Result<(), Refusal> {
         let (crane, controls) = (assignment.crane.clone(), assignment.mode == Mode::Control);
@@ -83,10 +90,11 @@ impl Board {
             return Err(Refusal::TooOld);
         } else if !desk.is_connected() {
             return Err(Refusal::DeskUnheard(name.into()));
-        } else if !ends.is_heard() {
+        } else if !hears_crane {
             return Err(Refusal::CraneUnheard(crane));
         }
-        let number = desk.ends.number;
+        let (number, of_desk, of_crane) =
+            (desk.ends.number, desk.ends.session.clone(), ends.session.clone());
         match self.controller_of(&crane).filter(|it| controls && it != name) {
             Some(desk) if if_free => return Err(Refusal::NotFree { crane, desk }),
             Some(desk) => self.end_control(&desk, Cause::Displaced),
@@ -102,15 +110,21 @@ impl Board {
         let desk = self.desks.get_mut(name).expect("it was found above");
         (desk.ticket, desk.cause) = (self.last_ticket, Cause::Assigned);
         desk.ends.commanded.advance(date);
-        desk.held = Some(Held { assignment, pending: Some(pending) });
+        desk.held = Some(Held { assignment, of_desk, of_crane, pending: Some(pending) });
         self.advance(now, name);
         Ok(())
     }
 
-    /// Takes each step of a desk's assignment that has become possible, or gives it up.
+    /// Takes each step of a desk's assignment that has become possible, or ends it.
     pub fn advance(&mut self, now: Time, name: &str) {
         let Some(desk) = self.desks.get_mut(name) else { return };
-        let Some(Held { assignment, pending }) = &mut desk.held else { return };
+        let Some(Held { assignment, of_desk, of_crane, pending }) = &mut desk.held else { return };
+        let controls = assignment.mode == Mode::Control;
+        if of_desk.has_ended() {
+            return self.release(name, Cause::DeskGone);
+        } else if (controls || pending.is_some()) && of_crane.has_ended() {
+            return self.end_control(name, Cause::CraneGone);
+        }
         let crane = self.cranes.get_mut(&assignment.crane).expect("its desks go before it does");
         let Some(Pending { awaits, fails_at, reply }) = pending else {
             // A reload may have brought a stream.
@@ -119,7 +133,6 @@ impl Board {
         if now >= *fails_at {
             return self.release(name, Cause::Unconfirmed);
         }
-        let controls = assignment.mode == Mode::Control;
         if controls && !crane.has_answered() {
             return;
         }
@@ -134,11 +147,7 @@ impl Board {
             desk.ends.watch(crane);
             *awaits = Step::Streams;
         }
-        if *awaits == Step::Streams
-            && desk.answer.is_ready
-            && desk.ends.has_answered()
-            && crane.is_heard()
-        {
+        if *awaits == Step::Streams && desk.answer.is_ready && desk.ends.has_answered() {
             crane.ask_for_keyframes();
             if controls {
                 let controller =
@@ -168,7 +177,7 @@ impl Board {
     /// Stops all between a desk and its crane, and tells only the crane. Returns whether it had one.
     fn let_go(&mut self, name: &str, cause: Cause) -> bool {
         let Some(desk) = self.desks.get_mut(name) else { return false };
-        let Some(Held { assignment, pending }) = desk.held.take() else { return false };
+        let Some(Held { assignment, pending, .. }) = desk.held.take() else { return false };
         desk.ends.unplug();
         desk.ends.drop_vacant();
         if assignment.mode == Mode::Control {
@@ -186,7 +195,7 @@ impl Board {
     fn end_control(&mut self, name: &str, cause: Cause) {
         match self.desks.get_mut(name) {
             Some(Desk {
-                held: Some(Held { assignment, pending: None }),
+                held: Some(Held { assignment, pending: None, .. }),
                 offers,
                 cause: last,
                 ..
@@ -201,24 +210,18 @@ impl Board {
         }
     }
 
-    /// Call it when a peer gets a command stream. That has taken none of the steps, so it would lose its messages.
-    pub fn end_control_of(&mut self, peer: &str) {
+    /// Call it when a peer gets a command stream, or a crane loses one. A new one has taken none of the steps, so it would lose its messages.
+    pub fn end_control_of(&mut self, peer: &str, cause: Cause) {
         let crane =
             self.desks.get(peer).and_then(Desk::assignment).filter(|it| it.mode == Mode::Control);
         if let Some(desk) = self.controller_of(crane.map_or(peer, |it| &it.crane)) {
-            self.end_control(&desk, Cause::Reloaded);
+            self.end_control(&desk, cause);
         }
     }
 
-    /// Call it after each change of a crane's streams. It `has_broken` if an epoch of one that it receives has ended.
-    pub fn follow_crane(&mut self, now: Time, crane: &str, has_broken: bool) {
-        let is_empty = self.cranes.get(crane).is_some_and(Ends::is_empty);
-        if (has_broken || is_empty)
-            && let Some(desk) = self.controller_of(crane)
-        {
-            self.end_control(&desk, Cause::CraneGone);
-        }
-        if is_empty && !self.is_reloading {
+    /// Call it after each change of a crane's session or streams.
+    pub fn follow_crane(&mut self, now: Time, crane: &str) {
+        if self.cranes.get(crane).is_some_and(Ends::is_empty) && !self.is_reloading {
             self.remove_crane(crane);
         }
         self.names_of_desks(crane).iter().for_each(|desk| self.advance(now, desk));
@@ -241,11 +244,11 @@ impl Board {
         self.is_reloading = is_reloading;
         let empty = self.cranes.iter().filter(|it| it.1.is_empty());
         for crane in Vec::from_iter(empty.map(|it| it.0.clone())) {
-            self.follow_crane(now, &crane, false);
+            self.follow_crane(now, &crane);
         }
         self.desks.values_mut().for_each(|it| it.ends.drop_vacant());
         for desk in Vec::from_iter(self.desks.keys().cloned()) {
-            self.follow_desk(now, &desk, false);
+            self.follow_desk(now, &desk);
         }
     }
 
@@ -260,14 +263,12 @@ impl Board {
         true
     }
 
-    /// The same for a desk. It `has_broken` if an epoch that went to its crane has ended.
-    pub fn follow_desk(&mut self, now: Time, name: &str, has_broken: bool) {
+    /// The same for a desk.
+    pub fn follow_desk(&mut self, now: Time, name: &str) {
         let Some(desk) = self.desks.get(name) else { return };
         if desk.ends.is_empty() && desk.offers.is_none() {
             self.release(name, Cause::DeskGone);
             self.desks.remove(name);
-        } else if has_broken && desk.held.as_ref().is_some_and(|it| it.pending.is_none()) {
-            self.release(name, Cause::DeskGone);
         } else {
             self.advance(now, name);
         }
@@ -283,8 +284,12 @@ impl Board {
     }
 
     /// A desk that is not heard may take another host's crane meanwhile, so it must answer anew.
-    pub fn doubt(&mut self, name: &str) {
-        self.desks.get_mut(name).into_iter().for_each(|it| it.answer = Answer::default());
+    pub fn set_link_down(&mut self, name: &str, is_down: bool) {
+        let Some(desk) = self.desks.get_mut(name) else { return };
+        desk.is_link_down = is_down;
+        if is_down {
+            desk.answer = Answer::default();
+        }
     }
 
     pub fn handle_answer(&mut self, now: Time, name: &str, answer: Answer) {
@@ -345,7 +350,7 @@ impl Desk {
     }
 
     fn is_connected(&self) -> bool {
-        self.offers.as_ref().is_some_and(|it| it.is_heard())
+        !self.is_link_down && self.offers.as_ref().is_some_and(|it| it.is_open())
     }
 
     /// Whether its offer is to be repeated.

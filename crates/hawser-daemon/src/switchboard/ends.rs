@@ -6,6 +6,7 @@ use std::sync::Arc;
 use super::Date;
 use super::note::NOBODY;
 use super::queue::Queue;
+use super::session::SessionName;
 use super::source::Source;
 
 #[derive(Default)]
@@ -14,6 +15,8 @@ pub(super) struct Ends {
     pub number: u16,
     /// When the last command was given that has changed this desk, or has given control of this crane.
     pub commanded: Date,
+    /// The present one.
+    pub session: SessionName,
     pub sources: BTreeMap<String, Arc<Source>>,
     pub outputs: BTreeMap<String, Output>,
     /// A crane's outputs that are closing. It may deliver a former desk's messages of them until they have gone.
@@ -32,10 +35,6 @@ pub(super) struct Output {
 impl Ends {
     pub fn is_empty(&self) -> bool {
         self.sources.is_empty() && self.outputs.is_empty()
-    }
-
-    pub fn is_heard(&self) -> bool {
-        self.sources.values().any(|it| it.is_heard()) || self.queues().any(Queue::is_heard)
     }
 
     pub fn has_answered(&self) -> bool {

@@ -14,22 +14,37 @@ use hawser_io::Waker;
 use hawser_proto::{ConnectionEvent, Epoch, Event, Seq, Time, TimeDelta};
 use rustc_hash::FxHashMap;
 
-use super::Switchboard;
 use super::board::Board;
 use super::ends::{Ends, Output};
 use super::note::{self, NoteReader};
 use super::queue::{Bell, Item, Queue};
+use super::session::Session;
 use super::source::Source;
+use super::{Cause, Switchboard};
 use crate::log::{Logger, Losses, StreamLog};
 
 pub(crate) struct HostAdapter {
     board: Switchboard,
     logger: Logger,
     bell: Arc<Bell>,
+    peers: FxHashMap<PeerKey, Peer>,
     streams: FxHashMap<StreamKey, Stream>,
     hurries: bool,
     batch: Packed<Item>,
     unflushed: Option<Unflushed>,
+}
+
+/// A connection that has had a switched stream.
+struct Peer {
+    session: Session,
+    party: Party,
+}
+
+/// A crane or a desk on the board.
+#[derive(Clone)]
+struct Party {
+    name: String,
+    is_crane: bool,
 }
 
 /// Whose items are in the batch.
@@ -43,9 +58,8 @@ struct Unflushed {
 }
 
 struct Stream {
-    peer: String,
+    peer: Party,
     name: String,
-    is_of_crane: bool,
     role: Role,
     log: StreamLog,
     /// It is closing, so its last events are no news of its peer.
@@ -66,8 +80,8 @@ enum Role {
 impl HostAdapter {
     pub fn new(board: Switchboard, logger: Logger) -> io::Result<Self> {
         let bell = Arc::new(Bell { waker: Waker::new()?, streams: Default::default() });
-        let (streams, hurries, batch, unflushed) = Default::default();
-        Ok(Self { board, logger, bell, streams, hurries, batch, unflushed })
+        let (peers, streams, hurries, batch, unflushed) = Default::default();
+        Ok(Self { board, logger, bell, peers, streams, hurries, batch, unflushed })
     }
 
     fn insert(&mut self, key: StreamKey, stream: Stream) {
@@ -124,9 +138,11 @@ impl Adapter for HostAdapter {
         _: Watcher<'_>,
     ) -> Result<(), Error> {
         let mut stream = Stream {
-            peer: peer.name.clone(),
+            peer: Party {
+                name: peer.name.clone(),
+                is_crane: settings.switched == Some(Switched::Crane),
+            },
             name: settings.name.clone(),
-            is_of_crane: settings.switched == Some(Switched::Crane),
             role: match (settings.direction, settings.carries_notes()) {
                 (Direction::Receive, false) => Role::Source(Arc::default(), None),
                 (Direction::Send, false) => Role::Output(Queue::for_messages().into()),
@@ -138,7 +154,11 @@ impl Adapter for HostAdapter {
             next: 0,
             onward: None,
         };
-        stream.join(&mut self.board.0.lock(), peer, settings);
+        let own = self
+            .peers
+            .entry(key.peer())
+            .or_insert_with(|| Peer { session: Session::default(), party: stream.peer.clone() });
+        stream.join(&mut self.board.0.lock(), &own.session, peer, settings);
         self.insert(key, stream);
         Ok(())
     }
@@ -147,14 +167,17 @@ impl Adapter for HostAdapter {
         true
     }
 
-    fn pack(&mut self, _: PeerKey, keys: &[StreamKey], _: Watcher<'_>) -> Luggage {
+    fn pack(&mut self, peer: PeerKey, keys: &[StreamKey], _: Watcher<'_>) -> Luggage {
         let streams = Vec::from_iter(keys.iter().filter_map(|it| self.streams.remove_entry(it)));
         streams.iter().filter_map(|it| it.1.queue()).for_each(|it| it.set_bell(None));
-        Box::new(streams)
+        Box::new((self.peers.remove(&peer), streams))
     }
 
     fn unpack(&mut self, peer: PeerKey, luggage: Luggage, _: Watcher<'_>) {
-        let streams = luggage.downcast::<Vec<(StreamKey, Stream)>>().expect("it is this adapter's");
+        let (own, streams) = *luggage
+            .downcast::<(Option<Peer>, Vec<(StreamKey, Stream)>)>()
+            .expect("it is this adapter's");
+        self.peers.extend(own.map(|it| (peer, it)));
         streams.into_iter().for_each(|(old, stream)| self.insert(old.with_peer(peer), stream));
     }
 
@@ -183,7 +206,7 @@ impl Adapter for HostAdapter {
             return queue.feed(sink, &mut self.batch);
         }
         let as_of = now();
-        let offer = self.board.0.lock().offer(as_of, peer);
+        let offer = self.board.0.lock().offer(as_of, &peer.name);
         offer.iter().for_each(|offer| note::send(sink, as_of, offer));
     }
 
@@ -216,7 +239,7 @@ impl Adapter for HostAdapter {
             }
             (Event::Delivered { seq, payload, .. }, Role::Answers(reader)) => {
                 if let Some(answer) = reader.read(seq, payload) {
-                    self.board.0.lock().handle_answer(now(), &stream.peer, answer);
+                    self.board.0.lock().handle_answer(now(), &stream.peer.name, answer);
                 }
             }
             _ => {}
@@ -249,11 +272,24 @@ impl Adapter for HostAdapter {
     }
 
     fn note_session_end(&mut self, key: StreamKey) {
-        let Some(stream) = self.streams.get(&key) else { return };
+        let Some((stream, peer)) = self.streams.get(&key).zip(self.peers.get_mut(&key.peer()))
+        else {
+            return;
+        };
         let mut board = self.board.0.lock();
         stream.queue().into_iter().for_each(|it| it.end_session());
-        // A desk's assignment ends with the epochs of its notes, which every session has.
-        stream.follow(&mut board, stream.is_of_crane);
+        peer.session = Session::default();
+        // A reload may have given the name to a new connection.
+        if let Some(ends) = peer.party.ends(&mut board).filter(|it| it.session.has_ended()) {
+            ends.session = peer.session.name();
+        }
+        peer.party.follow(&mut board);
+    }
+
+    fn remove_peer(&mut self, key: PeerKey) {
+        if let Some(party) = self.peers.remove(&key).map(|it| it.party) {
+            party.follow(&mut self.board.0.lock());
+        }
     }
 
     fn maintain(&mut self, waiting: &mut Vec<StreamKey>) {
@@ -265,7 +301,7 @@ impl Adapter for HostAdapter {
             let is_due = match role {
                 Role::Output(queue) => queue.has_news(),
                 Role::Offers(_) => {
-                    self.board.0.lock().desks.get(peer).is_some_and(|it| it.is_behind())
+                    self.board.0.lock().desks.get(&peer.name).is_some_and(|it| it.is_behind())
                 }
                 Role::Source(..) | Role::Answers(_) => false,
             };
@@ -286,15 +322,21 @@ impl Stream {
         }
     }
 
-    fn join(&mut self, board: &mut Board, peer: &PeerSettings, settings: &StreamSettings) {
+    fn join(
+        &mut self,
+        board: &mut Board,
+        session: &Session,
+        peer: &PeerSettings,
+        settings: &StreamSettings,
+    ) {
         if matches!(
-            (&self.role, self.is_of_crane),
+            (&self.role, self.peer.is_crane),
             (Role::Output(_), true) | (Role::Source(..), false)
         ) {
-            board.end_control_of(&self.peer);
+            board.end_control_of(&self.peer.name, Cause::Reloaded);
         }
-        let (peer_name, name) = (self.peer.clone(), self.name.clone());
-        let ends = if self.is_of_crane {
+        let (peer_name, name) = (self.peer.name.clone(), self.name.clone());
+        let ends = if self.peer.is_crane {
             board.add_crane(&peer_name, peer.number())
         } else {
             let desk = board.desks.entry(peer_name).or_default();
@@ -304,7 +346,7 @@ impl Stream {
             }
             &mut desk.ends
         };
-        ends.number = peer.number();
+        (ends.number, ends.session) = (peer.number(), session.name());
         match &mut self.role {
             Role::Source(source, _) => _ = ends.sources.insert(name, source.clone()),
             Role::Output(queue) => match ends.outputs.get_mut(&name).filter(|it| it.is_vacant) {
@@ -316,19 +358,19 @@ impl Stream {
             },
             Role::Offers(_) | Role::Answers(_) => {}
         }
-        self.follow(board, false);
+        self.peer.follow(board);
     }
 
     /// Call it once a send stream has been fed for the last time.
     fn close(&mut self, board: &mut Board) {
         if let Role::Output(queue) = &mut self.role {
-            if self.is_of_crane {
+            if self.peer.is_crane {
                 board
                     .cranes
-                    .get_mut(&self.peer)
+                    .get_mut(&self.peer.name)
                     .into_iter()
                     .for_each(|it| it.closing.push(queue.clone()));
-            } else if board.vacate(&self.peer, &self.name) {
+            } else if board.vacate(&self.peer.name, &self.name) {
                 *queue = Queue::for_messages().into();
             }
         }
@@ -336,7 +378,7 @@ impl Stream {
     }
 
     fn remove(&mut self, board: &mut Board) {
-        if let Some((queue, ends)) = self.queue().zip(self.ends(board)) {
+        if let Some((queue, ends)) = self.queue().zip(self.peer.ends(board)) {
             ends.closing.retain(|it| !Arc::ptr_eq(it, queue));
         }
         self.leave(board);
@@ -346,34 +388,31 @@ impl Stream {
     fn leave(&mut self, board: &mut Board) {
         self.has_left = true;
         if let Role::Offers(queue) = &self.role
-            && let Some(desk) = board.desks.get_mut(&self.peer)
+            && let Some(desk) = board.desks.get_mut(&self.peer.name)
             && desk.offers.take_if(|it| Arc::ptr_eq(it, queue)).is_some()
         {
-            board.forget(&self.peer);
+            board.forget(&self.peer.name);
         }
-        let Some(ends) = self.ends(board) else { return };
+        let Some(ends) = self.peer.ends(board) else { return };
         let before = ends.outputs.len();
         match &self.role {
             Role::Source(source, _) => ends.sources.retain(|_, it| !Arc::ptr_eq(it, source)),
             Role::Output(queue) => ends.outputs.retain(|_, it| !Arc::ptr_eq(&it.queue, queue)),
             Role::Offers(_) | Role::Answers(_) => {}
         }
-        let has_broken = self.is_of_crane && ends.outputs.len() < before;
-        self.follow(board, has_broken);
-    }
-
-    fn ends<'a>(&self, board: &'a mut Board) -> Option<&'a mut Ends> {
-        match self.is_of_crane {
-            true => board.cranes.get_mut(&self.peer),
-            false => board.desks.get_mut(&self.peer).map(|it| &mut it.ends),
+        if self.peer.is_crane && ends.outputs.len() < before {
+            board.end_control_of(&self.peer.name, Cause::CraneGone);
         }
+        self.peer.follow(board);
     }
 
     fn handle_change(&mut self, event: ConnectionEvent, board: &Switchboard) {
-        use ConnectionEvent::{EpochEnded, LinkDown, NewEpoch, Refused};
+        use ConnectionEvent::{EpochEnded, LinkDown, LinkUp, NewEpoch, Refused};
         self.log.write(StreamEvent::Connection(event));
-        if let (LinkDown, Role::Offers(_)) = (event, &self.role) {
-            board.0.lock().doubt(&self.peer);
+        if let (LinkDown | LinkUp | NewEpoch(_), Role::Offers(_), false) =
+            (event, &self.role, self.has_left)
+        {
+            board.0.lock().set_link_down(&self.peer.name, event == LinkDown);
         }
         if let NewEpoch(_) = event {
             self.next = 0;
@@ -381,28 +420,32 @@ impl Stream {
         let is_end = matches!(event, EpochEnded { .. });
         // Held throughout, so that no assignment starts between an epoch's end and its consequence.
         let mut board = (is_end || matches!(event, NewEpoch(_) | Refused)).then(|| board.0.lock());
-        let has_broken = match &mut self.role {
-            Role::Source(source, _) => source.handle_event(event) && !self.is_of_crane,
-            Role::Output(queue) | Role::Offers(queue) => {
-                queue.handle_event(event) && self.is_of_crane
-            }
-            Role::Answers(reader) if is_end => {
-                *reader = NoteReader::default();
-                false
-            }
-            Role::Answers(_) => false,
-        };
+        match &mut self.role {
+            Role::Source(source, _) => source.handle_event(event),
+            Role::Output(queue) | Role::Offers(queue) => queue.handle_event(event),
+            Role::Answers(reader) if is_end => *reader = NoteReader::default(),
+            Role::Answers(_) => {}
+        }
         let Some(board) = board.as_mut().filter(|_| !self.has_left) else { return };
         if is_end && matches!(self.role, Role::Offers(_) | Role::Answers(_)) {
-            board.forget(&self.peer);
+            board.forget(&self.peer.name);
         }
-        self.follow(board, has_broken);
+        self.peer.follow(board);
+    }
+}
+
+impl Party {
+    fn ends<'a>(&self, board: &'a mut Board) -> Option<&'a mut Ends> {
+        match self.is_crane {
+            true => board.cranes.get_mut(&self.name),
+            false => board.desks.get_mut(&self.name).map(|it| &mut it.ends),
+        }
     }
 
-    fn follow(&self, board: &mut Board, has_broken: bool) {
-        match self.is_of_crane {
-            true => board.follow_crane(now(), &self.peer, has_broken),
-            false => board.follow_desk(now(), &self.peer, has_broken),
+    fn follow(&self, board: &mut Board) {
+        match self.is_crane {
+            true => board.follow_crane(now(), &self.name),
+            false => board.follow_desk(now(), &self.name),
         }
     }
 }

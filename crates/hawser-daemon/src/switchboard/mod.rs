@@ -6,6 +6,7 @@
 //! | `source`, `queue`, `ends` | the way of a message from one worker to another |
 //! | `host` | the adapter that joins those to a worker's streams |
 //! | `desk` | the adapter at a desk, which joins its fixed ports to one of its hosts |
+//! | `session` | how long an assignment lasts |
 //! | `date` | the order of commands |
 //! | `note` | what the two tell each other |
 
@@ -17,6 +18,7 @@ mod history;
 mod host;
 mod note;
 mod queue;
+mod session;
 mod source;
 
 use std::collections::HashMap;
@@ -162,7 +164,7 @@ impl Switchboard {
         &self,
         desk: &str,
         assignment: Assignment,
-        if_free: bool,
+        [if_free, hears_crane]: [bool; 2],
         (date, start_by): (Date, Time),
     ) -> Result<(), Refusal> {
         let (reply, outcome) = mpsc::sync_channel(1);
@@ -170,7 +172,7 @@ impl Switchboard {
         if began > start_by {
             return Err(Refusal::TooOld);
         }
-        board.assign((date, began), desk, (assignment, if_free), reply)?;
+        board.assign((date, began), desk, (assignment, if_free), hears_crane, reply)?;
         drop(board);
         let outcome = loop {
             match outcome.recv_timeout((began + ASSIGN_WITHIN - now()).into()) {
@@ -226,30 +228,27 @@ mod tests {
     use hawser_proto::{ConnectionEvent, Epoch};
 
     use super::queue::Queue;
-    use super::source::Source;
+    use super::session::Session;
     use super::*;
 
     /// Its caller may give the desk another host's crane next, and the offer would take the desk away from that.
     #[test]
     fn an_assignment_that_is_overtaken_returns_only_when_its_offer_can_no_longer_arrive() {
         let board = Switchboard::new(crate::log::Log::new().0.logger.clone());
-        let (video, offers) = (Source::default(), Queue::for_notes());
-        video.handle_event(ConnectionEvent::NewEpoch(Epoch(1)));
+        let (session, offers) = (Session::default(), Queue::for_notes());
         offers.handle_event(ConnectionEvent::NewEpoch(Epoch(2)));
-        board
-            .0
-            .lock()
-            .cranes
-            .entry("crane".into())
-            .or_default()
-            .sources
-            .insert("video".into(), video.into());
-        board.0.lock().desks.entry("desk".into()).or_default().offers = Some(offers.into());
+        {
+            let mut board = board.0.lock();
+            board.cranes.entry("crane".into()).or_default().session = session.name();
+            let desk = board.desks.entry("desk".into()).or_default();
+            (desk.ends.session, desk.offers) = (session.name(), Some(offers.into()));
+        }
         let (own, never) = (board.clone(), Time::from_nanos(u64::MAX));
         let assignment = Assignment { crane: "crane".into(), mode: Mode::Watch, operator: None };
         let (began, at) = (now(), |time: Time| Date::from(hawser_proto::Given::from(time)));
-        let command =
-            thread::spawn(move || own.assign("desk", assignment, false, (at(began), never)));
+        let command = thread::spawn(move || {
+            own.assign("desk", assignment, [false, true], (at(began), never))
+        });
         hawser_testkit::eventually("it has begun", || {
             command.is_finished() || board.desks()[0].crane.is_some()
         });

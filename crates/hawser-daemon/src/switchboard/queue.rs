@@ -20,9 +20,6 @@ const MOST_ENDED: usize = 4;
 /// A correction by this much names every message, since no deadline is as long.
 const LONGEST_CORRECTION: TimeDelta = TimeDelta::from_secs(120);
 
-/// A stream with no epoch is not told of its link. So its peer counts as heard only for so long after it was asked for one.
-const ANSWERS_WITHIN: TimeDelta = TimeDelta::from_millis(500);
-
 /// The time from one worker to the next, and for a frame to leave.
 const TIME_AT_HOST: TimeDelta = TimeDelta::from_millis(1);
 
@@ -48,8 +45,6 @@ struct State {
     phase: Phase,
     /// The limit on the deadline with which the stream has asked for that.
     asked_with: Option<TimeDelta>,
-    /// Since when the stream has asked for an epoch, unless it has one.
-    left_at: Option<Time>,
     /// An assignment's first epoch is not open yet, and what comes before that is no part of it.
     joins_late: bool,
     /// When the stream was last given an item.
@@ -59,7 +54,6 @@ struct State {
     /// The request is made only once the newest epoch is open, since that may take longer than its deadline.
     wants_keyframe: bool,
     is_refused: bool,
-    is_heard: bool,
     needs: Option<(TimeDelta, TimeDelta)>,
 }
 
@@ -174,9 +168,8 @@ impl Queue {
         state.is_open() || state.is_refused
     }
 
-    pub fn is_heard(&self) -> bool {
-        let state = self.state.lock();
-        state.is_heard && state.left_at.is_none_or(|it| now() - it < ANSWERS_WITHIN)
+    pub fn is_open(&self) -> bool {
+        self.state.lock().is_open()
     }
 
     /// How much of the deadline a message needs from here on, and that deadline.
@@ -237,37 +230,33 @@ impl Queue {
     /// What the peer has said holds only in its session.
     pub fn end_session(&self) {
         let mut state = self.state.lock();
-        (state.is_refused, state.is_heard) = (false, false);
+        state.is_refused = false;
         state.drop_ended();
     }
 
-    /// Takes in an event of the stream. Returns whether that ended an epoch which nobody here had renewed.
-    pub fn handle_event(&self, event: ConnectionEvent) -> bool {
+    /// Takes in an event of the stream.
+    pub fn handle_event(&self, event: ConnectionEvent) {
         let mut state = self.state.lock();
         match event {
             ConnectionEvent::NewEpoch(_) => {
-                (state.is_refused, state.is_heard, state.left_at) = (false, true, None);
+                state.is_refused = false;
                 if state.phase == Phase::Opening {
                     (state.phase, state.joins_late) = (Phase::Open, false);
                     state.ring();
                 }
             }
             ConnectionEvent::EpochEnded { .. } if state.phase == Phase::Open => {
-                (state.phase, state.is_heard) = (Phase::Opening, false);
+                state.phase = Phase::Opening;
                 state.newest.missed = state.newest.numbers();
                 (state.newest.items, state.newest.overflow) = Default::default();
                 state.drop_ended();
-                return true;
             }
             ConnectionEvent::Refused if state.phase != Phase::Due => {
                 state.is_refused = true;
                 state.drop_ended();
             }
-            ConnectionEvent::LinkDown => state.is_heard = false,
-            ConnectionEvent::LinkUp => state.is_heard = true,
             _ => {}
         }
-        false
     }
 
     /// Gives the stream all that waits. `batch` is only a buffer.
@@ -378,7 +367,6 @@ impl State {
     /// Ends the stream's epoch, and asks the peer for the oldest that waits.
     fn open(&mut self, now: Time, sink: &mut Sink<'_>, ends_cleanly: bool) {
         self.phase = Phase::Opening;
-        self.left_at.get_or_insert(now);
         let &mut Backlog { origin, upstream, deadline, .. } = self.oldest();
         match ends_cleanly {
             true => sink.finish(now, origin),

@@ -43,11 +43,6 @@ impl Source {
         self.0.lock().queues.retain(|it| !Arc::ptr_eq(it, queue));
     }
 
-    pub fn is_heard(&self) -> bool {
-        let state = self.0.lock();
-        state.is_live && !state.is_down
-    }
-
     pub fn is_wanted(&self) -> bool {
         !self.0.lock().queues.is_empty()
     }
@@ -86,8 +81,8 @@ impl Source {
         state.tell_queues();
     }
 
-    /// Takes in an event of the stream. Returns whether that ended an epoch which was passed on.
-    pub fn handle_event(&self, event: ConnectionEvent) -> bool {
+    /// Takes in an event of the stream.
+    pub fn handle_event(&self, event: ConnectionEvent) {
         let (mut state, mut has_ended) = (self.0.lock(), false);
         match event {
             ConnectionEvent::NewEpoch(_) | ConnectionEvent::EpochEnded { .. } => {
@@ -102,10 +97,9 @@ impl Source {
             }
             ConnectionEvent::LinkDown => state.is_down = true,
             ConnectionEvent::LinkUp => state.is_down = false,
-            _ => return false,
+            _ => return,
         }
         state.tell_queues();
-        has_ended
     }
 }
 

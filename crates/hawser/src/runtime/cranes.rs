@@ -5,6 +5,7 @@ use std::sync::Arc;
 use hawser_proto::{ConnectionId, CraneControl, Role};
 
 use super::control::EndpointControl;
+use super::peer::key;
 use super::pool::WorkerHandle;
 use crate::Error;
 use crate::config::{ConsoleNames, PeerSettings, Switched};
@@ -37,6 +38,15 @@ pub(super) struct Listed {
 }
 
 impl EndpointControl {
+    /// Whether this peer is heard just now, in a session that carries its streams. It may have either role.
+    pub fn hears(&self, peer: &str) -> bool {
+        let Some(key) = self.peers.lock().get(peer).map(key) else { return false };
+        matches!(
+            self.call(key, move |it| it.crane_control(key)),
+            Ok(Some((CraneControl::Own(_), _)))
+        )
+    }
+
     /// Sorted by name. That includes those that a reload is restarting. It takes one turn of each worker.
     /// It fails once the endpoint has begun to stop.
     pub fn cranes(&self) -> Result<Vec<Crane>, Error> {

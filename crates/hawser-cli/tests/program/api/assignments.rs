@@ -67,6 +67,18 @@ fn the_end_of_a_stream_that_a_reload_has_removed_ends_no_assignment() {
 }
 
 #[test]
+fn control_outlasts_a_new_epoch_of_the_cranes_commands_in_the_same_session() {
+    let Some(terminal) = Terminal::start_with_first_stream(&format!("{HORN}name = 'video'")) else {
+        return;
+    };
+    terminal.assign(1, "control");
+    terminal.port.0.edit("fleet/cranes/crane-0007.toml", ":7304", ":7306");
+    assert_eq!(terminal.crane.reload().map(|it| it.stopped), Ok(1));
+    Applications::new(7414, 7306).assert_messages_come_through();
+    assert_eq!(terminal.modes(), "control - -");
+}
+
+#[test]
 fn a_desk_that_is_out_of_reach_is_listed_as_unconfirmed_until_it_answers() {
     let Some(terminal) = Terminal::start() else { return };
     terminal.assign(1, "control");

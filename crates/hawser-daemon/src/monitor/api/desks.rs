@@ -10,6 +10,7 @@ use super::caller::Commander;
 use super::cranes::Named;
 use super::{Api, Caller, Code, Problem, Shared, aside, json, parse};
 use crate::log::Action;
+use crate::monitor::sampler::Subject;
 use crate::switchboard::{Assignment, Cause, Date, DeskState, Mode, Refusal, Switchboard};
 
 #[derive(Serialize, Deserialize)]
@@ -73,7 +74,13 @@ pub(super) async fn assign(
     command(api.clone(), by, name, (action, Some(crane.clone())), move |board, desk| {
         (desk.crane, desk.mode, desk.operator) =
             (Some(crane.clone()), Some(mode), operator.clone());
-        board.assign(&desk.name, Assignment { crane, mode, operator }, if_free, times)
+        let hears_crane = matches!(&api.subject, Subject::Endpoint(it) if it.hears(&crane));
+        board.assign(
+            &desk.name,
+            Assignment { crane, mode, operator },
+            [if_free, hears_crane],
+            times,
+        )
     })
     .await
 }
