@@ -1,7 +1,8 @@
 //! The end at which the server is. Each flow has a socket of its own, so the server sees each client as another port.
 //!
 //! A flow keeps its socket until it has been silent for two minutes, also if its epoch or its entry ends before that.
-//! No other program can get the port meanwhile, and with it a late reply.
+//! No other program can get the port meanwhile, and with it a late reply. If that leaves no room for a new client of a server
+//! on loopback, an ended flow's port moves to an address that it has not had, and so serves that client.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -30,6 +31,8 @@ pub(super) struct Forwarder {
     pub flows: FxHashMap<u64, Flow>,
     /// The key of each id of this epoch. The peer chooses the ids, so the hash must withstand that.
     keys: HashMap<u64, u64>,
+    /// The keys of the flows whose epoch has ended. Some may have closed since.
+    ended: Vec<u64>,
     last_key: u64,
     most: Option<usize>,
     ports: Arc<Ports>,
@@ -44,6 +47,8 @@ pub(super) struct Flow {
     pub used_at: Time,
     /// It has a [stand-in](Ports::stand_in) address, which the server may not admit.
     pub has_stand_in: bool,
+    /// It has an ended flow's port at a spare address, until there is room for one at the usual address.
+    is_moved: bool,
 }
 
 impl Forwarder {
@@ -53,8 +58,18 @@ impl Forwarder {
         most: Option<usize>,
         ports: Arc<Ports>,
     ) -> Self {
-        let (flows, keys, last_key) = Default::default();
-        Self { server, interface, flows, keys, last_key, most, ports, share: PortShare::new(most) }
+        let (flows, keys, ended, last_key) = Default::default();
+        Self {
+            server,
+            interface,
+            flows,
+            keys,
+            ended,
+            last_key,
+            most,
+            ports,
+            share: PortShare::new(most),
+        }
     }
 
     /// Returns false if the request is a new client's, for which there is no room.
@@ -65,6 +80,10 @@ impl Forwarder {
         poller: &Poller,
         ledger: &mut Ledger,
     ) -> bool {
+        let known = self.keys.get(&id).and_then(|key| self.flows.get(key));
+        if known.is_some_and(|it| it.is_moved) && self.has_room(now()) {
+            self.keys.remove(&id);
+        }
         let has_room = self.keys.contains_key(&id) || self.admit(id, poller);
         let flow = self.keys.get(&id).and_then(|key| self.flows.get_mut(key));
         // Opening a socket takes time, and the receiver's own check came before it.
@@ -84,9 +103,13 @@ impl Forwarder {
 
     /// If no port is ready, there is room all the same. That has an alarm of its own.
     fn admit(&mut self, id: u64, poller: &Poller) -> bool {
-        let has_room = self.most.is_none_or(|most| self.keys.len() < most)
-            && self.share.has_room(self.ports.inherited_count(now()));
-        if has_room && let Ok(flow) = self.open(id, poller) {
+        if self.most.is_some_and(|most| self.keys.len() >= most) {
+            return false;
+        }
+        let has_room = self.has_room(now());
+        let moved = if has_room { None } else { self.move_ended_port() };
+        let has_room = has_room || moved.is_some();
+        if has_room && let Ok(flow) = self.open(id, moved, poller) {
             self.keys.insert(id, self.last_key);
             self.flows.insert(self.last_key, flow);
             self.share.set_open(self.flows.len());
@@ -94,20 +117,41 @@ impl Forwarder {
         has_room || self.flows.is_empty()
     }
 
-    fn open(&mut self, id: u64, poller: &Poller) -> io::Result<Flow> {
-        let options = Options { buffer: REPLY_BUFFER, ..Intake::socket_options() };
+    fn has_room(&self, now: Time) -> bool {
+        self.share.has_room(self.ports.inherited_count(now))
+    }
+
+    fn move_ended_port(&mut self) -> Option<FlowSocket> {
+        if !Ports::has_spare_addresses(self.server) {
+            return None;
+        }
+        let mut ended = iter::from_fn(|| self.ended.pop());
+        let flow = ended.find_map(|key| self.flows.remove(&key))?;
+        self.ports.move_on(flow.port, &socket_options()).ok()
+    }
+
+    fn open(&mut self, id: u64, moved: Option<FlowSocket>, poller: &Poller) -> io::Result<Flow> {
         let stand_in = self.ports.stand_in(now(), self.server);
         let source = stand_in.map_or(source_for(self.server), |it| (it, 0).into());
-        let port = self.ports.bind(source, &options)?;
+        let is_moved = moved.is_some();
+        let port = moved.map_or_else(|| self.ports.bind(source, &socket_options()), Ok)?;
         let outlet = Outlet::new(&port.socket, self.server, self.interface.as_deref())?;
         self.last_key += 1;
         poller.add(&port.socket, self.last_key)?;
-        Ok(Flow { id: Some(id), port, outlet, used_at: now(), has_stand_in: stand_in.is_some() })
+        Ok(Flow {
+            id: Some(id),
+            port,
+            outlet,
+            used_at: now(),
+            has_stand_in: stand_in.is_some() && !is_moved,
+            is_moved,
+        })
     }
 
     pub fn end_epoch(&mut self) {
         self.keys.clear();
         self.flows.values_mut().for_each(|flow| flow.id = None);
+        self.ended = self.flows.keys().copied().collect();
     }
 
     /// Discards the replies that wait for an entry that has gone, and returns how many.
@@ -148,6 +192,10 @@ impl Forwarder {
         self.share.set_open(self.flows.len());
         before - self.flows.len()
     }
+}
+
+fn socket_options() -> Options {
+    Options { buffer: REPLY_BUFFER, ..Intake::socket_options() }
 }
 
 /// The members of a group answer from their own addresses.
@@ -195,6 +243,35 @@ mod tests {
             assert!(self.deliver((id, b""), now() + IDLE_TIMEOUT));
             self.server.recv_from(&mut []).unwrap().1
         }
+    }
+
+    /// The same clients ask in each of 60 epochs, which is twice what the entry has sockets for.
+    fn serve_many_epochs(mut fixture: Fixture) {
+        let mut used = std::collections::HashSet::new();
+        for _ in 0..60 {
+            for id in 0..150 {
+                hawser_testkit::eventually("a port is ready", || {
+                    assert!(fixture.deliver((id, b""), now() + IDLE_TIMEOUT), "it has no room");
+                    fixture.forwarder.keys.contains_key(&id)
+                });
+                assert!(used.insert(fixture.server.recv_from(&mut []).unwrap().1));
+            }
+            fixture.forwarder.end_epoch();
+        }
+    }
+
+    #[test]
+    fn ended_epochs_leave_room_for_new_clients_at_addresses_of_their_own() {
+        serve_many_epochs(Fixture::new());
+    }
+
+    #[test]
+    fn ended_epochs_leave_room_where_no_address_is_spare() {
+        let mut fixture = Fixture::new();
+        fixture.server = UdpSocket::bind("[::1]:0").unwrap();
+        fixture.server.set_read_timeout(Some(hawser_testkit::TIMEOUT)).unwrap();
+        fixture.forwarder.server = fixture.server.local_addr().unwrap();
+        hawser_testkit::known_bug("Z41", "it has no room", || serve_many_epochs(fixture));
     }
 
     #[test]

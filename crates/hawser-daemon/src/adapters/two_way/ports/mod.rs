@@ -25,7 +25,7 @@ mod table;
 mod tests;
 
 use std::collections::VecDeque;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
@@ -121,11 +121,33 @@ impl Ports {
         Ok((Self { shared, inherited, stand_in, wake_keeper }, keeper, wakes))
     }
 
-    /// A random address to send from, while a reply may come for a flow of which nothing is known. Only IPv4's loopback
-    /// has addresses to spare.
+    /// A random address to send from, while a reply may come for a flow of which nothing is known.
     pub(super) fn stand_in(&self, now: Time, server: SocketAddr) -> Option<IpAddr> {
-        let has_spares = server.is_ipv4() && server.ip().is_loopback();
+        let has_spares = Self::has_spare_addresses(server);
         (has_spares && !self.shared.table.is_complete(now)).then_some(self.stand_in)
+    }
+
+    /// Only IPv4's loopback has any.
+    pub(super) fn has_spare_addresses(server: SocketAddr) -> bool {
+        server.is_ipv4() && server.ip().is_loopback()
+    }
+
+    /// Gives a port its next spare address, which no reply to its earlier flows can reach. It stays bound throughout.
+    pub(super) fn move_on(
+        &self,
+        mut port: FlowSocket,
+        options: &Options,
+    ) -> io::Result<FlowSocket> {
+        let old = port.socket.local_addr();
+        let next = match old.ip().max(self.stand_in) {
+            IpAddr::V4(last) => Ipv4Addr::from_bits(last.to_bits().wrapping_add(1)),
+            IpAddr::V6(_) => Ipv4Addr::UNSPECIFIED,
+        };
+        if !next.is_loopback() {
+            return Err(io::ErrorKind::AddrNotAvailable.into());
+        }
+        port.socket = Socket::bind_as_any((next, old.port()).into(), options)?;
+        Ok(port)
     }
 
     /// How many ports of earlier processes are still in quarantine.
