@@ -11,7 +11,7 @@ pub use hawser_proto::{
 };
 
 use crate::config::{Direction, PeerSettings, Prefix, StreamSettings};
-pub use crate::recorder::{Period, ServiceSeconds};
+pub use crate::recorder::{Period, Rank, ServiceSeconds};
 
 /// An endpoint, whether library or gateway.
 #[derive(Clone, Debug, Default)]
@@ -116,6 +116,8 @@ pub struct StreamSnapshot {
     pub life: Period,
     /// Whether a message could get through now.
     pub can_carry: bool,
+    /// How much it says about its connection.
+    pub rank: Rank,
     /// A send stream's priority. A receive stream has the default.
     pub priority: Priority,
     /// Its deadline, and its connection's claims about clocks.

@@ -102,6 +102,9 @@ pub struct EndpointStatus {
     pub receivers: usize,
     /// How many streams have each trouble.
     pub troubles: BTreeMap<Fault, usize>,
+    /// The same, as the alerts [count](StreamStatus::alerts) them.
+    #[serde(default)]
+    pub alerts: BTreeMap<Fault, usize>,
     /// What is wrong, and what to do.
     #[serde(default, rename = "advice")]
     pub diagnoses: Vec<Diagnosis>,
@@ -184,6 +187,9 @@ pub struct StreamStatus {
     pub epoch: Option<String>,
     /// Its faults from [`Fault::OF_STREAMS`], worst first.
     pub troubles: Vec<Fault>,
+    /// Its outages and misses raise no alert, since its peer is judged by other streams.
+    #[serde(default)]
+    pub minor: bool,
     /// What became of its messages.
     pub messages: Messages,
     /// Its time since it was opened.
@@ -395,9 +401,16 @@ impl Status {
 }
 
 impl StreamStatus {
-    /// Orders streams by their worst trouble, and then by their misses.
+    /// Its troubles that count for the alerts, worst first.
+    pub fn alerts(&self) -> impl Iterator<Item = Fault> {
+        use Fault::{DeadlineMissed, Down, GatewayUnreachable, NoListener};
+        let is_outage = |it| matches!(it, Down | NoListener | GatewayUnreachable | DeadlineMissed);
+        self.troubles.iter().copied().filter(move |&it| !(self.minor && is_outage(it)))
+    }
+
+    /// Orders streams by their worst trouble, then the minor ones last, and then by their misses.
     pub fn worst_first(&self, other: &Self) -> Ordering {
-        let worst = |it: &Self| (it.troubles.is_empty(), it.troubles.first().copied());
+        let worst = |it: &Self| (it.troubles.is_empty(), it.troubles.first().copied(), it.minor);
         worst(self).cmp(&worst(other)).then(other.miss_ratio.total_cmp(&self.miss_ratio))
     }
 }
@@ -411,6 +424,10 @@ impl PeerStatus {
             }
             (ours, theirs) => ours.is_none().cmp(&theirs.is_none()),
         }
+    }
+
+    fn worst_alert(&self) -> Option<Fault> {
+        self.streams.iter().flat_map(StreamStatus::alerts).min()
     }
 
     fn worst_trouble(&self) -> Option<Fault> {
@@ -432,9 +449,12 @@ impl EndpointStatus {
     /// At `most` so many peers, selected round-robin by fault, so that a common fault cannot hide a
     /// rare one. Peers with no fault come last.
     pub(super) fn worst(&self, most: usize) -> impl Iterator<Item = &PeerStatus> {
-        let kinds = self.peers.chunk_by(|a, b| a.worst_trouble() == b.worst_trouble());
-        let ranks = kinds.flat_map(|kind| kind.iter().enumerate());
-        let ranks = ranks.map(|(rank, peer)| (peer.worst_trouble().is_none(), rank));
+        let mut counts = BTreeMap::<_, usize>::new();
+        let ranks = self.peers.iter().map(|peer| {
+            let rank = counts.entry((peer.worst_trouble(), peer.worst_alert())).or_default();
+            *rank += 1;
+            (peer.worst_trouble().is_none(), *rank)
+        });
         let mut order: Vec<_> = ranks.zip(0_usize..).collect();
         order.sort_unstable();
         let mut kept: Vec<_> = order.into_iter().take(most).map(|(_, index)| index).collect();

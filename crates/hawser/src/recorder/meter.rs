@@ -33,6 +33,7 @@ pub(crate) struct StreamMeter {
     direction: Direction,
     /// With a lower priority it has no part in its connection's seconds and incidents.
     counts_from: Option<Priority>,
+    is_of_tunnel: bool,
     counts: bool,
     has_epoch: Cell<bool>,
     is_link_down: Cell<bool>,
@@ -49,6 +50,19 @@ pub(crate) struct StreamMeter {
     /// What it has refused while starting. That counts only if the start takes too long.
     refused_at_start: u64,
     looked: Time,
+}
+
+/// A stream's part in the judgement of its connection. Only the first two count in its seconds and incidents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rank {
+    /// An application's stream of normal or high priority.
+    Main,
+    /// A tunnel's class of high priority.
+    UrgentClass,
+    /// Any other class. It may carry a download, or commands that nobody has marked.
+    OtherClass,
+    /// A stream of low priority, or of RTCP.
+    Minor,
 }
 
 #[derive(Clone, Copy)]
@@ -100,6 +114,7 @@ impl StreamMeter {
             read: Period::default(),
             direction: settings.direction,
             counts_from,
+            is_of_tunnel: settings.tunnel_class.is_some(),
             counts: false,
             has_epoch: false.into(),
             is_link_down: false.into(),
@@ -124,6 +139,15 @@ impl StreamMeter {
             ConnectionEvent::LinkDown => self.is_link_down.set(true),
             ConnectionEvent::LinkUp => self.is_link_down.set(false),
             _ => {}
+        }
+    }
+
+    pub fn rank(&self) -> Rank {
+        match (self.counts, self.is_of_tunnel) {
+            (true, false) => Rank::Main,
+            (true, true) => Rank::UrgentClass,
+            (false, true) => Rank::OtherClass,
+            (false, false) => Rank::Minor,
         }
     }
 

@@ -21,6 +21,7 @@ use hawser_proto::{
 pub use self::cause::Cause;
 pub use self::incident::Incident;
 use self::incident::{LASTING, Open, Streams};
+pub use self::meter::Rank;
 pub(crate) use self::meter::StreamMeter;
 use self::meter::{Look, Outage, USUAL_START};
 pub use self::paths::PathChange;

@@ -139,7 +139,17 @@ impl Stream {
         let &Self { opened, priority, clock, .. } = self;
         let (name, failures) = (self.name.clone(), adapters.all[self.adapter].failures(self.key));
         let (life, can_carry) = (self.meter.total, self.meter.can_carry(vitals));
-        Some(StreamSnapshot { name, opened, life, can_carry, priority, clock, protocol, failures })
+        Some(StreamSnapshot {
+            name,
+            opened,
+            life,
+            can_carry,
+            rank: self.meter.rank(),
+            priority,
+            clock,
+            protocol,
+            failures,
+        })
     }
 }
 

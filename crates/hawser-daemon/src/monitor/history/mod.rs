@@ -87,6 +87,7 @@ impl History {
             senders: count(Direction::Send),
             receivers: count(Direction::Receive),
             troubles: count_each(streams().flat_map(|stream| stream.troubles.iter().copied())),
+            alerts: count_each(streams().flat_map(|stream| stream.alerts())),
             diagnoses: Diagnosis::of_peers(snapshots),
             messages: self.totals.messages,
             seconds: self.totals.seconds,

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use hawser::Direction;
-use hawser::stats::{PeerSnapshot, StreamSnapshot};
+use hawser::stats::{PeerSnapshot, Rank, StreamSnapshot};
 use hawser_proto::Time;
 
 use super::departed::Departed;
@@ -53,13 +53,26 @@ impl PeerHistory {
             let missed = self.stream(stream).update(now, stream, totals);
             self.missed[stream.direction() as usize] += missed;
         }
-        let status = |stream| {
+        // A stream is left out of the alerts only if a main one would show the peer's outage in its place.
+        let mains = || peer.streams.iter().filter(|it| it.rank == Rank::Main);
+        let mut is_in_use = [false; 2];
+        for main in mains() {
+            let minute = self.stream(main).minute();
+            is_in_use[main.direction() as usize] |= minute.sent > 0 || minute.arrived > 0;
+        }
+        let status = |stream: &StreamSnapshot| {
+            let is_minor = match stream.rank {
+                Rank::Main | Rank::UrgentClass => false,
+                Rank::OtherClass => is_in_use[stream.direction() as usize],
+                Rank::Minor => mains().next().is_some(),
+            };
             self.stream(stream).status(
                 now,
                 stream,
                 departed.before(peer, stream),
                 connection,
                 &paths,
+                is_minor,
             )
         };
         let mut streams = Vec::from_iter(peer.streams.iter().map(status));

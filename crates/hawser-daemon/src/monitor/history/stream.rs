@@ -72,6 +72,7 @@ impl StreamHistory {
         mut minute: Period,
         connection: &ConnectionStats,
         paths: &[PathStatus],
+        minor: bool,
     ) -> StreamStatus {
         let ((messages, delays), seconds) = self.recent.baseline(now);
         minute.add(&self.minute());
@@ -83,6 +84,7 @@ impl StreamHistory {
             direction: stream.direction(),
             epoch: epoch(stream).map(|epoch| epoch.to_string()),
             troubles: troubles(stream, connection, paths, &minute, over_target),
+            minor,
             messages: self.messages,
             seconds: StreamSeconds::of(&self.life),
             messages_per_s: recent.numbered() as f64 / seconds,

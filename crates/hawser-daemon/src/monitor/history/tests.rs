@@ -2,7 +2,7 @@
 
 use hawser::Direction;
 use hawser::stats::{
-    ClockSettings, Departure, Failures, PeerSnapshot, Period, ProtocolStats, StreamSnapshot,
+    ClockSettings, Departure, Failures, PeerSnapshot, Period, ProtocolStats, Rank, StreamSnapshot,
 };
 use hawser_proto::{
     ConnectionId, ConnectionStats, Epoch, Obstacle, PathStats, Priority, Rate, RecvStats, Role,
@@ -56,6 +56,7 @@ fn stream(name: &str, protocol: ProtocolStats) -> StreamSnapshot {
         opened: at(0),
         life: Period::default(),
         can_carry: true,
+        rank: Rank::Main,
         priority: Priority::Normal,
         clock: ClockSettings { deadline, has_min_delays: true, clock_error: None },
         protocol,
@@ -338,4 +339,52 @@ fn a_long_wait_to_become_a_standby_excuses_no_later_outage() {
     crane.streams[0].life = Period { up, down, standby, starting, ..Period::default() };
     let endpoint = history.update(at(305), &[crane]);
     assert_eq!(endpoint.peers[0].streams[0].troubles, [Fault::DeadlineMissed]);
+}
+
+#[test]
+fn a_minor_stream_alerts_only_if_no_main_one_speaks_for_its_peer() {
+    use Rank::{Main, Minor, OtherClass, UrgentClass};
+    let send = |rank, sent| StreamSnapshot {
+        rank,
+        life: Period { sent, ..Period::default() },
+        ..sender("other", |_| ())
+    };
+    let video = peer("a", |_, video| video.received = 9).streams.remove(0);
+    for (case, (rank, other, alerts)) in [
+        (Minor, Some(send(Main, 0)), false),
+        (Minor, Some(video.clone()), false),
+        (OtherClass, Some(send(Main, 9)), false),
+        (Minor, None, true),
+        (Minor, Some(send(Minor, 9)), true),
+        (OtherClass, Some(send(UrgentClass, 9)), true),
+        (OtherClass, Some(send(Main, 0)), true),
+        (OtherClass, Some(video), true),
+        (UrgentClass, Some(send(Main, 9)), true),
+        (Main, Some(send(Main, 9)), true),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let life = Period { lost: 9, ..Period::default() };
+        let failing = StreamSnapshot { rank, life, can_carry: false, ..sender("failing", |_| ()) };
+        let streams = other.into_iter().chain([failing]).collect();
+        let crane = PeerSnapshot { streams, ..peer("a", |_, _| ()) };
+        let endpoint = History::default().update(at(1), &[crane]);
+        for fault in [Fault::Down, Fault::DeadlineMissed] {
+            let seen = (endpoint.troubled(fault), endpoint.alerts.contains_key(&fault));
+            assert_eq!(seen, (1, alerts), "case {case}");
+        }
+    }
+}
+
+#[test]
+fn minor_troubles_of_all_peers_do_not_crowd_out_the_one_that_alerts() {
+    let cranes = [("a", 0), ("b", 0), ("c", 9)].map(|(name, lost)| {
+        let upload =
+            StreamSnapshot { rank: Rank::Minor, can_carry: false, ..sender("logs", |_| ()) };
+        let mut crane = peer(name, |_, video| video.lost = lost);
+        crane.streams.push(upload);
+        crane
+    });
+    assert!(History::default().update(at(1), &cranes).worst(2).any(|it| it.name == "c"));
 }

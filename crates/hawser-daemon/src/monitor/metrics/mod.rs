@@ -80,7 +80,9 @@ impl Page<'_> {
         }
         self.counters(Kind::Receiver, &endpoint.counts.samples());
         for trouble in Fault::OF_STREAMS {
-            let (help, count) = ("Streams that have the trouble.", endpoint.troubled(trouble));
+            let help =
+                "Streams that have the trouble, without the outages and misses of minor ones.";
+            let count = endpoint.alerts.get(&trouble).copied().unwrap_or(0);
             self.with("trouble", trouble.name()).put("troubled_streams", help, count);
         }
         self.seconds(endpoint.seconds);
