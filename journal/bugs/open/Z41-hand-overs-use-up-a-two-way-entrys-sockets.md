@@ -11,7 +11,7 @@ A late reply to the old flow then reaches nobody, and is not counted as `refused
 
 **What is left.** Towards any other server there is one address, so each new flow needs a port that has rested. To close old sockets early would only use up the host's ports, and free them for other programs. Nothing was built for that.
 
-**Test.** `ended_epochs_leave_room_for_new_clients_at_addresses_of_their_own` failed before. `ended_epochs_leave_room_where_no_address_is_spare` is expected to fail.
+**Test.** `ended_epochs_leave_room_for_new_clients_at_addresses_of_their_own` failed before, with the real limit of 4,246 sockets. It now has 300, to spare other tests' ports. `ended_epochs_leave_room_where_no_address_is_spare` is expected to fail.
 
 [The README](../../../README.md#known-issues) lists it.
 

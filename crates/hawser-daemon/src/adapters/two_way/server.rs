@@ -245,15 +245,15 @@ mod tests {
         }
     }
 
-    /// The same clients ask in each of 60 epochs, which is twice what the entry has sockets for.
+    /// The same clients ask in each of six epochs, and the entry has sockets for two.
     fn serve_many_epochs(mut fixture: Fixture) {
+        let directory = tempfile::tempdir().unwrap();
+        fixture.forwarder.ports = Ports::for_first_start(directory.path(), now()).into();
+        fixture.forwarder.share = PortShare::of_at_most(300);
         let mut used = std::collections::HashSet::new();
-        for _ in 0..60 {
+        for _ in 0..6 {
             for id in 0..150 {
-                hawser_testkit::eventually("a port is ready", || {
-                    assert!(fixture.deliver((id, b""), now() + IDLE_TIMEOUT), "it has no room");
-                    fixture.forwarder.keys.contains_key(&id)
-                });
+                assert!(fixture.deliver((id, b""), now() + IDLE_TIMEOUT), "it has no room");
                 assert!(used.insert(fixture.server.recv_from(&mut []).unwrap().1));
             }
             fixture.forwarder.end_epoch();

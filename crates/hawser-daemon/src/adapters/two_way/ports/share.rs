@@ -31,6 +31,11 @@ impl PortShare {
         Self { all: &SHARED, pool: (2 * DEFAULT_CLIENTS).min(files / 4), open: 0, own_limit }
     }
 
+    #[cfg(test)]
+    pub fn of_at_most(sockets: usize) -> Self {
+        Self { all: &SHARED, pool: 0, open: 0, own_limit: Some(sockets) }
+    }
+
     /// Whether the entry may have another, beside so many ports that earlier processes have left in quarantine.
     pub fn has_room(&self, inherited: usize) -> bool {
         let pool = self.pool.min(MOST_PORTS.saturating_sub(inherited));
