@@ -209,3 +209,66 @@ fn what_is_sent_to_a_dead_crane_is_counted_as_unconfirmed() {
     assert!((1_500..1_550).contains(&it.unconfirmed), "{it:?}");
     assert_eq!(it.received + it.lost + it.unconfirmed, it.sent);
 }
+
+/// The console's stream is replaced while the crane holds its messages for 2 s. It has 300 ms to open again.
+fn replaced_while_held(mut setup: Setup, may_overlap: bool) -> Rig {
+    setup.scenario.deadline_ms = 3_000.0;
+    let mut rig = setup.build();
+    rig.ends[CRANE].set_delivery(Delivery::Steady(TimeDelta::from_secs(2)));
+    let mut rig = rig.open();
+    rig.run(SECOND);
+    rig.close_stream(CONSOLE, MAIN);
+    rig.add_stream(CONSOLE, MAIN);
+    let stream = rig.ends[CONSOLE].main_stream();
+    if may_overlap {
+        rig.connection(CONSOLE).allow_overlap(stream);
+    }
+    rig.run(300 * MS);
+    let senders = rig.connection(CONSOLE).stats().senders;
+    assert!(senders.iter().any(|it| it.stream == stream && it.sent > 0), "it still refuses");
+    rig
+}
+
+#[test]
+fn a_stream_that_is_replaced_does_not_wait_for_the_steady_latency() {
+    for seed in 0..5 {
+        let mut rig = replaced_while_held(Setup::kestrel(seed).streams(1, 500), true);
+        let old = rig.connection(CONSOLE).stats().senders[0].stream;
+        rig.run(3 * SECOND);
+        rig.quiet = true;
+        rig.run(3 * SECOND);
+        let console = rig.connection(CONSOLE);
+        let both = [console.take_closed_sender(old).unwrap(), console.stats().senders.remove(0)];
+        assert!(both.iter().all(|it| it.received == it.sent), "seed {seed}: {both:?}");
+        let got = rig.connection(CRANE).stats().receivers.remove(0);
+        assert_eq!((got.received, got.lost), (both[0].sent + both[1].sent, 0), "seed {seed}");
+        assert_eq!(first_end(&rig, CRANE), Some((both[0].sent, true)));
+    }
+}
+
+#[test]
+fn an_epoch_that_ends_before_its_turn_has_numbered_losses() {
+    for restarts in [false, true] {
+        let mut rig = replaced_while_held(far(5.0), true);
+        rig.quiet = true;
+        rig.run(50 * MS);
+        let sent = Vec::from_iter(rig.connection(CONSOLE).stats().senders.iter().map(|it| it.sent));
+        match restarts {
+            true => rig.start(CONSOLE),
+            false => rig.close_stream(CRANE, MAIN),
+        }
+        rig.run(SECOND);
+        let ends = rig.events(CRANE).filter_map(|event| match event {
+            ConnectionEvent::EpochEnded { next, .. } => Some(next.0),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(ends), sent, "restarts: {restarts}");
+    }
+}
+
+#[test]
+fn a_sender_that_is_told_of_its_epochs_in_turn_does_not_wait_either() {
+    hawser_testkit::known_bug("A6", "it still refuses", || {
+        drop(replaced_while_held(far(5.0), false))
+    });
+}

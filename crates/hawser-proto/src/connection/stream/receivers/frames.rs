@@ -6,6 +6,7 @@ use hawser_wire::format::control::{NameHash, StreamFrame, Tally};
 use hawser_wire::format::packet::StreamNumber;
 use hawser_wire::{MAX_STREAMS, TICK, Time};
 
+use super::successor::Successor;
 use super::upstream::Forwarded;
 use super::{Receiver, Receivers};
 use crate::connection::path::Path;
@@ -32,6 +33,9 @@ impl Receivers {
         events: &mut EventQueue,
     ) -> bool {
         let Some(number) = frame.number() else { return false };
+        if self.handle_frame_of_successor(&frame) {
+            return false;
+        }
         let live = self.receivers.iter().position(|receiver| receiver.number() == Some(number));
         match (frame, live) {
             (StreamFrame::Mark { mark, closing, idle, earlier, .. }, Some(index)) => {
@@ -50,6 +54,9 @@ impl Receivers {
                     wait.handle_last_mark(now);
                 }
                 let (next, deadline) = (stream.next(), stream.parameters.deadline);
+                if stream.is_closing() {
+                    receiver.note_closing_mark(now);
+                }
                 if !idle && receiver.tally_timer.is_due(now, next, mark.seq, deadline) {
                     let tally = receiver.account.tally(next);
                     self.answer(StreamFrame::Tally { number, tally, arrived: Default::default() });
@@ -70,7 +77,9 @@ impl Receivers {
                 };
                 let receiver = &self.receivers[index];
                 // An Open that a newer one has overtaken is ignored.
-                let is_newer = |it: &Receiver| it.name == name && it.number() > Some(number);
+                let is_newer = |it: &Receiver| {
+                    it.name == name && it.epochs().any(|it| it.parameters.number > number)
+                };
                 if now >= receiver.reopen_at && !self.receivers.iter().any(is_newer) {
                     let deadline = deadline.min(receiver.deadline);
                     if self.receivers[index].refuses(number, deadline, events) {
@@ -86,14 +95,23 @@ impl Receivers {
                     let is_change =
                         receiver.has_origin && origin != Some(receiver.account.epoch().origin());
                     self.origin_changes = self.origin_changes.wrapping_add(is_change.into());
-                    self.start_epoch(now, index, stream, events);
-                    self.receivers[index].priority = priority;
+                    let is_free = self.peek(number.tag()).is_none();
+                    if receiver.finishing_since.is_some() && origin.is_none() && is_free {
+                        self.receivers[index].reopen_at = now + TICK;
+                        return self.add_successor(now, index, stream, priority);
+                    }
+                    self.make_way(index, number, events);
+                    self.start_epoch(
+                        index,
+                        Successor { stream, priority, confirmed: false },
+                        events,
+                    );
+                    self.receivers[index].reopen_at = now + TICK;
                     self.receivers[index].forwarded =
                         origin.map(|_| Forwarded::new(now, self.receivers[index].link_down).into());
                     self.receivers[index].has_origin = origin.is_some();
                     self.awaits_upstream |= origin.is_some();
                     self.remove_closed();
-                    self.sort_by_urgency();
                     return true;
                 }
             }
@@ -116,31 +134,37 @@ impl Receivers {
         invited.or_else(|| named().find(|(_, it)| it.closing.is_none())).map(|(index, _)| index)
     }
 
-    fn start_epoch(
-        &mut self,
-        now: Time,
-        index: usize,
-        stream: RecvStream,
-        events: &mut EventQueue,
-    ) {
-        let StreamParameters { number, epoch, .. } = stream.parameters;
-        // The peer has closed whichever stream had this name or this tag.
+    /// The peer has closed whichever stream had this one's name or this number's tag.
+    fn make_way(&mut self, index: usize, number: StreamNumber, events: &mut EventQueue) {
         for other in 0..self.receivers.len() {
             if self.receivers[other].name == self.receivers[index].name
-                || self.receivers[other].number().is_some_and(|it| it.tag() == number.tag())
+                || self.receivers[other].tagged(number.tag()).is_some()
             {
-                self.end_epoch(other, events);
+                self.end_epochs(other, events);
             }
         }
+    }
+
+    fn start_epoch(&mut self, index: usize, next: Successor, events: &mut EventQueue) {
+        let Successor { stream, priority, confirmed } = next;
+        let StreamParameters { number, epoch, .. } = stream.parameters;
         self.used_numbers.record(number.0);
         let receiver = &mut self.receivers[index];
-        (receiver.stream, receiver.confirmed) = (Some(Box::new(stream)), false);
+        (receiver.stream, receiver.confirmed) = (Some(Box::new(stream)), confirmed);
         (receiver.account, receiver.paced) = (Account::new(epoch), 0);
-        receiver.reopen_at = now + TICK;
+        (receiver.priority, self.is_unsorted) = (priority, true);
         events.push(receiver.stats.stream, ConnectionEvent::NewEpoch(epoch));
     }
 
-    /// Ends an epoch now, and names what the clock has not checked.
+    /// Ends an epoch and its successor.
+    pub(super) fn end_epochs(&mut self, index: usize, events: &mut EventQueue) {
+        if self.receivers[index].successor.is_some() {
+            self.end_epoch(index, events);
+        }
+        self.end_epoch(index, events);
+    }
+
+    /// Ends an epoch now, and names what the clock has not checked. Its successor begins.
     pub(super) fn end_epoch(&mut self, index: usize, events: &mut EventQueue) {
         let receiver = &mut self.receivers[index];
         self.unchecked.into_iter().flatten().for_each(|it| receiver.correct(it, events));
@@ -154,6 +178,11 @@ impl Receivers {
         if had_epoch {
             self.ended_checks.push_front(last);
             self.ended_checks.truncate(2 * MAX_STREAMS);
+        }
+        let receiver = &mut self.receivers[index];
+        (receiver.finishing_since, receiver.ends_slowly) = (None, false);
+        if let Some(next) = receiver.successor.take() {
+            self.start_epoch(index, *next, events);
         }
     }
 
@@ -216,7 +245,7 @@ impl Receivers {
         accounts.for_each(|account| account.set_undelivered(undelivered));
     }
 
-    fn answer(&mut self, frame: StreamFrame) {
+    pub(super) fn answer(&mut self, frame: StreamFrame) {
         self.answers.retain(|(queued, _)| queued.number() != frame.number());
         if self.answers.len() < 2 * MAX_STREAMS {
             self.answers.push((frame, ANSWER_TICKS));
@@ -229,6 +258,7 @@ impl Receivers {
             let StreamParameters { number, deadline, .. } = receiver.stream.as_ref()?.parameters;
             Some(StreamFrame::Accept { number, deadline })
         }));
+        self.write_frames_for_successors(frames);
         let closing = self.receivers.iter().filter(|receiver| receiver.closing.is_some());
         frames.extend(closing.filter_map(|it| Some(StreamFrame::Close { number: it.number()? })));
         frames.extend(self.answers.iter().flat_map(|(frame, _)| {

@@ -2,6 +2,7 @@
 
 mod corrections;
 mod frames;
+mod successor;
 mod upstream;
 
 use std::collections::VecDeque;
@@ -60,6 +61,8 @@ pub struct Receivers {
     pub origin_changes: u16,
     /// Some forwarded stream has a timer running.
     awaits_upstream: bool,
+    /// An epoch has begun since the list was put in order.
+    is_unsorted: bool,
 }
 
 struct Receiver {
@@ -67,6 +70,10 @@ struct Receiver {
     deadline: TimeDelta,
     delivery: Delivery,
     stream: Option<Box<RecvStream>>,
+    successor: Option<Box<successor::Successor>>,
+    /// When this epoch's first closing mark came, and whether the sender has waited long for its Stop.
+    finishing_since: Option<Time>,
+    ends_slowly: bool,
     /// What the sender said of this epoch.
     priority: Priority,
     depth: Depth,
@@ -131,6 +138,7 @@ impl Default for Receivers {
             earlier_ends: Vec::new(),
             origin_changes: 0,
             awaits_upstream: false,
+            is_unsorted: false,
         }
     }
 }
@@ -150,6 +158,9 @@ impl Receivers {
             deadline: config.deadline,
             delivery: config.delivery,
             stream: None,
+            successor: None,
+            finishing_since: None,
+            ends_slowly: false,
             priority: Priority::default(),
             depth: Depth::default(),
             account: Account::new(Epoch(0)),
@@ -208,13 +219,16 @@ impl Receivers {
         }
     }
 
-    /// Removes the closing streams that have no epoch and expect none. Positions in the list change.
+    /// Removes the closing streams that have no epoch and expect none, and puts the others in order. Positions in the list change.
     fn remove_closed(&mut self) {
         while let Some(index) = self.receivers.iter().position(Receiver::is_closed) {
             if self.closed.len() == 2 * MAX_STREAMS {
                 self.closed.pop_front();
             }
             self.closed.push_back(self.receivers.remove(index).stats);
+            self.is_unsorted = true;
+        }
+        if std::mem::take(&mut self.is_unsorted) {
             self.sort_by_urgency();
         }
     }
@@ -237,21 +251,21 @@ impl Receivers {
     }
 
     fn open(&self) -> impl Iterator<Item = &RecvStream> {
-        self.receivers.iter().filter_map(|receiver| receiver.stream.as_deref())
+        self.receivers.iter().flat_map(Receiver::epochs)
     }
 
     /// The open stream whose data packets carry this byte. The next poll will visit it.
     pub fn by_tag(&mut self, tag: u8) -> Option<(&mut RecvStream, Depth)> {
-        let has_tag = |it: &Receiver| it.number().is_some_and(|number| number.tag() == tag);
-        let index = self.receivers.iter().position(has_tag)?;
+        let index = self.receivers.iter().position(|it| it.tagged(tag).is_some())?;
         self.ready.insert(index);
-        let Receiver { stream, depth, .. } = &mut self.receivers[index];
-        Some((stream.as_deref_mut()?, *depth))
+        let depth = self.receivers[index].depth;
+        Some((self.receivers[index].tagged_mut(tag)?, depth))
     }
 
     /// The open stream with this number.
     pub fn by_number(&mut self, number: StreamNumber) -> Option<&mut RecvStream> {
-        self.receivers.iter_mut().find(|it| it.number() == Some(number))?.stream.as_deref_mut()
+        let tagged = self.receivers.iter_mut().find_map(|it| it.tagged_mut(number.tag()));
+        tagged.filter(|it| it.parameters.number == number)
     }
 
     /// See [`RecvStream::forget_relay`].
@@ -268,7 +282,7 @@ impl Receivers {
     /// arrivals on their path, so they get the last number that can have had the byte.
     #[inline]
     pub fn addressee(&mut self, tag: u8) -> Option<Addressee<'_>> {
-        let has_tag = |it: &&mut Receiver| it.number().is_some_and(|number| number.tag() == tag);
+        let has_tag = |it: &&mut Receiver| it.tagged(tag).is_some();
         let Some(receiver) = self.receivers.iter_mut().find(has_tag) else {
             let highest = self.used_numbers.counters().next.checked_sub(1)?;
             let number =
@@ -281,8 +295,8 @@ impl Receivers {
             });
         };
         let is_paused = receiver.pace.is_paused();
-        let (number, depth) = (receiver.number()?, receiver.depth);
-        Some(Addressee { number, stream: receiver.stream.as_deref_mut(), depth, is_paused })
+        let (depth, stream) = (receiver.depth, receiver.tagged_mut(tag)?);
+        Some(Addressee { number: stream.parameters.number, stream: Some(stream), depth, is_paused })
     }
 
     /// Whether the peer may still wait for some stream's Accept.
@@ -304,15 +318,12 @@ impl Receivers {
 
     /// Whether this end has paused the stream whose data packets carry this byte.
     pub fn is_paused(&self, tag: u8) -> bool {
-        let has_tag = |it: &Receiver| it.number().is_some_and(|number| number.tag() == tag);
-        self.receivers.iter().any(|it| has_tag(it) && it.pace.is_paused())
+        self.receivers.iter().any(|it| it.tagged(tag).is_some() && it.pace.is_paused())
     }
 
     /// The stream whose data packets carry this byte, with its pace.
     pub fn peek(&self, tag: u8) -> Option<(&RecvStream, &Pace)> {
-        let has_tag = |it: &&Receiver| it.number().is_some_and(|number| number.tag() == tag);
-        let Receiver { stream, pace, .. } = self.receivers.iter().find(has_tag)?;
-        Some((stream.as_deref()?, pace))
+        self.receivers.iter().find_map(|it| Some((it.tagged(tag)?, &it.pace)))
     }
 
     pub fn paces(&mut self) -> impl Iterator<Item = Paced<'_>> {
@@ -371,7 +382,7 @@ impl Receivers {
 
     pub fn end_session(&mut self, events: &mut EventQueue) {
         for index in 0..self.receivers.len() {
-            self.end_epoch(index, events);
+            self.end_epochs(index, events);
             self.receivers[index].reopen_at = Time::default();
             self.receivers[index].forget_refusal();
         }

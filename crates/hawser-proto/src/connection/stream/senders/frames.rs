@@ -108,6 +108,9 @@ impl Senders {
                 self.awake.insert(index);
                 true
             }
+            (StreamFrame::Finishing { .. }, State::Open(_)) if sender.closing_until.is_some() => {
+                !std::mem::replace(&mut sender.is_finishing, true)
+            }
             (StreamFrame::Stop { tally, .. }, _) => {
                 sender.handle_tally(now, tally);
                 self.awake.insert(index);

@@ -72,6 +72,10 @@ struct Sender {
     reopen_at: Time,
     /// Once the application has closed it, the time until which it goes on sending repairs.
     closing_until: Option<Time>,
+    /// See [`Connection::allow_overlap`](crate::Connection::allow_overlap).
+    may_overlap: bool,
+    /// It is closing, and the peer will take in the next epoch meanwhile.
+    is_finishing: bool,
     /// The application has been told that the link is down.
     link_down: bool,
     pace: Pace,
@@ -123,6 +127,8 @@ impl Senders {
             is_unseen: false,
             reopen_at: Time::default(),
             closing_until: None,
+            may_overlap: false,
+            is_finishing: false,
             link_down: false,
             pace: Pace::default(),
             paused_until: None,
@@ -165,6 +171,10 @@ impl Senders {
 
     pub fn contains(&self, stream: StreamId) -> bool {
         self.position(stream).is_some()
+    }
+
+    pub fn allow_overlap(&mut self, stream: StreamId) {
+        self.position(stream).into_iter().for_each(|it| self.senders[it].may_overlap = true);
     }
 
     /// How long the stream needs the connection after its last message.
@@ -408,8 +418,13 @@ impl Senders {
                 continue;
             };
             // An Open ends the peer's epoch of the same name or tag. It must wait for that epoch's
-            // Stop, or the last messages would get no numbers.
-            let is_closing = |other: &Sender| other.name == name && other.closing_until.is_some();
+            // Stop or Finishing, or the last messages would get no numbers.
+            let may_overlap = self.senders[index].may_overlap;
+            let is_closing = |other: &Sender| {
+                other.name == name
+                    && other.closing_until.is_some()
+                    && !(may_overlap && other.is_finishing)
+            };
             if now < reopen_at
                 || self.senders.iter().any(is_closing)
                 || self.closed.iter().any(|closed| closed.name == name)
@@ -428,6 +443,9 @@ impl Senders {
     }
 
     pub fn end_session(&mut self, events: &mut EventQueue) {
+        // Of two epochs with one name, the older ends first.
+        let closing = self.senders.iter_mut().filter(|it| it.closing_until.is_some());
+        closing.for_each(|it| it.end_epoch(false, events));
         for sender in &mut self.senders {
             sender.end_epoch(false, events);
             (sender.reopen_at, sender.pause_stamp) = Default::default();
