@@ -26,6 +26,9 @@ So a datagram of the burst now stands in when no steady one has come for 4 ms.
 `cargo test -p hawser-cli --test program ten_sites -- --ignored --nocapture` draws ten sites, and surveys each for 60 s with real processes. Real endpoints with the printed `path` lines
 then run for 25 s with each path cut, on fresh losses. Nothing was tuned on these sites.
 
+That test measures rates in real time, so CI runs it as two others on the same seeds. In virtual time, `no_verdict_on_ten_sites_is_wrong_and_most_get_one` demands the same rates, MTUs, claims and verdicts, with at most four of the ten untold.
+It judges the saved recording, and runs for 600 s with the printed lines. On real processes, `ten_sites_get_no_false_claim_and_lines_with_which_real_endpoints_connect` checks what no load can change.
+
 | sites (`HAWSER_SEED` names the first of ten) | worst rate | verdicts that agree |
 | --- | --- | --- |
 | 106439 and 811865 | 3.3% | 16 of 20 |

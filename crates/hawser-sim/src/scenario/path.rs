@@ -39,6 +39,9 @@ pub struct Path {
     pub min_delay_ms: Option<f64>,
     /// The same for the way back, if it differs.
     pub min_delay_back_ms: Option<f64>,
+    /// The simulator tells the sender and the receiver these rates, in place of the true ones. It is no key of a file.
+    #[serde(skip)]
+    pub stated_mbit: Option<[f64; 2]>,
     /// The operator says that its bytes cost money.
     #[serde(default, skip_serializing_if = "is_default")]
     pub metered: bool,

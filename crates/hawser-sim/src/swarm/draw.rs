@@ -149,6 +149,7 @@ fn path(
         unknown_delay: dice.chance(0.25),
         min_delay_ms: None,
         min_delay_back_ms: None,
+        stated_mbit: None,
         metered: false,
         near,
         far,

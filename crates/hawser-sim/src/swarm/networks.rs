@@ -92,6 +92,7 @@ fn path(dice: &mut Dice, index: usize, group: &Group, deadline_ms: f64) -> Path 
         unknown_delay: false,
         min_delay_ms: None,
         min_delay_back_ms: None,
+        stated_mbit: None,
         metered: false,
         near,
         far,

@@ -1,7 +1,7 @@
 //! The keys, tokens and configuration that an operator would give the hosts of a world.
 
 use hawser_proto::{ConnectionConfig, DEFAULT_KEEP_ALIVE, DIRECT_KEEP_ALIVE, TokenClaims};
-use hawser_proto::{PoolSecret, PrivateKey, RelayAddress, RelayConfig, Route, TimeDelta};
+use hawser_proto::{PoolSecret, PrivateKey, Rate, RelayAddress, RelayConfig, Route, TimeDelta};
 
 use super::clock::UNIX_START;
 use super::host::random_bytes;
@@ -56,7 +56,11 @@ impl<'a> Provisioner<'a> {
                         Route::Connect(network.first_address(hosts[other as usize], path))
                     }
                 };
-                transport::path_config(scenario, stream, path, end, route)
+                let mut config = transport::path_config(scenario, stream, path, end, route);
+                if let Some(mbit) = scenario.paths[path].stated_mbit {
+                    config.rate = Rate((mbit[end as usize] * 1e6) as u64);
+                }
+                config
             });
             let claim = scenario.clock(end).claimed_error_ms;
             ConnectionConfig {

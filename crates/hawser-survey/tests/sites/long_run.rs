@@ -15,15 +15,28 @@ fn scenario(site: &drawn::Site, seed: u64, seconds: u64, keys: &str) -> Scenario
     text.parse().unwrap()
 }
 
-/// The greatest share of the video or the commands that the true links miss, with any cut and the printed claims.
+/// Tells the crane and the centre what their printed `path` lines say.
+fn paste(printed: &str, run: &mut Scenario) {
+    let lists = printed.split("\n\n").filter(|it| it.starts_with("path = ["));
+    let ends = Vec::from_iter(lists.map(|it| it.parse::<toml::Table>().unwrap()));
+    for (index, path) in run.paths.iter_mut().enumerate() {
+        let lines = [0, 1].map(|end| &ends[end]["path"][index]);
+        let read = |key: &str, unit| -> [f64; 2] {
+            lines.map(|it| it[key].as_str().unwrap().strip_suffix(unit).unwrap().parse().unwrap())
+        };
+        path.stated_mbit = Some(read("rate", "Mbit/s"));
+        [path.min_delay_ms, path.min_delay_back_ms] = read("min_delay", "ms").map(Some);
+        assert_eq!(lines.map(|it| it["mtu"].as_integer()), [Some(path.mtu.into()); 2]);
+    }
+}
+
+/// The greatest share of the video or the commands that the true links miss, with any cut and the printed lines.
 fn missed(site: &drawn::Site, recording: &Recording, streams: &str) -> f64 {
     let runs = CUTS.par_iter().enumerate().map(|(number, cut)| {
         let fault = cut.map(|it| format!("{{ do = 'cut', path = '{it}', at_s = 1.5 }}"));
         let keys = format!("{streams}\nfaults = [{}]", fault.unwrap_or_default());
         let mut run = scenario(site, site.seed + ((number as u64 + 1) << 32), RUN_SECONDS, &keys);
-        for (path, found) in run.paths.iter_mut().zip(&recording.paths) {
-            [path.min_delay_ms, path.min_delay_back_ms] = [Some(found.min_delay_ms()); 2];
-        }
+        paste(&recording.to_string(), &mut run);
         let report = hawser_sim::run(&run).report;
         1.0 - report.on_time.min(report.also["commands"].on_time)
     });
@@ -52,6 +65,7 @@ fn check(seed: u64) -> bool {
     }
     let folder = tempfile::tempdir().unwrap();
     recording.save(folder.path()).unwrap();
+    let recording = Recording::load(folder.path()).unwrap();
     let verdict = Site(&recording, folder.path()).try_traffic(traffic, || {}).unwrap();
     let missed = missed(&site, &recording, &streams);
     let [least, most] = [0, 1]
@@ -68,5 +82,7 @@ fn no_verdict_on_ten_sites_is_wrong_and_most_get_one() {
     let count = std::env::var("HAWSER_SEEDS").map_or(10, |it| it.parse().unwrap());
     // Real runs at the last two have missed over 0.1%, where no miss was foretold.
     let seeds = Vec::from_iter((FIRST_SEED..).take(count).chain([851_133, 214_722]));
-    assert!(2 * seeds.par_iter().filter(|&&it| check(it)).count() > seeds.len());
+    let untold = Vec::from_par_iter(seeds.par_iter().filter(|&&it| !check(it)));
+    let of_ten = untold.iter().filter(|it| (FIRST_SEED..FIRST_SEED + 10).contains(**it)).count();
+    assert!(2 * untold.len() < seeds.len() && of_ten <= 4, "no verdict on {untold:?}");
 }
