@@ -13,4 +13,6 @@ In the library, a message that was dropped after its `valid_until` was counted t
 
 **The second fix.** A message that a correction had named counted again if the program dropped it in the next epoch, or over a second later. The last 256 named ranges are now kept.
 
-**Left.** An unordered stream still has that, since its ranges can span messages that were not counted.
+**Unordered streams** keep those ranges too, less the numbers that may not have been counted. Test: `an_unordered_message_that_is_named_again_in_the_next_epoch_is_counted_once`, which failed before.
+
+**Left.** Such a message can still count twice, if its number lies between two of a run that was not named.

@@ -19,8 +19,12 @@ Lower *s* − *r* by *d* for a while, add *d* to the way forward and take *d* fr
 | The receiver hides *d* as the way forward grows by *d*, and the sender as it shrinks, within 0.8 s | a short queue on the way back | 3.8% of `edge/jitter-spells`, in a trial |
 | Both hide *d* in turn within 0.8 s, and the heartbeats' jitter covers that | jitter | the same |
 
-**Still open.** Seven of 1,500 fresh days from seed 3,000,000 have 18 silently late messages. They were not traced to those twins. The margins that tell a fall of the heartbeats from their jitter are measured, and not proved to be the least.
+**Traced and mended.** The first form of the new check left 18 messages silently late on seven of 1,500 days. Each day had a pause of the receiver of 2 to 4 ms, on paths with 2 ms of jitter, and then one of the sender.
+The samples showed those plainly, so they were faults, and [the means now find them](../../decisions/brackets.md#pauses-that-are-hardly-longer-than-the-jitter). All seven are in the tests.
 
-**Tests.** All of `random_pauses.rs`. Its sweeps excuse nothing either, so they fail on such a day and print it.
+**Still open.** Such pauses can stay unseen, mostly if the way forward has grown in the last 0.8 s: on seeds 3,002,623 and 3,017,237, 56 messages are up to 1 ms late. The means do not count there, since a spell of jitter that ends moves them alike.
+Letting them count far above the recent floor made `edge/jitter-spells` miss more, so it was not kept. That is a choice, and no proof.
+
+**Tests.** All of `random_pauses.rs`. `short_pauses_in_turn_on_a_route_that_has_just_grown_do_not_cover_each_other` is expected to fail. The sweeps excuse nothing, so they fail on such a day and print it.
 
 [The manual](../../../docs/limits.md#wrong-answers) lists it.

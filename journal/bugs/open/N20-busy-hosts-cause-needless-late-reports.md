@@ -2,7 +2,8 @@
 
 Status: fixed in part
 
-With [the new check](../../decisions/brackets.md), the test's busy sender has 0.004% named needlessly, in place of 0.048%. The aim is 0.002%, and real processes were not measured again.
+With [the new check](../../decisions/brackets.md), the test's busy sender has under 0.001% named needlessly on its eight seeds, in place of 0.048%. The aim is 0.002%, which two of 16 further seeds still missed, with up to 0.016%.
+The kernel's time of a report's arrival was tried again, and gained nothing on 24 seeds. Real processes were not measured again.
 A route with jitter that becomes shorter names nothing: `a_route_with_jitter_that_becomes_shorter_than_ever_makes_no_message_be_named_as_late`. The rest is the earlier record.
 
 **How it showed.** `scale/250-cranes-trunked` filled 32 cores to 85%, and [the second check](../../decisions/checking-deliveries-again.md) named 1 to 2% of its messages. No clock had paused. The aim is under 0.002%.

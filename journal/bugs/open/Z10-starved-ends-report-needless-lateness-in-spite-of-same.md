@@ -4,7 +4,7 @@ Status: open
 
 **Found by** a review of the manual, the tests and the journal (a model).
 
-**Fix.** Not tried yet.
+**Fix.** No time to play it with starved processes. From reading: the new check names nothing while the claim holds, but a claim that is dropped names the last 3 s. Look for its alarm first.
 
 **Test.** None yet.
 

@@ -4,7 +4,7 @@ Status: open
 
 **Found by** a review of the manual, the tests and the journal (a model).
 
-**Fix.** Not tried yet.
+**Fix.** None was tried. A route that is quicker than `min_delay` makes that claim false, and [N16](../limits/N16-false-claims.md) proves that the samples are then those of a true claim.
 
 **Test.** None yet.
 

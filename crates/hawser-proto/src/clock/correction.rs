@@ -100,7 +100,10 @@ impl Deliveries {
     /// Takes note of a message that was delivered by `now`, and forgets those of other epochs.
     pub fn note(&mut self, now: Time, epoch: Epoch, seq: Seq, valid_until: Time) {
         self.enter(epoch);
-        self.is_unordered |= seq < self.next;
+        if seq < self.next {
+            self.is_unordered = true;
+            take_out(&mut self.named, epoch, &(seq..Seq(seq.0 + 1)));
+        }
         self.next = self.next.max(Seq(seq.0 + 1));
         let (numbers, slack) = (seq..Seq(seq.0 + 1), valid_until - now);
         let new = Run { first: now, last: now, numbers, unnamed: 1, slack };
@@ -170,7 +173,12 @@ impl Deliveries {
             self.newly_named += if is_late { run.unnamed } else { 0 };
             !is_late
         });
-        self.named.extend(late.iter().filter(|_| !self.is_unordered).cloned());
+        let mut named = VecDeque::from(late.clone());
+        // Out of order, a range can span messages that have not been counted.
+        for run in self.runs.iter().filter(|_| self.is_unordered) {
+            take_out(&mut named, epoch, &run.numbers);
+        }
+        self.named.extend(named);
         self.named.drain(..self.named.len().saturating_sub(MOST_NAMED));
         late
     }
@@ -194,6 +202,17 @@ impl Deliveries {
     pub fn take_newly_named(&mut self) -> u64 {
         std::mem::take(&mut self.newly_named)
     }
+}
+
+fn take_out(ranges: &mut VecDeque<(Epoch, Range<Seq>)>, epoch: Epoch, numbers: &Range<Seq>) {
+    let overlaps = |it: &(Epoch, Range<Seq>)| {
+        it.0 == epoch && it.1.start < numbers.end && numbers.start < it.1.end
+    };
+    while let Some((_, range)) = ranges.iter().position(overlaps).and_then(|it| ranges.remove(it)) {
+        let rest = [range.start..numbers.start, numbers.end..range.end];
+        ranges.extend(rest.into_iter().filter(|it| !it.is_empty()).map(|it| (epoch, it)));
+    }
+    ranges.drain(..ranges.len().saturating_sub(MOST_NAMED));
 }
 
 fn span(one: &Range<Seq>, other: &Range<Seq>) -> Range<Seq> {
@@ -231,6 +250,23 @@ mod tests {
         assert_eq!(deliveries.correct(correction), [(EPOCH, Seq(2)..Seq(3))]);
         assert_eq!(deliveries.correct(correction), [(EPOCH, Seq(1)..Seq(2))]);
         assert_eq!(deliveries.correct(correction), []);
+    }
+
+    #[test]
+    fn an_unordered_message_that_is_named_again_in_the_next_epoch_is_counted_once() {
+        let mut deliveries = Deliveries::default();
+        [1, 0, 2].into_iter().for_each(|seq| deliveries.note(at(0), EPOCH, Seq(seq), at(1)));
+        deliveries.correct(Correction::of_all(at(0)));
+        // The next range spans a message that comes only after it.
+        [5, 3].into_iter().for_each(|seq| deliveries.note(at(10), EPOCH, Seq(seq), at(11)));
+        deliveries.correct(Correction::of_all(at(10)));
+        deliveries.note(at(20), EPOCH, Seq(4), at(21));
+        assert_eq!(deliveries.take_newly_named(), 5);
+        deliveries.note(at(30), Epoch(3), Seq(0), at(90));
+        for (seq, count) in [(1, 0), (4, 1)] {
+            deliveries.name(EPOCH, Seq(seq));
+            assert_eq!(deliveries.take_newly_named(), count, "message {seq}");
+        }
     }
 
     #[test]
