@@ -151,7 +151,7 @@ groups:
         expr: |
           up{job="hawser"} == 0 or ((up == 0 or changes(up[5m]) > 4) and on (job, instance) count_over_time(hawser_info[7d]))
             or resets(hawser_uptime_seconds[5m]) > 2
-            or (max_over_time(hawser_uptime_seconds[3m]) < 60 and hawser_uptime_seconds offset 3m < 60)
+            or (max_over_time(hawser_uptime_seconds[4m]) < 60 and hawser_uptime_seconds offset 4m < 60)
         for: 30s
         labels: { severity: critical }
         annotations:

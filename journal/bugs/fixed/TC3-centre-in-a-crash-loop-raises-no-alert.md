@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** `HawserNotAnswering` needed scrapes to fall into the gaps.
 
-**Fix.** It also fires when the uptime starts again three times in five minutes, or stays under a minute for three. It cost nothing.
+**Fix.** It also fires when the uptime starts again three times in five minutes, or stays under a minute for four. It cost nothing.
 
 **Test.** The last case of `alerts.test.yml`, which failed before.
