@@ -10,6 +10,8 @@ Found by the outside test of the core (a model).
 
 **Fix.** The Upstream frame also follows the Open, and until one has come the link stays as it was. A desk's port shows what its stream's connection has said, and adds nothing. The host counts a source whose epoch has ended as down.
 
+**What failed.** The first fix said nothing after such an epoch, and the finder's random run flagged that. Applications and the recorder take a new epoch for the link's return. So `link_down` is now repeated in it.
+
 **Cost.** A few bytes with each Open. No format changes.
 
 **Test.** `a_new_epoch_does_not_tell_a_desk_that_a_dead_crane_is_heard` failed before the fix. `a_new_epoch_begins_with_the_true_state_of_its_link` was run only with it.

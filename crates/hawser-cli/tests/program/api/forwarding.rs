@@ -242,6 +242,7 @@ fn a_new_epoch_does_not_tell_a_desk_that_a_dead_crane_is_heard() {
     terminal.port.0.command("release crane-0007").output().unwrap();
     recorder.next(&[EPOCH_ENDED]);
     recorder.next(&[NEW_EPOCH]);
+    assert_eq!(recorder.next(&[LINK_UP, LINK_DOWN]).0, LINK_DOWN);
     terminal.desks[0].signal(Signal::TERM);
     assert_eq!(recorder.next(&[LINK_UP, EPOCH_ENDED]).0, EPOCH_ENDED);
 }

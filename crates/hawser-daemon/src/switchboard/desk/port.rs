@@ -29,6 +29,8 @@ pub(super) struct Shown {
     /// Only what was written from then on is sent. There is none once the desk has left the epoch.
     pub takes_from: Option<Time>,
     pub unchecked_since: Option<Time>,
+    /// A link that stays down is reported again in each epoch.
+    has_been_down: bool,
     /// The numbers below this have been reported, but for the gaps of an unordered stream.
     next: Seq,
     gaps: Vec<Range<Seq>>,
@@ -69,6 +71,7 @@ impl Port {
             epoch,
             takes_from,
             unchecked_since,
+            has_been_down: false,
             next: Seq(0),
             gaps: Vec::new(),
         });
@@ -98,7 +101,10 @@ impl Port {
 
     /// Tells the application of its link, if that is news. Returns whether it is.
     pub fn set_link(&mut self, is_down: bool, gateways: &mut impl Adapter) -> bool {
-        let is_news = std::mem::replace(&mut self.is_down, is_down) != is_down;
+        let Some(shown) = &mut self.shown else { return false };
+        let is_news = self.is_down != is_down || (is_down && !shown.has_been_down);
+        self.is_down = is_down;
+        shown.has_been_down |= is_down;
         if is_news {
             let link = if is_down { ConnectionEvent::LinkDown } else { ConnectionEvent::LinkUp };
             gateways.handle_event(self.key, Event::Connection(link));

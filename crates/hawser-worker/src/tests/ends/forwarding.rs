@@ -140,7 +140,9 @@ fn numbers_that_the_forwarder_gives_up_are_losses_before_their_deadline_and_late
 fn a_new_epoch_begins_with_the_true_state_of_its_link() {
     let mut ends = Ends::forwarding();
     let [down, up] = [ConnectionEvent::LinkDown, ConnectionEvent::LinkUp].map(Event::Connection);
-    for (is_down, news) in [(true, Some(&down)), (true, None), (false, Some(&up))] {
+    for (is_down, news) in
+        [(true, Some(&down)), (true, Some(&down)), (false, Some(&up)), (false, None)]
+    {
         ends.run(100, false);
         ends.told.clear();
         ends.ends[0].renew(ends.now, ends.streams[0], 7);

@@ -4,9 +4,9 @@ use hawser_wire::format::packet::StreamNumber;
 use hawser_wire::{StreamId, Time, TimeDelta, Upstream};
 
 use super::{Receiver, Receivers};
-use crate::Correction;
 use crate::clock::ClockBound;
 use crate::event_queue::EventQueue;
+use crate::{ConnectionEvent, Correction};
 
 /// A frame's times are rounded by up to this much.
 const ROUNDING: TimeDelta = TimeDelta::from_millis(1);
@@ -59,7 +59,11 @@ impl Receivers {
             return;
         };
         let local = |time| clock.earliest(now, time, TimeDelta::ZERO).unwrap_or_default();
-        let (old, _) = std::mem::replace(&mut state.told, (new, written));
+        let (old, old_at) = std::mem::replace(&mut state.told, (new, written));
+        // Any other new epoch shows that its sender is heard.
+        if old_at == Time::default() && new.is_down && receiver.link_down {
+            events.push(receiver.stats.stream, ConnectionEvent::LinkDown);
+        }
         let known = state.unchecked_since;
         (state.gives_up_at, self.awaits_upstream) = (Some(now + PATIENCE), true);
         state.unchecked_since = new.unchecked_since.map(|since| {
