@@ -41,7 +41,7 @@ groups:
           or (0 * last_over_time(instance_peer_quality:hawser_crane_seconds:ratio4m[10m]) and on (job, instance) up == 0)
 
       # A crane has one `id` at all its centres, and whichever has control serves it. Where several connections share a name,
-      # as when cranes are scraped too and each calls its peer `centre`, that name gets the worst. A host of 0.3 gives no `id`.
+      # as when cranes are scraped too and each calls its peer `centre`, that name gets the worst. A host of c538f867 gives no `id`.
       - record: peer:hawser_crane_available:ratio4m
         expr: |
           clamp_max(min by (peer) (

@@ -60,8 +60,8 @@ typedef enum hawser_event_kind {
   HAWSER_MESSAGE = 1,
   // At a receiver: the `count` messages from `seq` on missed their deadline, and will never be delivered.
   HAWSER_LOST = 2,
-  // At a receiver: the `count` messages of `epoch` from `seq` on were freed after their time, so
-  // the program may have seen them late.
+  // At a receiver: the `count` messages of `epoch` from `seq` on were freed after their time, or
+  // their age could not be confirmed, so the program may have seen them late.
   HAWSER_LATE = 3,
   // `epoch` begins. Numbering starts from zero, and nothing of an earlier epoch follows.
   HAWSER_NEW_EPOCH = 4,
@@ -186,7 +186,7 @@ typedef struct hawser_console_config {
   const char *public_key;
 } hawser_console_config;
 
-// The connection to one peer. The fields are the keys of `[[peer]]` in docs/configuration.md.
+// The connection to one peer. The fields are keys of `[[peer]]` in docs/configuration.md.
 // Here and in its paths and streams, a field that is zero or null has its default.
 typedef struct hawser_peer_config {
   // Set this to `sizeof (hawser_peer_config)`.

@@ -13,7 +13,7 @@ use hawser::{PathBuilder, PeerBuilder, Role, StreamBuilder};
 use crate::boundary::{Result, array, failed, parse, text};
 use crate::sized::{self, Extensible};
 
-/// The connection to one peer. The fields are the keys of `[[peer]]` in docs/configuration.md.
+/// The connection to one peer. The fields are keys of `[[peer]]` in docs/configuration.md.
 /// Here and in its paths and streams, a field that is zero or null has its default.
 #[repr(C)]
 pub struct hawser_peer_config {

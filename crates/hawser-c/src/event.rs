@@ -22,8 +22,8 @@ pub enum hawser_event_kind {
     HAWSER_MESSAGE = 1,
     /// At a receiver: the `count` messages from `seq` on missed their deadline, and will never be delivered.
     HAWSER_LOST = 2,
-    /// At a receiver: the `count` messages of `epoch` from `seq` on were freed after their time, so
-    /// the program may have seen them late.
+    /// At a receiver: the `count` messages of `epoch` from `seq` on were freed after their time, or
+    /// their age could not be confirmed, so the program may have seen them late.
     HAWSER_LATE = 3,
     /// `epoch` begins. Numbering starts from zero, and nothing of an earlier epoch follows.
     HAWSER_NEW_EPOCH = 4,

@@ -19,6 +19,6 @@ Found by the outside test of backups and restores (a model).
 - **A host whose own disk is restored or lost too** has nothing to compare with.
 - **A host that no lost run has reached takes the later files of the old copy,** and with them a stolen crane that moves to it. That host and the restored output are just as if those runs had never been, so neither can tell.
   Each revocation would have to rewrite every file, or each run to ask the hosts. The random test found it. The expected failure is `a_host_that_a_lost_revocation_has_not_reached_does_not_take_the_stolen_crane`.
-- **A host whose file is still from 0.3** cannot tell an older one, since neither names its run.
+- **A host whose file is still from c538f867** cannot tell an older one, since neither names its run.
 
 [The README](../../../README.md#known-issues) lists it.

@@ -4,8 +4,16 @@ Status: open
 
 **Found by** a review of the manual, the tests and the journal (a model).
 
-**Fix.** Not tried yet. A soak of an hour at 4af150ae gave no figures: its load program ends itself after 3,600 s, just before the record is read.
+**How it showed.** In a soak of 3,700 s at d816df5f, each relay grew steadily from 6.1 to about 11.5 MiB. A centre grew by 1.6 MiB after its first six minutes. An idle relay grew as fast as a busy one.
 
-**Test.** None yet.
+**Cause.** Each call to a worker made a channel of `std`, which is aligned to cache lines. heaptrack showed no leak, and only the heaps of the two threads that make such calls grew. So it is fragmentation in glibc 2.36.
 
-[The README](../../../README.md#known-issues) lists it.
+**Fix.** The answers go through the crate `oneshot`. In 104 s an idle relay grew by 484 KiB before, and by 24 KiB with it.
+
+**What failed.** A test of 20,000 calls in a loop passed without the fix, since it takes other allocations between them.
+
+**Cost.** One small dependency.
+
+**Test.** `an_idle_relay_does_not_keep_growing`. The same measurement by hand had a rise in all 13 steps of the old program.
+
+**Still open.** The soak has not been repeated, so the centre's growth is not shown to have had the same cause.

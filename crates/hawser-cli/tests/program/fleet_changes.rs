@@ -493,7 +493,7 @@ fn a_machine_with_a_new_name_is_not_left_stopped_under_its_old_one() {
     }
 }
 
-/// A host of 0.3 does not say which run wrote its file. Nor does this one, with the file's header cut off.
+/// A host of c538f867 does not say which run wrote its file. Nor does this one, with the file's header cut off.
 #[test]
 fn the_status_does_not_call_a_file_old_that_the_output_has_never_had() {
     let Some(()) = rerun_in_namespaces() else { return };
