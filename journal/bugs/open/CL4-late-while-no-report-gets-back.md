@@ -1,6 +1,6 @@
 # CL4. Late while no report gets back
 
-Status: a limit
+Status: open, with a proof that no `late` report can mend it
 
 **Found by** the outside test of clocks (a model).
 

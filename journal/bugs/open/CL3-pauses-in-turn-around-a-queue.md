@@ -1,6 +1,6 @@
 # CL3. Pauses in turn around a queue
 
-Status: a limit
+Status: open, with a proof that no `late` report can mend it
 
 Found by the outside test of clocks (a model).
 
