@@ -19,3 +19,18 @@ Now eight in a row must show room for all of it. The script held in 4 runs of 9 
 **Left.** Each try still costs the neighbours about 0.1 s. In the eighth run one missed 1.1%, which was not traced.
 
 **Test.** `a_suspect_is_tried_only_if_it_may_fit`, and `a_suspect_is_not_tried_on_one_lucky_measurement`, which failed before the second fix. [Its script](../../../tests/open-bugs/stress/l3-runaway-crane-is-let-back-in.py) still fails at times. [The README](../../../README.md#known-issues) lists it.
+
+## Tries that overflow the sockets
+
+`a_stream_that_never_fits_is_tried_ever_more_seldom` fails on four seeds of eight, where the worst neighbour has 98.0 to 98.9%. It passes at adecfe65, and it passed with [D1's fix](D1-deferred-connection-never-catches-up.md#false-losses-at-a-busy-receiver) before that commit. It fails with both.
+In the try that was traced, the thread read 285,000 records a second, which alone fills it. So its sockets overflowed before the pause had its effect.
+
+| tried | the worst neighbour | the time in tries, which must be at least 0.12 |
+| --- | --- | --- |
+| end a try once the connection's own queue waits for 8 ms | 99.8% or more, which passes | 0.09 to 0.10 |
+| the same from the second try on | 98.9% | 0.119 or more |
+| end it once the thread's input waits for 8 ms | 98.7% | passes |
+| decode nothing of it while the thread has a queue | 98.5% | up to 0.32, which is too much |
+| report what is shed of it as lost | 91.6% | 0.097 on one seed |
+
+None was kept. The first would need another proof that the stream is tried, such as a count of its tries.
