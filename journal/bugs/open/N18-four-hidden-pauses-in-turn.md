@@ -25,7 +25,8 @@ The samples showed those plainly, so they were faults, and [the means now find t
 **Still open.** Such pauses can stay unseen, mostly if the way forward has grown in the last 0.8 s: on seeds 3,002,623 and 3,017,237, 56 messages are up to 1 ms late. The means do not count there, since a spell of jitter that ends moves them alike.
 Letting them count far above the recent floor made `edge/jitter-spells` miss more, so it was not kept. That is a choice, and no proof.
 
-Fresh days with the final check, from seed 8,000,000, have five more with a silence. They were not traced, so they are not shown to have a harmless twin, and have no test.
+Fresh days with the final check, from seed 8,000,000, have five more with a silence. They were not traced, so they are not shown to have a harmless twin.
+The old check leaves as many on four of them. **It names all of seed 8,003,953,** so that one can be mended. Its test is expected to fail: `pauses_in_turn_that_are_as_long_as_a_route_has_just_grown_…`.
 
 | days | seed: messages, and how late |
 | --- | --- |
