@@ -43,3 +43,5 @@ Now `handover::Order` decides at a console whether a command may start, and pass
 | the crane, from the release's term or id | Chosen. We had thought that it gave no more than the first |
 
 A wrong guess: that a release which has waited for a paused host may count from the last look at the listener. An assignment from just before the pause then beat it, which an existing test showed.
+
+Another: that a later term shows a later take. A console that is cut off also misses the takes before its release ([VH1](../bugs/fixed/VH1-earlier-take-ends-a-later-release.md)), so a crane that waits no longer ends a release at its console.

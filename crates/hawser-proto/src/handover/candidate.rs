@@ -205,11 +205,10 @@ impl Candidate {
         self.usual.term
     }
 
-    /// The reply that it has just handled says that a take has followed its release.
+    /// The Busy that it has just handled says that a take has followed its release.
     pub fn end_release(&mut self) {
         if self.has_released() && self.command.is_none() {
-            let intent = if self.crane_waits { Intent::StandBy } else { Intent::Resume };
-            (self.usual.intent, self.needs_session) = (intent, false);
+            (self.usual.intent, self.needs_session) = (Intent::Resume, false);
         }
     }
 

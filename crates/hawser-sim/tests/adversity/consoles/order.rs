@@ -212,3 +212,24 @@ fn a_release_that_another_consoles_take_has_ended_does_not_stop_the_crane_after_
         port.expect_controller(is_taken.then_some(A));
     }
 }
+
+#[test]
+fn a_console_that_has_missed_a_take_does_not_undo_its_later_release_after_a_boot() {
+    let mut port = Port::open(lossless(1), 2, None);
+    port.ends[A].config.handover = Some(Handover { take_waiting: true, ..Handover::default() });
+    port.change_end(A, Change::Kill);
+    port.start(A);
+    port.run(2 * SECOND);
+    port.expect_controller(Some(A));
+    port.partition(A, CUT);
+    assert_eq!(port.take(B), Ok(()));
+    port.run(SECOND);
+    assert_eq!(port.release(A), Err(HandoverError::NoAnswer));
+    port.boot();
+    port.run(SECOND);
+    port.partition(A, WHOLE);
+    port.run(4 * SECOND);
+    port.expect_controller(None);
+    assert_eq!(port.take(A), Ok(()));
+    port.expect_controller(Some(A));
+}
