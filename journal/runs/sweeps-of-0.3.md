@@ -35,7 +35,7 @@ We read these. **None is mended, and the rest are not traced.** *New* means that
 | 9727, 24777 | | `copies` has no repairs, and long messages overflow a short queue |
 | 8556 | | Under a `budget`, a receiver's pause makes the best path seem lossy, and half of the stream goes to a late one. It looks like K13 |
 | 3380 | | A queue of 3 ms drops 13% on a thin path, and the alarm says that its relay drops one stream |
-| 41947 | | [S27](../bugs/open/S27-twin-displaces-an-idle-end.md) |
+| 41947 | | [S27](../bugs/fixed/S27-twin-displaces-an-idle-end.md) |
 | 25640 | | The relays lack a core for 62% of the time, and drop 2,040 packets. The checker still counts their paths as working |
 
 ## The fuzzers

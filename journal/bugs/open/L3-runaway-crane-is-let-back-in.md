@@ -22,7 +22,7 @@ Now eight in a row must show room for all of it. The script held in 4 runs of 9 
 
 ## Tries that overflow the sockets
 
-`a_stream_that_never_fits_is_tried_ever_more_seldom` fails on four seeds of eight, where the worst neighbour has 98.0 to 98.9%. It passes at adecfe65, and it passed with [D1's fix](D1-deferred-connection-never-catches-up.md#false-losses-at-a-busy-receiver) before that commit. It fails with both.
+`a_stream_that_never_fits_is_tried_ever_more_seldom` failed on four seeds of eight, where the worst neighbour has 98.0 to 98.9%. It passes at adecfe65, and it passed with [D1's fix](D1-deferred-connection-never-catches-up.md#false-losses-at-a-busy-receiver) before that commit. It fails with both.
 In the try that was traced, the thread read 285,000 records a second, which alone fills it. So its sockets overflowed before the pause had its effect.
 
 | tried | the worst neighbour | the time in tries, which must be at least 0.12 |
@@ -34,3 +34,5 @@ In the try that was traced, the thread read 285,000 records a second, which alon
 | report what is shed of it as lost | 91.6% | 0.097 on one seed |
 
 None was kept. The first would need another proof that the stream is tried, such as a count of its tries.
+
+The cause was the fix of K15. A stream that returns from a pause has a low mean rate, so all of it was copied as a keyframe. No keyframe is now copied for a second after a pause, and the test passes unchanged. To use the offered rate for that mean changed nothing.

@@ -55,7 +55,9 @@ impl SendStream {
         self.admit_new_symbols(now, &[0; MAX_PATHS]);
         self.retire_before(self.window.labels.first_live(now - self.parameters.deadline));
         if std::mem::take(&mut self.is_unsettled) {
-            if self.admitted_until - self.window.numbers().start > self.usual_symbols {
+            if self.admitted_until - self.window.numbers().start > self.usual_symbols
+                && self.paused_at.is_none_or(|at| now - at > super::RESUMING_FOR)
+            {
                 self.copy_keyframe(now);
             }
             self.lanes.iter_mut().for_each(|lane| lane.settle(&self.window.labels));

@@ -290,7 +290,9 @@ impl Senders {
         sender.pace.count_skipped(now, count);
         let by_this_end = sender.pace.is_paused();
         let is_passed_on = sender.origin.is_some() && !sender.was_paused;
+        let paused_at = sender.was_paused.then_some(now);
         let (stream, stats) = sender.accepting()?;
+        stream.paused_at = paused_at.or(stream.paused_at);
         stats.paused += if by_this_end { count } else { 0 };
         stats.lost_upstream += if is_passed_on { count } else { 0 };
         let first = stream.next_seq();
