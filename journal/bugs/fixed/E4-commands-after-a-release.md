@@ -12,6 +12,6 @@ Found by the outside test of clients (a model).
 
 **Cost.** Unread commands become losses at a release too.
 
-**Test.** `no_command_waits_in_any_ring_after_a_release`. It failed before the fix.
+**Test.** `no_command_waits_in_any_ring_after_a_release`. It failed before the fix. `what_waits_in_a_source_at_a_release_is_lost_and_does_not_leave` covers `hawsersrc`, and was written after it.
 
-**Still open.** A stream that a reload has closed is not voided (E3). No test covers a release under `hawsersrc`.
+**Still open.** A stream that a reload has closed is not voided (E3).
