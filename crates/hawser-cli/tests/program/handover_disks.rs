@@ -519,6 +519,43 @@ fn a_strangers_lock_keeps_no_crane_from_starting() {
     guides_files().start("endpoint crane.toml");
 }
 
+/// Runs a crane after this script, and then a second process of it with other directories.
+fn expect_one_process_after(script: &str) {
+    run(&format!("mount -t tmpfs none /dev/shm; cd /dev/shm; {script}"));
+    let fixture = guides_files();
+    fixture.edit("crane.toml", "state_directory", "#");
+    fixture.write("trial.toml", &fixture.read("crane.toml").replace(":7320", ":7321"));
+    let _crane = fixture.start("endpoint crane.toml");
+    let (log, mut trial) =
+        (fs::File::create(fixture.path("log")).unwrap(), by_hand(&fixture, "trial.toml"));
+    let mut trial = Program(trial.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap());
+    eventually("it ends or is ready", || {
+        trial.has_ended() || fixture.read("log").contains("ready")
+    });
+    let log = fixture.read("log");
+    assert!(!log.contains("ready"), "the second process runs after `{script}`");
+    assert!(log.contains("another process on this host runs this crane"), "{log}");
+}
+
+#[test]
+fn a_second_process_of_a_crane_does_not_start_if_the_usual_lock_cannot_be_opened() {
+    let Some(()) = on_own_host() else { return };
+    for spoil in ["mkdir", "ln -s nowhere", "touch other; ln other"] {
+        expect_one_process_after(&format!("{spoil} hawser-cranes.lock"));
+    }
+}
+
+/// An expected failure: `journal/bugs/open/LD5-crane-starts-without-its-lock.md`.
+#[test]
+fn open_bug_a_second_process_of_a_crane_starts_if_no_lock_can_be_made() {
+    let Some(()) = on_own_host() else { return };
+    let outcome = std::panic::catch_unwind(|| {
+        expect_one_process_after("mkdir hawser-cranes.lock $(seq -f hawser-cranes-%g.lock 7)")
+    });
+    let failure = outcome.expect_err("the bug is fixed").downcast::<String>().unwrap();
+    assert!(failure.contains("the second process runs"), "{failure}");
+}
+
 #[test]
 fn a_take_that_a_full_memory_cannot_hold_raises_an_alarm_and_is_written_later() {
     let Some(()) = rerun_in_namespaces() else { return };
