@@ -177,3 +177,48 @@ fn a_cranes_own_outage_does_not_give_it_to_a_standby_that_knows_nothing_of_it() 
         assert_eq!(port.controllers(CRANE), [Some(A)], "{via:?}");
     }
 }
+
+/// Each of these consoles is dead and then runs for so many milliseconds, again and again for 12 s.
+fn crash_in_a_loop(port: &mut Port, ends: &[usize], (dead, alive): (u64, u64)) {
+    for _ in 0..12_000 / (dead + alive) {
+        ends.iter().for_each(|&end| port.change_end(end, Change::Kill));
+        port.run(dead * MS);
+        ends.iter().for_each(|&end| port.start(end));
+        port.run(alive * MS);
+    }
+}
+
+fn quick_loops() -> impl Iterator<Item = (Via, (u64, u64))> {
+    let loops = [(20, 230), (100, 400), (300, 200), (800, 150), (700, 700)];
+    VIAS.into_iter().flat_map(move |via| loops.map(|it| (via, it)))
+}
+
+#[test]
+fn a_controller_in_a_loop_of_crashes_loses_the_crane_to_the_first_standby_that_is_not() {
+    for (via, times) in quick_loops() {
+        for (crashing, sound) in [(&[A][..], B), (&[A, B], C)] {
+            let mut port = Port::open(lossless(1).all_via(via), 3, Some(SECOND));
+            port.allows_yielding = true;
+            crash_in_a_loop(&mut port, crashing, times);
+            assert_eq!(port.controllers(CRANE), [Some(A), Some(sound)], "{via:?}, {times:?}");
+        }
+    }
+}
+
+#[test]
+fn a_loop_of_crashes_at_all_consoles_or_at_the_crane_moves_nothing() {
+    for (via, times) in quick_loops() {
+        for crashing in [&[A, B][..], &[CRANE]] {
+            let mut port = Port::open(lossless(1).all_via(via), 2, Some(SECOND));
+            crash_in_a_loop(&mut port, crashing, times);
+            port.expect_controller(Some(A));
+        }
+    }
+}
+
+#[test]
+fn crashes_that_cost_under_a_fifth_of_the_time_move_nothing() {
+    let mut port = Port::open(lossless(1), 2, Some(500 * MS));
+    (0..3).for_each(|_| crash_in_a_loop(&mut port, &[A], (150, 1_300)));
+    port.expect_controller(Some(A));
+}
