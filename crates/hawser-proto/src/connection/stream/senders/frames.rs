@@ -222,8 +222,8 @@ impl Senders {
             frames.extend(sender.stream().map(|it| it.mark_frame(now, path, closing)));
             let open = sender.open_frame();
             frames.extend(self.earlier_ends.frame_of(now, sender.name, open.is_some()));
-            frames.extend(open);
             frames.extend(sender.upstream_frame());
+            frames.extend(open);
         }
         frames.extend(self.closed.iter().map(|&Closed { number, mark, ref open, .. }| {
             let earlier = [mark].into_iter().collect();

@@ -138,9 +138,29 @@ impl Sender {
         self.origin.as_ref().map(|it| it.number)
     }
 
-    /// It follows the Open too, so that an epoch does not begin with a guess about its link.
+    /// It goes with the Open too, so that an epoch does not begin with a guess about its link. It stands before that,
+    /// where a receiver that does guess ignores it. Such a one would never correct its guess otherwise.
     pub(super) fn upstream_frame(&self) -> Option<StreamFrame> {
         let upstream = self.origin.as_ref()?.upstream;
         Some(StreamFrame::Upstream { number: self.number()?, upstream })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::State;
+    use super::*;
+    use crate::SendConfig;
+
+    #[test]
+    fn the_upstream_frame_stands_before_its_open() {
+        let (mut senders, mut frames, stream) = (Senders::default(), Vec::new(), StreamId(0));
+        let (name, priority, redundancy) = ("video".into(), Default::default(), Default::default());
+        let deadline = TimeDelta::from_millis(60);
+        senders.add(stream, SendConfig { name, deadline, priority, redundancy }).unwrap();
+        senders.senders[0].set_origin(7, None);
+        senders.senders[0].state = State::Opening(StreamNumber(256));
+        senders.write_frames(Time::default(), 0, &mut frames);
+        assert!(matches!(frames[..], [StreamFrame::Upstream { .. }, StreamFrame::Open { .. }]));
     }
 }
