@@ -127,8 +127,12 @@ impl Board {
         }
         let crane = self.cranes.get_mut(&assignment.crane).expect("its desks go before it does");
         let Some(Pending { awaits, fails_at, reply }) = pending else {
-            // A reload may have brought a stream.
-            return desk.ends.watch(crane);
+            // A reload may have brought a stream, or changed one.
+            desk.ends.watch(crane);
+            if controls && crane.too_short_output().is_some() {
+                self.end_control(name, Cause::Reloaded);
+            }
+            return;
         };
         if now >= *fails_at {
             return self.release(name, Cause::Unconfirmed);
@@ -146,6 +150,12 @@ impl Board {
         if desk.answer.ticket == desk.ticket {
             desk.ends.watch(crane);
             *awaits = Step::Streams;
+        }
+        let of_commands = crane.too_short_output().filter(|_| controls);
+        if let Some(stream) = of_commands.or_else(|| desk.ends.too_short_output()) {
+            reply.send(Err(Refusal::DeadlineTooShort(stream))).ok();
+            *pending = None;
+            return self.release(name, Cause::Unconfirmed);
         }
         if *awaits == Step::Streams && desk.answer.is_ready && desk.ends.has_answered() {
             crane.ask_for_keyframes();

@@ -41,6 +41,12 @@ impl Ends {
         self.closing.is_empty() && self.queues().all(Queue::is_answered)
     }
 
+    /// An output that has a source, but whose deadline the peer refuses.
+    pub fn too_short_output(&self) -> Option<String> {
+        let mut plugged = self.outputs.iter().filter(|it| it.1.from.is_some());
+        plugged.find(|it| it.1.queue.is_deadline_too_short()).map(|it| it.0.clone())
+    }
+
     /// Stops all that goes to it, and leaves its epochs as they are.
     pub fn unplug(&mut self) {
         self.outputs.values_mut().for_each(Output::unplug);

@@ -11,6 +11,7 @@ use hawser::runtime::{Adapter, Bond, Luggage, PeerKey, SendStream, StreamKey, Wa
 use hawser::stats::Failures;
 use hawser::{Direction, Error, now};
 use hawser_io::Waker;
+use hawser_proto::Alarm::DeadlineTooShort;
 use hawser_proto::{ConnectionEvent, Epoch, Event, Seq, Time, TimeDelta};
 use rustc_hash::FxHashMap;
 
@@ -211,11 +212,12 @@ impl Adapter for HostAdapter {
     }
 
     fn handle_lost_after_end(&mut self, key: StreamKey, epoch: Epoch, numbers: Range<Seq>) {
-        self.streams
-            .get_mut(&key)
-            .expect("it was added")
-            .log
-            .write(StreamEvent::LostAfterEnd(epoch, numbers));
+        let stream = self.streams.get_mut(&key).expect("it was added");
+        // Later, they would shift the numbers of messages that were overtaken.
+        if let (Role::Source(source, _), 0) = (&stream.role, stream.next) {
+            source.miss(epoch, numbers.end.0 - numbers.start.0);
+        }
+        stream.log.write(StreamEvent::LostAfterEnd(epoch, numbers));
     }
 
     fn handle_event(&mut self, key: StreamKey, event: Event<'_>) {
@@ -407,19 +409,21 @@ impl Stream {
     }
 
     fn handle_change(&mut self, event: ConnectionEvent, board: &Switchboard) {
-        use ConnectionEvent::{EpochEnded, LinkDown, LinkUp, NewEpoch, Refused};
+        use ConnectionEvent::{Alarm, EpochEnded, LinkDown, LinkUp, NewEpoch, Refused};
         self.log.write(StreamEvent::Connection(event));
         if let (LinkDown | LinkUp | NewEpoch(_), Role::Offers(_), false) =
             (event, &self.role, self.has_left)
         {
             board.0.lock().set_link_down(&self.peer.name, event == LinkDown);
         }
-        if let NewEpoch(_) = event {
+        if let NewEpoch(_) | EpochEnded { .. } = event {
             self.next = 0;
         }
         let is_end = matches!(event, EpochEnded { .. });
         // Held throughout, so that no assignment starts between an epoch's end and its consequence.
-        let mut board = (is_end || matches!(event, NewEpoch(_) | Refused)).then(|| board.0.lock());
+        let mut board = (is_end
+            || matches!(event, NewEpoch(_) | Refused | Alarm(DeadlineTooShort)))
+        .then(|| board.0.lock());
         match &mut self.role {
             Role::Source(source, _) => source.handle_event(event),
             Role::Output(queue) | Role::Offers(queue) => queue.handle_event(event),

@@ -94,7 +94,7 @@ pub enum Cause {
     /// Only at a desk: its host has restarted, or a reload has changed their streams.
     #[error("the host has restarted")]
     HostGone,
-    /// A reload has added a stream from the desk to the crane.
+    /// A reload has added a stream from the desk to the crane, or made the crane refuse the deadline of one.
     #[error("a reload has changed their streams")]
     Reloaded,
     /// The crane or the desk has not confirmed an assignment in time.
@@ -120,9 +120,13 @@ pub(crate) enum Refusal {
         "the command has waited too long to be started, or a later one has come first; give it again"
     )]
     TooOld,
-    /// The only one after which something has changed: the desk has lost its former crane here.
+    /// Only after this and the next has something changed: the desk has lost its former crane here.
     #[error("{0}")]
     Ended(Cause),
+    #[error(
+        "stream `{0}` has too short a deadline for its receiver's steady latency; raise it at its sender and at this host"
+    )]
+    DeadlineTooShort(String),
 }
 
 impl Switchboard {

@@ -8,7 +8,7 @@ use hawser::now;
 use hawser::runtime::packed::Packed;
 use hawser::runtime::{Sink, StreamKey};
 use hawser_io::Waker;
-use hawser_proto::{ConnectionEvent, Correction, Time, TimeDelta, Upstream};
+use hawser_proto::{Alarm, ConnectionEvent, Correction, Time, TimeDelta, Upstream};
 use parking_lot::Mutex;
 
 use super::note::NOBODY;
@@ -53,7 +53,7 @@ struct State {
     check_until: Option<Time>,
     /// The request is made only once the newest epoch is open, since that may take longer than its deadline.
     wants_keyframe: bool,
-    is_refused: bool,
+    refused: Option<Refused>,
     needs: Option<(TimeDelta, TimeDelta)>,
 }
 
@@ -63,6 +63,8 @@ struct Backlog {
     origin: u16,
     /// The losses that go before the items. They are of earlier epochs, which the peer never got.
     missed: u64,
+    /// It has the same origin as the epoch before, in the same assignment.
+    is_sequel: bool,
     items: Packed<Item>,
     /// The losses that follow the items.
     overflow: u64,
@@ -78,6 +80,13 @@ enum Phase {
     Due,
     Opening,
     Open,
+}
+
+/// Why the peer does not take the stream.
+#[derive(Clone, Copy, PartialEq)]
+enum Refused {
+    UnknownName,
+    DeadlineTooShort,
 }
 
 #[derive(Clone, Copy)]
@@ -133,6 +142,7 @@ impl Queue {
         let mut state = self.state.lock();
         let last = replace(&mut state.newest, Backlog::new(next_origin));
         state.newest.deadline = last.deadline;
+        state.newest.is_sequel = last.origin == next_origin;
         // Its source is not heard until it says so.
         (state.joins_late, state.newest.upstream.is_down) = (false, next_origin != NOBODY);
         if state.ended.len() >= MOST_ENDED && last.origin == next_origin {
@@ -142,7 +152,7 @@ impl Queue {
         } else if state.ended.is_empty() && last.origin != next_origin {
             state.start_anew();
         }
-        if state.is_refused {
+        if state.refused.is_some() {
             state.drop_ended();
         }
         state.ring();
@@ -154,7 +164,7 @@ impl Queue {
         if replace(&mut state.phase, Phase::Due) == Phase::Open {
             state.ended.pop_front();
         }
-        (state.bell, state.is_refused) = (None, false);
+        (state.bell, state.refused) = (None, None);
     }
 
     pub fn origin(&self) -> u16 {
@@ -162,10 +172,15 @@ impl Queue {
     }
 
     /// Whether the peer has accepted the newest epoch, and so delivers nothing of an earlier one.
-    /// Or else it has no such stream.
+    /// Or else it refuses the stream.
     pub fn is_answered(&self) -> bool {
         let state = self.state.lock();
-        state.is_open() || state.is_refused
+        state.is_open() || state.refused.is_some()
+    }
+
+    /// Whether the peer refuses the stream because the deadline would cut its steady latency.
+    pub fn is_deadline_too_short(&self) -> bool {
+        self.state.lock().refused == Some(Refused::DeadlineTooShort)
     }
 
     pub fn is_open(&self) -> bool {
@@ -191,6 +206,16 @@ impl Queue {
             }
         }
         state.ring();
+    }
+
+    /// Numbers the messages that the source's last epoch has lost after its end, if the peer was given that epoch.
+    /// Call it before the first item of the next.
+    pub fn miss(&self, count: u64) {
+        let mut state = self.state.lock();
+        if state.newest.is_sequel {
+            state.newest.missed = state.newest.missed.saturating_add(count);
+            state.ring();
+        }
     }
 
     pub fn ask_for_keyframe(&self) {
@@ -230,7 +255,7 @@ impl Queue {
     /// What the peer has said holds only in its session.
     pub fn end_session(&self) {
         let mut state = self.state.lock();
-        state.is_refused = false;
+        state.refused = None;
         state.drop_ended();
     }
 
@@ -239,7 +264,7 @@ impl Queue {
         let mut state = self.state.lock();
         match event {
             ConnectionEvent::NewEpoch(_) => {
-                state.is_refused = false;
+                state.refused = None;
                 if state.phase == Phase::Opening {
                     (state.phase, state.joins_late) = (Phase::Open, false);
                     state.ring();
@@ -251,8 +276,11 @@ impl Queue {
                 (state.newest.items, state.newest.overflow) = Default::default();
                 state.drop_ended();
             }
+            ConnectionEvent::Alarm(Alarm::DeadlineTooShort) if state.phase != Phase::Due => {
+                (state.refused, state.joins_late) = (Some(Refused::DeadlineTooShort), false);
+            }
             ConnectionEvent::Refused if state.phase != Phase::Due => {
-                state.is_refused = true;
+                state.refused.get_or_insert(Refused::UnknownName);
                 state.drop_ended();
             }
             _ => {}
@@ -367,6 +395,7 @@ impl State {
     /// Ends the stream's epoch, and asks the peer for the oldest that waits.
     fn open(&mut self, now: Time, sink: &mut Sink<'_>, ends_cleanly: bool) {
         self.phase = Phase::Opening;
+        self.refused.take_if(|it| *it == Refused::DeadlineTooShort);
         let &mut Backlog { origin, upstream, deadline, .. } = self.oldest();
         match ends_cleanly {
             true => sink.finish(now, origin),
@@ -381,7 +410,7 @@ impl State {
     /// Goes straight to the newest epoch, which the peer must answer anew.
     fn start_anew(&mut self) {
         self.ended.clear();
-        (self.phase, self.is_refused) = (Phase::Due, false);
+        (self.phase, self.refused) = (Phase::Due, None);
         self.ring();
     }
 

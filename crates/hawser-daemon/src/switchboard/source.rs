@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hawser::runtime::packed::Packed;
-use hawser_proto::{ConnectionEvent, Correction, Time, TimeDelta};
+use hawser_proto::{ConnectionEvent, Correction, Epoch, Time, TimeDelta};
 use parking_lot::Mutex;
 
 use super::queue::{Item, Queue};
@@ -62,6 +62,14 @@ impl Source {
 
     pub fn pass_on(&self, batch: &Packed<Item>) {
         self.0.lock().live().for_each(|queue| queue.push(batch.iter()));
+    }
+
+    /// See [`Queue::miss`].
+    pub fn miss(&self, epoch: Epoch, count: u64) {
+        let state = self.0.lock();
+        if state.wanted.is_none_or(|it| it == epoch.origin()) {
+            state.queues.iter().for_each(|it| it.miss(count));
+        }
     }
 
     pub fn correct(&self, correction: Correction) {

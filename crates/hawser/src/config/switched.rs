@@ -66,7 +66,7 @@ impl StreamSettings {
     fn share_port_of(&mut self, other: &Self) {
         (self.gateway, self.interface) = (other.gateway, other.interface.clone());
         (self.rtp, self.silent_after) = (other.rtp, other.silent_after);
-        self.tells_checked = other.tells_checked;
+        (self.tells_checked, self.splices) = (other.tells_checked, other.splices);
     }
 
     /// How its connection delivers. A host passes each message on as it comes, and the far end restores the order.

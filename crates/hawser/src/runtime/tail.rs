@@ -3,7 +3,8 @@
 //! Each end keeps its next number in a [note](super::notes). The sender tells its own with its next epoch, and the
 //! receiver reports those between the two as lost.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use hawser_proto::{ConnectionEvent, Epoch, Event, Seq};
@@ -12,13 +13,16 @@ use super::backlog::only;
 use super::{Note, NoteKind, Notebook};
 use crate::config::{Direction, PeerSettings, StreamSettings};
 
+/// An epoch can be replaced at once, before its sender has told of the one before.
+const MOST_EARLIER: usize = 4;
+
 /// That of one stream.
 pub(super) struct Tail {
     notebook: Notebook,
     direction: Direction,
     present: RefCell<Option<Note>>,
-    /// What the note of the epoch before said. The present one takes its place in the notebook.
-    earlier: Cell<Option<(Epoch, Seq)>>,
+    /// What the notes of the epochs before said, newest first. The present one takes their place in the notebook.
+    earlier: RefCell<VecDeque<(Epoch, Seq)>>,
 }
 
 impl Tail {
@@ -27,7 +31,7 @@ impl Tail {
             notebook: Notebook::of(peer, stream),
             direction: stream.direction,
             present: None.into(),
-            earlier: None.into(),
+            earlier: RefCell::default(),
         }
     }
 
@@ -45,7 +49,10 @@ impl Tail {
                 self.reach(next);
                 let is_agreed =
                     if self.direction == Direction::Send { confirmed == next } else { clean };
-                self.forget_earlier();
+                self.notebook.take(NoteKind::End);
+                if self.direction == Direction::Send || next > Seq(0) {
+                    self.earlier.take();
+                }
                 self.present.take().filter(|_| !is_agreed).into_iter().for_each(Note::keep);
             }
             _ => {}
@@ -59,25 +66,26 @@ impl Tail {
 
     /// The last epoch of this name whose end the peer may not agree on, with its next number here.
     pub fn earlier(&self) -> Option<(Epoch, Seq)> {
+        let mut earlier = self.earlier.borrow_mut();
         for note in self.notebook.take(NoteKind::End) {
-            self.earlier.set(Some((note.epoch(), note.numbers().end)));
+            earlier.retain(|it| it.0 != note.epoch());
+            earlier.truncate(MOST_EARLIER - 1);
+            earlier.push_front((note.epoch(), note.numbers().end));
             note.keep();
         }
-        self.earlier.get()
+        earlier.front().copied()
     }
 
     /// At a receiver, the numbers that it has never reported of an epoch whose sender ended before `next`. They are
     /// given only once.
     pub fn take_unreported(&self, epoch: Epoch, next: Seq) -> Option<Range<Seq>> {
-        let (_, own) =
-            self.earlier().filter(|it| it.0 == epoch && self.direction == Direction::Receive)?;
-        self.forget_earlier();
+        self.earlier().filter(|_| self.direction == Direction::Receive)?;
+        let mut earlier = self.earlier.borrow_mut();
+        let index = earlier.iter().position(|it| it.0 == epoch)?;
+        let (_, own) = earlier.remove(index)?;
+        let notes = self.notebook.take(NoteKind::End);
+        notes.into_iter().filter(|it| it.epoch() != epoch).for_each(Note::keep);
         Some(own..next).filter(|it| !it.is_empty())
-    }
-
-    fn forget_earlier(&self) {
-        self.notebook.take(NoteKind::End);
-        self.earlier.take();
     }
 }
 
@@ -85,5 +93,30 @@ impl Tail {
 impl Drop for Tail {
     fn drop(&mut self) {
         self.present.take().into_iter().for_each(Note::keep);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_proto::{PrivateKey, Role};
+
+    use super::*;
+    use crate::{PathBuilder, PeerBuilder};
+
+    #[test]
+    fn a_receiver_reports_the_last_numbers_once_although_empty_epochs_have_come_between() {
+        let [key, other] = [1, 2].map(|it| PrivateKey::from_bytes([it; 32]));
+        let peer = PeerBuilder::new("peer", Role::Initiator, 1, &key, other.public());
+        let peer = peer.path(PathBuilder::connect("fibre", "127.0.0.1:1")).build().unwrap();
+        let tail = Tail::new(&peer, &StreamSettings::new("tail", Direction::Receive));
+        for (epoch, next) in [(Epoch(1), Seq(100)), (Epoch(2), Seq(0)), (Epoch(3), Seq(0))] {
+            let end = ConnectionEvent::EpochEnded { epoch, next, confirmed: next, clean: false };
+            tail.follow(&Event::Connection(ConnectionEvent::NewEpoch(epoch)));
+            tail.follow(&Event::Connection(end));
+        }
+        for (epoch, first) in [(Epoch(1), Seq(100)), (Epoch(3), Seq(0)), (Epoch(2), Seq(0))] {
+            assert_eq!(tail.take_unreported(epoch, Seq(150)), Some(first..Seq(150)));
+            assert_eq!(tail.take_unreported(epoch, Seq(150)), None);
+        }
     }
 }

@@ -36,7 +36,7 @@ pub(super) struct Terminal {
     pub host: Service,
     pub crane: Service,
     pub desks: [Service; 3],
-    _relay: Service,
+    pub relay: Service,
     pub port: Port,
 }
 
@@ -65,7 +65,7 @@ impl Terminal {
         write_files(&port);
         let start = |file: &str| port.0.start(&format!("endpoint fleet/{file}.toml"));
         let terminal = Self {
-            _relay: port.0.start("relay fleet/relays/fibre-1.toml"),
+            relay: port.0.start("relay fleet/relays/fibre-1.toml"),
             host: start("centres/north/north-1"),
             crane: start("cranes/crane-0007"),
             desks: [1, 2, 3].map(|it| start(&format!("desks/desk-000{it}"))),

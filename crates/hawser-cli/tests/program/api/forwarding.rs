@@ -7,17 +7,20 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use hawser::config::EndpointSource;
+use hawser_daemon::diagnosis::Fault;
 use hawser_daemon::log::Event;
 use hawser_testkit::{TIMEOUT, eventually};
 use rustix::process::Signal;
 
 use super::desks::{GUIDE, Terminal, write_files};
+use crate::accounts::status;
 use crate::applications::Applications;
 use crate::background::Background;
 use crate::docs::blocks;
 use crate::fixture::Fixture;
 
 const CRANE: &str = "fleet/cranes/crane-0007.toml";
+const DESK: &str = "fleet/desks/desk-0001.toml";
 const MESSAGE: u8 = 1;
 const LOST: u8 = 2;
 const NEW_EPOCH: u8 = 4;
@@ -284,4 +287,91 @@ fn every_host_of_a_desk_has_its_ports_interface() {
     assert!(old.iter().map(|it| it.interface.as_deref()).eq([Some("old"); 2]), "{old:?}");
     assert!(old[0].has_same_port(&old[1]));
     assert!(!old[0].has_same_port(&commands_after("'old'", "'new'")[0]));
+}
+
+#[test]
+fn every_host_of_a_desk_has_its_ports_choice_not_to_splice() {
+    let fixture = Fixture::new();
+    let hosts = "centre.east.hosts = { east-1 = '8' }\ncentre.north";
+    fixture.write("inventory.toml", &blocks(GUIDE, "toml").concat().replace("centre.north", hosts));
+    fixture.edit("inventory.toml", "\"video\"", "'video'\nrtp = true");
+    fixture.command("fleet inventory.toml --out fleet").output().unwrap();
+    let videos = || {
+        let settings =
+            EndpointSource::read(fixture.path(DESK)).unwrap().resolve_promptly().unwrap();
+        let streams = settings.peers.into_iter().flat_map(|it| it.streams);
+        Vec::from_iter(streams.filter(|it| it.name == "video"))
+    };
+    let old = videos();
+    fixture
+        .write(DESK, &fixture.read(DESK).replacen("rtp = true", "rtp = true, splice = false", 1));
+    let new = videos();
+    assert!(new.iter().map(|it| it.splices).eq([false; 2]), "{new:?}");
+    assert!(!old[0].has_same_port(&new[0]));
+}
+
+/// With a stream `plans` from this end, whose steady latency is 1 s.
+fn terminal_with_steady_plans(from: &str) -> Option<Terminal> {
+    Terminal::start_with_first_stream(&format!(
+        "name = 'plans'\nfrom = '{from}'\ndeadline = '20s'\ndelivery = '1s'
+        crane_gateway = '127.0.0.1:7304'\ndesk_gateway = '127.0.0.1:7404'\n[[stream]]\nname = 'video'"
+    ))
+}
+
+#[test]
+fn an_assignment_fails_while_its_source_has_too_short_a_deadline_for_the_far_end() {
+    for (from, file) in [("crane", CRANE), ("centre", DESK)] {
+        let Some(mut terminal) = terminal_with_steady_plans(from) else { return };
+        let change = |terminal: &mut Terminal, old, new| {
+            let source = if file == CRANE { &mut terminal.crane } else { &mut terminal.desks[0] };
+            source.stop(Signal::TERM);
+            terminal.port.0.write(file, &terminal.port.0.read(file).replace(old, new));
+            *source = terminal.port.0.start(&format!("endpoint {file}"));
+            source.wait_for(|it| matches!(it, Event::NewEpoch { .. }));
+        };
+        change(&mut terminal, "\"20s", "\"900ms");
+        eventually("the assignment names the deadline", || {
+            let answer = terminal.port.0.command("desk control desk-0001 crane-0007").output();
+            String::from_utf8(answer.unwrap().stderr).unwrap().contains("deadline")
+        });
+        assert_eq!(terminal.modes(), "- - -");
+        let far_end = if file == CRANE { &terminal.desks[0] } else { &terminal.crane };
+        far_end.wait_for(|it| matches!(it, Event::Alarm { alarm: Fault::DeadlineTooShort, .. }));
+        change(&mut terminal, "\"900ms", "\"20s");
+        terminal.assign(1, "control");
+    }
+}
+
+#[test]
+fn control_ends_when_a_crane_takes_a_latency_beyond_its_desks_deadline() {
+    let Some(terminal) = terminal_with_steady_plans("centre") else { return };
+    terminal.port.0.edit(DESK, "\"20s", "\"2s");
+    terminal.desks[0].reload().unwrap();
+    terminal.assign(1, "control");
+    terminal.port.0.edit(CRANE, "\"1s", "\"3s");
+    terminal.crane.reload().unwrap();
+    eventually("the desk only watches", || terminal.modes() == "watch - -");
+}
+
+#[test]
+fn a_recorder_gets_numbers_for_what_its_crane_has_sent_into_a_cut_before_a_crash() {
+    let Some(mut terminal) = Terminal::start_with("framed = true\ndeadline = '20s'") else {
+        return;
+    };
+    let recorder = Recorder::watching(&terminal, 1);
+    terminal.relay.signal(Signal::KILL);
+    eventually("the relay is dead", || UdpSocket::bind("127.0.0.1:7100").is_ok());
+    (0..7).for_each(|_| film(b"unseen"));
+    eventually("they are sent", || status(terminal.crane.pid()).messages.sent == 7);
+    terminal.crane.signal(Signal::KILL);
+    eventually("the crane is dead", || UdpSocket::bind("127.0.0.1:7300").is_ok());
+    terminal.relay = terminal.port.0.start("relay fleet/relays/fibre-1.toml");
+    terminal.crane = terminal.port.0.start(&format!("endpoint {CRANE}"));
+    terminal.host.wait_for(|it| matches!(it, Event::LostAfterEnd(it) if it.count == 7));
+    let _pictures = Background::repeat(|| {
+        film(b"after");
+        thread::sleep(Duration::from_millis(20));
+    });
+    assert_eq!(recorder.next(&[MESSAGE, LOST]), (LOST, 0, vec![]));
+    assert_eq!(recorder.next(&[MESSAGE]), (MESSAGE, 7, b"after".into()));
 }

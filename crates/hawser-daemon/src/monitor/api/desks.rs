@@ -144,7 +144,7 @@ impl From<Refusal> for Problem {
             Refusal::NotFree { .. } => Code::NotFree,
             Refusal::TooOld => Code::TooOld,
             Refusal::Ended(Cause::Displaced | Cause::Released) => Code::Overtaken,
-            Refusal::Ended(_) => Code::Unconfirmed,
+            Refusal::Ended(_) | Refusal::DeadlineTooShort(_) => Code::Unconfirmed,
         };
         Self::new(code, refusal.to_string())
     }

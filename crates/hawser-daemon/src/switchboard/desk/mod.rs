@@ -14,7 +14,7 @@ use hawser::runtime::{Adapter, PeerKey, SendStream, StreamKey, Watcher};
 use hawser::stats::Failures;
 use hawser::{Direction, Error, now};
 use hawser_proto::{
-    Checked, ConnectionEvent, Epoch, Event, Given, Seq, Time, TimeDelta, Undelivered,
+    Alarm, Checked, ConnectionEvent, Epoch, Event, Given, Seq, Time, TimeDelta, Undelivered,
 };
 use rustc_hash::FxHashMap;
 
@@ -366,7 +366,7 @@ impl Adapter for DeskAdapter {
 
     fn handle_lost_after_end(&mut self, key: StreamKey, epoch: Epoch, numbers: Range<Seq>) {
         if let Some(port) = self.ports.iter().find(|it| it.streams.contains(&key)) {
-            self.gateways.handle_lost_after_end(port.key, epoch, numbers);
+            self.gateways.handle_lost_after_end(port.key, epoch, port.after_end(epoch, numbers));
         }
     }
 
@@ -384,6 +384,9 @@ impl Adapter for DeskAdapter {
             return;
         };
         match change {
+            Some(ConnectionEvent::Alarm(Alarm::DeadlineTooShort)) => {
+                self.gateways.handle_event(port.key, event);
+            }
             Some(ConnectionEvent::Alarm(_) | ConnectionEvent::Controller(_)) => {}
             Some(ConnectionEvent::Refused) => stream.is_refused = true,
             Some(ConnectionEvent::NewEpoch(epoch)) => {

@@ -1,5 +1,6 @@
 //! One fixed port of a desk, and the epoch that its application is given.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use hawser::config::StreamSettings;
@@ -9,6 +10,9 @@ use hawser::{Direction, now};
 use hawser_proto::{Checked, ConnectionEvent, Correction, Epoch, Event, Seq, Time};
 
 use super::blame::Blame;
+
+/// A host that was out of reach may tell an epoch's last numbers only after further changes.
+const MOST_LEFT: usize = 256;
 
 pub(super) struct Port {
     /// Those of the stream that has opened it.
@@ -21,6 +25,8 @@ pub(super) struct Port {
     pub empty_at: Option<Time>,
     pub blame: Blame,
     is_down: bool,
+    /// The latest epochs that it has ended itself, each with the next number that it gave.
+    left: VecDeque<(Epoch, Seq)>,
 }
 
 pub(super) struct Shown {
@@ -46,6 +52,7 @@ impl Port {
             empty_at: None,
             blame: Blame::new(stream),
             is_down: false,
+            left: VecDeque::new(),
         }
     }
 
@@ -117,9 +124,7 @@ impl Port {
     pub fn leave(&mut self, gateways: &mut impl Adapter) {
         let Some(shown) = &mut self.shown else { return };
         shown.takes_from = None;
-        if let Some(Shown { epoch, unchecked_since, next, gaps, .. }) =
-            self.shown.take_if(|_| self.settings.direction == Direction::Receive)
-        {
+        if let Some(Shown { epoch, unchecked_since, next, gaps, .. }) = self.take_received() {
             let end = ConnectionEvent::EpochEnded { epoch, next, confirmed: next, clean: false };
             let doubt = unchecked_since.map(Correction::of_all).map(Event::Corrected);
             let events =
@@ -127,6 +132,18 @@ impl Port {
             events.for_each(|event| gateways.handle_event(self.key, event));
             gateways.note_checked(self.key, Checked { epoch, until: now(), next });
         }
+    }
+
+    fn take_received(&mut self) -> Option<Shown> {
+        let shown = self.shown.take_if(|_| self.settings.direction == Direction::Receive)?;
+        self.left.truncate(MOST_LEFT - 1);
+        self.left.push_front((shown.epoch, shown.next));
+        Some(shown)
+    }
+
+    /// Extends the `numbers` that a stream has lost after its own end of an epoch back to the port's end.
+    pub fn after_end(&self, epoch: Epoch, numbers: Range<Seq>) -> Range<Seq> {
+        self.left.iter().find(|it| it.0 == epoch).map_or(numbers.start, |it| it.1)..numbers.end
     }
 }
 
@@ -146,6 +163,20 @@ impl Shown {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_losses_after_an_end_begin_where_the_desk_has_left_the_epoch() {
+        let key = StreamKey::default();
+        let mut port = Port::new(StreamSettings::new("video", Direction::Receive), key, key);
+        for (epoch, next) in [(1, 91), (2, 5)] {
+            port.show(key, Epoch(epoch));
+            port.shown.as_mut().unwrap().count(Seq(0)..Seq(next));
+            port.take_received();
+        }
+        for (epoch, first) in [(1, 91), (2, 5), (3, 116)] {
+            assert_eq!(port.after_end(Epoch(epoch), Seq(116)..Seq(121)), Seq(first)..Seq(121));
+        }
+    }
 
     #[test]
     fn the_gaps_of_an_unordered_stream_are_known_when_the_desk_leaves_it() {
