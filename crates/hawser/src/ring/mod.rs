@@ -14,7 +14,7 @@
 //!
 //! # The memory
 //!
-//! This is version 2. `socket` has the requests, with which a program gets one sealed `memfd` for each stream.
+//! This is version 3. `socket` has the requests, with which a program gets one sealed `memfd` for each stream.
 //! Words are 64 bits, in the host's order. Times are nanoseconds of the service's clock.
 //!
 //! | offset | written by | holds |

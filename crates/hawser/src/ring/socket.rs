@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::{Direction, PeerSettings, StreamSettings};
 
-/// It changes with the layout of the memory too.
-pub const VERSION: u32 = 2;
+/// It changes with the layout of the memory too, and with the kinds of record.
+pub const VERSION: u32 = 3;
 /// The slot of an application's bell that says that the list of streams may have changed.
 pub const CHANGES_SLOT: u32 = 0;
 

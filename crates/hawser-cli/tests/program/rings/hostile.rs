@@ -110,6 +110,15 @@ fn rubbish_in_the_memory_harms_only_its_own_stream_and_only_while_it_lasts() {
 }
 
 #[test]
+fn a_library_that_lacks_some_kinds_of_record_is_refused() {
+    let pair = Pair::new(&[("own", "")]);
+    for version in [1, 2] {
+        let (_, reply) = Raw::hello(&pair, CRANE, version, Bell::create().unwrap().1);
+        assert!(matches!(&reply, Reply::Refused(it) if it.contains("version")), "{reply:?}");
+    }
+}
+
+#[test]
 fn a_bell_that_could_shrink_another_version_and_a_strangers_stream_are_refused() {
     let pair = Pair::new(&[("own", ""), ("theirs", "user = 4242")]);
     let plain = tempfile::tempfile_in(hawser_testkit::in_memory()).unwrap();
