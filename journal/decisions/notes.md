@@ -15,5 +15,6 @@ A receiver writes its numbers before the hand-over, and a sender after the send.
 
 **What failed.** The Ended frame first went only with the next Open. But a new session sends its Open before the driver has heard of the old epoch's end, so on a quick path it never left. It is now repeated for 100 ms after the Accept.
 The `late` frame after a crash first went to any socket, so a new application heard of an epoch that it never had, and three tests of `modems` failed. It now goes only to the socket that had the messages, where the kernel shows that.
+One span for the unchecked messages also named its gaps (VI5). They now have a note for each run, as have a ring's unread messages (VI6).
 
 **Cost.** 64 KiB for each 1,024 notes, and a few stores for each message, which were not timed. A user who truncates the file under its own running endpoint crashes that.

@@ -73,6 +73,15 @@ impl Socket {
         &self,
         datagrams: impl IntoIterator<Item = Outgoing<'a>>,
     ) -> io::Result<usize> {
+        self.send_run_after(datagrams, |_| {})
+    }
+
+    /// Like [`send_run`](Self::send_run), and tells `prepare` how many the run has just before it is sent.
+    pub fn send_run_after<'a>(
+        &self,
+        datagrams: impl IntoIterator<Item = Outgoing<'a>>,
+        prepare: impl FnOnce(usize),
+    ) -> io::Result<usize> {
         let mut batch = Batch::new(self);
         for datagram in datagrams {
             if !batch.runs.is_empty() && !batch.last_run_takes(&datagram) {
@@ -81,6 +90,7 @@ impl Socket {
             batch.push(datagram);
         }
         let Some(run) = batch.runs.first() else { return Ok(0) };
+        prepare(run.datagrams.len());
         let outcome = batch.call(run, &mut [batch.header(run, run.datagrams.clone())]);
         if outcome.as_ref().is_err_and(|it| it.raw_os_error() == Some(libc::EMSGSIZE)) {
             self.allow_fragments();

@@ -15,10 +15,11 @@ use hawser_proto::{
 
 use super::check_marks::CheckMarks;
 use super::late_events;
+use super::noted::{NotedRuns, summarise};
 use super::reader::Reader;
 use super::udp::frame::{Body, Frame};
 use crate::diagnosis::icmp_cause;
-use crate::log::{Event as Logged, Numbers, StreamLog};
+use crate::log::{Event as Logged, StreamLog};
 
 /// How long messages must draw no error for the alarm to end. A host says once a second that a port is closed. But a
 /// router may send only its first few errors, so the others are kept for longer than any usual scrape interval.
@@ -50,7 +51,7 @@ pub(super) struct Ledger {
     pub unlogged: Option<Range<Seq>>,
     /// What the next run must say after a crash: that run, and the messages that may be late by a hidden pause.
     unlogged_note: Option<Note>,
-    unchecked_note: Option<Note>,
+    unchecked: NotedRuns,
     /// The frames that name the last run's unchecked messages, each with the [reader](Note::reader) that it is for.
     owed_frames: Vec<(u32, Record)>,
     /// When the first message was handed over since the last ICMP error.
@@ -63,6 +64,7 @@ impl Ledger {
     pub fn new(log: StreamLog, framing: Option<(SocketAddr, u32)>) -> Self {
         let (failures, deliveries, frames, unlogged, tried_at, announced) = Default::default();
         let mut ledger = Self {
+            unchecked: NotedRuns::new(log.notebook(), NoteKind::Unchecked),
             log,
             failures,
             deliveries,
@@ -76,17 +78,21 @@ impl Ledger {
             tried_at,
             announced,
             unlogged_note: None,
-            unchecked_note: None,
             owed_frames: Vec::new(),
         };
-        ledger.name_what_a_crash_left_unchecked();
+        ledger.name_what_a_crash_left();
         ledger
     }
 
-    fn name_what_a_crash_left_unchecked(&mut self) {
-        for note in self.log.take_notes(NoteKind::Unchecked) {
-            let among = Numbers::new(note.epoch(), note.numbers());
-            self.log.write_earlier(Logged::LateEarlier { among, late: among.count });
+    fn name_what_a_crash_left(&mut self) {
+        for (among, unread) in summarise(&self.log.take_notes(NoteKind::Unread)) {
+            self.log.write_earlier(Logged::LeftUnread { among, unread });
+        }
+        let unchecked = self.log.take_notes(NoteKind::Unchecked);
+        for (among, late) in summarise(&unchecked) {
+            self.log.write_earlier(Logged::LateEarlier { among, late });
+        }
+        for note in unchecked {
             let event = StreamEvent::Late(note.numbers());
             self.owed_frames
                 .push((note.reader(), Record { at: now(), epoch: note.epoch(), event }));
@@ -99,15 +105,15 @@ impl Ledger {
         own.for_each(|(_, record)| self.frames.push(record));
     }
 
-    /// Messages are about to go to this socket.
-    pub fn note_reader(&mut self, reader: Reader) {
-        self.outcomes.is_unseen |= reader.queue().is_none();
-        self.unchecked_note.iter().for_each(|it| it.set_reader(reader.cookie()));
+    /// Call it just before the system call that hands the message over. Only a socket is a `reader`.
+    pub fn expect(&mut self, seq: Seq, reader: Option<Reader>) {
+        self.outcomes.is_unseen |= reader.is_some_and(|it| it.queue().is_none());
+        self.unchecked.add(self.epoch(), seq, reader.map_or(0, Reader::cookie));
     }
 
-    /// Call it before a gateway can hand the message over.
-    pub fn expect(&self, seq: Seq) {
-        self.unchecked_note.iter().for_each(|it| it.add(&only(seq)));
+    /// That call has failed.
+    pub fn retract(&mut self, seq: Seq) {
+        self.unchecked.remove(self.epoch(), seq);
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -126,7 +132,7 @@ impl Ledger {
         };
         self.outcomes = Outcomes::default();
         self.report_and_hold(event);
-        self.unchecked_note = self.log.note(NoteKind::Unchecked, Seq(0)..Seq(0));
+        self.unchecked.clear();
     }
 
     /// The same for a ring, whose reader may still take those of earlier epochs.
@@ -197,9 +203,7 @@ impl Ledger {
         }
         let next = self.undelivered().held_from.map_or(checked.next, |it| it.min(checked.next));
         self.marks.advance(Checked { next, ..checked });
-        if let Some(note) = &self.unchecked_note {
-            note.set(self.marks.first_unchecked().unwrap_or(next)..note.numbers().end);
-        }
+        self.unchecked.remove_before(self.marks.first_unchecked().unwrap_or(next));
         if let Some(event) = self.framing.and_then(|_| self.marks.take_frame()) {
             self.frames.push(Record { at: checked.until, epoch: checked.epoch, event });
         }
@@ -314,6 +318,7 @@ impl Ledger {
             Some(note) => note.add(&only(seq)),
             None => self.unlogged_note = self.log.note(NoteKind::Unlogged, only(seq)),
         }
+        self.retract(seq);
     }
 
     fn log_losses(&mut self) {

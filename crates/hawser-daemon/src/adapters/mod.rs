@@ -7,6 +7,7 @@ mod fate;
 mod intake;
 pub(crate) mod kept;
 mod ledger;
+mod noted;
 mod outlet;
 mod reader;
 pub(crate) mod ring;

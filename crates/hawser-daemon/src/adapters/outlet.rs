@@ -409,14 +409,18 @@ impl Outlet {
             }
             None => {}
         }
-        if cargo.seq().is_some() {
-            ledger.note_reader(reader);
-        }
         // An error that comes later must stand for one datagram.
         let is_unseen = matches!(reader, Reader::Unseen);
         let most = if self.way == Way::Loopback && !is_unseen { usize::MAX } else { 1 };
-        let sent = socket.send_run(run.clone().take(most).map(|(_, datagram)| datagram));
-        let count = sent.or_else(|error| self.send_again(socket, first, error, ledger))?;
+        let (numbers, mut tried) = (run.clone().filter_map(|(cargo, _)| cargo.seq()), 0);
+        let sent = socket.send_run_after(run.clone().take(most).map(|it| it.1), |count| {
+            tried = count;
+            numbers.clone().take(count).for_each(|seq| ledger.expect(seq, Some(reader)));
+        });
+        let count = sent.or_else(|error| {
+            numbers.take(tried).skip(1).for_each(|seq| ledger.retract(seq));
+            self.send_again(socket, first, error, ledger)
+        })?;
         if self.is_to_group() && self.group_port.is_none() {
             self.group_port = Some(GroupPort::new(socket.local_addr().port(), ledger.log.peer()));
         }

@@ -119,6 +119,10 @@ impl StreamLog {
         self.notebook.as_ref().filter(|_| is_needed)?.write(kind, self.epoch, numbers)
     }
 
+    pub fn notebook(&self) -> Option<Notebook> {
+        self.notebook.clone()
+    }
+
     /// Those that the last run has left.
     pub fn take_notes(&self, kind: NoteKind) -> Vec<Note> {
         self.notebook

@@ -33,6 +33,8 @@ static FILES: Mutex<BTreeMap<String, Weak<NoteFile>>> = Mutex::new(BTreeMap::new
 /// What the numbers of a note are.
 #[derive(Clone, Copy)]
 pub enum NoteKind {
+    /// They are in a ring, and its program is not known to have read them.
+    Unread = 0,
     /// They end at the next number of an epoch whose two ends may not agree on that.
     End = 1,
     /// A gateway may have handed them over, and they are not checked for hidden pauses.
@@ -41,8 +43,8 @@ pub enum NoteKind {
     Unlogged = 3,
 }
 
-/// Where the streams of one name keep their notes.
-#[derive(Clone)]
+/// Where the streams of one name keep their notes. The default one is only in this process.
+#[derive(Clone, Default)]
 pub struct Notebook {
     file: Arc<NoteFile>,
     name: u64,

@@ -224,3 +224,26 @@ fn the_successor_of_a_killed_gateway_names_what_that_had_not_checked() {
         })
     });
 }
+
+#[test]
+fn after_a_crash_no_frame_calls_a_number_late_that_its_socket_never_had() {
+    let mut pair = Pair::new(Adapter::Framed, "checked = true");
+    pair.leave_ten_unchecked();
+    let reader = pair.socket.local_addr().unwrap();
+    pair.socket = UdpSocket::bind(reserve_address()).unwrap();
+    // Another test's child has a copy of the old socket until it has started.
+    eventually("the port is free", || UdpSocket::bind(reader).map(|it| pair.socket = it).is_ok());
+    pair.socket.set_nonblocking(true).unwrap();
+    pair.deliver(5);
+    pair.crane = None;
+    let (_crane, mut bytes, mut late) = (start_crane(&pair.fixture), [0; 100], None);
+    eventually("a frame names some", || {
+        if let Ok(len) = pair.socket.recv(&mut bytes)
+            && let Body::Late(it) = Frame::parse(&bytes[..len]).unwrap().body
+        {
+            late = Some(it.start.0..it.end.0);
+        }
+        late.is_some()
+    });
+    assert_eq!(late, Some(20..25));
+}

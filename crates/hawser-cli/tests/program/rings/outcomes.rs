@@ -164,6 +164,29 @@ fn a_service_that_stops_names_what_it_leaves_in_a_ring() {
 }
 
 #[test]
+fn the_successor_of_a_killed_service_names_what_that_left_in_a_ring() {
+    let pair = Pair::new(&[("video", "")]);
+    let ((_console, sender, _), (_crane, mut receiver)) =
+        (pair.sender("video"), pair.receiver("video"));
+    let epoch = meet(&sender, &mut receiver);
+    carries(&sender, &mut receiver, 0..2);
+    assert_eq!(outcomes_at_sender(&pair, 2), [2, 0]);
+    send(&sender, 2..5, 0);
+    arrive(&pair.crane, 5);
+    pair.crane.signal(Signal::KILL);
+    pair.crane.last_events();
+    let threads = format!("/proc/{}/task", pair.crane.pid());
+    eventually("it has gone", || fs::read_dir(&threads).unwrap().count() == 1);
+    let _next = pair.fixture.start_logging("endpoint crane.toml", "crane.log");
+    let among = hawser_daemon::log::Numbers { epoch, first: 2, count: 3 };
+    eventually("its log names them", || {
+        let log = pair.fixture.read("crane.log");
+        let mut lines = log.lines().filter_map(|it| it.parse::<hawser_daemon::log::Line>().ok());
+        lines.any(|it| it.event == Logged::LeftUnread { among, unread: 3 })
+    });
+}
+
+#[test]
 fn the_next_program_hears_of_what_was_lost_before_two_reloads() {
     let pair = Pair::new(&[("video", "")]);
     let (_console, sender, epoch) = pair.sender("video");

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use hawser::ring::{Label, Miss, Tally, Word};
-use hawser::runtime::Bond;
 use hawser::runtime::backlog::{Backlog, Record, StreamEvent, only};
+use hawser::runtime::{Bond, NoteKind};
 use hawser::stats::Failures;
 use hawser_proto::{
     Checked, ConnectionEvent, Correction, Epoch, Event, Seq, Time, TimeDelta, Undelivered,
@@ -21,6 +21,7 @@ use super::places::Attachment;
 use super::session::Session;
 use super::taken::Taken;
 use crate::adapters::ledger::Ledger;
+use crate::adapters::noted::NotedRuns;
 use crate::log::{Event as Logged, Numbers};
 
 /// The misses of earlier epochs get so many lines at once. Beyond that, one line stands for several runs.
@@ -48,6 +49,8 @@ struct Receiving {
     bond: Bond,
     agreed_deadline: Option<TimeDelta>,
     taken: Taken,
+    /// What the next run must name after a crash.
+    unread: NotedRuns,
     /// The application checks a message once more after it has released it, and may then still name it as lost.
     last_taken: Option<(Epoch, Seq)>,
     lost_earlier: Earlier,
@@ -91,6 +94,7 @@ impl Outflow {
     pub fn of_receive_stream(ledger: Ledger) -> Self {
         Self {
             receiving: Some(Receiving {
+                unread: NotedRuns::new(ledger.log.notebook(), NoteKind::Unread),
                 ledger,
                 bond: Bond::default(),
                 agreed_deadline: None,
@@ -222,7 +226,7 @@ impl Outflow {
     /// Takes an event of a receive stream. The application sees it after the next [`flush`](Self::flush).
     pub fn put(&mut self, event: Event<'_>) {
         let receiving = self.receiving.as_mut().expect("it is a receive stream");
-        let Receiving { ledger, bond, .. } = receiving;
+        let Receiving { ledger, bond, unread, .. } = receiving;
         let event = match event {
             Event::Delivered { seq, payload, sent_at, valid_until } => {
                 match &mut self.client {
@@ -235,6 +239,7 @@ impl Outflow {
                                 payload,
                             )
                         {
+                            unread.add(self.epoch, seq, 0);
                             return ledger.hold(seq);
                         }
                         ledger.lose(seq);
@@ -363,6 +368,7 @@ impl Receiving {
 
     fn take(&mut self, epoch: Epoch, seq: Seq) {
         if self.ledger.outcomes.settle(epoch, seq) {
+            self.unread.remove(epoch, seq);
             self.taken.add(epoch, seq);
             self.last_taken = Some((epoch, seq));
         }
@@ -380,6 +386,7 @@ impl Receiving {
                 self.lost_earlier.add(epoch, only(seq), 1);
             }
         }
+        self.unread.remove(epoch, seq);
     }
 
     fn is_latest(&self, epoch: Epoch) -> bool {
