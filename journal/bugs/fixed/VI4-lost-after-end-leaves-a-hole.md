@@ -10,4 +10,4 @@ Found by the outside test of the fixes (a model).
 
 **Fix.** A port remembers where it has ended its last 256 epochs, and the line begins there.
 
-**Test.** `the_losses_after_an_end_begin_where_the_desk_has_left_the_epoch`, run only with the fix. In the finder's script, all three lines begin at their epoch's `next`.
+**Test.** `the_losses_after_an_end_begin_where_the_desk_has_left_the_epoch` fails with the fix taken out. In the finder's script, all three lines begin at their epoch's `next`.

@@ -13,4 +13,4 @@ To send it only with Marks would have delayed the truth by a round trip for new 
 
 **Cost.** An old desk has its brief `link_up` (TA6), as at an old host.
 
-**Test.** `the_upstream_frame_stands_before_its_open`, run only with the fix. In the finder's script, with the real c538f867, `link_down` follows 6 of 6 times.
+**Test.** `the_upstream_frame_stands_before_its_open` fails with the fix taken out. In the finder's script, with the real c538f867, `link_down` follows 6 of 6 times.

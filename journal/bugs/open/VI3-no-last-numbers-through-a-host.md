@@ -7,7 +7,7 @@ Found by the outside test of the fixes (a model).
 **How it showed.** An end was killed in a cut, and 50 of 150 messages got no number at the far end. Three of its four forms are fixed.
 
 **Fixed: the receiving crane or desk is killed.** The host's first Open in the new session has the old origin, and is renewed at once. The end of that empty epoch made the receiver forget its note just before the Ended frame.
-A receiver now keeps up to four ends across empty epochs. `a_receiver_reports_the_last_numbers_once_although_empty_epochs_have_come_between` was run only with the fix, and both forms of the script failed before it and hold now.
+A receiver now keeps up to four ends across empty epochs. `a_receiver_reports_the_last_numbers_once_although_empty_epochs_have_come_between` fails with the fix taken out, and both forms of the script failed before it and hold now.
 A test on real processes with no delay on the path passed without the fix, and was dropped.
 
 **Fixed: the sending crane is killed.** The host only logged the numbers. They are now losses at the start of each watcher's next epoch, unless a message of that epoch reaches the host before the Ended frame.
