@@ -36,8 +36,8 @@ mod vectors;
 pub use clock::{Correction, Deliveries, MAX_DRIFT_PPM};
 pub use config::*;
 pub use connection::{
-    Connection, Contact, Counters, DELIVERY_MARGIN, Flow, PathVitals, Silences, StreamVitals,
-    Vitals,
+    Connection, Contact, Counters, DELIVERY_MARGIN, Flow, PathVitals, Silences, StreamRank,
+    StreamVitals, Vitals,
 };
 pub use delays::Delays;
 pub use event::*;

@@ -12,7 +12,7 @@ use hawser::stats::Failures;
 use hawser::{Direction, Error, now};
 use hawser_io::Waker;
 use hawser_proto::Alarm::DeadlineTooShort;
-use hawser_proto::{ConnectionEvent, Epoch, Event, Seq, Time, TimeDelta};
+use hawser_proto::{ConnectionEvent, Epoch, Event, Seq, StreamRank, Time, TimeDelta};
 use rustc_hash::FxHashMap;
 
 use super::board::Board;
@@ -68,6 +68,9 @@ struct Stream {
     /// For a source: one past the highest number of its epoch so far, and the time that its sender is to leave.
     next: u64,
     onward: Option<TimeDelta>,
+    /// That of its connection, and the one that it has in place of that.
+    own_rank: Option<StreamRank>,
+    rank: Option<StreamRank>,
 }
 
 enum Role {
@@ -154,6 +157,8 @@ impl Adapter for HostAdapter {
             has_left: false,
             next: 0,
             onward: None,
+            own_rank: None,
+            rank: None,
         };
         let own = self
             .peers
@@ -269,6 +274,12 @@ impl Adapter for HostAdapter {
         }
     }
 
+    fn rank(&mut self, key: StreamKey, own: StreamRank) -> Option<StreamRank> {
+        let stream = self.streams.get_mut(&key)?;
+        stream.own_rank = Some(own);
+        stream.rank
+    }
+
     fn onward(&self, key: StreamKey) -> Option<TimeDelta> {
         self.streams.get(&key)?.onward
     }
@@ -295,8 +306,9 @@ impl Adapter for HostAdapter {
     }
 
     fn maintain(&mut self, waiting: &mut Vec<StreamKey>) {
-        for (&key, Stream { peer, role, log, onward, .. }) in &mut self.streams {
+        for (&key, Stream { peer, role, log, onward, own_rank, rank, .. }) in &mut self.streams {
             log.poll();
+            *rank = role.share_rank(own_rank.filter(|_| peer.is_crane));
             if let Role::Source(source, _) = role {
                 *onward = source.onward().or(onward.and(Some(TimeDelta::ZERO)));
             }
@@ -438,6 +450,25 @@ impl Stream {
     }
 }
 
+impl Role {
+    /// One hop is of no use without the other, so both have the crane's rank. A crane's stream brings that, and a
+    /// desk's takes it. Returns this stream's.
+    fn share_rank(&self, of_crane: Option<StreamRank>) -> Option<StreamRank> {
+        match (self, of_crane) {
+            (Self::Source(source, _), Some(rank)) => {
+                source.rank_queues(rank);
+                Some(StreamRank { is_unwanted: !source.is_wanted(), ..rank })
+            }
+            (Self::Source(source, _), None) => source.rank_from_queue(),
+            (Self::Output(queue), _) => {
+                of_crane.into_iter().for_each(|it| queue.set_rank(StreamRank { copy: 1, ..it }));
+                queue.rank()
+            }
+            (Self::Offers(_) | Self::Answers(_), _) => None,
+        }
+    }
+}
+
 impl Party {
     fn ends<'a>(&self, board: &'a mut Board) -> Option<&'a mut Ends> {
         match self.is_crane {
@@ -451,5 +482,36 @@ impl Party {
             true => board.follow_crane(now(), &self.name),
             false => board.follow_desk(now(), &self.name),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_proto::ConnectionId;
+
+    use super::*;
+
+    #[test]
+    fn both_hops_have_the_cranes_rank_and_a_stream_with_no_desk_is_unwanted() {
+        let crane = StreamRank::new(3, ConnectionId(7));
+        let copy = |copy| Some(StreamRank { copy, ..crane });
+        let unwanted = Some(StreamRank { is_unwanted: true, ..crane });
+        let [video, commands] = [(); 2].map(|()| Arc::<Source>::default());
+        let [controller, watcher, to_crane] = [(); 3].map(|()| Arc::new(Queue::for_messages()));
+        let source = |it: &Arc<Source>, rank| Role::Source(it.clone(), None).share_rank(rank);
+        let output = |it: &Arc<Queue>, rank| Role::Output(it.clone()).share_rank(rank);
+        assert_eq!(source(&video, Some(crane)), unwanted);
+
+        video.plug(&watcher, None);
+        video.plug(&controller, None);
+        video.set_controller(Some(controller.clone()));
+        commands.plug(&to_crane, Some(7));
+        assert_eq!(source(&video, Some(crane)), copy(0));
+        assert_eq!([output(&controller, None), output(&watcher, None)], [copy(1), copy(2)]);
+        assert_eq!([output(&to_crane, Some(crane)), source(&commands, None)], [copy(1), copy(0)]);
+
+        video.unplug(&watcher);
+        video.unplug(&controller);
+        assert_eq!(source(&video, Some(crane)), unwanted);
     }
 }

@@ -8,7 +8,7 @@ use hawser::now;
 use hawser::runtime::packed::Packed;
 use hawser::runtime::{Sink, StreamKey};
 use hawser_io::Waker;
-use hawser_proto::{Alarm, ConnectionEvent, Correction, Time, TimeDelta, Upstream};
+use hawser_proto::{Alarm, ConnectionEvent, Correction, StreamRank, Time, TimeDelta, Upstream};
 use parking_lot::Mutex;
 
 use super::note::NOBODY;
@@ -55,6 +55,8 @@ struct State {
     wants_keyframe: bool,
     refused: Option<Refused>,
     needs: Option<(TimeDelta, TimeDelta)>,
+    /// The stream's, which comes from its latest crane.
+    rank: Option<StreamRank>,
 }
 
 /// What waits of one epoch.
@@ -121,6 +123,14 @@ impl Queue {
         let mut state = self.state.lock();
         (state.bell, state.has_rung) = (bell, false);
         state.ring();
+    }
+
+    pub fn rank(&self) -> Option<StreamRank> {
+        self.state.lock().rank
+    }
+
+    pub fn set_rank(&self, rank: StreamRank) {
+        self.state.lock().rank = Some(rank);
     }
 
     /// Has the stream fed.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hawser::runtime::packed::Packed;
-use hawser_proto::{ConnectionEvent, Correction, Epoch, Time, TimeDelta};
+use hawser_proto::{ConnectionEvent, Correction, Epoch, StreamRank, Time, TimeDelta};
 use parking_lot::Mutex;
 
 use super::queue::{Item, Queue};
@@ -58,6 +58,20 @@ impl Source {
         let all =
             state.live().filter_map(|it| it.needs()).map(|(time, deadline)| time.min(deadline / 4));
         state.controller.as_ref().and_then(|it| Some(it.needs()?.0)).or_else(|| all.max())
+    }
+
+    /// Puts the desks of a crane's stream just behind its `rank`, the controlling one first.
+    pub fn rank_queues(&self, rank: StreamRank) {
+        let state = self.0.lock();
+        for queue in &state.queues {
+            let controls = state.controller.as_ref().is_some_and(|it| Arc::ptr_eq(it, queue));
+            queue.set_rank(StreamRank { copy: if controls { 1 } else { 2 }, ..rank });
+        }
+    }
+
+    /// A desk's stream goes just before the crane's stream that it feeds.
+    pub fn rank_from_queue(&self) -> Option<StreamRank> {
+        Some(StreamRank { copy: 0, ..self.0.lock().queues.first()?.rank()? })
     }
 
     pub fn pass_on(&self, batch: &Packed<Item>) {

@@ -1,13 +1,14 @@
 //! The order in which a thread keeps its streams, and where its [line](hawser_trunk::line) falls in that.
 //!
-//! Streams go by priority, then by their connection's `importance`, and then by its id. So two ends that are both
-//! overloaded give up the same streams. Rates are source packets a second.
+//! Streams go by priority, and then by [rank](StreamRank), which is usually their connection's `importance` and id. So
+//! two ends that are both overloaded give up the same streams. Rates are source packets a second.
 
 use std::cmp::Reverse;
 
+use hawser_proto::StreamRank;
 use hawser_proto::for_worker::{Place, StreamLoad};
 use hawser_trunk::line::MOST_GROWTH;
-use hawser_wire::{ConnectionId, Priority};
+use hawser_wire::Priority;
 use rustc_hash::FxHashMap;
 
 use super::ConnectionHandle;
@@ -35,8 +36,7 @@ const MOST_HIDDEN: f64 = 10.0 * MIN_FULL_RATE;
 #[derive(Clone, Copy)]
 pub(super) struct Entry {
     pub handle: ConnectionHandle,
-    pub id: ConnectionId,
-    pub importance: i16,
+    pub rank: StreamRank,
     /// Its connection has just been found to [lag](super::lag), or lately.
     pub lags: bool,
     pub is_held: bool,
@@ -73,6 +73,7 @@ pub(super) struct Order {
 
 impl Order {
     /// Sorts the entries, and changes the running rate by `factor`. Returns each with its new place. The first always runs.
+    /// A stream that is passed on is of no use alone, so the line does not part it from its first copy.
     pub fn place(&mut self, factor: f64) -> impl Iterator<Item = (Entry, Place)> {
         let huge = self.huge_connections();
         let mut allowed = self.sort(&huge);
@@ -88,6 +89,10 @@ impl Order {
             ..1.0 => factor.max(1.0 - barred / running),
             _ => 1.0 - barred / running,
         };
+        // A step too far harms the streams that run, and an unwanted one gains nothing by haste.
+        let next = self.entries.iter().find(|it| !it.runs());
+        let creeps = factor < MOST_GROWTH && next.is_some_and(|it| it.rank.is_unwanted);
+        let factor = if creeps { factor.min(SMALL_STEP) } else { factor };
         let credit = if factor < 1.0 { 0.0 } else { self.credit };
         let growth = match is_light {
             true if factor > 1.0 => f64::INFINITY,
@@ -108,6 +113,7 @@ impl Order {
         let is_high = |it: &&Entry| it.runs() && it.load.priority == Priority::High;
         let high = self.entries.iter().take_while(is_high).count();
         let spared = if factor >= 1.0 || high < before { high.max(1) } else { 1 };
+        let spared = spared + usize::from(self.is_first_copy(spared));
         let (mut carried, mut has_resumed_huge) = (0.0, false);
         let fits = |(index, it): &(usize, &Entry)| {
             let is_huge = huge.contains_key(&it.handle);
@@ -125,7 +131,11 @@ impl Order {
             has_resumed_huge |= fits && resumes_huge;
             fits
         };
-        let line = self.entries[..allowed].iter().enumerate().take_while(fits).count();
+        let mut line = self.entries[..allowed].iter().enumerate().take_while(fits).count();
+        if line > spared && self.is_first_copy(line) {
+            line -= 1;
+            carried -= self.entries[line].load.rate;
+        }
         // The next measurement shows again what a resumed stream has left, so that is no credit.
         self.credit = if line < self.entries.len() && line <= before && !has_resumed_huge {
             (room - carried - 1.0).max(0.0)
@@ -142,6 +152,12 @@ impl Order {
             };
             (entry, place)
         })
+    }
+
+    /// Whether this entry passes on the messages of the one before it.
+    fn is_first_copy(&self, index: usize) -> bool {
+        let Some([.., source, entry]) = self.entries.get(..=index) else { return false };
+        entry.rank.copy > 0 && source.rank == StreamRank { copy: 0, ..entry.rank }
     }
 
     /// A step forward is a rough guess. If the last connection that runs is huge and makes up half of the step, it is taken
@@ -186,7 +202,9 @@ impl Order {
             };
             let size = huge.get(&it.handle);
             let tier = (tier, it.load.priority == Priority::Low);
-            (tier, Reverse(it.importance), !it.runs(), size, it.id, it.handle, it.load.stream)
+            let StreamRank { is_unwanted, importance, id, stream, copy } = it.rank;
+            let worth = (tier, is_unwanted, Reverse(importance));
+            (worth, !it.runs(), size, id, stream, copy, it.handle, it.load.stream)
         });
         self.entries.partition_point(|it| !is_barred(it))
     }
@@ -249,14 +267,15 @@ fn rate<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> f64 {
 
 #[cfg(test)]
 mod tests {
+    use hawser_wire::{ConnectionId, StreamId};
+
     use super::*;
 
     fn entry(index: usize, (priority, importance, rate): (Priority, i16, f64)) -> Entry {
         let (stream, place) = Default::default();
         Entry {
             handle: ConnectionHandle(index),
-            id: ConnectionId(index as u32),
-            importance,
+            rank: StreamRank::new(importance, ConnectionId(index as u32)),
             lags: false,
             is_held: false,
             is_on_trial: false,
@@ -303,6 +322,44 @@ mod tests {
         let (upload, video) = ((Priority::Low, 0, 60_000.0), (Priority::Normal, 0, 2_000.0));
         let paused = paused_after_a_lag(&[(0, upload), (0, video), (1, video), (2, video)]);
         assert_eq!(paused, [[60_000.0]; 3]);
+    }
+
+    /// Cranes 0 to 3 have two cameras each. Desk 4 has crane 3, and desk 5 has crane 2. Nobody has the important crane 0.
+    #[test]
+    fn a_host_pauses_what_no_desk_has_first_and_then_each_stream_with_its_copy() {
+        let mut order = Order::default();
+        for (handle, crane) in [0, 1, 2, 3, 3, 2].into_iter().enumerate() {
+            for stream in [0, 1].map(StreamId) {
+                let mut it = entry(crane, (Priority::Normal, i16::from(crane == 0), 2_000.0));
+                (it.handle, it.load.stream) = (ConnectionHandle(handle), stream);
+                let (is_unwanted, copy) = (crane < 2, u8::from(handle != crane));
+                it.rank = StreamRank { is_unwanted, stream: Some(stream), copy, ..it.rank };
+                order.entries.push(it);
+            }
+        }
+        let running = [0.7, 0.9, 0.9, 0.1, 1.6, 1.6, 2.0, 2.0, 4.0].map(|factor| {
+            let placed = order
+                .place(factor)
+                .map(|(it, place)| Entry { load: StreamLoad { place, ..it.load }, ..it });
+            order.entries = placed.collect();
+            order.entries.sort_by_key(|it| it.handle);
+            let running = order.entries.iter().filter(|it| it.runs());
+            String::from_iter(running.map(|it| it.handle.0.to_string()))
+        });
+        assert_eq!(
+            running,
+            [
+                "22334455",
+                "223455",
+                "2255",
+                "25",
+                "25",
+                "2255",
+                "22334455",
+                "22334455",
+                "001122334455"
+            ]
+        );
     }
 
     #[test]

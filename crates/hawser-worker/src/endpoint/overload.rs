@@ -115,18 +115,16 @@ impl Endpoint {
     fn measure_streams(&mut self) {
         for (slot, Slot { connection, lag, place, .. }) in &mut self.slots {
             *place = None;
-            let (handle, config) = (ConnectionHandle(slot), connection.config());
-            let (id, importance) = (config.id, config.importance);
+            let handle = ConnectionHandle(slot);
             let lags = self.fair_queue.is_deferred(handle)
                 && lag.note_deferral(self.clock, self.line.stall());
             let (is_held, is_on_trial) = (lag.is_held(self.clock), lag.is_on_trial(self.clock));
             let is_suspect = lag.is_suspect(self.clock);
             // A dead peer's messages are hardly sent. If they counted, a live peer would be paused in its place.
             let weight = f64::from(connection.has_peer(self.turn_began));
-            connection.measure_streams(self.clock, |mut load| {
+            connection.measure_streams(self.clock, |mut load, rank| {
                 load.rate *= weight;
-                let entry =
-                    Entry { handle, id, importance, lags, is_held, is_on_trial, is_suspect, load };
+                let entry = Entry { handle, rank, lags, is_held, is_on_trial, is_suspect, load };
                 self.order.entries.push(entry);
             });
         }
@@ -216,6 +214,27 @@ mod tests {
     use hawser_wire::Role;
 
     use super::*;
+
+    /// Its input waits for four horizons, which is far more than the flood explains.
+    #[test]
+    fn the_line_moves_beside_a_flood_that_takes_half_of_the_thread() {
+        let moves = |flood: f64| {
+            let (mut line, turn) = (Endpoint::default().line, TimeDelta::from_millis(5));
+            (1..=400).any(|count| {
+                let until = Time::default() + turn * count;
+                line.note_clock(until);
+                line.note_wait(LONGEST_HORIZON * 4);
+                line.inputs.honest += 100;
+                line.inputs.flooded_for = line.inputs.flooded_for + turn.scaled(flood);
+                line.end_turn(Worked { until, busy: turn, may_rest: false })
+                    .is_some_and(|it| it < 1.0)
+            })
+        };
+        assert!(moves(0.0) && moves(0.2));
+        hawser_testkit::known_bug("Z26", "the line stands", || {
+            assert!(moves(0.55), "the line stands")
+        });
+    }
 
     #[test]
     fn the_alarms_time_counts_once_for_a_thread_and_only_while_it_stands() {

@@ -4,8 +4,8 @@ use std::cell::Cell;
 
 use hawser_io::{Inbox, Poller};
 use hawser_proto::{
-    Connection, ConnectionEvent, ConnectionStats, Epoch, Event, Priority, Scope, StreamId, Time,
-    TimeDelta, Vitals,
+    Connection, ConnectionEvent, ConnectionStats, Epoch, Event, Priority, Scope, StreamId,
+    StreamRank, Time, TimeDelta, Vitals,
 };
 use slab::Slab;
 
@@ -47,8 +47,8 @@ pub(super) struct Stream {
     pub meter: Box<StreamMeter>,
     /// When the connection must next be told what the adapter has not handed over.
     pub settle_at: Cell<Time>,
-    /// Its adapter passes its messages on, and so follows the clock's check of them.
-    pub is_passed_on: bool,
+    /// It passes a switchboard, so its adapter ranks it, and follows the clock's check of what it receives.
+    pub is_switched: bool,
     /// The [origin](hawser_proto::Epoch::origin) of a receive stream's latest epoch, if that has one.
     pub origin: Cell<Option<u16>>,
     /// The latest epoch of a receive stream that its adapter has been told of.
@@ -72,13 +72,17 @@ impl Stream {
 
     /// Tells the connection what the adapter has not handed over. Call it after each round of polling.
     pub fn settle(&self, connection: &mut Connection, adapters: &mut Adapters, now: Time) {
-        if self.is_passed_on {
+        if self.is_switched && self.direction == Direction::Receive {
             let since = connection.unchecked_since(now, self.id);
             let adapter = &mut adapters.all[self.adapter];
             adapter.note_unchecked(self.key, since);
             adapter.onward(self.key).into_iter().for_each(|it| connection.set_onward(self.id, it));
         }
         if now >= self.settle_at.get() {
+            if self.is_switched {
+                let own = StreamRank { stream: Some(self.id), ..connection.rank() };
+                connection.set_rank(self.id, adapters.all[self.adapter].rank(self.key, own));
+            }
             self.tell_outcomes(connection, adapters, now);
             // The hand-overs of this round were later than `now`.
             self.tell_checked(connection, adapters, super::clock::quick_now());

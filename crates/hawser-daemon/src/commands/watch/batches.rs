@@ -124,4 +124,22 @@ mod tests {
         let (batches, failed) = play(1_000, |_, _| Err(io::ErrorKind::TimedOut.into()));
         assert!(batches.len() <= MAX_BATCHES && failed.len() == 1_000);
     }
+
+    /// Each try of a crane that is off takes a second. A busy machine only makes the command longer.
+    #[test]
+    fn many_cranes_that_are_off_fail_as_soon_as_a_few() {
+        let (names, one_try) =
+            (Vec::from_iter((0..6 * BATCH).map(|it| it.to_string())), Duration::from_secs(1));
+        let command = |batch: &[&str]| {
+            thread::sleep(one_try);
+            Ok(batch.iter().map(|it| failure(it, &io::ErrorKind::TimedOut.into())).collect())
+        };
+        let (began, mut failed) = (Instant::now(), 0);
+        run(&Vec::from_iter(names.iter().map(String::as_str)), command, |_| failed += 1);
+        let took = began.elapsed();
+        assert_eq!(failed, names.len());
+        hawser_testkit::known_bug("Z39", "the command took", || {
+            assert!(took < one_try * (TRIES + 1), "the command took {took:?}");
+        });
+    }
 }

@@ -2,6 +2,8 @@
 
 use hawser_wire::{Priority, StreamId, Time, TimeDelta};
 
+use crate::StreamRank;
+
 /// Most of the cost of a stream with fewer packets a second is its control packets, which a pause does not stop.
 const MIN_PAUSED_RATE: u64 = 100;
 /// A stream may be ahead of that rate by this much, and still be *slow*.
@@ -49,6 +51,8 @@ pub struct Pace {
     /// All its packets so far, and those of its last message.
     packets: u64,
     last_message: u64,
+    /// With none, it has its connection's.
+    pub rank: Option<StreamRank>,
     place: Place,
     is_paused: bool,
     rates: Rates,
