@@ -8,7 +8,7 @@ Status: fixed in part
 
 **Fix, in part.** The cranes that the console hears go first, so none of them waits for a batch of dead ones.
 
-**Left.** The command itself still ends 0.6 s later for each 16 that are off, and needs 3 s to fail in an outage. An idle crane that has just died counts as heard. There was no time for those, and no test shows them.
+**Left.** The command itself still ends 0.6 s later for each 16 that are off, and needs 3 s to fail in an outage. An idle crane that has just died counts as heard. There was no time for those. `many_cranes_that_are_off_fail_as_soon_as_a_few` is an expected failure for the 0.6 s, and no test shows the others.
 
 **Test.** `cranes_that_are_not_heard_come_last`. No take was timed.
 
