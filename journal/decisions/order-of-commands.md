@@ -45,3 +45,4 @@ Now `handover::Order` decides at a console whether a command may start, and pass
 A wrong guess: that a release which has waited for a paused host may count from the last look at the listener. An assignment from just before the pause then beat it, which an existing test showed.
 
 Another: that a later term shows a later take. A console that is cut off also misses the takes before its release ([VH1](../bugs/fixed/VH1-earlier-take-ends-a-later-release.md)), so a crane that waits no longer ends a release at its console.
+That left the crane to other consoles ([VH1b](../bugs/fixed/VH1b-other-console-undoes-a-later-release.md)). The order is known only if the console has had the release confirmed, or the crane remembers its id. Otherwise the release stops a waiting crane.

@@ -10,6 +10,6 @@ Found by the third outside test of the core (a model).
 
 **Fix.** [The crane judges](../../decisions/order-of-commands.md#one-owner-at-each-end), by the term that the release carries. It keeps a term that it has only heard apart from that of its last take, and does not save it. The release of a waiting crane begins a term, which the Wait tells.
 
-**Cost.** It needs an upgraded crane. One of c538f867 obeys any release that is repeated.
+**Cost.** It needs an upgraded crane. One of c538f867 obeys any release that is repeated. Where the order is not known, [the release wins](VH1b-other-console-undoes-a-later-release.md).
 
 **Tests.** `a_release_that_another_consoles_take_has_ended_keeps_no_booted_crane_waiting`, and in virtual time `a_release_that_another_consoles_take_has_ended_does_not_stop_the_crane_after_a_boot`. Both failed before the fix.

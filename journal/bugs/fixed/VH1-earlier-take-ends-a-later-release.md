@@ -9,7 +9,7 @@ Found by an outside test of recent fixes, on real processes.
 **Cause.** The crane counts any term that the console has not heard as a take after the release, and the console dropped its release on that word.
 
 **Fix.** A Wait ends no release. If it says `ended`, the console keeps the release in its old term, so it does not ask for the crane, and does not stop it either.
-Another console's `take_waiting` still gets the crane: [VH1b](../open/VH1b-other-console-undoes-a-later-release.md).
+Another console's `take_waiting` still got the crane: [VH1b](VH1b-other-console-undoes-a-later-release.md).
 
 **Cost.** If the take did follow the release, and the crane boots before that console has heard of it, that console needs a take.
 

@@ -11,7 +11,9 @@ use hawser_daemon::log::Event;
 use hawser_daemon::monitor::{Cranes, Target};
 use hawser_testkit::{TIMEOUT, eventually, skip};
 use nix::sched::{CloneFlags, unshare};
+use rustix::process::Signal;
 
+use crate::api::pause;
 use crate::fixture::{Fixture, Program, Service, output};
 use crate::handover::{
     expect_named, expect_waiting, guides_files, next_alarm, next_named, start_guides,
@@ -330,6 +332,27 @@ fn a_release_that_another_consoles_take_has_ended_keeps_no_booted_crane_waiting(
     fixture.edit("north.toml", "id = 17", "id = 17\ntake_waiting = true");
     let _north = start(&fixture, ["north"]);
     expect_named(&crane, Some("north"));
+}
+
+#[test]
+fn a_saved_release_that_was_not_confirmed_stops_a_booted_crane_in_spite_of_an_earlier_take() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, [crane, north, south]) = start_guides(&["takeover_after"]);
+    fixture.run(&command("take", &south));
+    pause(&south);
+    eventually("north has it", || {
+        fixture.command(&command("take", &north)).output().unwrap().status.success()
+    });
+    drop((crane, north));
+    south.signal(Signal::CONT);
+    fixture.refuses(&command("release", &south), &["not confirmed"]);
+    wait_for_files(&fixture, "south.state", "released", 1);
+    drop(south);
+    fixture.boot();
+    let [_crane, south] = start(&fixture, ["crane", "south"]);
+    next_alarm(&south, Fault::ControllerUnknown);
+    fixture.edit("north.toml", "id = 17", "id = 17\ntake_waiting = true");
+    expect_waiting(&start(&fixture, ["north"])[0]);
 }
 
 #[test]

@@ -60,8 +60,10 @@ pub struct Given {
 pub struct KeptRelease {
     /// Its name at the crane.
     pub id: ReleaseId,
-    /// Only a take that came after the release can have begun a later term. There is none until the crane has been heard.
+    /// The last term that its console has heard of. There is none until the crane has been heard.
     pub term: Term,
+    /// The crane has obeyed it by that term, so a later term shows a later take. Otherwise that take may have come first.
+    pub is_confirmed: bool,
 }
 
 impl From<Time> for Given {
@@ -121,6 +123,10 @@ impl Order {
 
     pub(crate) fn keep_release(&mut self, release: KeptRelease) {
         self.release = release;
+    }
+
+    pub(crate) fn confirm_release(&mut self) {
+        self.release.is_confirmed = true;
     }
 
     /// The release that it repeats, if the crane has been `heard` in this term.

@@ -33,7 +33,7 @@ pub struct ControlRecord {
     pub awaits_upgrade: bool,
     /// The keep-alive interval that the controller was last told. If it is idle, it misses the crane only after that.
     pub keep_alive: TimeDelta,
-    /// At a crane, the last release that came with no term. At a console, the one that it repeats.
+    /// At a crane, the last release that came with no term, or else the last that stopped it. At a console, the one that it repeats.
     pub release: ReleaseId,
 }
 

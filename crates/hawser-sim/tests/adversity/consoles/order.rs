@@ -284,3 +284,34 @@ fn open_bug_a_release_undoes_a_take_with_no_answer_if_the_console_restarts() {
     port.run(2 * SECOND);
     assert_eq!(port.controller_at(CRANE), Some(A), "the release has undone the take");
 }
+
+#[test]
+fn another_console_gets_a_booted_crane_only_if_a_take_is_known_to_have_followed_the_release() {
+    for release_is_last in [true, false] {
+        let mut port = Port::open(lossless(1), 3, None);
+        assert_eq!(port.take(B), Ok(()));
+        port.run(SECOND);
+        if !release_is_last {
+            assert_eq!(port.release(B), Ok(()));
+        }
+        port.partition(B, CUT);
+        port.run(SECOND);
+        // The crane then no longer knows the id of any release of B's.
+        assert_eq!(port.take(C), Ok(()));
+        assert_eq!(port.release(C), Ok(()));
+        assert_eq!(port.take(C), Ok(()));
+        port.run(SECOND);
+        if release_is_last {
+            assert_eq!(port.release(B), Err(HandoverError::NoAnswer));
+        }
+        port.change_end(A, Change::Kill);
+        port.boot();
+        port.run(SECOND);
+        port.partition(B, WHOLE);
+        port.run(2 * SECOND);
+        port.ends[A].config.handover = Some(Handover { take_waiting: true, ..Handover::default() });
+        port.start(A);
+        port.run(2 * SECOND);
+        port.expect_controller((!release_is_last).then_some(A));
+    }
+}

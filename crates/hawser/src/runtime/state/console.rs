@@ -4,15 +4,17 @@
 //!
 //! | standing | the release | after a start, the console |
 //! | --- | --- | --- |
-//! | `Stopped` | was given before the crane was heard | gives it again, unless the crane knows its id and has obeyed a take since |
-//! | `Released` | was given by the line's term | gives it again, unless the crane has obeyed a take in a later term |
+//! | `Stopped` | is not confirmed | gives it again, unless the crane has obeyed it and then a take, or has a controller in a later term |
+//! | `Released` | was obeyed by the line's term | gives it again, unless the crane has obeyed a take in a later term |
 //! | `Untaken` | has ended, or there was none | does as its settings say |
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use hawser_proto::{Connection, ControlRecord, CraneControl, KeptRelease, Standing, Term};
+use hawser_proto::{
+    Connection, ControlRecord, CraneControl, KeptRelease, ReleaseId, Standing, Term,
+};
 use parking_lot::Mutex;
 
 use super::file::{self, StateFile};
@@ -91,8 +93,9 @@ impl ConsoleState {
         connection.restore_control_record(ControlRecord { generations, ..record });
         let ControlRecord { standing, term, release: id, .. } = self.kept;
         if standing.forbids() {
-            let term = if standing == Standing::Released { term } else { Term::NONE };
-            connection.repeat_release(KeptRelease { id, term });
+            let term = if has_term(self.kept) { term } else { Term::NONE };
+            let is_confirmed = standing == Standing::Released;
+            connection.repeat_release(KeptRelease { id, term, is_confirmed });
         }
     }
 
@@ -144,10 +147,10 @@ impl ConsoleState {
                 CraneControl::Unknown => return self.kept.standing,
                 _ => return Standing::Untaken,
             }
-            connection.repeat_release(KeptRelease::default());
+            connection.repeat_release(KeptRelease { is_confirmed: true, ..KeptRelease::default() });
         }
-        let has_term = connection.kept_release().is_some_and(|it| it.term != Term::NONE);
-        if has_term { Standing::Released } else { Standing::Stopped }
+        let is_confirmed = connection.kept_release().is_some_and(|it| it.is_confirmed);
+        if is_confirmed { Standing::Released } else { Standing::Stopped }
     }
 
     fn save(&mut self) {
@@ -165,6 +168,11 @@ impl ConsoleState {
         let failures = self.traces.iter().filter(|it| it.write(&line).is_err()).count();
         self.retry = Retry::unless(failures == 0);
     }
+}
+
+/// Whether the term of a record with a release is that release's. One that was given before the crane was heard has none.
+fn has_term(ControlRecord { standing, release, .. }: ControlRecord) -> bool {
+    standing == Standing::Released || (release != ReleaseId::default() && !release.is_to_save())
 }
 
 /// A higher generation stands for a new host. Others may have taken the crane since this one had it.
@@ -196,8 +204,7 @@ fn release_of_lower_generation(peer: &PeerSettings, list: &List) -> Option<Contr
     let (generation, record) =
         (0..peer.config.generation).rev().take(LOOK_BACK).find_map(of_generation)?;
     let is_last = generation + 1 == peer.config.generation;
-    (record.standing == Standing::Released || (is_last && record.standing.forbids()))
-        .then_some(record)
+    (record.standing.forbids() && (is_last || has_term(record))).then_some(record)
 }
 
 /// After a downgrade, this file of version 1 would grant control that is out of date.
