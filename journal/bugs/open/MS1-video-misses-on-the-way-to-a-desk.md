@@ -22,3 +22,5 @@ The microwave's copies then reach the desk at ages of 51 to 54 ms. The two clock
 **The old lead cannot work.** It was to plan as if 5G were alone. With 18 ms for its repairs, a fifth of its losses are in fades that last longer, which is about 1%.
 
 **Test.** [Its script](../../../tests/open-bugs/misses/ms1-video-misses-on-the-way-to-a-desk.py) is expected to fail. [The README](../../../README.md#known-issues) lists it.
+
+**CI** found that holding back the repairs of every path with a short window cost `open/U3-long-cut-with-no-claim` 0.3% on each seed, which broke its ceiling. The path with the most time now keeps its repairs.

@@ -132,7 +132,11 @@ impl<'a> Planner<'a> {
             let load @ &Load { sources, is_short, fast_reports, .. } = &loads[index];
             let protection = Protection::choose(self, &loads, path, filler_window);
             let is_planned = !self.only_copies();
-            let is_tight = is_planned && (path.is_tight() || path.is_barely_in_time());
+            // The repairs of the path with the most time cannot be left to another.
+            let has_more_time =
+                |it: &PathEstimate| it.is_active() && it.window.duration > path.window.duration;
+            let gives_way = path.is_barely_in_time() && self.paths.iter().any(has_more_time);
+            let is_tight = is_planned && (path.is_tight() || gives_way);
             allocations[index] = Allocation {
                 sources,
                 fast_reports,
