@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 pub struct PathConfig {
     /// The most that this connection may send on this end's hop.
     pub rate: Rate,
-    /// Nobody has given that rate, so the link may well have far less.
+    /// That rate is only a default or a token's limit, so the link may well have far less.
     pub is_rate_assumed: bool,
     /// The MTU of this end's hop, within `MTU_RANGE`.
     pub mtu: u16,

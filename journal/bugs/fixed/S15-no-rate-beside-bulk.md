@@ -31,3 +31,5 @@ Of the 79 such runs among the swarm's first 4,000, 14 failed before, and 3 with 
 **Its cost.** Such an upload needs a round trip for each step of 30%. In seed 596 it delivers about a tenth less in its first 2.5 s. A `rate` that is given and too high gets no slow start.
 
 **Its tests.** `found/S15-no-rate-beside-bulk-seed-596.toml` was the expected failure, and passed on 100 seeds with the first form. The swarm draws the combination again.
+
+**The second reading** found that the simulator started slowly on relayed paths too, and the real ends did not. They do now: a token's rate is a limit, and says nothing of the link. That was not played on real processes.

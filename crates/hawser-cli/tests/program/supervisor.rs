@@ -203,7 +203,7 @@ fn a_services_whole_life_needs_nothing_that_its_unit_forbids() {
         service.stop(Signal::TERM);
     }
 
-    for (_, name) in kinds {
+    for (kind, name) in kinds {
         eventually("the trace is whole", || network.fixture.read(name).contains("exit_group("));
         let trace = network.fixture.read(name);
         // Each line is a thread's id and then a call, a signal, or the rest of an earlier call.
@@ -214,7 +214,7 @@ fn a_services_whole_life_needs_nothing_that_its_unit_forbids() {
             assert!(call != "socket" || families.iter().any(is_allowed), "{name}: {arguments}");
             let is_incident = arguments.contains(&format!("/{name}.state/incidents/"));
             // Under the unit, that file is in its `RuntimeDirectory`.
-            let is_of_notes = arguments.contains("\"/dev/shm/hawser-notes-");
+            let is_of_notes = kind == "endpoint" && arguments.contains("\"/dev/shm/hawser-notes-");
             let may_write = (is_incident && setting("StateDirectory=").next().is_some())
                 || (is_of_notes && setting("RuntimeDirectory=").next().is_some());
             assert!(

@@ -46,7 +46,7 @@ impl<H: Host> Resolver<'_, H> {
         Ok((
             PathConfig {
                 rate,
-                is_rate_assumed: path.rate.is_none() && !has_token_rate,
+                is_rate_assumed: path.rate.is_none(),
                 mtu,
                 min_delay,
                 min_delay_back,
