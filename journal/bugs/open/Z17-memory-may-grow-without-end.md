@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** Each call to a worker made a channel of `std`, which is aligned to cache lines. heaptrack showed no leak, and only the heaps of the two threads that make such calls grew. So it is fragmentation in glibc 2.36.
 
-**Fix.** The answers go through the crate `oneshot`. In 104 s an idle relay grew by 484 KiB before, and by 24 KiB with it.
+**Fix.** The answers go through the crate `oneshot`. In 104 s an idle relay grew by 484 KiB before, and by 24 KiB with it. From the seventh minute to the fifteenth it did not grow at all.
 
 **What failed.** A test of 20,000 calls in a loop passed without the fix, since it takes other allocations between them.
 
@@ -16,4 +16,4 @@ Status: open
 
 **Test.** `an_idle_relay_does_not_keep_growing`. The same measurement by hand had a rise in all 13 steps of the old program.
 
-**Still open.** The soak has not been repeated, so the centre's growth is not shown to have had the same cause.
+**Still open.** The soak has not been repeated, so the centre's growth is not shown to have had the same cause. An endpoint with no peer still grew by 80 KiB in 14 minutes.
