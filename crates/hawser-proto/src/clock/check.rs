@@ -44,6 +44,9 @@ pub struct Check {
     by_wall: Offset,
     /// Oldest first.
     doubts: VecDeque<Doubt>,
+    /// The newest echo's doubt, if it was corrected and lowered no bound. It is in the brackets of the deliveries since
+    /// then too, so it returns with the next echo.
+    standing: Option<Doubt>,
     /// Until this time, no short echo is forgiven.
     strict_until: Time,
     /// The path whose samples last [shifted](super::shift), and when.
@@ -53,6 +56,8 @@ pub struct Check {
     ticks_unheard: u32,
     has_new_answer: bool,
     due: VecDeque<Correction>,
+    /// The bounds that corrected doubts leave for the messages that still wait, each with the last stamp that it is for.
+    limits: Vec<(Bound, Time)>,
 }
 
 /// A sample that is short of a bound which was in use.
@@ -65,6 +70,8 @@ struct Doubt {
     /// It is in the brackets of the messages that were handed over after the first time, and sent before the second.
     since: Time,
     until: Time,
+    /// The second by the sender's clock.
+    last_stamp: Time,
     /// The highest bound that they used, less what has been corrected.
     used: Offset,
     /// The sample's lower bound, with what has been forgiven.
@@ -97,6 +104,11 @@ impl Doubt {
 
     fn correction(&self) -> Correction {
         Correction { since: self.since, until: self.until, by: duration(self.shortfall()) }
+    }
+
+    /// What is left of the bound after a correction by `fall`, and for which stamps.
+    fn limit(&self, fall: Offset) -> (Bound, Time) {
+        (Bound { offset: self.proven.max(self.used - fall), at: self.sample.left }, self.last_stamp)
     }
 
     /// The wider the jitter, the fewer echoes are lucky enough to explain the last of a shortfall. So that waits twice as long.
@@ -140,12 +152,14 @@ impl Check {
             uses: VecDeque::new(),
             by_wall: -UNBOUNDED,
             doubts: VecDeque::new(),
+            standing: None,
             strict_until: Time::default(),
             shifted: None,
             silent_at: Time::default(),
             ticks_unheard: 0,
             has_new_answer: false,
             due: VecDeque::new(),
+            limits: Vec::new(),
         }
     }
 
@@ -266,8 +280,14 @@ impl Check {
             }
         }
         if answer.left >= self.unanswered_since + SLOT && !self.uses.is_empty() {
+            if let Some(it) = self.standing.take()
+                && let Some(used) = self.used_since(it.since)
+            {
+                self.doubts.push_back(Doubt { used, expires_at: now + PATIENCE, ..it });
+            }
             for it in self.doubts.iter_mut().filter(|it| it.sample.left < answer.left) {
                 it.until = it.until.min(local_time(now, answer.arrived, it.used).max(answer.left));
+                it.last_stamp = it.last_stamp.min(answer.arrived);
             }
             self.judge(now, answer, self.excuse(now), jitter);
             self.unanswered_since = answer.left;
@@ -299,6 +319,7 @@ impl Check {
                     jitter,
                     since,
                     until,
+                    last_stamp: END_OF_TIME,
                     used,
                     proven,
                     expires_at,
@@ -360,6 +381,8 @@ impl Check {
                 since = until + TimeDelta::from_nanos(1);
             }
         };
+        let mut newest = oldest;
+        self.limits.push(oldest.limit(fall));
         for it in &mut self.doubts {
             if it.since > covered || it.forgive(&self.samples) {
                 break;
@@ -369,12 +392,17 @@ impl Check {
                 correct_until(until, fall);
                 fall = it.shortfall();
             }
+            newest = *it;
+            self.limits.push(it.limit(fall));
             (it.used, until) = (it.used - fall, until.max(it.until));
             covered = covered.max(it.sample.left);
         }
         correct_until(until, fall);
         if covered >= self.unanswered_since {
             self.uses.iter_mut().for_each(|it| it.offset -= fall);
+            if oldest.echoes < ENOUGH_ECHOES {
+                self.standing = Some(Doubt { since: now, until: END_OF_TIME, ..newest });
+            }
         }
         self.doubts.retain(|it| it.shortfall() > TOLERANCE);
         Some(oldest)
@@ -396,6 +424,7 @@ impl Check {
         self.named_until = Time::default();
         self.correct_all(now);
         self.uses.clear();
+        self.standing = None;
     }
 
     fn correct_all(&mut self, now: Time) {
@@ -425,6 +454,10 @@ impl Check {
 
     pub fn correct(&mut self, correction: Correction) {
         self.due.push_back(correction);
+    }
+
+    pub fn take_limits(&mut self) -> Vec<(Bound, Time)> {
+        std::mem::take(&mut self.limits)
     }
 
     pub fn take_correction(&mut self) -> Option<Correction> {

@@ -36,6 +36,22 @@ impl History {
             return;
         }
         self.0.push_back(Step { until, bound: old });
+        self.merge(now, until);
+    }
+
+    /// No message that was stamped up to `until` gets more than this bound, which is below the present one.
+    pub fn limit(&mut self, now: Time, bound: Bound, until: Time) {
+        let is_lower = |it: Bound| it.as_lower(now) < bound.as_lower(now);
+        if self.bound_for(until).is_some_and(is_lower) {
+            return;
+        }
+        self.0.retain(|it| it.until > until || is_lower(it.bound));
+        self.0.insert(self.0.partition_point(|it| it.until < until), Step { until, bound });
+        self.merge(now, self.0.back().map_or(until, |it| it.until));
+    }
+
+    /// Makes room, given the last stamp that has a step.
+    fn merge(&mut self, now: Time, until: Time) {
         if self.0.len() > MAX_STEPS {
             // A merge makes a step's messages look older. That matters least where they are old already.
             let harm = |index: usize| {

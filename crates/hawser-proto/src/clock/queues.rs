@@ -25,6 +25,8 @@ const FEWEST_SAMPLES: usize = 8;
 const EARLIER: usize = 3;
 /// Jitter of up to this much has no long tail. Above it, `congestion/jitter-spells` needs twice the range.
 const CALM: Offset = 2 * TOLERANCE;
+/// A step of the heartbeats is so many times their range. With two, `edge/jitter-spells` has some by chance.
+const CLEAR_STEP: Offset = 3;
 
 /// What an echo shows.
 #[derive(Clone, Copy, Debug)]
@@ -188,13 +190,15 @@ impl RecentSamples {
             let dip = Dip { upper, ..dip };
             let last_good = self.earlier(short, (by_later - short.lower) / 2).next();
             let spread = last_good.map_or(0, |it| path.spread_before(*it));
+            let step = self.mirrored_step(path, short, by_later - short.lower, jitter);
             // Much jitter comes in spells, which the last heartbeats show sooner than the mean does.
             let jitter = jitter.max(2 * (jitter + spread - CALM));
             // A pause during a queue lowers both bounds from where the queue had put them.
             let fall_from =
                 |it: &Answer| Some((path.level(*it, dip)? - upper).min(it.lower - short.lower));
             let fall = self.earlier(short, jitter + TOLERANCE).filter_map(fall_from).min();
-            let most = by_later.min(wanted - fall.filter(|&it| it > jitter).unwrap_or(0)).max(best);
+            let fall = fall.filter(|&it| it > jitter).max(step);
+            let most = by_later.min(wanted - fall.unwrap_or(0)).max(best);
             // The nearest may be in a lesser queue themselves.
             let gain = most - short.lower;
             let earlier =
@@ -222,6 +226,26 @@ impl RecentSamples {
             (best, from) = (best.max(dip.lower_by(answer, highest)), from.max(last));
         }
         best
+    }
+
+    /// The echoes around this one are short `by` so much. How far did the heartbeats step with them, where that began or
+    /// ended? A pause does that, so it counts even if they are as low at good echoes further away, outside a queue.
+    fn mirrored_step(
+        &self,
+        path: &Heartbeats,
+        short: Answer,
+        by: Offset,
+        jitter: Offset,
+    ) -> Option<Offset> {
+        let all = &self.answers;
+        let own = all.partition_point(|it| it.left < short.left);
+        let is_good = |index: &usize| all[*index].lower - short.lower >= by / 2;
+        let began = (0..own).rfind(is_good).map(|it| (it, it + 1));
+        let ended = (own + 1..all.len()).find(is_good).map(|it| (it, it - 1));
+        let edges = began.into_iter().chain(ended);
+        let steps =
+            edges.filter_map(|(good, short)| path.step(all[good], *all.get(short)?, jitter));
+        steps.filter(|&it| it.max(by) < 2 * it.min(by) + TOLERANCE).max().map(|it| it.min(by))
     }
 
     /// The last few answers before this one that were higher `by` at least so much.
@@ -283,6 +307,20 @@ impl Heartbeats {
         let before = self.least(first.saturating_sub(1), first);
         // After a later answer, this end may have paused again.
         Some(if answer.left < dip.at { before } else { before.max(self.least(last, last + 1)) })
+    }
+
+    /// By how much they are higher at a good answer than at the short one next to it, if that is clearly no jitter.
+    fn step(&self, good: Answer, short: Answer, jitter: Offset) -> Option<Offset> {
+        let [first, last] = self.around(short)?;
+        let dip = Dip { at: short.left, upper: self.least(first, last), luck: 0 };
+        // A spell of jitter shows in the heartbeats of the dip sooner than in the mean.
+        let highest = if good.left < short.left {
+            self.0.range(first + 1..).take(BEFORE).map(Heartbeat::upper).max()?
+        } else {
+            self.0.range(..=first).rev().take(BEFORE).map(Heartbeat::upper).max()?
+        };
+        let range = jitter.max(highest - dip.upper);
+        Some(self.level(good, dip)? - dip.upper).filter(|&it| it > CLEAR_STEP * range + TOLERANCE)
     }
 
     /// The best of these answers, each less the fall of the heartbeats from around it to the `dip`, and less the drift.

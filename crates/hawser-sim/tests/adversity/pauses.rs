@@ -749,3 +749,58 @@ fn a_false_min_delay_that_one_quick_report_exposes_is_dropped() {
     let alarms = alarms_after_a_quick_moment(20.0, 0.0);
     assert_eq!(alarms, [Alarm::MinDelayContradicted { path: FIBRE }]);
 }
+
+#[test]
+fn pauses_in_turn_inside_a_forward_queue_make_nothing_silently_late() {
+    let mut silent = Vec::new();
+    for (seed, after) in (0..).zip((50..230).step_by(20)) {
+        for (queue, millis) in [(44.0, 15), (30.0, 8)] {
+            let queues = [(4_000, queue, 0.0), (4_750 + after, 0.0, 0.0)];
+            let mut rig = steady(queueing(Setup::one_clean_path(seed), &queues), [25; 2]);
+            rig.run((4_000 + after) * MS - rig.now());
+            for (end, awake) in [(CRANE, 400 * MS), (CONSOLE, 3 * SECOND)] {
+                pause(&mut rig, end, millis * MS);
+                rig.run(awake);
+            }
+            silent.extend(Some((after, millis, silently_late(&rig))).filter(|it| it.2 > 0));
+        }
+    }
+    assert_eq!(silent, []);
+}
+
+/// Messages are held for 990 ms of 1 s. The receiver hides 45 ms as the route grows, and the sender so much later.
+fn silently_late_of_those_held(seed: u64, apart: Nanos, cuts_way_back: bool) -> usize {
+    let mut setup = queueing(Setup::one_clean_path(seed), &[(4_000, 50.0, 0.0)]).streams(1, 100);
+    setup.scenario.paths[FIBRE].far.delay_ms = Some(23.0);
+    setup.scenario.deadline_ms = 1_000.0;
+    if cuts_way_back {
+        let path = setup.scenario.paths[FIBRE].name.clone();
+        let action = Action::Cut { path, hop: Hop::Far, direction: CutDirection::Back };
+        setup.scenario.faults.push(Fault { action, at_s: 4.2, for_s: Some(2.0), every_s: None });
+    }
+    let mut rig = setup.build();
+    rig.ends[CRANE].config.paths[FIBRE].min_delay_back = TimeDelta::from_millis(25);
+    rig.ends[CRANE].set_delivery(Delivery::Steady(TimeDelta::from_millis(990)));
+    let mut rig = open(rig);
+    rig.run(4_025 * MS - rig.now());
+    for (end, awake) in [(CRANE, apart), (CONSOLE, 5 * SECOND)] {
+        pause(&mut rig, end, 45 * MS);
+        rig.run(awake);
+    }
+    let is_late = |it: &&SentMessage| it.delivered_at.is_some_and(|at| at - it.at > SECOND);
+    let late = Vec::from_iter(rig.history().messages.iter().filter(is_late));
+    assert!(!late.is_empty(), "the pause had no effect");
+    late.iter().filter(|it| !it.is_named_late).count()
+}
+
+#[test]
+fn messages_that_are_still_held_when_a_pause_is_corrected_are_not_silently_late() {
+    let silent = [300, 500, 700].map(|apart| silently_late_of_those_held(apart, apart * MS, false));
+    assert_eq!(silent, [0; 3]);
+}
+
+#[test]
+fn the_last_echo_before_a_cut_of_the_way_back_counts_until_the_next() {
+    let silent = [1_000, 1_600].map(|apart| silently_late_of_those_held(apart, apart * MS, true));
+    assert_eq!(silent, [0; 2]);
+}

@@ -219,12 +219,7 @@ fn short_pauses_in_turn_on_a_route_that_has_just_grown_do_not_cover_each_other()
 
 #[test]
 fn pauses_in_turn_that_are_as_long_as_a_route_has_just_grown_do_not_cover_each_other() {
-    let day = in_turn(8_003_953);
-    let rig = day.play();
-    let silent = late(&rig).filter(|it| !it.is_named_late).count();
-    assert!(silent <= 60, "{silent} messages, which is worse than the open bug");
-    let fault = day.fault(&rig);
-    hawser_testkit::known_bug("N18", "silently late", || assert_eq!(fault, None));
+    expect_nothing_silently_late([in_turn(8_003_953)]);
 }
 
 /// Sweeps for a change of the clock's check. `HAWSER_DAYS` gives the first seed and their number.
