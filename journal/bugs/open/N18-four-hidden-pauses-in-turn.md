@@ -25,12 +25,12 @@ The samples showed those plainly, so they were faults, and [the means now find t
 **Still open.** Such pauses can stay unseen, mostly if the way forward has grown in the last 0.8 s: on seeds 3,002,623 and 3,017,237, 56 messages are up to 1 ms late. The means do not count there, since a spell of jitter that ends moves them alike.
 Letting them count far above the recent floor made `edge/jitter-spells` miss more, so it was not kept. That is a choice, and no proof.
 
-Fresh days with the final check, from seed 8,000,000, have five more with a silence. They were not traced, so they are not shown to have a harmless twin.
-The old check leaves as many on four of them. **It names all of seed 8,003,953,** so that one can be mended. Its test is expected to fail: `pauses_in_turn_that_are_as_long_as_a_route_has_just_grown_…`.
+Fresh days with the final check, from seed 8,000,000, have four more with a silence. They were not traced, so they are not shown to have a harmless twin.
+The old check leaves as many on them. A fifth, seed 8,003,953, was mended with [VJ1](../fixed/VJ1-pauses-in-turn-inside-a-forward-queue.md). The table is from before that.
 
 | days | seed: messages, and how late |
 | --- | --- |
-| 6,000 with pauses in turn | 8,001,470: 4, by 0.8 ms. 8,005,491: 6, by 0.2 ms. 8,003,953: 49, by 5.3 ms, where the only route grew by 6.7 ms just before a pause of 7.4 ms |
+| 6,000 with pauses in turn | 8,001,470: 4, by 0.8 ms. 8,005,491: 6, by 0.2 ms |
 | 1,500 with any pauses | 8,001,181: 1, by 0.06 ms. 8,001,232: 28, by 0.3 ms |
 
 **Tests.** All of `random_pauses.rs`. `short_pauses_in_turn_on_a_route_that_has_just_grown_do_not_cover_each_other` is expected to fail. The sweeps excuse nothing, so they fail on such a day and print it.
