@@ -1,20 +1,19 @@
 # Status
 
-This is 0.3.0. **It is not ready for a port: hidden pauses can leave messages silently late.** [94 bugs are open](bugs/open), some of them twice under different ids. 10 [cannot be mended](bugs/limits), and 448 are fixed, some in part.
+This is 0.3.0, and its wire is frozen. **It is not ready for a port: hidden pauses can leave messages silently late.** [81 bugs are open](bugs/open), some of them twice under different ids. 15 [cannot be mended](bugs/limits), and 523 are fixed, some in part.
 [The README](../README.md#known-issues) lists the open ones and those rests, worst first.
 
 ## Next
 
-1. The clock. A new check is on the branch `clocks`, and not on main. It leaves 18 messages silently late where the old one leaves 30, and those are not traced. It fails its own new ceiling for N20, and `edge/jitter-spells` failed in a build that had it. Applications are not yet told how far deliveries are checked.
-2. The regressions since c538f867: VF3, RC4 and VG8. `fleet status` now fails while a removed host runs, even a stolen one, which stops J5's first script. RG1's missed in 1 start of 20 beside the whole CI; that is not traced.
-3. A2. Its script has never held, nor has its control on a busy machine. Moving is still on by default: play it on idle cores, and switch moving off if it fails.
-4. Fixes that wait on branches: Q14 on `watch-q14`, and S21 and part of K13 on `video`.
-5. MS1, the rest of overload, and most of the scheduler's open bugs. O2, T12, N1 and T30 lack their safe defaults, and O8 has designs only on paper.
-6. Causes that remain: the switchboard has only patches, with `is_heard` and `has_broken`. The order of commands is kept in three places.
-7. Tests. Most Z bugs, VG10, S27 and the rests have no expected failure. Many new tests were not seen to fail first; each bug's file says which were. RC6 can rarely fail a test of backups, so fix it first. The random test of fleets stops at RS1 on seed 3, and that of outcomes reads around LE1. The test of 48 lines paces its load, and [others are still loose](decisions/seeds.md#closing-the-gaps). The survey's `ten_sites_…` is still ignored.
-8. No outside test has tried the fixes of VF and VG, the forwarding out of order, or the moves. Mixed versions have not been played since that forwarding. `desks-whole-port`, `--timed` and `compare-scenarios` have not run on this code.
+1. No outside test has tried the fixes of VH, VI, VJ, LD3 to LD5, TA7, A6 and Z41, nor the switchboard's sessions. About two of three finds in earlier fixes were regressions.
+2. Open regressions: VJ3 and VH5. The clock's rests: N18, CL1, N21, N22, Z10 and Z23.
+3. Wrong answers with a fix left to try: VI3, TA12, VH3, LD4, TC10, VH9, VG10, and O2 for servers on other hosts.
+4. A6 for libraries and rings, MS1, Z19, and most of the bugs of overload and of the scheduler, which had no time. Moves between threads are off by default (A2).
+5. Review the limits that rest on a premise: Z6, Z15, Z20, and the rests of J7 and DA3.
+6. Tests. Many Z bugs and rests have no expected failure, and many new tests were not seen to fail first; each bug's file says so. The random test of fleets stops at RS1 on seed 3. That of outcomes has no desks, C, Python or GStreamer. The test of 48 lines paces its load, and [others are still loose](decisions/seeds.md#closing-the-gaps). The survey's test of rates on real processes is still ignored. [The last second reading](reviews/tests-changed-with-the-clock.md) has more doubts.
+7. Not run on this code: 30,000 fresh seeds, the port days, `compare-scenarios`, `desks-whole-port`, `--timed`, and a second [soak](runs/soak-of-an-hour.md). Promises that no real process plays still lack their tests, and the dropped ones are not all restored.
 
-The fixes since c538f867 [cost 6% more processor time](runs/cost-of-the-fixes.md). The figures below are of 9c558a2c.
+The fixes since c538f867 [cost 4 to 6% more processor time](runs/cost-of-the-fixes.md). The figures below are of 9c558a2c.
 
 ## The bars
 
@@ -64,4 +63,6 @@ So a core carries 16 cranes in place of 13.7, where the goal was 27. The rooflin
 
 `stalls_that_overload_a_receiver_do_not…` and `a_relay_keeps_its_bars` are near their limits. `adversity video::` passes by one frame.
 `endpoints_hold_many_peers…` and `peers_on_different_threads_share_a_port…` each failed once at a load of over 100.
-So did `four_thousand_peers…` and `a_full_ring_keeps_its_messages…`. `incidents::random` needs quiet cores, and the delay in O5's test is 5 or 10 ms by seed.
+So did `four_thousand_peers…` and `a_full_ring_keeps_its_messages…`. `incidents::random` needs quiet cores.
+`a_hostile_receiver_does_not_stop_a_neighbour…` missed 60% once, at a load of 200 and with half its usual processor time. Three runs by hand missed nothing, and no other cause was found.
+`open/U3-long-cut-with-no-claim` and `repairs_leave_the_time_…` are very near their limits.

@@ -12,3 +12,5 @@
 
 So a message takes 6% more processor time. Which fixes take it was not traced. That load fills the machine, and the misses' ranges overlap, but their median is three times as high.
 Messages of several packets are not in these runs: see [MS3](../bugs/fixed/MS3-packets-of-1400-bytes-miss.md).
+
+eb20830f, with the new check of the clock, was measured in the same way on another day. A message took 34.0, 34.2 and 34.3 µs, against 32.5, 33.0 and 33.6. It missed 2.5, 4.4 and 7.8%, against 1.8, 3.4 and 8.7%.
