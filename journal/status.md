@@ -1,13 +1,13 @@
 # Status
 
-This is 0.3.0, and its wire is frozen. **It is not ready for a port: hidden pauses can leave messages silently late.** [81 bugs are open](bugs/open), some of them twice under different ids. 15 [cannot be mended](bugs/limits), and 523 are fixed, some in part.
+This is 0.3.0, and its wire is frozen. **It is not ready for a port: hidden pauses can leave messages silently late.** [84 bugs are open](bugs/open), some of them twice under different ids. 15 [cannot be mended](bugs/limits), and 523 are fixed, some in part.
 [The README](../README.md#known-issues) lists the open ones and those rests, worst first.
 
 ## Next
 
-1. No outside test has tried the fixes of VH, VI, VJ, LD3 to LD5, TA7, A6 and Z41, nor the switchboard's sessions. About two of three finds in earlier fixes were regressions.
+1. No outside test has tried the fixes of VJ1, VJ2, TA7, A6, Z41, VH4, VH6 and most of VI. About two of three finds in earlier fixes were regressions.
 2. Open regressions: VJ3 and VH5. The clock's rests: N18, CL1, N21, N22, Z10 and Z23.
-3. Wrong answers with a fix left to try: VI3, TA12, VH3, LD4, TC10, VH9, VG10, and O2 for servers on other hosts.
+3. Wrong answers with a fix left to try: VK2, VK1, VK3, VI3, TA12, VH3, LD4, TC10, VH9, VG10, and O2 for servers on other hosts.
 4. A6 for libraries and rings, MS1, Z19, and most of the bugs of overload and of the scheduler, which had no time. Moves between threads are off by default (A2).
 5. Review the limits that rest on a premise: Z6, Z15, Z20, and the rests of J7 and DA3.
 6. Tests. Many Z bugs and rests have no expected failure, and many new tests were not seen to fail first; each bug's file says so. The random test of fleets stops at RS1 on seed 3. That of outcomes has no desks, C, Python or GStreamer. The test of 48 lines paces its load, and [others are still loose](decisions/seeds.md#closing-the-gaps). The survey's test of rates on real processes is still ignored. [The last second reading](reviews/tests-changed-with-the-clock.md) has more doubts.

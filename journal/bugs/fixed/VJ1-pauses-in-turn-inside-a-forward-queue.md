@@ -25,3 +25,6 @@ Found by the outside test of the new check for hidden pauses (a model).
 **Test.** `pauses_in_turn_inside_a_forward_queue_make_nothing_silently_late`. It failed before the fix. It has no jitter.
 
 **Still open.** Such pauses of under three times the jitter can stay unseen, as in [N18](../open/N18-four-hidden-pauses-in-turn.md).
+
+**CI** then found that `congestion/after-a-spike` fell to 99.2%, through the step at the end. Without that step, five of the test's cases were silently late. So it now counts only after more than 200 ms of short echoes, and both pass unchanged.
+Why a spike ends with such a step was not traced. Pauses in turn that are closer together, just after a queue has begun, are judged as before this fix.

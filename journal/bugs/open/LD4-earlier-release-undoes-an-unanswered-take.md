@@ -17,3 +17,5 @@ Found by a review of the leads of control (a model).
 **Test.** `a_take_with_no_answer_ends_its_consoles_release_just_if_the_crane_has_obeyed_it`. It failed before the fix.
 
 **Still open.** The console saves only the later term. If it restarts before it hears the crane again, the release still stops the crane. A fix needs both terms in the state file, for which there was no time. The expected failure is `open_bug_a_release_undoes_a_take_with_no_answer_if_the_console_restarts`.
+
+It also stays with a crane of c538f867.

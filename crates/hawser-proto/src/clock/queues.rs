@@ -27,6 +27,8 @@ const EARLIER: usize = 3;
 const CALM: Offset = 2 * TOLERANCE;
 /// A step of the heartbeats is so many times their range. With two, `edge/jitter-spells` has some by chance.
 const CLEAR_STEP: Offset = 3;
+/// A spike of the delay can end with such a step too. So that end does not count after this long or less.
+const SPIKE: TimeDelta = TimeDelta::from_millis(200);
 
 /// What an echo shows.
 #[derive(Clone, Copy, Debug)]
@@ -242,7 +244,9 @@ impl RecentSamples {
         let is_good = |index: &usize| all[*index].lower - short.lower >= by / 2;
         let began = (0..own).rfind(is_good).map(|it| (it, it + 1));
         let ended = (own + 1..all.len()).find(is_good).map(|it| (it, it - 1));
-        let edges = began.into_iter().chain(ended);
+        let is_brief =
+            began.zip(ended).is_some_and(|(a, b)| all[b.0].left - all[a.0].left <= SPIKE);
+        let edges = began.into_iter().chain(ended.filter(|_| !is_brief));
         let steps =
             edges.filter_map(|(good, short)| path.step(all[good], *all.get(short)?, jitter));
         steps.filter(|&it| it.max(by) < 2 * it.min(by) + TOLERANCE).max().map(|it| it.min(by))
