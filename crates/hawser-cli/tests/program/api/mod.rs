@@ -15,7 +15,6 @@ use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
 use hawser_daemon::log::{Event, Line};
-use hawser_testkit::eventually;
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -137,10 +136,5 @@ pub fn pause(service: &Service) -> String {
     let prefix = format!("hawser/{}-", service.pid());
     let name = sockets.split(['@', '\n']).find(|name| name.starts_with(&prefix)).unwrap();
     service.signal(Signal::STOP);
-    let threads = || std::fs::read_dir(format!("/proc/{}/task", service.pid())).unwrap();
-    let is_stopped = |it: std::fs::DirEntry| {
-        std::fs::read_to_string(it.path().join("stat")).is_ok_and(|it| it.contains(") T "))
-    };
-    eventually("it is paused", || threads().flatten().all(is_stopped));
     name.to_owned()
 }

@@ -216,11 +216,6 @@ impl Client {
     /// Returns once every thread has stopped.
     fn stop(&self) {
         self.program.signal(rustix::process::Signal::STOP);
-        let threads =
-            || fs::read_dir(format!("/proc/{}/task", self.program.0.id())).unwrap().flatten();
-        eventually("it stops", || {
-            threads().all(|it| fs::read_to_string(it.path().join("stat")).unwrap().contains(") T "))
-        });
     }
 }
 

@@ -7,12 +7,12 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hawser_daemon::log::Changes;
 use hawser_daemon::log::{Event, Line};
-use hawser_testkit::{TIMEOUT, eventually};
-use rustix::process::{Pid, Signal, kill_process};
+use hawser_testkit::{TIMEOUT, eventually, poll_every};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tempfile::TempDir;
 
 /// A scratch directory, in which commands run.
@@ -208,8 +208,17 @@ impl Service {
 pub struct Program(pub Child);
 
 impl Program {
+    /// A pause has begun when this returns. On a busy machine, threads run on for a while after the signal.
     pub fn signal(&self, signal: Signal) {
-        kill_process(Pid::from_child(&self.0), signal).unwrap();
+        let pid = Pid::from_child(&self.0);
+        kill_process(pid, signal).unwrap();
+        if signal == Signal::STOP {
+            let stopped_or_ended = WaitIdOptions::STOPPED | WaitIdOptions::EXITED;
+            let options = stopped_or_ended | WaitIdOptions::NOWAIT | WaitIdOptions::NOHANG;
+            poll_every(Duration::from_micros(200), "it stops", || {
+                waitid(WaitId::Pid(pid), options).unwrap().is_some()
+            });
+        }
     }
 
     pub fn has_ended(&mut self) -> bool {
