@@ -13,7 +13,7 @@ One rule retires keys: a key that a present end had, and that no file has now. I
 
 To insist, `--adopt` begins a new series, which is dated. A fresh start does too, so the files of an earlier key are older.
 
-**Not done.** A host could keep its last run on its disk, and refuse to start with an older file. A crane would then stay down after a boot.
+**Added later.** A host keeps its last run on its disk, and refuses to start with an older file. A run that retires a key also reaches each machine that could accept it. [RS1](../bugs/fixed/RS1-older-copy-lets-a-stolen-crane-back.md) and [VH5](../bugs/fixed/VH5-current-file-does-not-start.md) have the reasons and the costs.
 
 **The first ledger** finds each version by deriving keys until one matches. It refuses an output that is not whole.
 

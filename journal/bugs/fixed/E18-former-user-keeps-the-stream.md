@@ -14,4 +14,6 @@ Found by the outside test of clients (a model).
 
 **Test.** `the_restart_of_a_stream_that_a_reload_has_replaced_leaves_its_successor_alone`. It failed before the fix.
 
-The first script asks for version 1 of the rings, and so cannot be played. It holds with version 2.
+**Why the finder's script cannot be played.** It asks for version 1 of the rings by itself, and is refused. It holds with version 3.
+The service cannot welcome version 1 safely. Such a program writes its counts to words 136 and 144, which now say what it has borrowed. It also knows no spells, so it would hand over a former console's commands.
+The manual of c538f867 said to use the library that came with the service, since any release may change the version.

@@ -14,4 +14,6 @@ Found by the outside test of operations (a model).
 
 **Test.** `a_run_waits_for_another_and_then_reads_the_inventory`.
 
-The first script also compares each file's line about its run, which differs by design since [the ledger](../../decisions/fleet-ledger.md). So it says that the bug shows. With that line left out, 0 of 8 overlaps fail.
+**Why the finder's script still says that it shows.** It compares whole files, with each one's line about [its run](../../decisions/fleet-ledger.md). With that line left out, 0 of 8 overlaps fail.
+It wants the runs "first, renewal, revocation" to give the same bytes as "first, revocation" from a copy. But the second history is just what a restore gives that has lost a run. If the files were equal, no host could refuse them, and RS1 would be back.
+To count the runs afresh at each revocation would make it hold, and was dropped for that reason: any revocation after a restore would pass for newer than the lost runs. Whoever compares two outputs must leave out each file's second line.

@@ -14,4 +14,5 @@ Status: fixed
 
 **Test.** `a_host_with_two_interfaces_on_one_switch_carries_each_datagram_once`.
 
-The first script names no `interface`, so its gateway hears nothing. It holds with one.
+**Why the finder's script cannot be played.** Neither its file nor a route names an interface, so its gateway hears nothing. It holds with `interface`.
+To make it hold, the gateway would have to choose a link that nobody named. It cannot tell a camera's switch from a modem's link, and that guess was G18. So such a file of c538f867 needs the key; the upgrade steps, a warning and an alarm say so.

@@ -50,7 +50,7 @@ fn hosts(fixture: &Fixture) -> BTreeMap<String, String> {
 }
 
 /// A file without the comment that names its run.
-fn settings(text: &str) -> String {
+pub fn settings(text: &str) -> String {
     text.split_inclusive('\n').filter(|it| !it.starts_with("# Run ")).collect()
 }
 
@@ -149,10 +149,14 @@ fn a_hand_over_touches_only_the_two_hosts() {
 }
 
 #[test]
-fn new_keys_for_a_crane_touch_only_it_and_its_host() {
-    let changes =
-        change(&small_fleet(), "-5\"", "-5\"\n[[exception]]\ncranes = \"4\"\nkey_version = 1");
-    assert_eq!(changes, ["changed centres/north/b.toml", "changed cranes/crane-0004.toml"]);
+fn new_keys_for_a_crane_touch_only_its_settings_and_its_hosts() {
+    let fixture = small_fleet();
+    let of_the_other_host = || settings(&fixture.read("out/centres/north/a.toml"));
+    let before = of_the_other_host();
+    let changes = change(&fixture, "-5\"", "-5\"\n[[exception]]\ncranes = \"4\"\nkey_version = 1");
+    let files = ["centres/north/b", "cranes/crane-0004", "centres/north/a"];
+    assert_eq!(changes, files.map(|it| format!("changed {it}.toml")));
+    assert_eq!(of_the_other_host(), before);
 }
 
 #[test]

@@ -11,6 +11,7 @@ use crate::background::Background;
 use crate::direct::{Reader, keep_sending};
 use crate::docs::blocks;
 use crate::fixture::{Fixture, Service, output};
+use crate::fleet::settings;
 use crate::namespace::{rerun_in_namespaces, shell};
 
 const PAGE: &str = include_str!("../../../../docs/fleet.md");
@@ -311,12 +312,16 @@ fn port() -> (Fixture, String) {
 }
 
 #[test]
-fn a_revocation_touches_no_other_crane_or_host_and_cannot_be_undone() {
+fn a_revocation_touches_no_other_cranes_or_hosts_settings_and_cannot_be_undone() {
     let (fixture, inventory) = port();
+    let of_the_other_host = || settings(&fixture.read("out/centres/north/north-2.toml"));
+    let before = of_the_other_host();
     fixture.write("inventory.toml", &format!("{}{inventory}", blocks(PAGE, "toml")[2]));
     let changes = fixture.run(RUN);
     let others = Vec::from_iter(changes.lines().filter(|it| !it.contains("relays/")));
-    assert_eq!(others, ["changed centres/north/north-1.toml", "changed cranes/crane-0017.toml"]);
+    let files = ["centres/north/north-1", "cranes/crane-0017", "centres/north/north-2"];
+    assert_eq!(others, files.map(|it| format!("changed {it}.toml")));
+    assert_eq!(of_the_other_host(), before);
     fixture.write("inventory.toml", &inventory);
     fixture.refuses(RUN, &["have been revoked"]);
     fixture.edit("inventory.toml", "'1-25'", "'1-16'");

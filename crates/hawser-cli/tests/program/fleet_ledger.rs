@@ -367,12 +367,28 @@ fn a_host_that_a_lost_revocation_has_not_reached_does_not_take_the_stolen_crane(
     let in_force = lineage();
     sh(&fixture, "rm -r out && mv backup out");
     accepts(&fixture, &first.replace("'1-2'", "'1'").replace("'3'", "'2-3'"));
-    hawser_testkit::known_bug("RS1", "takes the file", || {
-        assert!(
-            Lineage::check_reload(in_force.as_ref(), lineage().as_ref()).is_err(),
-            "it takes the file"
-        );
-    });
+    assert!(Lineage::check_reload(in_force.as_ref(), lineage().as_ref()).is_err());
+}
+
+#[test]
+fn a_run_that_retires_a_key_lists_all_who_could_accept_it_after_those_who_do() {
+    let first = with(&format!("centre.east.hosts.b = '3'\nkeys.a = '{}'", key(1)));
+    let [list, _] = run(&after(&[&first]), &(first.clone() + REVOKED), "");
+    let files = ["centres/north/a", "cranes/crane-0002", "relays/5g-1", "centres/east/b"];
+    assert_eq!(list, String::from_iter(files.map(|it| format!("changed {it}.toml\n"))));
+
+    let fixture = after(&[&first]);
+    sh(&fixture, "cp -a out backup");
+    let replaced = first.replace(&key(1).to_string(), &key(2).to_string());
+    fails_at_its_end(&fixture, &replaced);
+    assert!(run(&fixture, &replaced, "")[0].contains("crane-0003"));
+    assert_eq!(fixture.run(RUN), "");
+    let lineage = || Lineage::of(&fixture.read("out/cranes/crane-0003.toml"));
+    let in_force = lineage();
+    sh(&fixture, "rm -r out && mv backup out");
+    accepts(&fixture, &first.replace("'1-2'", "'2-3'").replace("b = '3'", "b = '1'"));
+    assert!(fixture.read("out/cranes/crane-0003.toml").contains(&key(1).to_string()));
+    assert!(Lineage::check_reload(in_force.as_ref(), lineage().as_ref()).is_err());
 }
 
 #[test]

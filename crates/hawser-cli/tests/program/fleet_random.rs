@@ -24,12 +24,7 @@ fn no_secret_returns_and_no_crane_moves_unless_the_run_says_so() {
     for seed in 0..12 {
         println!("seed {seed}");
         let mut port = Port::new(seed);
-        let mut play = || (0..60).for_each(|_| deployed += usize::from(port.step()));
-        match seed {
-            // A host that no lost run has reached takes a later file of the backup.
-            3 => hawser_testkit::known_bug("RS1", "has returned", play),
-            _ => play(),
-        }
+        (0..60).for_each(|_| deployed += usize::from(port.step()));
     }
     assert!(deployed > 200, "only {deployed} edits were accepted");
 }

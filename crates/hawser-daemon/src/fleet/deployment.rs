@@ -17,6 +17,11 @@ pub fn key_name(key: PublicKey) -> KeyName {
     secrets::key_file(key).display().to_string()
 }
 
+/// Whether it names a machine's key, and not a pool's secret.
+pub fn is_of_a_key(name: &KeyName) -> bool {
+    name.ends_with(".key")
+}
+
 pub fn secret_name(secret: &PoolSecret) -> KeyName {
     let hash = blake3::derive_key("hawser fleet: a pool's secret", secret.reveal().as_bytes());
     blake3::Hash::from(hash).to_hex()[..16].to_owned()

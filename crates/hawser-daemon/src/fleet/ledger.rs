@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::deployment::Deployment;
 use super::inventory::Inventory;
 use super::keys::FleetKey;
+use super::machines::Machine;
 use super::migration;
 use super::output::{Change, Output};
 use super::plan::Plan;
@@ -52,6 +53,9 @@ pub struct Ledger {
     pub(super) files: BTreeMap<String, Written>,
     /// The changes that no run has printed yet. A later run finds those files as they should be.
     pub(super) unlisted: BTreeMap<String, Change>,
+    /// Those of them in which only the run changes. They are listed last, so that no revocation waits for them.
+    #[serde(default)]
+    pub(super) unhurried: BTreeSet<String>,
     /// By its file, each machine that has left the fleet. Its removal may never have reached it.
     #[serde(default)]
     pub(super) departed: BTreeMap<String, Departed>,
@@ -67,11 +71,13 @@ pub struct Ledger {
 }
 
 /// What a file said when it last changed.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Written {
     /// Of the text after its header.
     pub hash: String,
     pub run: usize,
+    /// A hash of what had been [retired](Retired::hash_for) by then.
+    pub retired: Option<u32>,
 }
 
 /// Where a machine was last asked for its status, and the hash of its last file.
@@ -173,7 +179,7 @@ impl Ledger {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         self.series = now.max(self.series + 1);
         self.runs.clear();
-        self.files.values_mut().for_each(|it| *it = Written { hash: String::new(), run: 0 });
+        self.files.values_mut().for_each(|it| *it = Written::default());
     }
 
     /// Whether a file of this lineage is from one of its runs, or from before them.
@@ -191,7 +197,8 @@ impl Ledger {
 
     /// Whether this is one of its own runs.
     pub(super) fn has_run(&self, lineage: &Lineage) -> bool {
-        self.runs.get(..lineage.run()).is_some_and(|it| Lineage::new(self.series, it) == *lineage)
+        let own = self.runs.get(..lineage.run()).map(|it| Lineage::new(self.series, it));
+        own.is_some_and(|it| it.follows(lineage) && lineage.follows(&it))
     }
 
     /// Whether the last run uses none of the keys and tokens that this file's machine has had. Those of a relay are not known.
@@ -212,7 +219,12 @@ impl Ledger {
 
     /// That of one of the files that it has [entered](Self::enter).
     pub(super) fn lineage(&self, name: &str) -> Lineage {
-        Lineage::new(self.series, self.runs.get(..self.files[name].run).unwrap_or(&self.runs))
+        let Written { run, retired, .. } = self.files[name];
+        let lineage = Lineage::new(self.series, self.runs.get(..run).unwrap_or(&self.runs));
+        match retired {
+            Some(retired) => lineage.for_file(name, retired),
+            None => lineage,
+        }
     }
 
     /// Notes the ports that this run gives up. Returns the warnings, with those of the runs that failed before it.
@@ -231,6 +243,8 @@ impl Ledger {
         plan: &Plan<'_>,
     ) -> Result<Vec<ConfigError>, ConfigError> {
         let (old, new) = (&self.deployed, &plan.deployment);
+        let (retired_before, of_hosts) =
+            (self.retired.keys().count(), self.retired.live_keys_of_hosts());
         let mut warnings = self.retired.update(inventory, new).map_err(|error| match self.origin {
             Origin::Migrated => {
                 let advice = "This output has no ledger yet, so run first with the inventory that made it";
@@ -261,23 +275,51 @@ impl Ledger {
         }
         let is_known = |it: &str| self.origin == Origin::Adopted || self.files.contains_key(it);
         warnings.extend(inventory.check_namesakes(is_known)?);
+        let changed = plan.hashes().filter(|(name, hash)| !self.has_text(name, hash));
+        let changed = BTreeSet::from_iter(changed.map(|it| it.0));
+        if self.retired.keys().count() > retired_before {
+            let is_a_hosts = self.retired.keys().any(|it| of_hosts.contains(it));
+            self.outdate_possible_peers(is_a_hosts);
+        }
+        self.unhurried.retain(|it| !changed.contains(it));
         self.enter_files(plan.hashes());
         Ok(warnings)
+    }
+
+    /// Gives this run to each machine that a restored output could tell to accept a key that the run retires.
+    ///
+    /// Any crane can move to any host. A host's derived keys are each for one peer, but its own key is for all.
+    fn outdate_possible_peers(&mut self, is_a_hosts_own_key: bool) {
+        for (name, written) in &mut self.files {
+            if kind_of(name) == "centres" || (is_a_hosts_own_key && kind_of(name) != "relays") {
+                written.hash.clear();
+                self.unhurried.extend((!self.unlisted.contains_key(name)).then(|| name.clone()));
+            }
+        }
+    }
+
+    fn has_text(&self, name: &str, hash: &FileHash) -> bool {
+        self.files.get(name).is_some_and(|it| it.hash == hash.to_string())
     }
 
     /// A run's hash follows from what it changes, so an edit that is made again after a restore gives the same files.
     fn enter_files<'a>(&mut self, hashes: impl Iterator<Item = (&'a String, FileHash)>) {
         let (mut hasher, run) = (blake3::Hasher::new(), self.runs.len() + 1);
-        for (name, hash) in hashes.map(|(name, hash)| (name, hash.to_string())) {
-            if self.files.get(name).is_none_or(|it| it.hash != hash) {
+        let retired =
+            BTreeMap::from(Machine::KINDS.map(|it| (it, shorten(self.retired.hash_for(it)))));
+        for (name, hash) in hashes {
+            if !self.has_text(name, &hash) {
+                let hash = hash.to_string();
                 hasher.update(name.as_bytes()).update(hash.as_bytes());
-                self.files.insert(name.clone(), Written { hash, run });
+                let retired = retired[kind_of(name)];
+                // A theft of a crane that is away may change no text.
+                hasher.update(&retired.to_be_bytes());
+                self.files.insert(name.clone(), Written { hash, run, retired: Some(retired) });
             }
         }
         if hasher.count() > 0 {
             hasher.update(&self.runs.last().unwrap_or(&0).to_be_bytes());
-            let [a, b, c, d, ..] = *hasher.finalize().as_bytes();
-            self.runs.push(u32::from_be_bytes([a, b, c, d]));
+            self.runs.push(shorten(hasher.finalize()));
         }
     }
 
@@ -300,6 +342,7 @@ impl Ledger {
             .context("run this again, and it will also list the files that have changed so far")?;
         Output::list(&plan, &changes)?;
         self.unlisted.clear();
+        self.unhurried.clear();
         self.ports.unlisted_warnings.clear();
         // A host may run under another centre meanwhile, and must not return to an older file.
         self.files.retain(|name, _| plan.has(name) || !name.starts_with("centres/"));
@@ -338,6 +381,16 @@ impl Ledger {
             out.write_all(b"\n").and_then(|()| out.flush())
         })
     }
+}
+
+fn shorten(hash: blake3::Hash) -> u32 {
+    let [a, b, c, d, ..] = *hash.as_bytes();
+    u32::from_be_bytes([a, b, c, d])
+}
+
+/// Which of the [kinds](Machine::KINDS) of machine has this file.
+fn kind_of(name: &str) -> &str {
+    name.split('/').next().unwrap_or(name)
 }
 
 /// Enough of a hash to tell one file's texts apart.

@@ -149,7 +149,7 @@ pub fn read_hosts_files(
     }
     let flaw = reader.finish(adopt);
     let written = |(name, hash): (&String, config::FileHash)| {
-        (name.clone(), Written { hash: hash.to_string(), run: 0 })
+        (name.clone(), Written { hash: hash.to_string(), ..Written::default() })
     };
     ledger.files.extend(output.bodies().map(written));
     Ok(flaw)

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use hawser::config::ConfigError;
 use serde::{Deserialize, Serialize};
 
-use super::deployment::{Deployment, HeldKeys, KeyName, centre_and_host, machine_name};
+use super::deployment::{
+    Deployment, HeldKeys, KeyName, centre_and_host, is_of_a_key, machine_name,
+};
 use super::host_keys::KeyVersions;
 use super::inventory::Inventory;
 use super::machines::Machine;
@@ -52,6 +54,31 @@ impl Retired {
 
     pub fn is_renamed(&self, file: &str) -> bool {
         self.renamed.contains_key(file)
+    }
+
+    /// The machines' keys that it refuses.
+    pub fn keys(&self) -> impl Iterator<Item = &KeyName> {
+        self.stolen.union(&self.replaced).filter(|it| is_of_a_key(it))
+    }
+
+    /// The own keys that the centres' hosts last had, and that it does not refuse.
+    pub fn live_keys_of_hosts(&self) -> BTreeSet<KeyName> {
+        let hosts = self.holders.iter().filter(|it| centre_and_host(it.0).is_some());
+        let is_live = |it: &&KeyName| !self.stolen.contains(*it) && !self.replaced.contains(*it);
+        hosts.flat_map(|it| &it.1.own).filter(is_live).cloned().collect()
+    }
+
+    /// A hash of all that one of the [kinds](Machine::KINDS) of machine must refuse.
+    pub fn hash_for(&self, kind: &str) -> blake3::Hash {
+        let refused = match kind {
+            "relays" => {
+                let secrets = self.replaced.iter().filter(|it| !is_of_a_key(it)).cloned();
+                let tokens = self.revocations.iter().filter(|it| *it.1 > 0);
+                Vec::from_iter(secrets.chain(tokens.map(|(name, count)| format!("{name} {count}"))))
+            }
+            _ => self.keys().cloned().collect(),
+        };
+        blake3::hash(format!("{kind} {}", refused.join(" ")).as_bytes())
     }
 
     /// Adds what this run leaves behind, and refuses it if it brings anything back. Returns the thefts that it could

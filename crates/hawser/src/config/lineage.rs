@@ -18,6 +18,16 @@ pub struct Lineage {
     run: usize,
     /// A hash of each run, this one first.
     marks: Vec<u32>,
+    holder: Option<Holder>,
+}
+
+/// Whom a file was written for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Holder {
+    /// The file's name in the fleet's output.
+    name: String,
+    /// A hash of the secrets that machines of its kind had to refuse by then.
+    retired: u32,
 }
 
 impl Lineage {
@@ -31,7 +41,13 @@ impl Lineage {
     #[doc(hidden)]
     pub fn new(series: u64, runs: &[u32]) -> Self {
         let marks = runs.iter().rev().take(Self::MOST_MARKS).copied().collect();
-        Self { series, run: runs.len(), marks }
+        Self { series, run: runs.len(), marks, holder: None }
+    }
+
+    /// That of this run's file `name`, with a hash of what had been `retired`.
+    #[doc(hidden)]
+    pub fn for_file(self, name: &str, retired: u32) -> Self {
+        Self { holder: Some(Holder { name: name.to_owned(), retired }), ..self }
     }
 
     /// That of a file's text. A file that was written by hand has none.
@@ -45,11 +61,17 @@ impl Lineage {
     /// Reads what it displays.
     #[doc(hidden)]
     pub fn parse(text: &str) -> Option<Self> {
+        let Some((runs, holder)) = text.split_once("; for ") else { return Self::parse_runs(text) };
+        let (name, retired) = holder.trim_end().rsplit_once(", retired ")?;
+        Some(Self::parse_runs(runs)?.for_file(name, u32::from_str_radix(retired, 16).ok()?))
+    }
+
+    fn parse_runs(text: &str) -> Option<Self> {
         let (run, rest) = text.strip_prefix("Run ")?.split_once(" of series ")?;
         let (series, marks) = rest.split_once(':')?;
         let marks = marks.split_whitespace().map(|it| u32::from_str_radix(it, 16).ok());
         let marks = marks.collect::<Option<_>>()?;
-        Some(Self { series: series.parse().ok()?, run: run.parse().ok()?, marks })
+        Some(Self { series: series.parse().ok()?, run: run.parse().ok()?, marks, holder: None })
     }
 
     /// The number of its run within the series.
@@ -64,6 +86,15 @@ impl Lineage {
         }
         let agrees = |since| self.marks.iter().skip(since).zip(&old.marks).all(|(a, b)| a == b);
         self.run.checked_sub(old.run).is_some_and(agrees)
+    }
+
+    /// Whether a machine that last ran `old` may start with this file.
+    ///
+    /// A spare may get another machine's file, which an earlier run wrote. That is safe if nothing was retired between.
+    pub fn may_start_after(&self, old: &Self) -> bool {
+        let holders = self.holder.as_ref().zip(old.holder.as_ref());
+        let is_as_good = holders.is_some_and(|(a, b)| a.name != b.name && a.retired == b.retired);
+        self.follows(old) || (is_as_good && self.series == old.series && old.follows(self))
     }
 
     /// Refuses a reload that would undo a run, and with it perhaps a revocation.
@@ -81,7 +112,10 @@ impl Lineage {
 impl fmt::Display for Lineage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Run {} of series {}:", self.run, self.series)?;
-        self.marks.iter().try_for_each(|it| write!(f, " {it:08x}"))
+        self.marks.iter().try_for_each(|it| write!(f, " {it:08x}"))?;
+        self.holder
+            .iter()
+            .try_for_each(|it| write!(f, "; for {}, retired {:08x}", it.name, it.retired))
     }
 }
 
@@ -106,5 +140,23 @@ mod tests {
             assert_eq!(new.follows(&old), follows, "{new}");
             assert!(new.follows(&Lineage::default()) && !Lineage::default().follows(&new));
         }
+    }
+
+    #[test]
+    fn an_earlier_file_starts_only_if_it_is_another_machines_and_lacks_no_retirement() {
+        let old = Lineage::new(5, &[1, 2, 3]).for_file("spare", 7);
+        for (series, runs, name, retired, starts) in [
+            (5, &[1, 2][..], "other", 7, true),
+            (5, &[1, 2, 3, 4], "other", 8, true),
+            (5, &[1, 2], "spare", 7, false),
+            (5, &[1, 2], "other", 6, false),
+            (5, &[1, 9], "other", 7, false),
+            (4, &[1, 2], "other", 7, false),
+        ] {
+            let new = Lineage::new(series, runs).for_file(name, retired);
+            assert_eq!(Lineage::parse(&format!("{new}\n")).as_ref(), Some(&new));
+            assert_eq!(new.may_start_after(&old), starts, "{new}");
+        }
+        assert!(!Lineage::new(5, &[1, 2]).may_start_after(&old));
     }
 }
