@@ -24,10 +24,7 @@ fn run(script: &str, directory: &tempfile::TempDir, address: &str) {
 fn the_wheel_installs_has_true_type_hints_and_passes_its_tests() {
     let directory = tempfile::TempDir::new().unwrap();
     // This comes before the test has a network of its own, since cargo may have to fetch.
-    let build = r#"
-        "$TOOLS/maturin" build --locked --profile dev --compatibility linux -m "$HERE/Cargo.toml" -o .
-        "$TOOLS/pip" install --no-index --target installed hawser-*.whl"#;
-    run(build, &directory, "");
+    hawser_testkit::install_python_package(directory.path());
 
     let check = r#"
         "$TOOLS/mypy" --strict installed/hawser "$HERE"/examples/*.py

@@ -17,7 +17,8 @@ pub mod seeds;
 pub mod vectors;
 
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
@@ -35,6 +36,22 @@ pub fn python_tools() -> PathBuf {
     let directory = PathBuf::from(cache).join("hawser/python-tools/bin");
     assert!(directory.exists(), "run scripts/test, which installs the Python tools");
     directory
+}
+
+/// Builds the Python package's wheel in `directory`, and installs it in `installed` there.
+pub fn install_python_package(directory: &Path) {
+    // Maturin moves what cargo has built, so two must not run at once.
+    let script = r#"
+        flock "$PACKAGE" "$TOOLS/maturin" build --locked --profile dev --compatibility linux -m "$PACKAGE/Cargo.toml" -o .
+        "$TOOLS/pip" install --no-index --target installed hawser-*.whl"#;
+    let output = Command::new("sh")
+        .args(["-ec", script])
+        .env("PACKAGE", concat!(env!("CARGO_MANIFEST_DIR"), "/../../bindings/python"))
+        .env("TOOLS", python_tools())
+        .current_dir(directory)
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
 
 /// Where to make a scratch directory that is in memory. A take fails if the crane's disk stalls for a second, and

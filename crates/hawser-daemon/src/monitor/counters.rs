@@ -63,7 +63,7 @@ macro_rules! counters {
 
             /// The increase since `earlier`. It is never negative: a late packet takes back a
             /// path's loss, and Prometheus would take a decrease for a restart.
-            pub(super) fn since(&self, earlier: &Self) -> Self {
+            pub fn since(&self, earlier: &Self) -> Self {
                 Self { $($field: self.$field.saturating_sub(earlier.$field),)* }
             }
 

@@ -91,12 +91,21 @@ impl Crane {
     }
 }
 
+pub fn lines(fixture: &Fixture) -> Option<Vec<Value>> {
+    let text = std::fs::read_to_string(fixture.path("crane.log")).ok()?;
+    Some(text.lines().filter_map(|it| serde_json::from_str(it).ok()).collect())
+}
+
+pub fn epoch_of(line: &Value) -> Option<Epoch> {
+    line["epoch"].as_str().map(|it| Epoch(u64::from_str_radix(it, 16).unwrap()))
+}
+
 /// Puts all that the log says so far into the records.
 pub fn read_log(fixture: &Fixture, records: &mut Records) {
-    let Ok(text) = std::fs::read_to_string(fixture.path("crane.log")) else { return };
+    let Some(lines) = lines(fixture) else { return };
     records.epochs.iter_mut().for_each(|it| it.log = Some(Reports::default()));
-    for line in text.lines().filter_map(|it| serde_json::from_str::<Value>(it).ok()) {
-        let epoch = line["epoch"].as_str().map(|it| Epoch(u64::from_str_radix(it, 16).unwrap()));
+    for line in lines {
+        let epoch = epoch_of(&line);
         let known = records.epochs.iter_mut().find(|it| Some(it.epoch) == epoch);
         let Some(log) = known.and_then(|it| it.log.as_mut()) else { continue };
         let number = |key: &str| line[key].as_u64().unwrap();

@@ -77,6 +77,21 @@ impl Records {
         rule!(beyond == 0, "the sender counts {beyond} too many as lost: {self:?}");
         Ok(())
     }
+
+    /// For a sender whose counts of received, lost and unconfirmed are known only for all epochs together.
+    pub fn judge_totals(&self, at_sender: [u64; 3]) -> Result<(), String> {
+        let sum = |of: fn(&OfEpoch) -> u64| self.epochs.iter().map(of).sum::<u64>();
+        let (sent, taken) = (sum(OfEpoch::sent), sum(|it| it.taken.len() as u64));
+        let missed = sum(|it| it.missed() + it.late().len() as u64);
+        rule!(self.epochs.iter().all(|it| it.sent() == 0 || it.end().is_some()), "an end lacks");
+        rule!(
+            at_sender.iter().sum::<u64>() == sent
+                && at_sender[0] <= taken
+                && at_sender[1] <= missed,
+            "the sender counts {at_sender:?} of {sent}, but {taken} were read and {missed} missed"
+        );
+        Ok(())
+    }
 }
 
 impl OfEpoch {
@@ -150,6 +165,8 @@ fn each_false_record_is_caught() {
     let epochs = vec![OfEpoch { epoch: Epoch(1), taken, told, log, at_sender: [2, 3, 0] }];
     let honest = Records { epochs, counted: [2, 1], hears_of_all: [true; 2] };
     assert_eq!(honest.judge(), Ok(()));
+    let totals = [[2, 3, 0], [2, 3, 1], [4, 1, 0], [1, 4, 0]];
+    assert_eq!(totals.map(|it| honest.judge_totals(it).is_ok()), [true, false, false, false]);
     let is_caught = |words: &str, lie: fn(&mut OfEpoch, &mut [u64; 2])| {
         let mut records = honest.clone();
         lie(&mut records.epochs[0], &mut records.counted);

@@ -4,7 +4,9 @@
 //! depends on how many messages get through.
 
 mod crane;
+mod desks;
 mod judge;
+mod program;
 mod reader;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -13,10 +15,11 @@ use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 use hawser::{Endpoint, Epoch, Event, Sender};
-use hawser_daemon::monitor::{EndpointStatus, Target};
+use hawser_daemon::monitor::{self, EndpointStatus, Target};
 use hawser_testkit::{TIMEOUT, eventually};
 
 use self::crane::Crane;
+use self::program::{Binding, Built};
 use self::reader::Reader;
 use crate::background::Background;
 use crate::direct::{peer, write_end};
@@ -39,12 +42,12 @@ enum Adapter {
 }
 
 /// A console that sends through a ring, and so knows each message's number, and a crane.
-struct Run {
+struct Run<'a> {
     adapter: Adapter,
     rng: Rng,
     delivery: &'static str,
     readers_die: bool,
-    reader: Reader,
+    reader: Reader<'a>,
     sender: Sender,
     _program: Endpoint,
     console: Service,
@@ -85,11 +88,14 @@ impl Adapter {
 
 pub fn status(pid: u32) -> EndpointStatus {
     let own = Target::local().unwrap().into_iter().find(|it| it.pid() == Some(pid));
-    crate::watch::endpoint_status(&own.unwrap())
+    match own.unwrap().status(2).unwrap().service {
+        monitor::Service::Endpoint(endpoint) => *endpoint,
+        relay => panic!("{relay:?}"),
+    }
 }
 
-impl Run {
-    fn new(adapter: Adapter, seed: u64) -> Self {
+impl<'a> Run<'a> {
+    fn new(adapter: Adapter, seed: u64, built: Option<&'a Built>) -> Self {
         let (fixture, mut rng) = (Fixture::in_memory(), Rng::with_seed(seed));
         let (delivery, readers_die) =
             (if rng.bool() { "ordered" } else { "unordered" }, !seed.is_multiple_of(3));
@@ -100,7 +106,7 @@ impl Run {
         let console = fixture.start("endpoint console.toml");
         let _program = Endpoint::attach(fixture.runtime_directory().join("console.sock")).unwrap();
         let sender = _program.peers()[0].streams()[0].sender().unwrap();
-        let mut reader = Reader::new(adapter, fixture.path("crane.sock"));
+        let mut reader = Reader::new(adapter, fixture.path("crane.sock"), built);
         reader.records.hears_of_all = match adapter {
             Adapter::Linked => [true; 2],
             Adapter::Ring => [true, !readers_die],
@@ -140,13 +146,7 @@ impl Run {
             3..8 => self.reader.start(&self.crane),
             _ => {}
         }
-        self.stall_and_read();
-    }
-
-    fn stall_and_read(&mut self) {
-        let longest = if self.rng.u8(..6) == 0 { 2 * DEADLINE_MS } else { 20 };
-        thread::sleep(Duration::from_millis(self.rng.u64(..longest)));
-        self.reader.read(self.rng.usize(..30));
+        self.reader.stall_and_read(&mut self.rng);
     }
 
     /// So that every epoch shows something.
@@ -202,7 +202,7 @@ impl Run {
             self.adapter.write_console(&self.fixture, deadline_ms);
             self.console.reload().unwrap();
         }
-        self.stall_and_read();
+        self.reader.stall_and_read(&mut self.rng);
         eventually("the next begins", || self.sender.wait_for_epoch(TIMEOUT).unwrap() != epoch);
         let after = self.outcomes_at_sender();
         self.reader.records.of(epoch).at_sender = std::array::from_fn(|it| after[it] - before[it]);
@@ -210,9 +210,22 @@ impl Run {
     }
 }
 
-fn play(adapter: Adapter, seed: u64) {
+/// Lines and counts may be on their way.
+#[track_caller]
+fn until_agreed<T>(mut verdict: impl FnMut() -> Result<T, String>) -> T {
+    let give_up = Instant::now() + TIMEOUT;
+    loop {
+        match verdict() {
+            Ok(it) => return it,
+            Err(words) => assert!(Instant::now() < give_up, "{words}"),
+        }
+        thread::sleep(Duration::from_millis(50));
+    }
+}
+
+fn play(adapter: Adapter, seed: u64, built: Option<&Built>) {
     println!("{adapter:?}, seed {seed}");
-    let mut run = Run::new(adapter, seed);
+    let mut run = Run::new(adapter, seed, built);
     let mover = run.crane.control().map(|control| {
         run.sender.wait_for_epoch(TIMEOUT).unwrap();
         eventually("it moves", || control.move_peer("peer", 1).unwrap());
@@ -233,12 +246,11 @@ fn play(adapter: Adapter, seed: u64) {
         .then(|| run.play_epoch(DEADLINE_MS + 5, endings[0], true));
     drop(mover);
 
-    // Lines and counts may be on their way. None that comes after they agree may spoil that.
+    // No line or count that comes after they agree may spoil that.
     let Run { mut reader, crane, fixture, .. } = run;
     reader.start(&crane);
     reader.read(usize::MAX);
-    let give_up = Instant::now() + TIMEOUT;
-    loop {
+    until_agreed(|| {
         reader.read(usize::MAX);
         let counts = status(crane.pid()).messages;
         reader.records.counted =
@@ -247,14 +259,11 @@ fn play(adapter: Adapter, seed: u64) {
         let lacks_end = |it: &judge::OfEpoch| {
             it.told.end.is_none() && (reader.records.hears_of_all[1] || whole == Some(it.epoch))
         };
-        let verdict = reader.records.judge().and_then(|()| {
+        reader.records.judge().and_then(|()| {
             let is_told = !reader.records.epochs.iter().any(lacks_end);
             is_told.then_some(()).ok_or("the reader lacks an epoch's end".into())
-        });
-        let Err(words) = verdict else { break };
-        assert!(Instant::now() < give_up, "{adapter:?}, seed {seed}: {words}");
-        thread::sleep(Duration::from_millis(50));
-    }
+        })
+    });
     crane.stop();
     reader.read(usize::MAX);
     crane::read_log(&fixture, &mut reader.records);
@@ -262,14 +271,26 @@ fn play(adapter: Adapter, seed: u64) {
 }
 
 /// `HAWSER_FIRST_SEED` chooses others, to look for more faults.
+fn seeds() -> std::ops::Range<u64> {
+    let first = std::env::var("HAWSER_FIRST_SEED").map_or(0, |it| it.parse().unwrap());
+    first..first + 4
+}
+
+fn all_agree_through(binding: Binding) {
+    // This comes before the test has a network of its own, since cargo may have to fetch.
+    let built = Built::new(binding);
+    let Some(()) = on_own_host() else { return };
+    hawser_testkit::outlast_boot();
+    seeds().for_each(|seed| play(Adapter::Ring, seed, Some(&built)));
+}
+
 fn all_agree(adapter: Adapter) {
     let Some(()) = on_own_host() else { return };
     if adapter == Adapter::Tunnel && !is_permitted(shell("ip tuntap add trial mode tun")) {
         return;
     }
     hawser_testkit::outlast_boot();
-    let first = std::env::var("HAWSER_FIRST_SEED").map_or(0, |it| it.parse().unwrap());
-    (first..first + 4).for_each(|seed| play(adapter, seed));
+    seeds().for_each(|seed| play(adapter, seed, None));
 }
 
 #[test]
@@ -303,10 +324,30 @@ fn every_record_agrees_in_the_linked_library() {
 }
 
 #[test]
+fn every_record_agrees_in_a_c_program() {
+    all_agree_through(Binding::C);
+}
+
+#[test]
+fn every_record_agrees_in_a_python_program() {
+    all_agree_through(Binding::Python);
+}
+
+#[test]
+fn every_record_agrees_in_a_pipeline() {
+    all_agree_through(Binding::GStreamer { sync: false });
+}
+
+#[test]
+fn every_record_agrees_in_a_pipeline_that_reads_ahead() {
+    all_agree_through(Binding::GStreamer { sync: true });
+}
+
+#[test]
 fn the_next_queue_gets_what_a_reloaded_stream_has_left() {
     let Some(()) = on_own_host() else { return };
     hawser_testkit::outlast_boot();
-    let mut run = Run::new(Adapter::Linked, 0);
+    let mut run = Run::new(Adapter::Linked, 0, None);
     let epoch = run.sender.wait_for_epoch(TIMEOUT).unwrap();
     run.get_one_through(epoch);
     run.reader.die();
