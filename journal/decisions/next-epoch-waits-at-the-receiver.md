@@ -12,4 +12,4 @@
 An older receiver would end the old epoch at an early Open. So the receiver offers the overlap, with a frame that an older sender skips.
 It does so only 100 ms after the closing mark, so that streams with the usual deadline close as before.
 
-The sender then has two epochs of one name. A program may stop sending at an epoch's end until it hears of the next, and would wait for ever. So only gateways and tunnels take the offer.
+The sender then has two epochs of one name. A program may stop sending at an epoch's end until it hears of the next, and would wait for ever. So the library holds the new epoch's events back until then.

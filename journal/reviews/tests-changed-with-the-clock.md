@@ -56,4 +56,4 @@ Every new test that was read can fail. Two lose their point on a slow machine, a
 
 ## Since then
 
-The real ends start slowly on relayed paths too, as the simulator did (S15). Only an endpoint may write its notes in the test of the unit. The other doubts stand.
+The real ends start slowly on relayed paths too, as the simulator did (S15). Only an endpoint may write its notes in the test of the unit. A6 is played on real processes again (`program/rings/replaced.rs`). The other doubts stand.

@@ -24,6 +24,7 @@
 //! | 32, 40, 48 | service | not zero once it writes no more; once it takes no more; while the program must ask for another worker's bell |
 //! | 56, 64, 72 | service | the present epoch; one that it has asked the sender to end; the agreed deadline. Zero is none |
 //! | 80, 88 | service | the time up to which the clock's check has got; its epoch |
+//! | 96 | service | not zero once a send stream's successor has an epoch |
 //! | 128 | program | that ring's tail |
 //! | 136, 152 | program | the position before which it has borrowed the messages; its count of refused sends |
 //! | 256, 264; 384 | program; service | the program's ring: head and base; tail |
@@ -112,6 +113,8 @@ pub enum Word {
     CheckedUntil = 80,
     /// From the service: the epoch of that time, or a later one.
     CheckedEpoch = 88,
+    /// From the service: not zero once the successor of a closing send stream has an epoch.
+    Replaced = 96,
     /// From the application: it has read the messages before this position in time, and will settle them itself.
     LentTo = 136,
     /// From the application: those are lost so many nanoseconds after their deadline.

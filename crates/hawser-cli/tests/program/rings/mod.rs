@@ -6,6 +6,7 @@ mod hostile;
 mod hosts;
 mod names;
 mod outcomes;
+mod replaced;
 mod settings;
 mod spells;
 mod turns;

@@ -126,6 +126,10 @@ impl Reader {
         Self { address, runs, _thread: thread }
     }
 
+    pub fn runs(&self) -> Vec<Run> {
+        self.runs.lock().clone()
+    }
+
     /// Waits until there are this many runs or more, and the last has had some messages.
     #[track_caller]
     pub fn flows_in(&self, runs: usize) -> Vec<Run> {

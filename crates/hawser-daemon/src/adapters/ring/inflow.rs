@@ -97,6 +97,15 @@ impl Inflow {
         }
     }
 
+    /// Has the application go on in the successor's ring, while this one waits for its epoch's end.
+    pub fn note_replaced(&self) {
+        self.source.iter().for_each(|it| it.memory.word(Word::Replaced).store(1, SeqCst));
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed
+    }
+
     pub fn is_leaving(&self) -> bool {
         self.source.as_ref().is_some_and(|it| it.leaving.is_some())
     }

@@ -75,6 +75,8 @@ pub(crate) struct RingAdapter {
     unfinished: Vec<StreamKey>,
     /// Those that have come from another worker, until their applications ring this one's bell.
     unbound: Vec<StreamKey>,
+    /// The send streams that are closing.
+    closing: Vec<StreamKey>,
     /// When the last turn began. What a bell tells of in this one was not waiting then.
     polled_at: Time,
     /// A message on its way from a ring to its stream.
@@ -117,6 +119,7 @@ impl RingAdapter {
             unflushed,
             unfinished,
             unbound,
+            closing: Vec::new(),
             polled_at,
             scratch,
         })
@@ -177,10 +180,24 @@ impl RingAdapter {
         inflow.iter_mut().for_each(|it| it.detach());
     }
 
+    /// Tells the applications of the send streams that this one replaces that it has an epoch.
+    fn tell_predecessors(&self, key: StreamKey) {
+        if self.closing.contains(&key) {
+            return;
+        }
+        let closing = self.closing.iter().filter(|it| it.peer() == key.peer());
+        for old in closing.map(|it| &self.streams[it]) {
+            if old.place.name == self.streams[&key].place.name {
+                old.inflow.iter().for_each(|it| it.note_replaced());
+                old.outflow.alert();
+            }
+        }
+    }
+
     /// Takes a stream out of this worker, with its application.
     fn take_out(&mut self, key: StreamKey) -> Entry {
         self.set_slot(key, None);
-        [&mut self.unfinished, &mut self.unbound]
+        [&mut self.unfinished, &mut self.unbound, &mut self.closing]
             .into_iter()
             .for_each(|it| it.retain(|other| *other != key));
         self.streams.remove(&key).expect("the stream was added")
@@ -238,7 +255,8 @@ impl Adapter for RingAdapter {
         for (old, entry) in streams {
             let key = old.with_peer(peer);
             *entry.place.location.lock() = Some((self.mailbox.clone(), key));
-            if entry.inflow.is_some() {
+            if let Some(inflow) = &entry.inflow {
+                self.closing.extend(inflow.is_closed().then_some(key));
                 entry.outflow.alert();
                 self.unbound.push(key);
             }
@@ -278,6 +296,7 @@ impl Adapter for RingAdapter {
         let entry = self.streams.get_mut(&stream.key).expect("the stream was added");
         self.places.remove(&entry.place);
         entry.inflow.iter_mut().for_each(|it| it.close());
+        self.closing.push(stream.key);
         while self.take_in(stream, true) {}
     }
 
@@ -351,6 +370,9 @@ impl Adapter for RingAdapter {
     }
 
     fn handle_event(&mut self, key: StreamKey, event: Event<'_>) {
+        if let Event::Connection(ConnectionEvent::NewEpoch(_)) = event {
+            self.tell_predecessors(key);
+        }
         let Entry { outflow, inflow, .. } = self.entry(key);
         match (inflow, event) {
             (None, event) => outflow.put(event),

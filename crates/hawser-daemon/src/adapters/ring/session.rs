@@ -18,7 +18,7 @@ use hawser::config::RingSettings;
 use hawser::ring::socket::{
     self, CHANGES_SLOT, ListedPeer, ListedStream, MOST_AT_ONCE, Reply, Request, VERSION,
 };
-use hawser::ring::{Bell, MOST_SLOTS, SpellTable, SpellWord, StreamMemory};
+use hawser::ring::{Bell, MOST_SLOTS, SpellTable, SpellWord, StreamMemory, Word};
 use hawser_proto::TimeDelta;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec};
 use rustix::net::Shutdown;
@@ -51,6 +51,8 @@ struct Server<'a> {
     directory: &'a Directory,
     /// What it has attached to, by the names of peer and stream. The worker may have let go meanwhile.
     held: HashMap<Name, Held>,
+    /// The rings of send streams in which it still waits for an epoch's end, though it has their successors.
+    replaced: HashMap<Name, Held>,
     /// By the number of their worker, each with its descriptor.
     bells: HashMap<usize, (Arc<Mailbox>, Arc<WorkerBell>, OwnedFd)>,
     table: Option<SpellTable>,
@@ -66,6 +68,12 @@ struct Held {
     memory: StreamMemory,
 }
 
+impl Held {
+    fn is(&self, word: Word) -> bool {
+        self.memory.word(word).load(SeqCst) != 0
+    }
+}
+
 impl Session {
     /// Answers until the application hangs up, or breaks the rules.
     pub fn serve(socket: Arc<OwnedFd>, uid: u32, directory: &Directory, marks: &Marks) {
@@ -77,9 +85,9 @@ impl Session {
             }
         };
         directory.register(&session);
-        let (held, bells, table, words, spells, ahead) = Default::default();
+        let (held, replaced, bells, table, words, spells, ahead) = Default::default();
         let mut server =
-            Server { session, uid, directory, held, bells, table, words, spells, ahead };
+            Server { session, uid, directory, held, replaced, bells, table, words, spells, ahead };
         while socket::recv(&socket)
             .and_then(|(request, files)| server.answer(request, files))
             .is_ok()
@@ -90,10 +98,11 @@ impl Session {
         // If it is this side that has failed, the application still reads its rings, so they must not be wiped yet.
         rustix::net::shutdown(&socket, Shutdown::Write).ok();
         while !server.session.has_hung_up(None) {}
-        let Server { session, mut held, bells, .. } = server;
+        let Server { session, held, replaced, bells, .. } = server;
+        let mut held = Vec::from_iter(held.into_values().chain(replaced.into_values()));
         // The workers have gone then, and the application may still be reading their last records.
-        held.retain(|_, _| !directory.is_stopping.load(SeqCst));
-        let_go(directory, &session, held.into_values());
+        held.retain(|_| !directory.is_stopping.load(SeqCst));
+        let_go(directory, &session, held);
         bells.values().for_each(|it| it.0.send(Command::Leave(session.id)));
         drop(bells);
         while session.has_unread() && !directory.is_stopping.load(SeqCst) {
@@ -138,6 +147,10 @@ impl Server<'_> {
             _ if self.session.has_unread() => return Err(ErrorKind::InvalidData.into()),
             Request::Hello { .. } => return Err(ErrorKind::InvalidData.into()),
             Request::List => {
+                let over = self
+                    .replaced
+                    .extract_if(|_, it| it.is(Word::Closed) && it.memory.outbound().is_empty());
+                let_go(self.directory, &self.session, over.map(|it| it.1));
                 let listing = self.directory.listing();
                 for (peer, streams) in &listing.peers {
                     let own = streams.iter().filter(|it| listing.allows(&it.1, self.uid));
@@ -161,6 +174,8 @@ impl Server<'_> {
             }
             Request::Prepare { streams } => self.prepare(streams),
             Request::Detach { slot, restart } => {
+                let replaced = self.replaced.extract_if(|_, it| it.slot == slot);
+                let_go(self.directory, &self.session, replaced.map(|it| it.1));
                 for (_, held) in Vec::from_iter(self.held.extract_if(|_, it| it.slot == slot)) {
                     let place = held.place.clone();
                     let_go(self.directory, &self.session, [held]);
@@ -171,6 +186,16 @@ impl Server<'_> {
             }
         }
         self.send(&Reply::Done)
+    }
+
+    /// The application asks for new rings of these streams.
+    fn make_way<'a>(&mut self, names: impl IntoIterator<Item = &'a Name>) {
+        let held = names.into_iter().filter_map(|it| self.held.remove_entry(it));
+        let done = held.filter_map(|(name, it)| match it.is(Word::Replaced) {
+            true => self.replaced.insert(name, it),
+            false => Some(it),
+        });
+        let_go(self.directory, &self.session, done);
     }
 
     fn place_in(&self, slot: u32) -> io::Result<Arc<Place>> {
@@ -218,7 +243,7 @@ impl Server<'_> {
         streams.truncate(if is_permitted { MOST_AT_ONCE } else { 0 });
         let (mut asked, mut names) = (Vec::new(), HashSet::new());
         streams.retain(|(peer, stream, _)| names.insert((peer.clone(), stream.name.clone())));
-        let_go(self.directory, &self.session, names.iter().filter_map(|it| self.held.remove(it)));
+        self.make_way(&names);
         for (peer, stream, slot) in streams {
             self.directory.wait_for_turn(self.uid);
             let Ok((place, attachment, file)) = self.make_rings(peer, &stream, slot) else {
@@ -268,7 +293,7 @@ impl Server<'_> {
             return Ok((Reply::Attached, vec![file]));
         }
         self.ahead.bindings.remove(&slot);
-        let_go(self.directory, &self.session, self.held.remove(&name));
+        self.make_way([&name]);
         let (place, attachment, file) = self.make_rings(name.0.clone(), &stream, slot)?;
         let Answer::Attached = ask(&place, |_| Ok(Question::Attach(attachment.clone())))? else {
             return Ok((Reply::Taken, Vec::new()));

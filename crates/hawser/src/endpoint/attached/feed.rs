@@ -77,6 +77,16 @@ impl Feed {
         self.memory.word(Word::Closed).load(Acquire) != 0
     }
 
+    /// Whether a send stream can have its next ring, although this one has not ended.
+    pub fn is_replaced(&self) -> bool {
+        self.memory.word(Word::Replaced).load(Acquire) != 0
+    }
+
+    /// Whether it has read an epoch's start, and not its end.
+    pub fn is_in_epoch(&self) -> bool {
+        self.tally.is_some()
+    }
+
     pub fn present_epoch(&self) -> Option<Epoch> {
         Some(self.memory.word(Word::Epoch).load(Acquire)).filter(|&it| it != 0).map(Epoch)
     }

@@ -1,5 +1,6 @@
 //! The handle of one stream, and the way of its events from the worker to a queue.
 
+mod later;
 mod loan;
 mod rings;
 
@@ -14,6 +15,7 @@ use std::time::Duration;
 use hawser_proto::{Checked, ConnectionEvent, Epoch, Seq, Time, TimeDelta, Undelivered};
 use parking_lot::{Mutex, MutexGuard};
 
+use self::later::Later;
 pub use self::loan::Loan;
 use super::attached::Feed;
 use super::events::Queue;
@@ -67,6 +69,9 @@ struct State {
     feed: Option<Feed>,
     /// The last rings that the service has closed, each with its number. It still reads there what is missed.
     ended_feeds: VecDeque<(u64, Feed)>,
+    /// A send stream's last ring while its epoch's end is still to come, and the number that was next there.
+    replaced_feed: Option<(Feed, Seq)>,
+    later: Later,
     /// At a linked endpoint: the deadline of a receive stream's latest epoch.
     agreed_deadline: Option<TimeDelta>,
     /// The epochs that ended because this end closed, oldest first.
@@ -393,7 +398,7 @@ impl Stream {
         {
             *clean &= state.is_closing || (state.slot.is_some() && numbered == Some(*next));
         }
-        state.unread.push_event(now(), StreamEvent::Connection(event));
+        state.tell(StreamEvent::Connection(event));
     }
 
     pub(super) fn set_terms(&self, bond: Bond, deadline: Option<TimeDelta>) {
@@ -423,7 +428,7 @@ impl Stream {
     }
 
     pub(super) fn push_event(&self, event: StreamEvent) {
-        self.lock().unread.push_event(now(), event);
+        self.lock().tell(event);
     }
 
     pub(super) fn announce(&self) {
@@ -443,6 +448,7 @@ impl Stream {
     pub(super) fn unregister(&self) {
         self.begin_closing();
         let mut state = self.lock();
+        state.tell_the_rest();
         state.unread.close();
         if state.has_had_queue || self.outgoing().is_none() {
             self.peer().registry().closed.add(self);

@@ -3,8 +3,9 @@
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-use hawser_proto::{Seq, Time};
+use hawser_proto::{ConnectionEvent, Seq, Time};
 
+use super::later::is_of_an_epoch;
 use super::{State, Stream};
 use crate::config::{Direction, StreamSettings};
 use crate::endpoint::Peer;
@@ -73,18 +74,33 @@ impl Stream {
     /// Takes note of what the service has written. Returns false if it needs the keeper.
     pub(in crate::endpoint) fn hear(&self) -> bool {
         let mut state = self.lock();
+        let is_replaced_over = state.read_replaced_feed(false);
         let has_ended = state.feed.as_ref().is_some_and(Feed::is_closed)
             || self.read_changes(&mut state).is_err();
         if has_ended {
             self.end_feed(&mut state);
         }
+        let is_replaced = self.leave_replaced_feed(&mut state);
         self.list(&mut state);
-        !has_ended && !state.feed.as_ref().is_some_and(Feed::is_unbound)
+        let is_unbound = state.feed.as_ref().is_some_and(Feed::is_unbound);
+        !(has_ended || is_replaced || is_replaced_over || is_unbound)
+    }
+
+    /// Makes way for a send stream's next ring. Returns whether it has.
+    fn leave_replaced_feed(&self, state: &mut State) -> bool {
+        let Some(outgoing) = self.outgoing().filter(|_| state.replaced_feed.is_none()) else {
+            return false;
+        };
+        let Some(feed) = state.feed.take_if(|it| it.is_replaced()) else { return false };
+        state.replaced_feed = Some((feed, outgoing.leave_epoch().unwrap_or(Seq(0))));
+        state.add_predecessor();
+        true
     }
 
     /// The service has gone. What it has written still counts, and then the epoch ends.
     pub(in crate::endpoint) fn end_rings(&self) {
         let mut state = self.lock();
+        state.read_replaced_feed(true);
         self.end_feed(&mut state);
         self.list(&mut state);
     }
@@ -99,6 +115,7 @@ impl Stream {
     pub(in crate::endpoint) fn forget_rings(&self) {
         let mut state = self.lock();
         self.outgoing().map(|outgoing| outgoing.set_outlet(None));
+        state.read_replaced_feed(true);
         if state.feed.take().is_some() {
             state.unread.end_ring();
             state.unread.give_up_messages(now());
@@ -149,7 +166,7 @@ impl Stream {
         let Some(mut feed) = state.feed.take() else { return };
         let sent = self.outgoing().map(|outgoing| outgoing.set_outlet(None).unwrap_or(Seq(0)));
         state.note_ended_here(feed.ended_here());
-        feed.last_events(sent).into_iter().for_each(|event| state.unread.push_event(now(), event));
+        feed.last_events(sent).into_iter().for_each(|event| state.tell(event));
         if sent.is_none() && feed.is_closed() {
             state.unread.keep_account();
             state.ended_feeds.push_back((state.unread.ring, feed));
@@ -168,9 +185,34 @@ impl Stream {
         };
         let outcome = feed.drain(|event, first| match event {
             StreamEvent::Connection(event) => self.push_change(state, event, first),
-            event => state.unread.push_event(now(), event),
+            event => state.tell(event),
         });
         state.feed = Some(feed);
         outcome
+    }
+}
+
+impl State {
+    /// Returns whether that ring is now over, as it is after the last read. The next has the connection's events.
+    fn read_replaced_feed(&mut self, is_last: bool) -> bool {
+        let Self { replaced_feed: Some((feed, sent)), unread, .. } = self else { return false };
+        let is_over = is_last || feed.is_closed();
+        let outcome = feed.drain(|mut event, _| {
+            if let StreamEvent::Connection(ConnectionEvent::EpochEnded { clean, next, .. }) =
+                &mut event
+            {
+                *clean &= next == sent;
+            }
+            if is_of_an_epoch(&event) {
+                unread.push_event(now(), event);
+            }
+        });
+        if !is_over && outcome.is_ok() && feed.is_in_epoch() {
+            return false;
+        }
+        feed.last_events(Some(*sent)).into_iter().for_each(|it| unread.push_event(now(), it));
+        self.replaced_feed = None;
+        self.end_predecessor();
+        true
     }
 }
