@@ -7,8 +7,9 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use crate::netlink::{Body, Netlink, SOCK_DIAG_BY_FAMILY, u32_at};
 
 pub(crate) const INET_DIAG_SKMEMINFO: u16 = 7;
-/// Where `inet_diag_msg` has a socket's state and its cookie.
+/// Where `inet_diag_msg` has a socket's state, its own and its peer's port and address, and its cookie.
 const STATE_AT: usize = 1;
+const ENDS_AT: [(usize, usize); 2] = [(4, 8), (6, 24)];
 const COOKIE_AT: usize = 44;
 const ESTABLISHED: u8 = 1;
 pub(crate) const LOOPBACK_INDEX: u32 = 1;
@@ -40,10 +41,28 @@ impl HostSocket {
 
     /// All that have this port. It takes far longer, since the kernel goes through all its sockets.
     pub fn all_at(port: u16) -> io::Result<Vec<Self>> {
+        Self::list(port, Self::parse)
+    }
+
+    /// The same sockets' own addresses, and their peers'. An address that a socket leaves open is unspecified.
+    pub fn all_ends_at(port: u16) -> io::Result<Vec<[SocketAddr; 2]>> {
+        Self::list(port, |Body(socket)| {
+            let [own, peer] = ENDS_AT.map(|(port, ip)| {
+                let ip = match libc::c_int::from(*socket.first()?) {
+                    libc::AF_INET => IpAddr::from(*socket.get(ip..)?.first_chunk::<4>()?),
+                    _ => IpAddr::from(*socket.get(ip..)?.first_chunk::<16>()?).to_canonical(),
+                };
+                Some(SocketAddr::new(ip, u16::from_be_bytes(*socket[port..].first_chunk()?)))
+            });
+            Some([own?, peer?])
+        })
+    }
+
+    fn list<T>(port: u16, parse: fn(&Body<&[u8]>) -> Option<T>) -> io::Result<Vec<T>> {
         let mut all = Vec::new();
         for any in [IpAddr::from(Ipv4Addr::UNSPECIFIED), Ipv6Addr::UNSPECIFIED.into()] {
             let ends = [port, 0].map(|port| SocketAddr::new(any, port));
-            ask(ends, None, libc::NLM_F_DUMP, |it| all.extend(Self::parse(&it)))?;
+            ask(ends, None, libc::NLM_F_DUMP, |it| all.extend(parse(&it)))?;
         }
         Ok(all)
     }

@@ -10,4 +10,7 @@ Status: open
 
 **Fix.** None is known in the tunnel. The changelog's step is to flush the clients' cookies.
 
-**Test.** None: it needs the old program.
+**Attempt.** A capture shows that Linux repeats such a SYN with no data and no cookie. The only sign is that the handshake's last packet carries the write.
+But a fresh client with `TCP_QUICKACK` off sent the same two packets, with the same flags and header lengths. To reset those would shut it out after each take, for the two minutes in which a SYN is repeated. That was not built.
+
+**Test.** `tests/open-bugs/run vh10` is expected to fail. Its client gets the cookie under `keep_tcp`.

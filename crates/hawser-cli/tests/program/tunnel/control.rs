@@ -705,3 +705,49 @@ fn no_client_gets_a_cookie_for_tcp_fast_open() {
     assert!(!known.contains("fo_cookie"), "{known}");
     on("north", "nstat -asz TcpInCsumErrors | grep -q 'Errors  *0 '");
 }
+
+#[test]
+fn an_answer_that_has_bounced_frees_no_flow_of_a_translated_socket_of_the_console() {
+    let Some(()) = may_make_devices() else { return };
+    let port = Port::start("");
+    on(
+        "north",
+        "nft 'table ip t { chain c { type nat hook postrouting priority 100; oifname hawser0 masquerade; }; }'",
+    );
+    let keep_for = |seconds| {
+        let key = "net.netfilter.nf_conntrack_udp_timeout";
+        on("north", &format!("sysctl -qw {key}={seconds} {key}_stream={seconds}"));
+    };
+    let outlast_entry = || sleep(Duration::from_millis(1_200));
+    reaches("north", "10.88.0.2");
+    keep_for(1);
+    let ends =
+        [("north", "10.11.0.2:601", "10.88.0.2:502"), ("crane", "10.88.0.2:502", "10.88.0.1:601")];
+    let [panel, server] = ends.map(|(host, own, other)| {
+        let it = within(host, || UdpSocket::bind(own).unwrap());
+        it.connect(other).and_then(|()| it.set_nonblocking(true)).unwrap();
+        it
+    });
+    eventually("a request is answered", || {
+        panel.send(b"fresh").unwrap();
+        server.recv(&mut []).and_then(|_| server.send(b"done")).ok();
+        panel.recv(&mut []).is_ok()
+    });
+    eventually("a report bounces", || {
+        outlast_entry();
+        server.send(b"report").is_err()
+    });
+    port.command("release", "north");
+    // The report's own entry would give the panel another port.
+    outlast_entry();
+    keep_for(600);
+    port.command("take", "north");
+    reaches("north", "10.88.0.2");
+    eventually("the old write is refused", || {
+        let mut write = [0; 5];
+        while server.recv(&mut write).is_ok() {
+            assert_ne!(&write, b"stale");
+        }
+        panel.send(b"stale").is_err()
+    });
+}

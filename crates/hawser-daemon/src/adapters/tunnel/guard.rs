@@ -198,7 +198,9 @@ impl Guard {
         let index = index.get_or_init(|| if_nametoindex(name.as_str()).unwrap_or(0));
         // The kernel finds no socket either at ports that NAT has given out.
         let is_local = segment.is_unforwarded() && self.flows.sender(key).is_some();
-        let found = Sender::find(key.ends, *index).or(is_local.then_some(Sender::CLOSED))?;
+        let closed =
+            || (is_local && !Sender::may_be_translated(key.ends)).then_some(Sender::CLOSED);
+        let found = Sender::find(key.ends, *index).or_else(closed)?;
         let ended = self.flows.sender(key).filter(|&it| it != found && self.flows.has_ended(key));
         ended.filter(|it| it.may_be_at(key.ends[0].port())).or(Some(found))
     }

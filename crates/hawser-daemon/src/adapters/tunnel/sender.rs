@@ -29,6 +29,19 @@ impl Sender {
         Self::of(HostSocket::receiving_through(device, destination, source).ok()?)
     }
 
+    /// Whether a socket is open whose datagrams NAT may have given this source and destination. It is not
+    /// [found](Self::find), since it has other addresses. One with just these has been opened since the search.
+    pub fn may_be_translated([source, destination]: [SocketAddr; 2]) -> bool {
+        let may_be = |[own, peer]: [SocketAddr; 2]| {
+            let is_routed = !own.ip().is_unspecified() && !own.ip().is_loopback();
+            let has_other_peer = peer.port() != 0 && peer != destination;
+            is_routed
+                && own.is_ipv4() == source.is_ipv4()
+                && (own.ip() != source.ip() || has_other_peer)
+        };
+        HostSocket::all_ends_at(source.port()).map_or(true, |all| all.into_iter().any(may_be))
+    }
+
     /// The [identities](Self::identity) of all that are open.
     pub fn all() -> Option<HashSet<Self>> {
         let all = HostSocket::all_at(0).ok()?;
