@@ -1,6 +1,6 @@
 # O2. A two-way reply reaches another client after a boot, or with no table of ports (with H10 and X6)
 
-Status: fixed for a server at 127.x.x.x, and otherwise open
+Status: fixed for lost files; open for old ones, and for a reply that is minutes late
 
 **Proof.** A reply names its client only by an address and a port, and a host has finitely many. Once all have been used, a forwarder must use one again or refuse every new client for good, so no rest is long enough for every reply.
 And a process that has lost its files sees exactly what a first start sees. Either every first start serves nobody for two minutes, or this one may use an old port.
@@ -10,11 +10,17 @@ And a process that has lost its files sees exactly what a first start sees. Eith
 **On loopback,** a start that finds no record sends from a random address of 127.0.0.0/8 until its table is two minutes old. Each flow then moves to 127.0.0.1, so a server that admits only that address loses no more than a wait would cost.
 Tests: `a_forwarder_that_has_lost_all_its_files_uses_none_of_its_old_addresses_on_loopback`, and `a_flow_with_a_stand_in_gets_the_usual_address_after_two_minutes`.
 
-**For other servers** the only remedy is that every first start waits. That was built once, and taken out (below). A first record from `init` or `fleet` would be copied into a container's image, and then be an old record at each start, which is the very case.
-Expected failure: `a_forwarder_that_has_lost_all_its_files_uses_none_of_its_old_ports`.
+**For other servers** such a start uses ports 61000 to 65499 for those two minutes, which no other flow has. The host's clock releases one each 80 ms, so a round takes six minutes. One process of a network at a time
+holds an abstract socket, and takes only the ports that were released since it got that. So the proof's second half was wrong: the clock and the kernel outlast all files.
+
+- *Cost.* Every first start admits only 12 new clients a second for two minutes, and its clients then change their port once. A second such process in the network waits, and so does one whose kernel hands out those ports itself.
+  A local user can cause that wait too, by taking the name.
+- *Not chosen.* To serve nobody for two minutes was built once, and taken out (below). A first record from `init` or `fleet` would be copied into a container's image, and then be an old record at each start.
+- *Tests.* `a_forwarder_that_has_lost_all_its_files_uses_none_of_its_old_ports` was the expected failure. Its server was on loopback, and only stood for another. It now has another address, and so failed before the fix.
+  `processes_that_share_no_file_use_no_stand_in_port_again_within_four_minutes` came with the fix.
 
 **Lost files.** A service that has lost its state and its runtime directory, with no boot, now finds its old ports in [the host's table](T12-two-way-ports-of-two-endpoints.md).
-Left: a new container with no volume, a state directory that was restored just before a boot, and a reply that is over four minutes late. A first record that `init` and `fleet` write, with a wait for all other first starts, was not built.
+Left: a state directory that was restored just before a boot, and a reply that is over four minutes late.
 
 ## Up to 0.2.0
 

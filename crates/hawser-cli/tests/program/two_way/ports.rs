@@ -8,7 +8,7 @@ use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 
 use hawser_daemon::log::Event;
-use hawser_testkit::{eventually, known_bug};
+use hawser_testkit::eventually;
 
 use super::{SERVER, ask, client, prepare, receive, socket};
 use crate::fixture::{Program, Service};
@@ -40,15 +40,19 @@ fn lose_all_files(quickstart: &Quickstart) {
 
 /// With ports chosen at random, about 14 of these flows would have the port of one that was open at a crash.
 fn expect_new_ports_in_each_life(before_each: impl Fn(&Quickstart)) {
-    expect_new_in_each_life(|flow| flow.port(), before_each);
+    expect_new_in_each_life("127.0.0.1", |flow| flow.port(), before_each);
 }
 
 fn expect_new_in_each_life<T: Eq + Hash>(
+    host: &str,
     part: fn(SocketAddr) -> T,
     before_each: impl Fn(&Quickstart),
 ) {
     let quickstart = prepare();
-    let server = socket(quickstart.address(SERVER));
+    let usual = quickstart.address(SERVER);
+    let address = SocketAddr::new(host.parse().unwrap(), usual.port());
+    quickstart.fixture.edit("receiver.toml", &usual.to_string(), &address.to_string());
+    let server = socket(address);
     let _running = (quickstart.start_relays(), quickstart.start_end("sender"));
     let mut flows = HashSet::new();
     for life in 0..5 {
@@ -73,7 +77,7 @@ fn a_forwarder_uses_none_of_its_old_ports_after_a_boot() {
 fn a_forwarder_that_has_lost_all_its_files_uses_none_of_its_old_addresses_on_loopback() {
     let Some(()) = rerun_in_namespaces() else { return };
     run("mount -t tmpfs none /dev/shm");
-    expect_new_in_each_life(|flow| flow, lose_all_files);
+    expect_new_in_each_life("127.0.0.1", |flow| flow, lose_all_files);
 }
 
 /// A server on another host sees only one address.
@@ -81,9 +85,8 @@ fn a_forwarder_that_has_lost_all_its_files_uses_none_of_its_old_addresses_on_loo
 fn a_forwarder_that_has_lost_all_its_files_uses_none_of_its_old_ports() {
     let Some(()) = rerun_in_namespaces() else { return };
     run("mount -t tmpfs none /dev/shm");
-    known_bug("O2", "is used again", || {
-        (0..2).for_each(|_| expect_new_ports_in_each_life(lose_all_files))
-    });
+    run("ip address add 10.9.0.1/32 dev lo");
+    (0..2).for_each(|_| expect_new_in_each_life("10.9.0.1", |flow| flow.port(), lose_all_files));
 }
 
 #[test]

@@ -45,7 +45,7 @@ pub(super) struct Flow {
     pub port: FlowSocket,
     pub outlet: Outlet,
     pub used_at: Time,
-    /// It has a [stand-in](Ports::stand_in) address, which the server may not admit.
+    /// It has a [stand-in](Ports::stand_in) address or port, which the server may not admit.
     pub has_stand_in: bool,
     /// It has an ended flow's port at a spare address, until there is room for one at the usual address.
     is_moved: bool,
@@ -131,21 +131,17 @@ impl Forwarder {
     }
 
     fn open(&mut self, id: u64, moved: Option<FlowSocket>, poller: &Poller) -> io::Result<Flow> {
-        let stand_in = self.ports.stand_in(now(), self.server);
-        let source = stand_in.map_or(source_for(self.server), |it| (it, 0).into());
         let is_moved = moved.is_some();
-        let port = moved.map_or_else(|| self.ports.bind(source, &socket_options()), Ok)?;
+        let has_stand_in = !is_moved && self.ports.needs_stand_ins(now());
+        let port = match moved {
+            Some(port) => port,
+            None if has_stand_in => self.ports.stand_in(self.server, &socket_options())?,
+            None => self.ports.bind(source_for(self.server), &socket_options())?,
+        };
         let outlet = Outlet::new(&port.socket, self.server, self.interface.as_deref())?;
         self.last_key += 1;
         poller.add(&port.socket, self.last_key)?;
-        Ok(Flow {
-            id: Some(id),
-            port,
-            outlet,
-            used_at: now(),
-            has_stand_in: stand_in.is_some() && !is_moved,
-            is_moved,
-        })
+        Ok(Flow { id: Some(id), port, outlet, used_at: now(), has_stand_in, is_moved })
     }
 
     pub fn end_epoch(&mut self) {
@@ -172,7 +168,7 @@ impl Forwarder {
     pub fn forget_idle(&mut self, now: Time, most: usize) -> usize {
         self.flows.values_mut().for_each(|flow| flow.port.renew(now));
         let mut stand_ins = self.flows.values_mut().filter(|it| it.has_stand_in).peekable();
-        if stand_ins.peek().is_some() && self.ports.stand_in(now, self.server).is_none() {
+        if stand_ins.peek().is_some() && !self.ports.needs_stand_ins(now) {
             // The next request opens another flow. An answer to this one still finds its client.
             for flow in stand_ins {
                 flow.has_stand_in = false;
@@ -246,9 +242,9 @@ mod tests {
     }
 
     /// The same clients ask in each of six epochs, and the entry has sockets for two.
-    fn serve_many_epochs(mut fixture: Fixture) {
+    fn serve_many_epochs(mut fixture: Fixture, started_at: Time) {
         let directory = tempfile::tempdir().unwrap();
-        fixture.forwarder.ports = Ports::for_first_start(directory.path(), now()).into();
+        fixture.forwarder.ports = Ports::for_first_start(directory.path(), started_at).into();
         fixture.forwarder.share = PortShare::of_at_most(300);
         let mut used = std::collections::HashSet::new();
         for _ in 0..6 {
@@ -262,7 +258,7 @@ mod tests {
 
     #[test]
     fn ended_epochs_leave_room_for_new_clients_at_addresses_of_their_own() {
-        serve_many_epochs(Fixture::new());
+        serve_many_epochs(Fixture::new(), now());
     }
 
     #[test]
@@ -271,7 +267,9 @@ mod tests {
         fixture.server = UdpSocket::bind("[::1]:0").unwrap();
         fixture.server.set_read_timeout(Some(hawser_testkit::TIMEOUT)).unwrap();
         fixture.forwarder.server = fixture.server.local_addr().unwrap();
-        hawser_testkit::known_bug("Z41", "it has no room", || serve_many_epochs(fixture));
+        hawser_testkit::known_bug("Z41", "it has no room", || {
+            serve_many_epochs(fixture, now() - IDLE_TIMEOUT)
+        });
     }
 
     #[test]

@@ -23,6 +23,7 @@ pub struct Keeper {
     /// The ports that are on the disk for certain. While there is no record there, any port may be used.
     saved: Option<BTreeSet<u16>>,
     is_failing: bool,
+    has_told_of_stand_ins: bool,
     /// What the operator has not been told yet.
     pub alarms: Vec<String>,
 }
@@ -35,7 +36,8 @@ impl Keeper {
         now: Time,
     ) -> io::Result<Self> {
         let (records, own, others) = Records::open(state_directory);
-        let (table, candidates, mut alarms) = (&shared.table, kernels_ports(), Vec::new());
+        let (table, candidates, mut alarms) =
+            (&shared.table, KernelsPorts::read().all(), Vec::new());
         for found in others.iter().chain([&own]) {
             match found {
                 Found::Record(record) if record.table != table.id => {
@@ -67,7 +69,15 @@ impl Keeper {
             );
         }
         let saved = if let Found::Record(record) = own { Some(record.ports) } else { None };
-        let mut keeper = Self { shared, candidates, records, saved, is_failing: false, alarms };
+        let mut keeper = Self {
+            shared,
+            candidates,
+            records,
+            saved,
+            is_failing: false,
+            has_told_of_stand_ins: false,
+            alarms,
+        };
         keeper.maintain(now)?;
         if keeper.saved.is_none() {
             // An earlier process could not have left a record either, so any port may have been open before the table.
@@ -80,6 +90,7 @@ impl Keeper {
 
     /// Makes more ports ready if few are left, and shortens a record that has many more than are held.
     pub fn maintain(&mut self, now: Time) -> io::Result<()> {
+        self.follow_stand_ins(now);
         // In this order, since a port goes from the one to the other.
         let mut needed = BTreeSet::from_iter(self.shared.ready.lock().iter().copied());
         let wanted = if needed.len() < TOP_UP_BELOW { READY - needed.len() } else { 0 };
@@ -119,6 +130,20 @@ impl Keeper {
         Ok(())
     }
 
+    fn follow_stand_ins(&mut self, now: Time) {
+        let Shared { table, stand_ins, .. } = &*self.shared;
+        // It is closed with no lock held.
+        let _claim = table.is_complete(now).then(|| stand_ins.lock().give_up_claim());
+        if stand_ins.lock().has_run_out && !std::mem::replace(&mut self.has_told_of_stand_ins, true)
+        {
+            self.alarms.push(
+                "no ports of two-way clients were saved before this start, so some new clients are dropped in its \
+                 first two minutes; unless this is the first start, keep the state directory on a disk"
+                    .to_owned(),
+            );
+        }
+    }
+
     fn save(&mut self, ports: BTreeSet<u16>) {
         let record = Record { table: self.shared.table.id, ports };
         let outcome = self.records.save(&record);
@@ -146,14 +171,33 @@ fn shuffled(ports: impl Iterator<Item = u16>) -> io::Result<Vec<u16>> {
     Ok(ports)
 }
 
-fn kernels_ports() -> Vec<u16> {
-    let read = |name| fs::read_to_string(format!("/proc/sys/net/ipv4/{name}")).unwrap_or_default();
-    // Such as "32768 60999", "40000-40100" or "40000".
-    let range = |text: &str| {
-        let ends = || text.split([' ', '\t', '\n', '-']).filter_map(|it| it.parse::<u16>().ok());
-        Some(ends().min()?..=ends().max()?)
-    };
-    let reserved = Vec::from_iter(read("ip_local_reserved_ports").split(',').filter_map(range));
-    let all = range(&read("ip_local_port_range")).unwrap_or(USUAL_PORTS);
-    all.filter(|port| !reserved.iter().any(|range| range.contains(port))).collect()
+/// The ports that the kernel hands out by itself.
+pub struct KernelsPorts {
+    pub range: RangeInclusive<u16>,
+    reserved: Vec<RangeInclusive<u16>>,
+}
+
+impl KernelsPorts {
+    pub fn read() -> Self {
+        let read =
+            |name| fs::read_to_string(format!("/proc/sys/net/ipv4/{name}")).unwrap_or_default();
+        // Such as "32768 60999", "40000-40100" or "40000".
+        let range = |text: &str| {
+            let ends =
+                || text.split([' ', '\t', '\n', '-']).filter_map(|it| it.parse::<u16>().ok());
+            Some(ends().min()?..=ends().max()?)
+        };
+        Self {
+            range: range(&read("ip_local_port_range")).unwrap_or(USUAL_PORTS),
+            reserved: read("ip_local_reserved_ports").split(',').filter_map(range).collect(),
+        }
+    }
+
+    pub fn is_reserved(&self, port: u16) -> bool {
+        self.reserved.iter().any(|range| range.contains(&port))
+    }
+
+    fn all(&self) -> Vec<u16> {
+        self.range.clone().filter(|&port| !self.is_reserved(port)).collect()
+    }
 }

@@ -9,10 +9,12 @@
 //! | [`record`] | on the disk: every port that the table holds, and those that are ready for new flows |
 //! | [`keeper`] | the thread that makes a port ready, once the record has it |
 //! | [`share`] | how many ports one entry may have |
+//! | [`stand_ins`] | the ports of a process that finds no record |
 //!
 //! A process that does not find the table of a record puts all that record's ports into quarantine. One that can neither
 //! read nor write a record does so with every port, and so does one that finds none soon after a boot. If it finds none
-//! later, it sends to a server on loopback from a [stand-in](Ports::stand_in) address for as long.
+//! later, it sends to a server on loopback from a [stand-in](Ports::stand_in) address for as long, and to any other
+//! from stand-in ports.
 //!
 //! Endpoints of other users or directories have other tables and records. So each also notes its ports in one table of the
 //! whole host, and takes those that rest there only if it finds no others.
@@ -20,6 +22,7 @@
 mod keeper;
 mod record;
 mod share;
+mod stand_ins;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -40,7 +43,9 @@ use parking_lot::Mutex;
 
 use self::keeper::Keeper;
 pub(super) use self::share::PortShare;
+use self::stand_ins::StandInPorts;
 use self::table::PortTable;
+use crate::adapters::source_for;
 use crate::diagnosis::Fault;
 use crate::log::{Event, Logger};
 
@@ -70,6 +75,7 @@ struct Shared {
     table: PortTable,
     host_table: Option<PortTable>,
     ready: Mutex<VecDeque<u16>>,
+    stand_ins: Mutex<StandInPorts>,
 }
 
 /// Its port's quarantine begins when it is dropped.
@@ -110,6 +116,7 @@ impl Ports {
             table: PortTable::open(memory, now)?,
             host_table,
             ready: Mutex::default(),
+            stand_ins: StandInPorts::new().into(),
         });
         let keeper = Keeper::start(shared.clone(), state_directory, now)?;
         let mut inherited = shared.table.free_times()?;
@@ -121,10 +128,24 @@ impl Ports {
         Ok((Self { shared, inherited, stand_in, wake_keeper }, keeper, wakes))
     }
 
-    /// A random address to send from, while a reply may come for a flow of which nothing is known.
-    pub(super) fn stand_in(&self, now: Time, server: SocketAddr) -> Option<IpAddr> {
-        let has_spares = Self::has_spare_addresses(server);
-        (has_spares && !self.shared.table.is_complete(now)).then_some(self.stand_in)
+    /// Whether a reply may come for a flow of which nothing is known.
+    pub(super) fn needs_stand_ins(&self, now: Time) -> bool {
+        !self.shared.table.is_complete(now)
+    }
+
+    /// Call it before a server's first client comes, so that stand-in ports can gather.
+    pub(super) fn prepare_for(&self, now: Time, server: SocketAddr) {
+        if self.needs_stand_ins(now) && !Self::has_spare_addresses(server) {
+            self.shared.stand_ins.lock().claim(now);
+        }
+    }
+
+    /// Opens a socket that no such reply can reach: at a random address, or else at a stand-in port.
+    pub(super) fn stand_in(&self, server: SocketAddr, options: &Options) -> io::Result<FlowSocket> {
+        if Self::has_spare_addresses(server) {
+            return self.bind((self.stand_in, 0).into(), options);
+        }
+        self.bind_with(source_for(server), options, |now| self.shared.stand_ins.lock().take(now))
     }
 
     /// Only IPv4's loopback has any.
@@ -156,14 +177,19 @@ impl Ports {
     }
 
     /// Opens a socket at the IP address of `address`, on a port that is free.
-    pub(super) fn bind(
+    pub(super) fn bind(&self, address: SocketAddr, options: &Options) -> io::Result<FlowSocket> {
+        self.bind_with(address, options, |now| self.take(now))
+    }
+
+    fn bind_with(
         &self,
         mut address: SocketAddr,
         options: &Options,
+        take: impl Fn(Time) -> Option<u16>,
     ) -> io::Result<FlowSocket> {
         for _ in 0..ATTEMPTS {
             let now = now();
-            address.set_port(self.take(now).ok_or(io::ErrorKind::AddrInUse)?);
+            address.set_port(take(now).ok_or(io::ErrorKind::AddrInUse)?);
             match Socket::bind_as_any(address, options) {
                 Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
                 bound => {

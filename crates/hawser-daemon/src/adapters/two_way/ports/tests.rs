@@ -194,3 +194,28 @@ fn after_a_boot_that_has_emptied_the_state_directory_every_port_waits_out_two_mi
     let mut life = host.start(soon);
     assert_eq!((life.take(1, soon).len(), life.keeper.alarms.len()), (1, 0));
 }
+
+#[test]
+fn processes_that_share_no_file_use_no_stand_in_port_again_within_four_minutes() {
+    hawser_testkit::isolate();
+    let (mut taken_at, mut count) = (std::collections::HashMap::new(), 0);
+    let mut processes = [(); 2].map(|()| StandInPorts::new());
+    for second in 0..1_000 {
+        let now = Time::default() + TimeDelta::from_secs(second);
+        if second % 50 == 0 {
+            processes[second as usize / 50 % 2] = StandInPorts::new();
+            // The child of another test may have a copy of the old claim for a moment.
+            hawser_testkit::eventually("one has it", || {
+                processes.iter_mut().any(|it| it.claim(now))
+            });
+        }
+        for process in &mut processes {
+            for port in std::iter::from_fn(|| process.take(now)) {
+                let last = taken_at.insert(port, now);
+                assert!(second > 120 && last.is_none_or(|it| now - it >= QUARANTINE * 2));
+                count += 1;
+            }
+        }
+    }
+    assert!(count > 10_000, "{count}");
+}

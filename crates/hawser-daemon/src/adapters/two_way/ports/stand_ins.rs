@@ -1,0 +1,66 @@
+//! Ports for a process that knows nothing of its predecessors, and has no spare address.
+//!
+//! They lie above the kernel's range, so no other flow has them. The host's clock releases them in turn. One process
+//! of a network at a time has the claim, and takes only those that were released since it got that. So it needs no
+//! file to know that a port has rested.
+
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
+
+use hawser_proto::{Time, TimeDelta};
+
+use super::QUARANTINE;
+use super::keeper::KernelsPorts;
+
+const FIRST: u16 = 61_000;
+const COUNT: u64 = 4_500;
+/// A round takes six minutes: two of requests, two in which the socket stays open, and its quarantine.
+const RELEASE_EVERY: TimeDelta = TimeDelta::from_millis(80);
+const CLAIM: &str = "hawser-stand-in-ports";
+
+pub struct StandInPorts {
+    kernels: KernelsPorts,
+    /// With the number of the last release that it has used, or that was not its own.
+    claim: Option<(UnixDatagram, u64)>,
+    /// A client has found none.
+    pub has_run_out: bool,
+}
+
+impl StandInPorts {
+    pub fn new() -> Self {
+        Self { kernels: KernelsPorts::read(), claim: None, has_run_out: false }
+    }
+
+    /// Gets the claim, unless another process has it. Returns whether this one has.
+    pub fn claim(&mut self, now: Time) -> bool {
+        let bind = || {
+            let socket = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(CLAIM)?)?;
+            socket.shutdown(std::net::Shutdown::Read).map(|()| socket)
+        };
+        // The clock began anew with the boot, so it says nothing of the flows before that.
+        let last = release_at(now.max(Time::default() + QUARANTINE));
+        self.claim = self.claim.take().or_else(|| Some((bind().ok()?, last)));
+        self.claim.is_some()
+    }
+
+    pub fn give_up_claim(&mut self) -> Option<UnixDatagram> {
+        self.claim.take().map(|it| it.0)
+    }
+
+    pub fn take(&mut self, now: Time) -> Option<u16> {
+        self.claim(now);
+        while let Some((_, last)) = self.claim.as_mut().filter(|it| it.1 < release_at(now)) {
+            *last += 1;
+            let port = FIRST + (*last % COUNT) as u16;
+            if !self.kernels.range.contains(&port) && !self.kernels.is_reserved(port) {
+                return Some(port);
+            }
+        }
+        self.has_run_out = true;
+        None
+    }
+}
+
+fn release_at(time: Time) -> u64 {
+    time.as_nanos() / RELEASE_EVERY.as_nanos()
+}
