@@ -13,7 +13,9 @@ A test on real processes with no delay on the path passed without the fix, and w
 **Fixed: the sending crane is killed.** The host only logged the numbers. They are now losses at the start of each watcher's next epoch, unless a message of that epoch reaches the host before the Ended frame.
 `a_recorder_gets_numbers_for_what_its_crane_has_sent_into_a_cut_before_a_crash` failed before the fix.
 
-**Left: the sending desk is killed.** Only the host's log has the numbers. The crane has an end that is not `clean`. Its next epoch is of no desk, so the same fix would give the losses to nobody.
-The host would have to send an Ended frame for the crane's own earlier epoch. That was not tried.
+**Fixed: the sending desk is killed.** The host remembers which epoch of the crane has carried the desk's, and sends an Ended frame for that with the crane's next epoch. A receiver now takes a later end for an epoch of which it has had one.
+`a_crane_gets_numbers_for_what_its_desk_has_sent_into_a_cut_before_a_crash` failed before, and the finder's script holds. It cost nothing.
 
-**Test.** `tests/open-bugs/run vi3`.
+**Left: another desk gets the crane before the first is back.** Only the host's log has the numbers then. A stream tells of one end at a time, and only with an Open, and the crane forgets an end once a later epoch has had messages. That was not tried.
+
+**Test.** `tests/open-bugs/run vi3` now plays that case.

@@ -1,14 +1,15 @@
 #!/usr/bin/env python3
 """VI3. The receiver names "messages that were sent but never heard of" with `lost_after_end` (log.md).
 
-A desk is killed in a cut, and returns. Its commands are judged at the crane. With --control nobody is killed.
+A desk is killed in a cut, and returns when another has its crane. Its commands are judged at the crane.
+With --control nobody is killed.
 """
 
 from rig import Terminal, crane, desk, main, need, sleep
 
 
 def play(control):
-    t = Terminal(cranes=1, desks=1, watchers=0, desk_delay=0.015).start()
+    t = Terminal(cranes=1, desks=2, watchers=0, desk_delay=0.015).start()
     name, source, sink, wire = "commands", desk(1), crane(1), t.wires["wan"]
     t.must(t.assign("north-1", desk(1), crane(1)))
     for index in range(150):
@@ -18,9 +19,12 @@ def play(control):
     sleep(0.1)
     if not control:
         t.signal(source, "KILL")
-        t.run(source)
     sleep(0.3)
     wire.is_cut = False
+    sleep(1)
+    t.must(t.assign("north-1", desk(2), crane(1)))
+    if not control:
+        t.run(source)
     sleep(1)
     t.must(t.assign("north-1", desk(1), crane(1)))
     sleep(1.5)

@@ -207,8 +207,13 @@ impl Adapter for HostAdapter {
     }
 
     fn feed(&mut self, SendStream { key, sink, .. }: &mut SendStream<'_>) {
-        let Stream { peer, role, .. } = &self.streams[key];
+        let Stream { peer, name, role, .. } = &self.streams[key];
         if let Role::Output(queue) = role {
+            if peer.is_crane
+                && let Some((epoch, next)) = queue.take_earlier_end()
+            {
+                sink.tell_earlier_end(name, epoch, next);
+            }
             return queue.feed(sink, &mut self.batch);
         }
         let as_of = now();

@@ -11,6 +11,7 @@
 //! | `note` | what the two tell each other |
 
 mod board;
+mod carried;
 mod date;
 mod desk;
 mod ends;

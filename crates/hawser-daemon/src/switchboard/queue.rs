@@ -8,9 +8,12 @@ use hawser::now;
 use hawser::runtime::packed::Packed;
 use hawser::runtime::{Sink, StreamKey};
 use hawser_io::Waker;
-use hawser_proto::{Alarm, ConnectionEvent, Correction, StreamRank, Time, TimeDelta, Upstream};
+use hawser_proto::{
+    Alarm, ConnectionEvent, Correction, Epoch, Seq, StreamRank, Time, TimeDelta, Upstream,
+};
 use parking_lot::Mutex;
 
+use super::carried::Carried;
 use super::note::NOBODY;
 
 /// Beyond so many bytes, messages are numbered losses. So a slow desk holds up nobody.
@@ -57,12 +60,15 @@ struct State {
     needs: Option<(TimeDelta, TimeDelta)>,
     /// The stream's, which comes from its latest crane.
     rank: Option<StreamRank>,
+    carried: Carried,
 }
 
 /// What waits of one epoch.
 #[derive(Default)]
 struct Backlog {
     origin: u16,
+    /// For a crane, the desk's epoch that it carries.
+    of_desk: Option<Epoch>,
     /// The losses that go before the items. They are of earlier epochs, which the peer never got.
     missed: u64,
     /// It has the same origin as the epoch before, in the same assignment.
@@ -219,13 +225,34 @@ impl Queue {
     }
 
     /// Numbers the messages that the source's last epoch has lost after its end, if the peer was given that epoch.
-    /// Call it before the first item of the next.
-    pub fn miss(&self, count: u64) {
+    /// Call it before the first item of the next. Returns whether it has.
+    pub fn miss(&self, count: u64) -> bool {
         let mut state = self.state.lock();
         if state.newest.is_sequel {
             state.newest.missed = state.newest.missed.saturating_add(count);
             state.ring();
         }
+        state.newest.is_sequel
+    }
+
+    /// All that is pushed from now on is of this epoch of a desk.
+    pub fn carry(&self, of_desk: Epoch) {
+        let mut state = self.state.lock();
+        state.newest.of_desk = Some(of_desk);
+        state.ring();
+    }
+
+    /// Takes note of so many messages that such an epoch has lost after its end.
+    pub fn lose_after_end(&self, of_desk: Epoch, count: u64) {
+        let mut state = self.state.lock();
+        state.carried.lose_after_end(of_desk, count);
+        state.ring();
+    }
+
+    /// See [`Carried::take_end`].
+    pub fn take_earlier_end(&self) -> Option<(Epoch, Seq)> {
+        let State { carried, phase, .. } = &mut *self.state.lock();
+        carried.take_end(*phase == Phase::Open)
     }
 
     pub fn ask_for_keyframe(&self) {
@@ -272,6 +299,7 @@ impl Queue {
     /// Takes in an event of the stream.
     pub fn handle_event(&self, event: ConnectionEvent) {
         let mut state = self.state.lock();
+        state.carried.handle_event(event);
         match event {
             ConnectionEvent::NewEpoch(_) => {
                 state.refused = None;
@@ -314,6 +342,7 @@ impl Queue {
         swap(&mut oldest.items, batch);
         let (missed, overflow, upstream) =
             (take(&mut oldest.missed), take(&mut oldest.overflow), oldest.upstream);
+        oldest.of_desk.into_iter().for_each(|it| state.carried.note(it));
         if state.is_open() && take(&mut state.wants_keyframe) {
             batch.push(Item::Message { ahead: 0, sent_at: now, queued_at: now }, |_| ());
         }

@@ -1,6 +1,6 @@
 //! One switched receive stream, and the queues that get a copy of all that it brings.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use hawser::runtime::packed::Packed;
 use hawser_proto::{ConnectionEvent, Correction, Epoch, StreamRank, Time, TimeDelta};
@@ -18,6 +18,8 @@ struct State {
     controller: Option<Arc<Queue>>,
     /// A desk's epoch is passed on only if it began for this crane.
     wanted: Option<u16>,
+    /// For a desk's stream, that of the last crane to get one of its epochs.
+    last_driven: Weak<Queue>,
     /// It has an epoch that is passed on.
     is_live: bool,
     is_down: bool,
@@ -78,11 +80,15 @@ impl Source {
         self.0.lock().live().for_each(|queue| queue.push(batch.iter()));
     }
 
-    /// See [`Queue::miss`].
+    /// See [`Queue::miss`], and for a desk that has lost its crane [`Queue::lose_after_end`].
     pub fn miss(&self, epoch: Epoch, count: u64) {
         let state = self.0.lock();
+        let mut is_numbered = false;
         if state.wanted.is_none_or(|it| it == epoch.origin()) {
-            state.queues.iter().for_each(|it| it.miss(count));
+            state.queues.iter().for_each(|it| is_numbered |= it.miss(count));
+        }
+        if let Some(queue) = state.last_driven.upgrade().filter(|_| !is_numbered) {
+            queue.lose_after_end(epoch, count);
         }
     }
 
@@ -116,6 +122,12 @@ impl Source {
                 state.is_live = matches!(event, ConnectionEvent::NewEpoch(epoch)
                     if state.wanted.is_none_or(|it| it == epoch.origin()));
                 state.is_down = has_ended && matches!(event, ConnectionEvent::EpochEnded { .. });
+                if let (ConnectionEvent::NewEpoch(epoch), Some(_)) = (event, state.wanted)
+                    && let Some(queue) = state.queues.first().filter(|_| state.is_live)
+                {
+                    queue.carry(epoch);
+                    state.last_driven = Arc::downgrade(queue);
+                }
             }
             ConnectionEvent::LinkDown => state.is_down = true,
             ConnectionEvent::LinkUp => state.is_down = false,

@@ -81,8 +81,9 @@ impl Tail {
     pub fn take_unreported(&self, epoch: Epoch, next: Seq) -> Option<Range<Seq>> {
         self.earlier().filter(|_| self.direction == Direction::Receive)?;
         let mut earlier = self.earlier.borrow_mut();
-        let index = earlier.iter().position(|it| it.0 == epoch)?;
-        let (_, own) = earlier.remove(index)?;
+        // A host tells a later end once it has heard its desk's.
+        let (_, reported) = earlier.iter_mut().find(|it| it.0 == epoch)?;
+        let own = std::mem::replace(reported, next.max(*reported));
         let notes = self.notebook.take(NoteKind::End);
         notes.into_iter().filter(|it| it.epoch() != epoch).for_each(Note::keep);
         Some(own..next).filter(|it| !it.is_empty())
@@ -117,6 +118,7 @@ mod tests {
         for (epoch, first) in [(Epoch(1), Seq(100)), (Epoch(3), Seq(0)), (Epoch(2), Seq(0))] {
             assert_eq!(tail.take_unreported(epoch, Seq(150)), Some(first..Seq(150)));
             assert_eq!(tail.take_unreported(epoch, Seq(150)), None);
+            assert_eq!(tail.take_unreported(epoch, Seq(160)), Some(Seq(150)..Seq(160)));
         }
     }
 }

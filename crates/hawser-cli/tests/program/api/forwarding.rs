@@ -18,6 +18,7 @@ use crate::applications::Applications;
 use crate::background::Background;
 use crate::docs::blocks;
 use crate::fixture::Fixture;
+use crate::namespace::run;
 
 const CRANE: &str = "fleet/cranes/crane-0007.toml";
 const DESK: &str = "fleet/desks/desk-0001.toml";
@@ -374,4 +375,38 @@ fn a_recorder_gets_numbers_for_what_its_crane_has_sent_into_a_cut_before_a_crash
     });
     assert_eq!(recorder.next(&[MESSAGE, LOST]), (LOST, 0, vec![]));
     assert_eq!(recorder.next(&[MESSAGE]), (MESSAGE, 7, b"after".into()));
+}
+
+#[test]
+fn a_crane_gets_numbers_for_what_its_desk_has_sent_into_a_cut_before_a_crash() {
+    let slew = "name = 'slew'\nfrom = 'centre'\ndeadline = '20s'\ncrane_gateway = '127.0.0.1:7304'
+        desk_gateway = '127.0.0.1:7404'\n[[stream]]\nname = 'video'";
+    let Some(mut terminal) = Terminal::start_with_first_stream(slew) else { return };
+    let [plc, joystick] = [7304, 0].map(|port| UdpSocket::bind(("127.0.0.1", port)).unwrap());
+    plc.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let write = |count| (0..count).for_each(|_| _ = joystick.send_to(b"left", "127.0.0.1:7414"));
+    terminal.assign(1, "control");
+    write(3);
+    (0..3).for_each(|_| _ = plc.recv(&mut []).unwrap());
+
+    let desk = terminal.desks[0].pid();
+    run(&format!(
+        "ports=$(ss -Huanp | awk '/pid={desk},/ {{ sub(/.*:/, \"\", $4); print $4 }}' | paste -sd,)
+        nft \"table inet cut {{ chain c {{ type filter hook input priority 0; udp sport {{ $ports }} drop; }}; }}\""
+    ));
+    write(7);
+    let sent = || {
+        let status = status(desk);
+        status.streams().find(|it| it.name == "slew").unwrap().messages.sent
+    };
+    eventually("they are sent", || sent() == 10);
+    terminal.desks[0].signal(Signal::KILL);
+    eventually("the desk is dead", || UdpSocket::bind("127.0.0.1:7414").is_ok());
+    run("nft delete table inet cut");
+    terminal.desks[0] = terminal.port.0.start(&format!("endpoint {DESK}"));
+    let is_the_rest =
+        |it: &Event| matches!(it, Event::LostAfterEnd(it) if (it.first, it.count) == (3, 7));
+    terminal.host.wait_for(is_the_rest);
+    terminal.assign(1, "control");
+    terminal.crane.wait_for(is_the_rest);
 }
