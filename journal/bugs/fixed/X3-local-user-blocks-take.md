@@ -26,6 +26,7 @@ The tests' own steps, limits and assertions are unchanged.
 
 **Another user could still make `take` fail, 6 times in 836.** It opened and closed 600 sockets in the true one's bucket of the kernel's table. The kernel's list comes in parts and resumes by position, so it skipped the true socket.
 Joining eight lists left that to chance. Now the thread that serves the socket has its inode in its name. The commands read that in `/proc`, and ask the kernel for that very socket. `a_name_is_listed_while_others_beside_it_come_and_go` tests the kernel's part, with one list.
+`a_command_finds_a_console_that_the_kernels_list_has_skipped` tests the whole on real processes, with an empty list, and fails with the fix taken out.
 A program of an older version, or one whose name does not begin with `hawser`, is found only by the list.
 A socket in a directory of root's was not built, since a process that is run by hand has no such directory.
 Not tried: a kernel with no `sock_diag`.

@@ -139,6 +139,28 @@ fn root_can_command_another_users_console_by_its_process_id() {
     fixture.run(&format!("take crane-0001 --pid {}", console.pid()));
 }
 
+/// A stranger can make the kernel's list skip a socket by chance. Here it skips all: the command's request for the list is
+/// changed into one for sockets in no state.
+#[test]
+fn a_command_finds_a_console_that_the_kernels_list_has_skipped() {
+    if !is_permitted(shell("strace -o /dev/null true")) {
+        return;
+    }
+    let Some((fixture, _services)) = start() else { return };
+    let request = ["28000000", "14000103", "0000000000000000", "01000000", "00000000"].concat();
+    let program = env!("CARGO_BIN_EXE_hawser");
+    for words in ["release", "take"] {
+        let mut command = shell(&format!(
+            "strace -o calls -e trace=sendto -e inject=sendto:poke_enter=@arg2={request}:when=1 {program} {words} crane-0001"
+        ));
+        command.current_dir(fixture.path(""));
+        hawser_testkit::eventually(words, || command.output().unwrap().status.success());
+        let calls = fixture.read("calls");
+        let first = calls.lines().next().unwrap();
+        assert!(first.contains("= 40 (INJECTED"), "{first}");
+    }
+}
+
 /// Whether the kernel lets a socket refuse descriptors.
 fn has_linux_6_16() -> bool {
     let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
