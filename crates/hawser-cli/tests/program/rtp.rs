@@ -14,7 +14,7 @@ use crate::background::Background;
 use crate::direct::{LONG, peer, sends, start_end, write_end};
 use crate::docs::blocks;
 use crate::fixture::{Fixture, Program, Service};
-use crate::namespace::rerun_in_namespaces;
+use crate::namespace::{rerun_in_namespaces, run};
 use crate::test_network::{CONSOLE, CRANE};
 
 const PAGE: &str = include_str!("../../../../docs/cameras.md");
@@ -181,6 +181,33 @@ fn a_player_that_replaces_another_has_the_camera_asked_from_the_address_that_it_
     let _new = listen();
     drop(old);
     assert_eq!(request(&camera), first.wrapping_add(1));
+}
+
+#[test]
+fn a_player_that_joins_the_gateways_group_has_the_camera_asked() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    run("ip link add lan up type veth peer far; ip link set far up
+        ip address add 10.9.0.1/24 dev lan; ip address add fd09::1/64 dev lan nodad
+        ip route add 224.0.0.0/4 dev lan; ip route add multicast ff15::/16 dev lan table local");
+    for group in ["239.1.2.3:6000", "[ff15::123]:6000"] {
+        let ends = Ends::new("rtcp_gateway = '127.0.0.1:5005'", "");
+        ends.fixture.edit("centre.toml", "127.0.0.1:6000", group);
+        let (camera, _pictures) = (socket(5005), keep_sending(RTP, 5000));
+        let _centre = ends.start_centre();
+        let (first, mut players) = (request(&camera), Vec::new());
+        camera.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+        // The gateway's first look may come after the first player.
+        eventually("the camera is asked again", || {
+            let player = UdpSocket::bind("[::]:0").unwrap();
+            match group.parse().unwrap() {
+                SocketAddr::V4(it) => player.join_multicast_v4(it.ip(), &0.into()).unwrap(),
+                SocketAddr::V6(it) => player.join_multicast_v6(it.ip(), 0).unwrap(),
+            }
+            players.push(player);
+            camera.peek(&mut []).is_ok()
+        });
+        assert_eq!(request(&camera), first.wrapping_add(1));
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 
-use hawser_io::{Carrier, Outgoing, ReceiveQueue, Socket};
+use hawser_io::{Carrier, GroupMembers, Outgoing, ReceiveQueue, Socket};
 use hawser_proto::{Time, TimeDelta};
 
 use super::outlet::is_own;
@@ -20,6 +20,7 @@ thread_local! {
     static IS_OWN: RefCell<(HashMap<IpAddr, bool>, Time)> = RefCell::default();
     /// One for each group that a file has named, and each interface that it has had.
     static CARRIERS: RefCell<HashMap<(SocketAddr, Option<u32>), Carrier>> = RefCell::default();
+    static MEMBERS: RefCell<GroupMembers> = RefCell::default();
 }
 
 #[derive(Clone, Copy)]
@@ -87,6 +88,11 @@ pub(super) fn is_cut_off(socket: &Socket, mut group: SocketAddr, index: Option<u
     CARRIERS.with_borrow_mut(|all| {
         all.entry((group, index)).or_default().is_missing(socket, group, index)
     })
+}
+
+/// How many sockets of this host have joined a multicast group, as of a moment ago.
+pub(super) fn members_of(group: IpAddr) -> Option<u32> {
+    MEMBERS.with_borrow_mut(|it| it.count(group))
 }
 
 fn was_own(address: SocketAddr) -> bool {
