@@ -13,8 +13,9 @@ Tests: `a_forwarder_that_has_lost_all_its_files_uses_none_of_its_old_addresses_o
 **For other servers** such a start uses ports 61000 to 65499 for those two minutes, which no other flow has. The host's clock releases one each 80 ms, so a round takes six minutes. One process of a network at a time
 holds an abstract socket, and takes only the ports that were released since it got that. So the proof's second half was wrong: the clock and the kernel outlast all files.
 
-- *Cost.* Every first start admits only 12 new clients a second for two minutes, and its clients then change their port once. A second such process in the network waits, and so does one whose kernel hands out those ports itself.
+- *Cost.* Every first start takes 0.3 s longer, admits only 12 new clients a second for two minutes, and its clients then change their port once. A second such process in the network waits, and so does one whose kernel hands out those ports itself.
   A local user can cause that wait too, by taking the name.
+- *What failed.* At first the start did not wait, so a request in its first 80 ms was lost. Four tests of `gateways::` showed that.
 - *Not chosen.* To serve nobody for two minutes was built once, and taken out (below). A first record from `init` or `fleet` would be copied into a container's image, and then be an old record at each start.
 - *Tests.* `a_forwarder_that_has_lost_all_its_files_uses_none_of_its_old_ports` was the expected failure. Its server was on loopback, and only stood for another. It now has another address, and so failed before the fix.
   `processes_that_share_no_file_use_no_stand_in_port_again_within_four_minutes` came with the fix.

@@ -11,6 +11,7 @@ Sockets [close a few at a time](../../decisions/two-way-clients.md), which ends 
 **Endpoints of other users or directories.** The proof was once taken to cover them, but they do share `/dev/shm`. Each now also notes its ports in one table there, and takes a port that rests in it only if it finds no other.
 Any user can write that table, so it only orders the ports, and can shut nobody out. It costs one more read and write for each new client.
 Test: `an_endpoint_with_other_files_takes_no_port_of_one_that_has_stopped`, which fails with the old program. Left: two containers on the host's network, each with its own `/dev/shm`.
+They do share abstract sockets, so each could claim blocks of ports there, as O2's stand-in ports are claimed. That changes how every port is chosen, and was not built.
 
 ## Up to 0.2.0
 

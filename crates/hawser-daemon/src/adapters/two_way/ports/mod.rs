@@ -43,7 +43,7 @@ use parking_lot::Mutex;
 
 use self::keeper::Keeper;
 pub(super) use self::share::PortShare;
-use self::stand_ins::StandInPorts;
+use self::stand_ins::{HEAD_START, StandInPorts};
 use self::table::PortTable;
 use crate::adapters::source_for;
 use crate::diagnosis::Fault;
@@ -133,10 +133,14 @@ impl Ports {
         !self.shared.table.is_complete(now)
     }
 
-    /// Call it before a server's first client comes, so that stand-in ports can gather.
+    /// Call it before a server's first client comes. It may wait for stand-in ports, so a worker must not call it.
     pub(super) fn prepare_for(&self, now: Time, server: SocketAddr) {
         if self.needs_stand_ins(now) && !Self::has_spare_addresses(server) {
-            self.shared.stand_ins.lock().claim(now);
+            let mut stand_ins = self.shared.stand_ins.lock();
+            if !stand_ins.has_claim() && stand_ins.claim(now) {
+                drop(stand_ins);
+                thread::sleep(HEAD_START);
+            }
         }
     }
 

@@ -6,6 +6,7 @@
 
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::time::Duration;
 
 use hawser_proto::{Time, TimeDelta};
 
@@ -16,6 +17,8 @@ const FIRST: u16 = 61_000;
 const COUNT: u64 = 4_500;
 /// A round takes six minutes: two of requests, two in which the socket stays open, and its quarantine.
 const RELEASE_EVERY: TimeDelta = TimeDelta::from_millis(80);
+/// A start waits this long after its claim, so that the first clients find ports.
+pub const HEAD_START: Duration = Duration::from_nanos(4 * RELEASE_EVERY.as_nanos());
 const CLAIM: &str = "hawser-stand-in-ports";
 
 pub struct StandInPorts {
@@ -40,6 +43,10 @@ impl StandInPorts {
         // The clock began anew with the boot, so it says nothing of the flows before that.
         let last = release_at(now.max(Time::default() + QUARANTINE));
         self.claim = self.claim.take().or_else(|| Some((bind().ok()?, last)));
+        self.has_claim()
+    }
+
+    pub fn has_claim(&self) -> bool {
         self.claim.is_some()
     }
 
