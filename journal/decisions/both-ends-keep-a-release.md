@@ -21,7 +21,7 @@ The file of the id may be another crane's, so it ends no release, unless 0.2 has
 
 To make every crane wait for a take after a boot would need no console. But a crane that was never released must start by itself.
 
-**One lock for the host,** on a range of one file in `/dev/shm`. Any user can lock that too, and must not keep a crane from starting.
+**One lock for the host,** on a range of one file in `/dev/shm`, and [of that directory](../bugs/fixed/LD5-crane-starts-without-its-lock.md). Any user can lock that too, and must not keep a crane from starting.
 
 | the holder proves that it has the key by | why not |
 | --- | --- |

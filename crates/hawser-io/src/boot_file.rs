@@ -2,9 +2,11 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
-use std::path::PathBuf;
-use std::sync::OnceLock;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, OnceLock, PoisonError};
 use std::{env, io};
+
+use rustix::fs::Dir;
 
 const SHARED: &str = "/dev/shm";
 
@@ -48,6 +50,11 @@ pub fn open_host_file(name: &str, write: bool) -> io::Result<File> {
     if is_plain { Ok(file) } else { Err(io::ErrorKind::PermissionDenied.into()) }
 }
 
+/// Opens `/dev/shm` itself, which all users can read, and none can remove or replace.
+pub fn open_host_directory() -> io::Result<File> {
+    File::open(SHARED)
+}
+
 /// Removes this user's file, if there is one.
 pub fn remove_boot_file(name: &str) {
     fs::remove_file(path(name)).ok();
@@ -55,9 +62,21 @@ pub fn remove_boot_file(name: &str) {
 
 /// The names of those files, among others that only look like this user's.
 pub fn boot_files() -> impl Iterator<Item = String> {
-    let (entries, suffix) = (fs::read_dir(directory()), format!("-{}", user()));
-    let name = move |it: fs::DirEntry| Some(it.file_name().to_str()?.strip_suffix(&suffix)?.into());
-    entries.into_iter().flatten().flatten().filter_map(name)
+    let suffix = format!("-{}", user());
+    names().into_iter().flatten().filter_map(move |it| Some(it.strip_suffix(&suffix)?.into()))
+}
+
+fn names() -> io::Result<Vec<String>> {
+    /// To close it would end the process's locks on [that directory](open_host_directory).
+    static KEPT: Mutex<Option<Dir>> = Mutex::new(None);
+    let (directory, mut other) = (directory(), None);
+    let mut kept = KEPT.lock().unwrap_or_else(PoisonError::into_inner);
+    let entries = match if directory == Path::new(SHARED) { &mut *kept } else { &mut other } {
+        Some(open) => open,
+        none => none.insert(Dir::new(File::open(directory)?)?),
+    };
+    entries.rewind();
+    Ok(entries.flatten().filter_map(|it| Some(it.file_name().to_str().ok()?.into())).collect())
 }
 
 fn path(name: &str) -> PathBuf {

@@ -2,10 +2,11 @@
 //!
 //! Those on single bytes are shared, and belong to the open file. All go when their process ends. The file may be empty.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 
 use libc::{c_int, c_short};
 
@@ -35,7 +36,12 @@ pub fn lock_for_process(file: &File, bytes: Range<i64>) -> io::Result<()> {
     control(file, libc::F_SETLK, libc::F_WRLCK, bytes).map(drop)
 }
 
-/// Undoes [`lock_for_process`].
+/// The same, but others may lock them too. The file must be open for reading, and may be a directory.
+pub fn share_for_process(file: &File, bytes: Range<i64>) -> io::Result<()> {
+    control(file, libc::F_SETLK, libc::F_RDLCK, bytes).map(drop)
+}
+
+/// Undoes either.
 pub fn unlock_for_process(file: &File, bytes: Range<i64>) -> io::Result<()> {
     control(file, libc::F_SETLK, libc::F_UNLCK, bytes).map(drop)
 }
@@ -45,6 +51,20 @@ pub fn holder_of(file: &File, bytes: Range<i64>) -> io::Result<Option<(u32, Rang
     let lock = control(file, libc::F_GETLK, libc::F_WRLCK, bytes)?;
     let held = lock.l_start..lock.l_start.saturating_add(lock.l_len);
     Ok((lock.l_type != libc::F_UNLCK as c_short).then_some((lock.l_pid.cast_unsigned(), held)))
+}
+
+/// The same for all of the file's locks that have an end, this process's too. It is slow, but no shared lock hides another.
+pub fn all_holders(file: &File) -> io::Result<Vec<(u32, Range<i64>)>> {
+    let (device, inode) = file.metadata().map(|it| (it.dev(), it.ino()))?;
+    let name = format!("{:02x}:{:02x}:{inode}", libc::major(device), libc::minor(device));
+    let parse = |line: &str| match Vec::from_iter(line.split_whitespace())[..] {
+        [_, "POSIX", _, _, process, file, first, last] if file == name => {
+            let bytes = first.parse().ok()?..last.parse::<i64>().ok()?.checked_add(1)?;
+            Some((process.parse().ok()?, bytes))
+        }
+        _ => None,
+    };
+    Ok(fs::read_to_string("/proc/locks")?.lines().filter_map(parse).collect())
 }
 
 /// Returns the lock that the kernel answers with.

@@ -517,7 +517,7 @@ fn of_two_hosts_that_obey_two_consoles_the_earlier_stops_once_either_console_rea
         fixture.run(&command("take", &north));
         expect_named(&first, Some("north"));
         // The second host has another memory, and its term is from a later second.
-        run("rm /dev/shm/hawser-cranes.lock");
+        replace_shared_memory(&fixture);
         thread::sleep(Duration::from_secs(1));
         let _second = Service::start(&mut by_hand(&fixture, "second.toml"));
         let [south] = start(&fixture, ["south"]);
@@ -534,6 +534,15 @@ fn of_two_hosts_that_obey_two_consoles_the_earlier_stops_once_either_console_rea
     }
 }
 
+/// Mounts another `/dev/shm`, which has only the fixture's own directories.
+fn replace_shared_memory(fixture: &Fixture) {
+    let own = format!("{} {}", fixture.path("").display(), fixture.runtime_directory().display());
+    run(&format!(
+        "cd /dev/shm; mount -t tmpfs none /dev/shm
+        for it in {own}; do mkdir $it; mount --no-canonicalize --bind $(basename $it) $it; done"
+    ));
+}
+
 #[test]
 fn a_strangers_lock_keeps_no_crane_from_starting() {
     let Some(()) = on_own_host() else { return };
@@ -542,13 +551,15 @@ fn a_strangers_lock_keeps_no_crane_from_starting() {
     guides_files().start("endpoint crane.toml");
 }
 
-/// Runs a crane after this script, and then a second process of it with other directories.
-fn expect_one_process_after(script: &str) {
-    run(&format!("mount -t tmpfs none /dev/shm; cd /dev/shm; {script}"));
+/// Runs a crane whose memory is in `/dev/shm` between two scripts there, and then a second process with other directories.
+fn expect_one_process(before: &str, script: &str) {
     let fixture = guides_files();
+    run(&format!("cd /dev/shm; rm -rf hawser-*; {before}"));
     fixture.edit("crane.toml", "state_directory", "#");
     fixture.write("trial.toml", &fixture.read("crane.toml").replace(":7320", ":7321"));
-    let _crane = fixture.start("endpoint crane.toml");
+    let _crane =
+        Service::start(fixture.command("endpoint crane.toml").env_remove("RUNTIME_DIRECTORY"));
+    run(&format!("cd /dev/shm; {script}"));
     let (log, mut trial) =
         (fs::File::create(fixture.path("log")).unwrap(), by_hand(&fixture, "trial.toml"));
     let mut trial = Program(trial.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap());
@@ -556,7 +567,7 @@ fn expect_one_process_after(script: &str) {
         trial.has_ended() || fixture.read("log").contains("ready")
     });
     let log = fixture.read("log");
-    assert!(!log.contains("ready"), "the second process runs after `{script}`");
+    assert!(!log.contains("ready"), "the second process runs after `{before}; {script}`");
     assert!(log.contains("another process on this host runs this crane"), "{log}");
 }
 
@@ -564,19 +575,24 @@ fn expect_one_process_after(script: &str) {
 fn a_second_process_of_a_crane_does_not_start_if_the_usual_lock_cannot_be_opened() {
     let Some(()) = on_own_host() else { return };
     for spoil in ["mkdir", "ln -s nowhere", "touch other; ln other"] {
-        expect_one_process_after(&format!("{spoil} hawser-cranes.lock"));
+        expect_one_process(&format!("{spoil} hawser-cranes.lock"), ":");
     }
 }
 
-/// An expected failure: `journal/bugs/open/LD5-crane-starts-without-its-lock.md`.
 #[test]
-fn open_bug_a_second_process_of_a_crane_starts_if_no_lock_can_be_made() {
+fn a_second_process_of_a_crane_does_not_start_if_no_file_can_be_made_for_the_lock() {
     let Some(()) = on_own_host() else { return };
-    let outcome = std::panic::catch_unwind(|| {
-        expect_one_process_after("mkdir hawser-cranes.lock $(seq -f hawser-cranes-%g.lock 7)")
-    });
-    let failure = outcome.expect_err("the bug is fixed").downcast::<String>().unwrap();
-    assert!(failure.contains("the second process runs"), "{failure}");
+    let spare_the_fixture = "for it in .tmp*; do mount --bind $it $it; done";
+    expect_one_process(&format!("{spare_the_fixture}; mount -o remount,bind,ro /dev/shm"), ":");
+}
+
+#[test]
+fn a_second_process_of_a_crane_does_not_start_once_the_lock_is_removed_whatever_a_stranger_locks() {
+    let Some(()) = on_own_host() else { return };
+    expect_one_process(":", "rm hawser-cranes.lock");
+    let directory = hawser_io::open_host_directory().unwrap();
+    hawser_io::share_for_process(&directory, 0..i64::MAX).unwrap();
+    expect_one_process(":", "rm hawser-cranes.lock");
 }
 
 #[test]

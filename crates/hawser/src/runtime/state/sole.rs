@@ -4,15 +4,18 @@
 //! could lock it too, so its length is a MAC of the holder's process id, which the kernel tells whoever asks. A lock
 //! of another length is a stranger's, and keeps no crane from starting.
 //!
-//! A file may be unusable, so there are spares. A process locks the first that it can, and looks for a holder in all.
+//! The file can be spoiled or removed, so the process also locks that range of its directory. Nobody can refuse it that. But a
+//! program that links the library loses it if it lists the directory, so both are needed.
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
 use std::{process, thread};
 
-use hawser_io::{holder_of, lock_for_process, open_host_file, unlock_for_process};
+use hawser_io::{
+    all_holders, holder_of, lock_for_process, open_host_directory, open_host_file,
+    share_for_process, unlock_for_process,
+};
 use hawser_proto::ConnectionConfig;
 use parking_lot::Mutex;
 
@@ -20,14 +23,13 @@ use super::copy::InUse;
 use super::file::{LOCK_TRIES, RETRY_EVERY};
 use super::line::hash;
 
-const FILES: usize = 8;
-
 /// A process loses its locks when it closes any descriptor of their file, so that stays open.
 static LOCKS: Mutex<Locks> =
-    Mutex::new(Locks { files: [const { None }; FILES], holders: BTreeMap::new() });
+    Mutex::new(Locks { file: None, directory: None, holders: BTreeMap::new() });
 
 struct Locks {
-    files: [Option<File>; FILES],
+    file: Option<File>,
+    directory: Option<File>,
     /// By the start of the range. A connection that a reload starts shares the lock of the one before it.
     holders: BTreeMap<i64, usize>,
 }
@@ -36,7 +38,7 @@ struct Locks {
 pub struct SoleRun(Range<i64>);
 
 impl SoleRun {
-    /// This waits for a process that is just ending. There is none if each file fails, or a stranger has locked it.
+    /// This waits for a process that is just ending. There is none without `/dev/shm`.
     pub fn claim(config: &ConnectionConfig) -> Result<Option<Self>, InUse> {
         for _ in 1..LOCK_TRIES {
             match Self::try_claim(config) {
@@ -49,7 +51,7 @@ impl SoleRun {
 
     fn try_claim(config: &ConnectionConfig) -> Result<Option<Self>, InUse> {
         let run = Self::lock(range(config, process::id()));
-        // Of two that lock different files at once, at least one sees the other here.
+        // Of two that lock only the directory at once, at least one sees the other here.
         if is_run_by_another(config) {
             return Err(InUse);
         }
@@ -60,34 +62,28 @@ impl SoleRun {
     }
 
     fn lock(own: Range<i64>) -> Option<Self> {
-        let Locks { files, holders } = &mut *LOCKS.lock();
-        // Another user's process must be able to see the lock.
-        let is_shared = |it: &File| it.metadata().is_ok_and(|it| it.mode() & 0o666 == 0o666);
-        let mut files =
-            files.iter_mut().enumerate().filter_map(|(index, it)| open(it, index, true));
-        files.find(|it| is_shared(it) && lock_for_process(it, own.clone()).is_ok())?;
-        *holders.entry(own.start).or_default() += 1;
-        Some(Self(own))
+        let Locks { file, directory, holders } = &mut *LOCKS.lock();
+        *file = file.take().or_else(|| open_host_file("hawser-cranes.lock", true).ok());
+        *directory = directory.take().or_else(|| open_host_directory().ok());
+        let has_file = file.iter().any(|it| lock_for_process(it, own.clone()).is_ok());
+        let has_directory = directory.iter().any(|it| share_for_process(it, own.clone()).is_ok());
+        (has_file || has_directory).then(|| {
+            *holders.entry(own.start).or_default() += 1;
+            Self(own)
+        })
     }
-}
-
-fn open(file: &mut Option<File>, index: usize, create: bool) -> Option<&File> {
-    let name = if index == 0 {
-        "hawser-cranes.lock".into()
-    } else {
-        format!("hawser-cranes-{index}.lock")
-    };
-    if file.is_none() && (create || open_host_file(&name, false).is_ok()) {
-        *file = open_host_file(&name, true).ok();
-    }
-    file.as_ref()
 }
 
 fn is_run_by_another(config: &ConnectionConfig) -> bool {
-    let (own, files) = (range(config, process::id()), &mut LOCKS.lock().files);
-    let files = files.iter_mut().enumerate().filter_map(|(index, it)| open(it, index, false));
-    let mut holders = files.filter_map(|it| holder_of(it, own.clone()).ok()?);
-    holders.any(|(process, held)| held == range(config, process))
+    let Locks { file, directory, .. } = &*LOCKS.lock();
+    let first_holder = |it| holder_of(it, range(config, process::id())).ok().flatten();
+    let runs_it = |(holder, held)| holder != process::id() && held == range(config, holder);
+    // A stranger's lock on the directory may hide the one that counts.
+    let is_hidden = |it| all_holders(it).into_iter().flatten().any(runs_it);
+    file.iter().filter_map(first_holder).any(runs_it)
+        || directory
+            .iter()
+            .any(|it| first_holder(it).is_some_and(|first| runs_it(first) || is_hidden(it)))
 }
 
 /// No two cranes' ranges touch, since the kernel would join them.
@@ -100,10 +96,12 @@ fn range(config: &ConnectionConfig, process: u32) -> Range<i64> {
 
 impl Drop for SoleRun {
     fn drop(&mut self) {
-        let Locks { files, holders } = &mut *LOCKS.lock();
+        let Locks { file, directory, holders } = &mut *LOCKS.lock();
         if *holders.entry(self.0.start).and_modify(|it| *it -= 1).or_default() == 0 {
             holders.remove(&self.0.start);
-            files.iter().flatten().for_each(|it| _ = unlock_for_process(it, self.0.clone()));
+            file.iter()
+                .chain(&*directory)
+                .for_each(|it| _ = unlock_for_process(it, self.0.clone()));
         }
     }
 }
