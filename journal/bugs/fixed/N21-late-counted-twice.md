@@ -15,4 +15,4 @@ In the library, a message that was dropped after its `valid_until` was counted t
 
 **Unordered streams** keep those ranges too, less the numbers that may not have been counted. Test: `an_unordered_message_that_is_named_again_in_the_next_epoch_is_counted_once`, which failed before.
 
-**Left.** Such a message can still count twice, if its number lies between two of a run that was not named.
+**Left.** Such a message can still count twice, if its number lies between two of a run that was not named. Not tried: to know each message by its place in the order of delivery, in which a run has no gaps.

@@ -26,5 +26,8 @@ Found by the outside test of the new check for hidden pauses (a model).
 
 **Still open.** Such pauses of under three times the jitter can stay unseen, as in [N18](../open/N18-four-hidden-pauses-in-turn.md).
 
-**CI** then found that `congestion/after-a-spike` fell to 99.2%, through the step at the end. Without that step, five of the test's cases were silently late. So it now counts only after more than 200 ms of short echoes, and both pass unchanged.
-Why a spike ends with such a step was not traced. Pauses in turn that are closer together, just after a queue has begun, are judged as before this fix.
+**CI** then found that `congestion/after-a-spike` fell to 99.2%, through the step at the end. At first that step was counted only after 200 ms of short echoes, a bound that was chosen against that scenario.
+
+**The reason,** from reading. The level at the good echo included the heartbeats that had *arrived* before its report left. If a spike is about as short as a round trip, those are the spike's own,
+while the dip's least one was written after it. So a fall of the heartbeats was taken for a rise.
+A pause of the sender that ends a dip is before the good report's arrival, so it shows in the heartbeats that are *written* after that. Only those count now. With that one change the bound is gone, and the scenario and the test pass unchanged.

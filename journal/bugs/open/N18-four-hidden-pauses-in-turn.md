@@ -25,13 +25,18 @@ The samples showed those plainly, so they were faults, and [the means now find t
 **Still open.** Such pauses can stay unseen, mostly if the way forward has grown in the last 0.8 s: on seeds 3,002,623 and 3,017,237, 56 messages are up to 1 ms late. The means do not count there, since a spell of jitter that ends moves them alike.
 Letting them count far above the recent floor made `edge/jitter-spells` miss more, so it was not kept. That is a choice, and no proof.
 
-Fresh days with the final check, from seed 8,000,000, have four more with a silence. They were not traced, so they are not shown to have a harmless twin.
+Fresh days with the final check, from seed 8,000,000, have four more with a silence. Their samples were not traced, so they are not shown to have a harmless twin.
 The old check leaves as many on them. A fifth, seed 8,003,953, was mended with [VJ1](../fixed/VJ1-pauses-in-turn-inside-a-forward-queue.md). The table is from before that.
 
 | days | seed: messages, and how late |
 | --- | --- |
 | 6,000 with pauses in turn | 8,001,470: 4, by 0.8 ms. 8,005,491: 6, by 0.2 ms |
 | 1,500 with any pauses | 8,001,181: 1, by 0.06 ms. 8,001,232: 28, by 0.3 ms |
+
+Their pauses fit the rows above. On 8,001,181, both ends hide time during one cut of the only path. On the other three, the receiver hides 1.1 to 2.5 ms under 2 ms of jitter, and the sender follows within 0.4 s.
+Two later days have pauses of both ends in such a cut too: 9,001,490 (4 messages, by 9.5 ms), the only one of 3,000, and 9,101,426 (5, by 0.6 ms).
+
+A message that is never named also counts as checked. `no_late_message_counts_as_checked_before_it_is_named` holds the others to that number's promise.
 
 **Tests.** All of `random_pauses.rs`. `short_pauses_in_turn_on_a_route_that_has_just_grown_do_not_cover_each_other` is expected to fail. The sweeps excuse nothing, so they fail on such a day and print it.
 

@@ -142,6 +142,9 @@ impl Ledger {
             self.outcomes.begin(epoch);
             self.finish_marks();
         }
+        if let StreamEvent::Lost { among, .. } = &event {
+            self.deliveries.note_missed(self.epoch(), among.clone());
+        }
         if let StreamEvent::Late(numbers) = &event {
             self.marks.named = self.marks.named.saturating_add(numbers.end.0 - numbers.start.0);
         }
@@ -184,6 +187,7 @@ impl Ledger {
     }
 
     fn miss(&mut self, seq: Seq) {
+        self.deliveries.note_missed(self.epoch(), only(seq));
         self.outcomes.settle(self.epoch(), seq);
         self.outcomes.miss(self.epoch(), 1);
     }
@@ -392,6 +396,19 @@ mod tests {
         ledger.correct(Correction { since: Time::default(), until: now, by });
         assert_eq!(ledger.failures.late, 2, "the first is late too if the clock stood still");
         assert_eq!(ledger.undelivered().lost, 2);
+    }
+
+    #[test]
+    fn a_late_frame_spans_only_the_numbers_that_have_had_a_frame() {
+        let (mut ledger, now) = (Ledger::for_test(), now());
+        ledger.framing = Some((([127, 0, 0, 1], 9).into(), 0));
+        for seq in [0, 2, 4].map(Seq) {
+            ledger.hand_over(Message { seq, valid_until: now }, now);
+        }
+        ledger.report(StreamEvent::lost(only(Seq(1))));
+        ledger.correct(Correction::of_all(now));
+        let events = Vec::from_iter(std::iter::from_fn(|| ledger.frames.pop()).map(|it| it.event));
+        assert_eq!(events[1..], [Seq(0)..Seq(3), only(Seq(4))].map(StreamEvent::Late));
     }
 
     /// One correction names the middle run, and the next names the runs on both sides of it as one range.

@@ -14,6 +14,7 @@ use hawser_wire::{Time, TimeDelta};
 use super::Correction;
 use super::offset::{Bound, Offset, TOLERANCE, UNBOUNDED, drift, duration, local_time};
 use super::queues::{Answer, PATIENCE, RecentSamples, SLOT};
+use super::quick::QuickHeartbeat;
 
 /// With more doubts than this, the oldest waits no longer.
 const MOST_DOUBTS: usize = 128;
@@ -51,6 +52,8 @@ pub struct Check {
     strict_until: Time,
     /// The path whose samples last [shifted](super::shift), and when.
     shifted: Option<(usize, Time)>,
+    /// It waits for the echo of a later report.
+    quick: Option<QuickHeartbeat>,
     /// From this time on, the sender counts as gone.
     silent_at: Time,
     ticks_unheard: u32,
@@ -155,6 +158,7 @@ impl Check {
             standing: None,
             strict_until: Time::default(),
             shifted: None,
+            quick: None,
             silent_at: Time::default(),
             ticks_unheard: 0,
             has_new_answer: false,
@@ -194,6 +198,12 @@ impl Check {
     pub fn handle_heartbeat(&mut self, path: usize, upper: Bound, interval: TimeDelta) {
         (self.silent_at, self.ticks_unheard) = (upper.at + interval + PATIENCE, 0);
         self.samples.add_heartbeat(path, upper);
+        self.quick.iter_mut().for_each(|it| it.handle_heartbeat(path, upper));
+    }
+
+    /// Longer routes may mask a pause of this end, but for this heartbeat.
+    pub fn suspect_masking(&mut self, quick: QuickHeartbeat) {
+        self.quick = self.quick.filter(|it| !it.has_lasted()).or(Some(quick));
     }
 
     pub fn samples(&self) -> &RecentSamples {
@@ -265,6 +275,12 @@ impl Check {
 
     /// Takes in an echo that came over this path, and is no repeat.
     pub fn handle_answer(&mut self, now: Time, path: usize, answer: Answer, jitter: Offset) {
+        if let Some(quick) = self.quick.take_if(|it| it.arrived() <= answer.left)
+            && let Some(before) = self.samples.answer_before(quick.arrived() - SLOT)
+            && quick.matches(before.lower - answer.lower, jitter)
+        {
+            self.forgive_nothing(now);
+        }
         self.samples.add_answer(answer);
         if self.samples.show_a_pause(path, jitter) {
             self.shifted = Some((path, now));
@@ -408,15 +424,18 @@ impl Check {
         Some(oldest)
     }
 
-    /// Gives up if the sender has been silent for too long. Returns whether it did.
+    /// Gives up if the sender has been silent for too long, or its echoes after a sign of a pause. Returns whether it did.
     pub fn tick(&mut self, now: Time) -> bool {
         self.ticks_unheard += 1;
         let is_silent = now > self.silent_at && self.ticks_unheard >= SILENT_TICKS;
         if is_silent {
             (self.silent_at, self.ticks_unheard) = (now + PATIENCE, 0);
+        }
+        let gives_up = self.quick.as_mut().is_some_and(QuickHeartbeat::tick) || is_silent;
+        if gives_up {
             self.correct_all(now);
         }
-        is_silent
+        gives_up
     }
 
     /// Corrects all that is unchecked. The check starts again with the next [bound](Self::use_bound).

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use hawser_wire::{Seq, Time, TimeDelta};
 
+use super::gaps::Gaps;
 use super::queues::PATIENCE;
 use crate::{DELIVERY_MARGIN, Epoch};
 
@@ -67,6 +68,7 @@ pub struct Deliveries {
     /// The number after this epoch's highest, and whether a lower one has come later.
     next: Seq,
     is_unordered: bool,
+    gaps: Gaps,
     /// Ranges in which every delivered message has been counted, also of earlier epochs. Oldest first.
     named: VecDeque<(Epoch, Range<Seq>)>,
 }
@@ -106,6 +108,7 @@ impl Deliveries {
         }
         self.next = self.next.max(Seq(seq.0 + 1));
         let (numbers, slack) = (seq..Seq(seq.0 + 1), valid_until - now);
+        self.gaps.fill(numbers.clone());
         let new = Run { first: now, last: now, numbers, unnamed: 1, slack };
         self.most_slack = self.most_slack.max(slack);
         let length = RUN.max(self.most_slack / RUNS_PER_DEADLINE);
@@ -124,10 +127,18 @@ impl Deliveries {
     /// The same for `count` of these `numbers`, which were delivered `during` this time with no known time left.
     pub fn note_all(&mut self, during: Range<Time>, epoch: Epoch, numbers: Range<Seq>, count: u64) {
         self.enter(epoch);
+        self.gaps.fill(numbers.clone());
         let (first, last) = (during.start, during.end);
         self.runs.push(Run { first, last, numbers, unnamed: count, slack: TimeDelta::ZERO });
         if self.runs.len() > self.join_at {
             self.join_old_runs(last);
+        }
+    }
+
+    /// Takes note that the application has been told that these were lost or late. Until then no range spans them.
+    pub fn note_missed(&mut self, epoch: Epoch, numbers: Range<Seq>) {
+        if self.epoch == Some(epoch) {
+            self.gaps.fill(numbers);
         }
     }
 
@@ -155,7 +166,7 @@ impl Deliveries {
     }
 
     /// Ranges with every message that may have been late, given this correction and the earlier ones.
-    /// They may also have numbers that were on time, or lost, or named before.
+    /// They may also have numbers that were on time, or reported as lost, or named before.
     pub fn correct(&mut self, correction: Correction) -> Vec<(Epoch, Range<Seq>)> {
         let Correction { since, until, by } = correction;
         let Some(epoch) = self.epoch else { return Vec::new() };
@@ -180,7 +191,7 @@ impl Deliveries {
         }
         self.named.extend(named);
         self.named.drain(..self.named.len().saturating_sub(MOST_NAMED));
-        late
+        late.into_iter().flat_map(|it| self.gaps.cut_out_of(it.1)).map(|it| (epoch, it)).collect()
     }
 
     /// Takes note that a message which was [noted](Self::note) has been named as late for another reason.

@@ -27,8 +27,6 @@ const EARLIER: usize = 3;
 const CALM: Offset = 2 * TOLERANCE;
 /// A step of the heartbeats is so many times their range. With two, `edge/jitter-spells` has some by chance.
 const CLEAR_STEP: Offset = 3;
-/// A spike of the delay can end with such a step too. So that end does not count after this long or less.
-const SPIKE: TimeDelta = TimeDelta::from_millis(200);
 
 /// What an echo shows.
 #[derive(Clone, Copy, Debug)]
@@ -63,6 +61,14 @@ struct Dip {
     at: Time,
     upper: Offset,
     luck: Offset,
+    drain: Option<Drain>,
+}
+
+/// A forward queue became so much shorter, after this time.
+#[derive(Clone, Copy)]
+struct Drain {
+    after: Time,
+    by: Offset,
 }
 
 impl RecentSamples {
@@ -108,6 +114,11 @@ impl RecentSamples {
                 all.pop_front();
             }
         }
+    }
+
+    /// That of the last report which left before this time.
+    pub fn answer_before(&self, time: Time) -> Option<Answer> {
+        self.answers.iter().rfind(|it| it.left < time).copied()
     }
 
     /// By how much a path's last heartbeat is above the least since that time.
@@ -182,14 +193,14 @@ impl RecentSamples {
             // jitter cannot be seen, and a greater fall says nothing of an echo that is short by well under that.
             let luck =
                 if wanted - short.lower > (jitter / 3).min(CALM) { jitter / 2 } else { UNBOUNDED };
-            let dip = Dip { at: short.left, upper, luck };
+            let dip = Dip { at: short.left, upper, luck, drain: None };
             let by_later = path.carry(self.later(short), dip, best..wanted);
             if by_later == best {
                 return best;
             }
             // A pause that made the echo short came before its report left, so the next heartbeat has it.
             let upper = path.least(first, first + 1);
-            let dip = Dip { upper, ..dip };
+            let dip = Dip { upper, drain: self.last_drain(path, first + 1, jitter), ..dip };
             let last_good = self.earlier(short, (by_later - short.lower) / 2).next();
             let spread = last_good.map_or(0, |it| path.spread_before(*it));
             let step = self.mirrored_step(path, short, by_later - short.lower, jitter);
@@ -219,7 +230,7 @@ impl RecentSamples {
         let last = path.0.partition_point(|it| it.written < step.arrived).max(first);
         let crossing = (first..=last).filter_map(|it| Some((path.0.get(it)?.upper(), it)));
         let Some((upper, mut from)) = crossing.min() else { return step.lower };
-        let dip = Dip { at: step.left, upper, luck };
+        let dip = Dip { at: step.left, upper, luck, drain: None };
         let (mut best, mut highest) = (step.lower, upper);
         for &answer in self.later(step) {
             let Some([_, last]) = path.around(answer) else { continue };
@@ -228,6 +239,26 @@ impl RecentSamples {
             (best, from) = (best.max(dip.lower_by(answer, highest)), from.max(last));
         }
         best
+    }
+
+    /// The last clear fall of the heartbeats before this one, if the echoes stayed level. A pause would have lowered both.
+    fn last_drain(&self, path: &Heartbeats, last: usize, jitter: Offset) -> Option<Drain> {
+        let (clear, all) = (CLEAR_STEP * jitter + TOLERANCE, &self.answers);
+        let upper = |index: usize| path.0[index].upper();
+        let high = (0..last).rfind(|&it| upper(it) - upper(last) > clear)?;
+        // It may have taken several heartbeats.
+        let falls_to = |index: usize| upper(index - 1) - upper(index) > jitter;
+        let top = (1..=high).rfind(|&it| !falls_to(it))?;
+        let bottom = (high + 1..last).find(|&it| !falls_to(it + 1)).unwrap_or(last);
+        let next_echo = |index: usize| all.partition_point(|it| it.left < path.0[index].arrived);
+        let (from, to) = (next_echo(top).checked_sub(1)?, next_echo(bottom));
+        all.get(to).filter(|_| from < to)?;
+        // A queue that drains on the way back could cover the fall of a pause, so a rise counts too.
+        let echoes = || all.range(from..=to).map(|it| it.lower);
+        let change = echoes().max()? - echoes().min()?;
+        let fall = path.least(top - 1, top) - upper(bottom);
+        (fall > clear.max(CLEAR_STEP * change))
+            .then_some(Drain { after: all[from].left, by: fall - change })
     }
 
     /// The echoes around this one are short `by` so much. How far did the heartbeats step with them, where that began or
@@ -244,9 +275,7 @@ impl RecentSamples {
         let is_good = |index: &usize| all[*index].lower - short.lower >= by / 2;
         let began = (0..own).rfind(is_good).map(|it| (it, it + 1));
         let ended = (own + 1..all.len()).find(is_good).map(|it| (it, it - 1));
-        let is_brief =
-            began.zip(ended).is_some_and(|(a, b)| all[b.0].left - all[a.0].left <= SPIKE);
-        let edges = began.into_iter().chain(ended.filter(|_| !is_brief));
+        let edges = began.into_iter().chain(ended);
         let steps =
             edges.filter_map(|(good, short)| path.step(all[good], *all.get(short)?, jitter));
         steps.filter(|&it| it.max(by) < 2 * it.min(by) + TOLERANCE).max().map(|it| it.min(by))
@@ -308,7 +337,8 @@ impl Heartbeats {
     /// How high the heartbeats were on the side of an answer that is away from the dip, and so beyond any pause between the two.
     fn level(&self, answer: Answer, dip: Dip) -> Option<Offset> {
         let [first, last] = self.around(answer)?;
-        let before = self.least(first.saturating_sub(1), first);
+        let drained = dip.drain.filter(|it| answer.left <= it.after).map_or(0, |it| it.by);
+        let before = self.least(first.saturating_sub(1), first) - drained;
         // After a later answer, this end may have paused again.
         Some(if answer.left < dip.at { before } else { before.max(self.least(last, last + 1)) })
     }
@@ -316,15 +346,18 @@ impl Heartbeats {
     /// By how much they are higher at a good answer than at the short one next to it, if that is clearly no jitter.
     fn step(&self, good: Answer, short: Answer, jitter: Offset) -> Option<Offset> {
         let [first, last] = self.around(short)?;
-        let dip = Dip { at: short.left, upper: self.least(first, last), luck: 0 };
+        let (dip, [before, after]) = (self.least(first, last), self.around(good)?);
         // A spell of jitter shows in the heartbeats of the dip sooner than in the mean.
-        let highest = if good.left < short.left {
-            self.0.range(first + 1..).take(BEFORE).map(Heartbeat::upper).max()?
+        let (level, highest) = if good.left < short.left {
+            let inside = self.0.range(first + 1..).take(BEFORE);
+            (self.least(before.saturating_sub(1), before), inside.map(Heartbeat::upper).max()?)
         } else {
-            self.0.range(..=first).rev().take(BEFORE).map(Heartbeat::upper).max()?
+            // Those that came before the good report left may be older than the dip's, and then show a fall.
+            let inside = self.0.range(..=first).rev().take(BEFORE);
+            (self.least(after, after + 1), inside.map(Heartbeat::upper).max()?)
         };
-        let range = jitter.max(highest - dip.upper);
-        Some(self.level(good, dip)? - dip.upper).filter(|&it| it > CLEAR_STEP * range + TOLERANCE)
+        let range = jitter.max(highest - dip);
+        Some(level - dip).filter(|&it| it > CLEAR_STEP * range + TOLERANCE)
     }
 
     /// The best of these answers, each less the fall of the heartbeats from around it to the `dip`, and less the drift.

@@ -35,7 +35,7 @@ fn steady_at(latency_ms: u64, mut setup: Setup, claims: [u64; 2]) -> Rig {
     open(rig)
 }
 
-fn pause(rig: &mut Rig, end: usize, span: Nanos) {
+pub fn pause(rig: &mut Rig, end: usize, span: Nanos) {
     stop(rig, end, span, span);
 }
 
@@ -55,11 +55,11 @@ pub fn late(rig: &Rig) -> impl Iterator<Item = &SentMessage> {
     rig.history().messages.iter().filter(is_late)
 }
 
-fn silently_late(rig: &Rig) -> usize {
+pub fn silently_late(rig: &Rig) -> usize {
     late(rig).filter(|it| !it.is_named_late).inspect(|it| println!("silently late: {it:?}")).count()
 }
 
-fn named(rig: &Rig) -> impl Iterator<Item = &SentMessage> {
+pub fn named(rig: &Rig) -> impl Iterator<Item = &SentMessage> {
     rig.history().messages.iter().filter(|it| it.is_named_late)
 }
 
@@ -593,7 +593,7 @@ fn a_pause_of_under_2_ms_makes_nothing_silently_late() {
 }
 
 /// The near hop takes so many ms longer towards the crane and back, from each of these times in ms.
-fn queueing(mut setup: Setup, queues: &[(u64, f64, f64)]) -> Setup {
+pub fn queueing(mut setup: Setup, queues: &[(u64, f64, f64)]) -> Setup {
     for &(at, forward, back) in queues {
         setup = setup.slowing(Hop::Near, at * MS, forward);
         let Action::Degrade { set, .. } = &mut setup.scenario.faults.last_mut().unwrap().action

@@ -95,6 +95,10 @@ impl Day {
     }
 
     fn play(&self) -> Rig {
+        self.play_by(|rig, span| rig.run(span))
+    }
+
+    fn play_by(&self, mut run: impl FnMut(&mut Rig, Nanos)) -> Rig {
         let millis = |nanos: Nanos| nanos as f64 / MS as f64;
         let mut setup = Setup::kestrel(self.seed).losing(0.0).streams(1, 300);
         setup.scenario.paths.truncate(self.paths);
@@ -120,13 +124,36 @@ impl Day {
         rig.ends[CRANE].set_delivery(Delivery::Steady(TimeDelta::from_millis(58)));
         let mut rig = open(rig);
         for Pause { end, during, is_hidden } in &self.pauses {
-            rig.run(during.start - rig.now());
+            let awake = during.start - rig.now();
+            run(&mut rig, awake);
             let span = during.end - during.start;
             stop(&mut rig, *end, span, if *is_hidden { span } else { 0 });
         }
         let last = self.changes.iter().map(|it| it.during.end).fold(rig.now(), Nanos::max);
-        rig.run(last + 4 * SECOND - rig.now());
+        let rest = last + 4 * SECOND - rig.now();
+        run(&mut rig, rest);
         rig
+    }
+
+    /// Looks every few ms at how far the receiver says that it has checked. Each late message must be named by then.
+    fn expect_true_marks(&self) {
+        let (mut readings, mut passed) = (Vec::new(), 0);
+        let rig = self.play_by(|rig, span| {
+            let end = rig.now() + span;
+            while rig.now() < end {
+                rig.run((end - rig.now()).min(5 * MS));
+                let (at, crane) = (rig.now(), &mut rig.ends[CRANE]);
+                let (local, stream) = (crane.host.clock.read(at), crane.main_stream());
+                readings.push((local, at));
+                let until = crane.connection().unwrap().unchecked_since(local, stream);
+                let before = readings.iter().rfind(|it| it.0 < until.unwrap_or(local));
+                passed = before.map_or(0, |it| it.1).max(passed);
+                let wrong =
+                    late(rig).find(|it| !it.is_named_late && it.delivered_at <= Some(passed));
+                assert!(wrong.is_none(), "{wrong:?} counts as checked at {at}: {self:?}");
+            }
+        });
+        assert!(passed > rig.now() - 2 * SECOND, "the check has stalled: {self:?}");
     }
 }
 
@@ -222,16 +249,25 @@ fn pauses_in_turn_that_are_as_long_as_a_route_has_just_grown_do_not_cover_each_o
     expect_nothing_silently_late([in_turn(8_003_953)]);
 }
 
+#[test]
+fn no_late_message_counts_as_checked_before_it_is_named() {
+    (0..30).flat_map(|seed| [Day::draw(seed), in_turn(seed)]).for_each(|it| it.expect_true_marks());
+}
+
 /// Sweeps for a change of the clock's check. `HAWSER_DAYS` gives the first seed and their number.
 mod many_days {
     use rayon::prelude::*;
 
     use super::*;
 
-    fn sweep(draw: impl Fn(u64) -> Option<Day> + Sync + Send) {
+    fn seeds() -> Range<u64> {
         let days = std::env::var("HAWSER_DAYS").unwrap_or("100000,1000".into());
         let (first, count) = days.split_once(',').expect("two numbers");
         let [first, count] = [first, count].map(|it| it.parse::<u64>().expect("a number"));
+        first..first + count
+    }
+
+    fn sweep(draw: impl Fn(u64) -> Option<Day> + Sync + Send) {
         let play = |day: Day| {
             let rig = day.play();
             let (all, late) = (&rig.history().messages, Vec::from_iter(late(&rig)));
@@ -240,7 +276,7 @@ mod many_days {
             let lost = all.iter().filter(|it| it.delivered_at.is_none()).count();
             (day.fault(&rig), [1, usize::from(silent > 0), all.len(), lost, silent, needless])
         };
-        let days = (first..first + count).into_par_iter().filter_map(draw);
+        let days = seeds().into_par_iter().filter_map(draw);
         let (faults, counts): (Vec<_>, Vec<_>) = days.map(play).unzip();
         let names =
             ["days", "with a silence", "messages", "lost", "silently late", "named needlessly"];
@@ -267,6 +303,12 @@ mod many_days {
     #[ignore = "a thousand days take a minute of processor time"]
     fn with_pauses_of_the_receiver_alone() {
         sweep(|seed| Some(hidden_only_at_the_receiver(seed)));
+    }
+
+    #[test]
+    #[ignore = "a thousand days take two minutes of processor time"]
+    fn with_true_marks() {
+        seeds().into_par_iter().for_each(|seed| in_turn(seed).expect_true_marks());
     }
 
     /// The hardest tenth of those days.

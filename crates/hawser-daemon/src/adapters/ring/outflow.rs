@@ -313,6 +313,7 @@ impl Outflow {
         };
         client.follow(now, |progress| match progress {
             Progress::Named(Miss { epoch, numbers, late: Some(count) }) => {
+                receiving.taken.note_counted(epoch, numbers.clone(), count);
                 receiving.name_late(epoch, numbers, count)
             }
             Progress::Named(Miss { epoch, numbers, late: None }) => {
@@ -532,6 +533,22 @@ mod tests {
             assert_eq!(take(&mut outflow, &mut second), [[3, 5]], "{ends_first}");
             assert_eq!(outflow.failures().late, 3);
         }
+    }
+
+    #[test]
+    fn what_a_program_had_named_itself_is_not_counted_again_after_its_end() {
+        let (mut outflow, since) = (in_an_epoch(), now());
+        let mut reader = attach(&mut outflow);
+        let memory = &outflow.client.as_ref().unwrap().attachment.memory;
+        let mut misses = hawser::ring::Writer::new(memory.inbound());
+        deliver(&mut outflow, 0..3);
+        take(&mut outflow, &mut reader);
+        let miss = Miss { epoch: EPOCH, numbers: only(Seq(1)), late: Some(1) };
+        assert!(misses.push(&Label::Miss(miss), &[]) && misses.publish());
+        outflow.detach();
+        assert_eq!(outflow.failures().late, 1);
+        correct(&mut outflow, since);
+        assert_eq!(outflow.failures().late, 3);
     }
 
     #[test]

@@ -3,11 +3,15 @@
 //! An application applies a correction of the clock to its own messages, since only it knows how much time each had left.
 //! Once it has ended, the service must answer for them. It names all that were taken in the time of the correction.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use hawser::now;
 use hawser::runtime::backlog::only;
 use hawser_proto::{Correction, Deliveries, Epoch, Seq, Time};
+
+/// So many of the applications' own reports are kept.
+const MOST_COUNTED: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Taken {
@@ -18,6 +22,8 @@ pub(super) struct Taken {
     dated_at: Time,
     /// When the last application ended.
     left_at: Option<Time>,
+    /// What they have named as late themselves, and how many messages were counted for that. Oldest first.
+    counted: VecDeque<(Epoch, Range<Seq>, u64)>,
 }
 
 impl Taken {
@@ -34,6 +40,12 @@ impl Taken {
         (*span, *count) = (span.start.min(seq)..span.end.max(only(seq).end), *count + 1);
     }
 
+    /// The application has named `count` of these as late.
+    pub fn note_counted(&mut self, epoch: Epoch, numbers: Range<Seq>, count: u64) {
+        self.counted.drain(..(self.counted.len() + 1).saturating_sub(MOST_COUNTED));
+        self.counted.push_back((epoch, numbers, count));
+    }
+
     /// All that was taken before `looked_at` has been added.
     pub fn date(&mut self, looked_at: Time) {
         if let Some((epoch, span, count)) = self.recent.take() {
@@ -48,10 +60,20 @@ impl Taken {
         self.left_at = Some(now());
     }
 
-    /// What the applications that have ended may have got late, and how many messages that is.
+    /// What the applications that have ended may have got late, and how many of those have not been counted yet.
     pub fn correct(&mut self, correction: Correction) -> (Vec<(Epoch, Range<Seq>)>, u64) {
         let until = self.left_at.filter(|&it| it >= correction.since).min(Some(correction.until));
         let late = until.map(|until| self.deliveries.correct(Correction { until, ..correction }));
-        (late.unwrap_or_default(), self.deliveries.take_newly_named())
+        let (late, mut count) = (late.unwrap_or_default(), self.deliveries.take_newly_named());
+        self.counted.retain(|(epoch, own, counted)| {
+            let is_named_again = late
+                .iter()
+                .any(|it| it.0 == *epoch && it.1.start <= own.start && own.end <= it.1.end);
+            if is_named_again {
+                count = count.saturating_sub(*counted);
+            }
+            !is_named_again
+        });
+        (late, count)
     }
 }

@@ -23,3 +23,26 @@ fn a_hidden_pause_ages_a_message_that_still_waits_and_a_silent_sender_does_not()
         assert_eq!(ends.told.iter().any(covers_the_read), is_paused, "{:?}", ends.told);
     }
 }
+
+#[test]
+fn a_read_after_a_hidden_pause_never_counts_as_checked_if_the_sender_is_not_heard_again() {
+    let mut ends = Ends::with_deadline(1, 1, TimeDelta::from_secs(5));
+    let epoch = ends.told.iter().find_map(|it| match it {
+        Event::Connection(hawser_proto::ConnectionEvent::NewEpoch(epoch)) => Some(*epoch),
+        _ => None,
+    });
+    let checked_until = |ends: &Ends| {
+        ends.ends[1].checked(ends.now - ends.paused[1], epoch.unwrap()).map(|it| it.until)
+    };
+    let sent_at = ends.now;
+    ends.run(1, true);
+    ends.run(300, false);
+    assert!(ends.delivered == 1 && checked_until(&ends) > Some(sent_at + TICK));
+    let read_at = ends.now + TICK;
+    (ends.paused[1], ends.delay) = (TimeDelta::from_secs(6), |_, _| None);
+    ends.now += ends.paused[1];
+    for _ in 0..2_000 {
+        ends.run(10, false);
+        assert!(checked_until(&ends) < Some(read_at));
+    }
+}
