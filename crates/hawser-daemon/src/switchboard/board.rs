@@ -76,6 +76,7 @@ impl Board {
         (date, now): (Date, Time),
         name: &str,
         (assignment, if_free): (Assignment, bool),
+        may_displace: impl Fn(&str) -> bool,
         hears_crane: bool,
         reply: SyncSender<Result<(), Refusal>>,
     ) -> Result<(), Refusal> {
@@ -97,6 +98,9 @@ impl Board {
             (desk.ends.number, desk.ends.session.clone(), ends.session.clone());
         match self.controller_of(&crane).filter(|it| controls && it != name) {
             Some(desk) if if_free => return Err(Refusal::NotFree { crane, desk }),
+            Some(desk) if !may_displace(&desk) => {
+                return Err(Refusal::MayNotDisplace { crane, desk });
+            }
             Some(desk) => self.end_control(&desk, Cause::Displaced),
             None => {}
         }

@@ -117,6 +117,8 @@ pub(crate) enum Refusal {
     CraneUnheard(String),
     #[error("desk `{desk}` controls crane `{crane}`")]
     NotFree { crane: String, desk: String },
+    #[error("desk `{desk}` controls crane `{crane}`, and is not among this client's `desks`")]
+    MayNotDisplace { crane: String, desk: String },
     #[error(
         "the command has waited too long to be started, or a later one has come first; give it again"
     )]
@@ -171,13 +173,21 @@ impl Switchboard {
         assignment: Assignment,
         [if_free, hears_crane]: [bool; 2],
         (date, start_by): (Date, Time),
+        may_displace: impl Fn(&str) -> bool,
     ) -> Result<(), Refusal> {
         let (reply, outcome) = mpsc::sync_channel(1);
         let (mut board, began) = (self.0.lock(), now());
         if began > start_by {
             return Err(Refusal::TooOld);
         }
-        board.assign((date, began), desk, (assignment, if_free), hears_crane, reply)?;
+        board.assign(
+            (date, began),
+            desk,
+            (assignment, if_free),
+            may_displace,
+            hears_crane,
+            reply,
+        )?;
         drop(board);
         let outcome = loop {
             match outcome.recv_timeout((began + ASSIGN_WITHIN - now()).into()) {
@@ -252,7 +262,7 @@ mod tests {
         let assignment = Assignment { crane: "crane".into(), mode: Mode::Watch, operator: None };
         let (began, at) = (now(), |time: Time| Date::from(hawser_proto::Given::from(time)));
         let command = thread::spawn(move || {
-            own.assign("desk", assignment, [false, true], (at(began), never))
+            own.assign("desk", assignment, [false, true], (at(began), never), |_| true)
         });
         hawser_testkit::eventually("it has begun", || {
             command.is_finished() || board.desks()[0].crane.is_some()

@@ -111,6 +111,21 @@ impl Terminal {
 }
 
 #[test]
+fn a_client_takes_a_crane_only_from_a_desk_that_it_may_change() {
+    let Some(terminal) = Terminal::start() else { return };
+    terminal.assign(1, "control");
+    for (old, new, outcome, modes) in [
+        ("['assign_if_free']", "['assign']", "forbidden", "control - -"),
+        ("['desk-0002']", "['desk-0001', 'desk-0002']", "ok", "watch control -"),
+    ] {
+        terminal.port.0.edit("fleet/centres/north/north-1.toml", old, new);
+        terminal.host.reload().unwrap();
+        assert_eq!(terminal.outcome("quay-2", 2, "control", false), outcome);
+        assert_eq!(terminal.modes(), modes);
+    }
+}
+
+#[test]
 fn each_client_changes_only_what_its_rights_allow_and_the_log_says_who_did() {
     let Some(terminal) = Terminal::start() else { return };
     let port = &terminal.port;

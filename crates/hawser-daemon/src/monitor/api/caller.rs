@@ -183,6 +183,12 @@ impl Commander {
         Self { desk: Some((desk, may)), ..self }
     }
 
+    /// Says whether a desk is among its own.
+    pub fn may_change_desk(&self) -> impl Fn(&str) -> bool + use<> {
+        let client = self.client.clone();
+        move |desk| client.as_ref().is_none_or(|it| it.has_desk(desk))
+    }
+
     /// Whether it has the right for all these cranes. A refusal is logged for each.
     pub fn check(&self, api: &Api, action: Action, cranes: &[Option<&str>]) -> Result<(), Problem> {
         let verdict = cranes.iter().try_for_each(|&crane| self.check_one(action, crane));

@@ -71,6 +71,7 @@ pub(super) async fn assign(
         Date { given: by.caller.given(listed_at), was_queued: by.caller.was_queued(listed_at) };
     let times = (date, by.caller.start_by(listed_at));
     let by = by.acting_for(operator.clone())?;
+    let may_displace = by.may_change_desk();
     command(api.clone(), by, name, (action, Some(crane.clone())), move |board, desk| {
         (desk.crane, desk.mode, desk.operator) =
             (Some(crane.clone()), Some(mode), operator.clone());
@@ -80,6 +81,7 @@ pub(super) async fn assign(
             Assignment { crane, mode, operator },
             [if_free, hears_crane],
             times,
+            may_displace,
         )
     })
     .await
@@ -138,7 +140,7 @@ impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Self {
         let code = match refusal {
             Refusal::NoDesk(_) | Refusal::NoCrane(_) => Code::NotFound,
-            Refusal::OnlyWatches(_) => Code::Forbidden,
+            Refusal::OnlyWatches(_) | Refusal::MayNotDisplace { .. } => Code::Forbidden,
             Refusal::DeskUnheard(_) => Code::NotConnected,
             Refusal::CraneUnheard(_) => Code::NotInControl,
             Refusal::NotFree { .. } => Code::NotFree,
