@@ -14,4 +14,4 @@ Status: fixed
 
 **The test** is `a_desk_gets_the_last_messages_and_the_last_number_of_a_crane_that_stops`, in `program/api/desks.rs`.
 
-**Still open.** A desk's last command is dropped if it reaches the host after the desk's notes have ended. It was never confirmed, and the crane's epoch ends unclean. A desk that stops logs no `epoch_ended` for its commands. A crane's `confirmed` still means that the host has the message, so a host that dies loses what it holds.
+**Still open.** A crane's `confirmed` still means that the host has the message, so a host that dies loses what it holds.

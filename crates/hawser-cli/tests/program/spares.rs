@@ -28,7 +28,7 @@ fn write_fleet(fixture: &Fixture, more: &str) {
     }
 }
 
-fn target(console: &Service) -> Target {
+pub fn target(console: &Service) -> Target {
     Target::local().unwrap().into_iter().find(|it| it.pid() == Some(console.pid())).unwrap()
 }
 

@@ -23,6 +23,7 @@ pub(super) struct Board {
     last_ticket: u64,
     /// A stream that closes may be about to get a successor.
     is_reloading: bool,
+    pub is_stopping: bool,
 }
 
 #[derive(Default)]
@@ -67,7 +68,7 @@ enum Step {
 impl Board {
     pub fn new(logger: Logger) -> Self {
         let (cranes, desks, history, last_ticket, is_reloading) = Default::default();
-        Self { logger, cranes, desks, history, last_ticket, is_reloading }
+        Self { logger, cranes, desks, history, last_ticket, is_reloading, is_stopping: false }
     }
 
     /// Starts an assignment. After a refusal, nothing has changed.

@@ -145,6 +145,14 @@ impl Switchboard {
         outcome
     }
 
+    pub fn note_stop(&self) {
+        self.0.lock().is_stopping = true;
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.0.lock().is_stopping
+    }
+
     /// Sorted by name.
     pub fn desks(&self) -> Vec<DeskState> {
         self.0.lock().desks.iter().map(|(name, desk)| desk.state(name)).collect()

@@ -249,6 +249,13 @@ impl Queue {
         state.ring();
     }
 
+    /// See [`Carried::note_end`].
+    pub fn note_end(&self, of_desk: Epoch, next: Seq) {
+        let mut state = self.state.lock();
+        state.carried.note_end(of_desk, next);
+        state.ring();
+    }
+
     /// See [`Carried::take_end`].
     pub fn take_earlier_end(&self) -> Option<(Epoch, Seq)> {
         let State { carried, phase, .. } = &mut *self.state.lock();

@@ -119,6 +119,10 @@ impl Source {
                     queue.end(queue.origin(), clean);
                     has_ended = true;
                 }
+                if let (ConnectionEvent::EpochEnded { epoch, next, .. }, false) = (event, has_ended)
+                {
+                    state.last_driven.upgrade().into_iter().for_each(|it| it.note_end(epoch, next));
+                }
                 state.is_live = matches!(event, ConnectionEvent::NewEpoch(epoch)
                     if state.wanted.is_none_or(|it| it == epoch.origin()));
                 state.is_down = has_ended && matches!(event, ConnectionEvent::EpochEnded { .. });

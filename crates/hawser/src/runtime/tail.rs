@@ -3,7 +3,7 @@
 //! Each end keeps its next number in a [note](super::notes). The sender tells its own with its next epoch, and the
 //! receiver reports those between the two as lost.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -20,6 +20,8 @@ const MOST_EARLIER: usize = 4;
 pub(super) struct Tail {
     notebook: Notebook,
     direction: Direction,
+    /// A host passes its messages on, and may learn of more after a clean end.
+    pub is_forwarded: Cell<bool>,
     present: RefCell<Option<Note>>,
     /// What the notes of the epochs before said, newest first. The present one takes their place in the notebook.
     earlier: RefCell<VecDeque<(Epoch, Seq)>>,
@@ -30,6 +32,7 @@ impl Tail {
         Self {
             notebook: Notebook::of(peer, stream),
             direction: stream.direction,
+            is_forwarded: false.into(),
             present: None.into(),
             earlier: RefCell::default(),
         }
@@ -47,8 +50,11 @@ impl Tail {
             }
             Event::Connection(ConnectionEvent::EpochEnded { next, confirmed, clean, .. }) => {
                 self.reach(next);
-                let is_agreed =
-                    if self.direction == Direction::Send { confirmed == next } else { clean };
+                let is_agreed = if self.direction == Direction::Send {
+                    confirmed == next
+                } else {
+                    clean && !self.is_forwarded.get()
+                };
                 self.notebook.take(NoteKind::End);
                 if self.direction == Direction::Send || next > Seq(0) {
                     self.earlier.take();

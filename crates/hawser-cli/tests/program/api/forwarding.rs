@@ -22,6 +22,9 @@ use crate::namespace::run;
 
 const CRANE: &str = "fleet/cranes/crane-0007.toml";
 const DESK: &str = "fleet/desks/desk-0001.toml";
+const SLEW: &str =
+    "name = 'slew'\nfrom = 'centre'\ndeadline = '20s'\ncrane_gateway = '127.0.0.1:7304'
+        desk_gateway = '127.0.0.1:7404'\n[[stream]]\nname = 'video'";
 const MESSAGE: u8 = 1;
 const LOST: u8 = 2;
 const NEW_EPOCH: u8 = 4;
@@ -379,9 +382,7 @@ fn a_recorder_gets_numbers_for_what_its_crane_has_sent_into_a_cut_before_a_crash
 
 #[test]
 fn a_crane_gets_numbers_for_what_its_desk_has_sent_into_a_cut_before_a_crash() {
-    let slew = "name = 'slew'\nfrom = 'centre'\ndeadline = '20s'\ncrane_gateway = '127.0.0.1:7304'
-        desk_gateway = '127.0.0.1:7404'\n[[stream]]\nname = 'video'";
-    let Some(mut terminal) = Terminal::start_with_first_stream(slew) else { return };
+    let Some(mut terminal) = Terminal::start_with_first_stream(SLEW) else { return };
     let [plc, joystick] = [7304, 0].map(|port| UdpSocket::bind(("127.0.0.1", port)).unwrap());
     plc.set_read_timeout(Some(TIMEOUT)).unwrap();
     let write = |count| (0..count).for_each(|_| _ = joystick.send_to(b"left", "127.0.0.1:7414"));
@@ -409,4 +410,66 @@ fn a_crane_gets_numbers_for_what_its_desk_has_sent_into_a_cut_before_a_crash() {
     terminal.host.wait_for(is_the_rest);
     terminal.assign(1, "control");
     terminal.crane.wait_for(is_the_rest);
+}
+
+#[test]
+fn a_crane_gets_the_last_commands_and_the_last_number_of_a_desk_that_stops() {
+    let Some(mut terminal) = Terminal::start_with_first_stream(SLEW) else { return };
+    let [_plc, joystick] = [7304, 0].map(|port| UdpSocket::bind(("127.0.0.1", port)).unwrap());
+    terminal.assign(1, "control");
+    (0..40).for_each(|_| _ = joystick.send_to(&[0; 1_200], "127.0.0.1:7414").unwrap());
+    let began = Instant::now();
+    terminal.desks[0].stop(Signal::TERM);
+    // On a machine that stalls, the desk may give up waiting for its host.
+    let has_waited = began.elapsed() < Duration::from_millis(700);
+    terminal.desks[0].wait_for(|it| matches!(it, Event::EpochEnded { next: 40, .. }));
+    terminal.desks[0] = terminal.port.0.start(&format!("endpoint {DESK}"));
+    let [at_host, at_crane] = [(&terminal.host, 7), (&terminal.crane, 1)].map(|(service, origin)| {
+        let is_its = |it: &Event| matches!(it, Event::EpochEnded { next: 1.., epoch, .. } if epoch.origin() == origin);
+        has_waited.then(|| match service.wait_for(is_its) {
+            Event::EpochEnded { next, clean, .. } => (next, clean),
+            _ => unreachable!(),
+        })
+    });
+    assert_eq!(at_crane, at_host);
+}
+
+#[test]
+fn a_crane_gets_numbers_for_what_its_desk_has_sent_while_it_restarted() {
+    let Some(mut terminal) = Terminal::start_with_first_stream(SLEW) else { return };
+    let [plc, joystick] = [7304, 0].map(|port| UdpSocket::bind(("127.0.0.1", port)).unwrap());
+    plc.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let write = |count| (0..count).for_each(|_| _ = joystick.send_to(b"left", "127.0.0.1:7414"));
+    terminal.assign(1, "control");
+    write(3);
+    (0..3).for_each(|_| _ = plc.recv(&mut []).unwrap());
+    terminal.crane.stop(Signal::TERM);
+    write(7);
+    eventually("the host has them", || {
+        status(terminal.host.pid())
+            .streams()
+            .any(|it| it.name == "slew" && it.messages.received == 10)
+    });
+    terminal.crane = terminal.port.0.start(&format!("endpoint {CRANE}"));
+    terminal.host.wait_for(
+        |it| matches!(it, Event::EpochEnded { next: 10, epoch, .. } if epoch.origin() == 7),
+    );
+    terminal.assign(1, "control");
+    terminal
+        .crane
+        .wait_for(|it| matches!(it, Event::LostAfterEnd(it) if (it.first, it.count) == (3, 7)));
+}
+
+#[test]
+fn a_host_that_is_stopping_denies_none_of_its_desks() {
+    let Some(terminal) = Terminal::start() else { return };
+    let host = crate::spares::target(&terminal.host);
+    // The stop then waits for this one, when the others have gone.
+    terminal.desks[2].signal(Signal::STOP);
+    terminal.host.signal(Signal::TERM);
+    while let Ok(desks) = host.get("/v1/desks") {
+        assert!(desks.contains("desk-0001"), "{desks}");
+    }
+    let refusal = std::iter::repeat_with(|| host.get("/v1/desks/desk-0001")).find_map(Result::err);
+    assert!(!refusal.unwrap().to_string().contains("has no desk"));
 }

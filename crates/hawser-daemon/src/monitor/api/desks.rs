@@ -42,6 +42,7 @@ pub struct Unassign {
 pub(super) async fn list(State(api): Shared, caller: Caller) -> Result<Response, Problem> {
     caller.must_be_known()?;
     let desks = api.hooks.switchboard.as_ref().map(Switchboard::desks).unwrap_or_default();
+    api.hooks.switchboard.iter().try_for_each(require_running)?;
     Ok(json(&Desks { desks }))
 }
 
@@ -129,7 +130,16 @@ async fn command(
 fn find<'a>(api: &'a Api, name: &str) -> Result<(&'a Switchboard, DeskState), Problem> {
     check(name)?;
     let board = api.hooks.switchboard.as_ref().ok_or_else(|| Refusal::NoDesk(name.into()))?;
-    Ok((board, board.desk(name)?))
+    let desk = board.desk(name);
+    if desk.is_err() {
+        require_running(board)?;
+    }
+    Ok((board, desk?))
+}
+
+/// Call it after a look at the board, since a host that stops takes its desks off that.
+fn require_running(board: &Switchboard) -> Result<(), Problem> {
+    if board.is_stopping() { Err(hawser::Error::Stopped.into()) } else { Ok(()) }
 }
 
 fn check(name: &str) -> Result<(), Problem> {

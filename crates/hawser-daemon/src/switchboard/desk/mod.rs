@@ -188,8 +188,12 @@ impl DeskAdapter {
         watcher: Watcher<'_>,
     ) -> Result<(), Error> {
         let is_named = |it: &Port| it.settings.name == settings.name;
+        if self.ports.iter().any(|it| it.is_closing) {
+            self.release(Cause::HostGone);
+        }
         // Other hosts' streams may not have left it yet.
-        self.close_port(|it| is_named(it) && !it.settings.has_same_port(settings), watcher);
+        let is_old = |it: &Port| it.is_closing || !it.settings.has_same_port(settings);
+        self.close_port(|it| is_named(it) && is_old(it), watcher);
         if let Some(port) = self.ports.iter_mut().find(|it| is_named(it)) {
             port.streams.push(stream);
             return Ok(());
@@ -203,13 +207,21 @@ impl DeskAdapter {
     }
 
     fn leave_port(&mut self, stream: StreamKey, watcher: Watcher<'_>) {
+        // The stream of the host that has the crane may still be closing.
+        for port in self.ports.iter_mut().filter(|it| it.is_closing && it.streams == [stream]) {
+            port.streams[0] = port.feeds();
+        }
         self.close_port(|it| it.streams == [stream], watcher);
         self.ports.iter_mut().for_each(|port| port.streams.retain(|it| *it != stream));
     }
 
     fn close_port(&mut self, is_due: impl Fn(&Port) -> bool, watcher: Watcher<'_>) {
         if let Some(index) = self.ports.iter().position(is_due) {
-            self.release(Cause::HostGone);
+            // A release would cut the last commands of the other closing ports short.
+            let closing = self.ports.iter().filter(|it| it.is_closing).count();
+            if !self.ports[index].is_closing || closing == 1 {
+                self.release(Cause::HostGone);
+            }
             self.ports[index].leave(&mut self.gateways);
             self.gateways.flush();
             self.gateways.remove_stream(self.ports.remove(index).key, watcher.for_unbound());
@@ -314,7 +326,14 @@ impl Adapter for DeskAdapter {
 
     fn close_stream(&mut self, stream: &mut SendStream<'_>, watcher: Watcher<'_>) {
         self.feed(stream);
-        self.leave_port(stream.key, watcher);
+        let Some(port) = self.ports.iter_mut().find(|it| it.streams == [stream.key]) else {
+            return self.leave_port(stream.key, watcher);
+        };
+        port.is_closing = true;
+        let shown = port.shown.as_ref().filter(|it| it.stream == stream.key);
+        let sink = stream.sink.only_from(shown.and_then(|it| it.takes_from));
+        let mut lent = SendStream { key: port.key, empty_at: None, inbox: stream.inbox, sink };
+        self.gateways.close_stream(&mut lent, watcher.for_unbound());
     }
 
     fn remove_stream(&mut self, key: StreamKey, watcher: Watcher<'_>) {

@@ -21,6 +21,8 @@ pub(super) struct Port {
     pub key: StreamKey,
     /// Its stream at each host. It closes with the last.
     pub streams: Vec<StreamKey>,
+    /// That one is closing. The port has no socket, and stays only to report the end.
+    pub is_closing: bool,
     pub shown: Option<Shown>,
     pub empty_at: Option<Time>,
     pub blame: Blame,
@@ -48,6 +50,7 @@ impl Port {
             settings,
             key,
             streams: vec![stream],
+            is_closing: false,
             shown: None,
             empty_at: None,
             blame: Blame::new(stream),
