@@ -10,6 +10,7 @@ mod reader;
 mod sink;
 mod source;
 
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use gst::glib;
@@ -43,11 +44,23 @@ fn pad_template(name: &str, direction: gst::PadDirection) -> gst::PadTemplate {
 }
 
 /// Tells the application of numbered messages: `hawser-lost`, `hawser-late` or `hawser-shed`.
-fn post_numbers(element: &gst::Element, name: &str, among: std::ops::Range<u64>, count: u64) {
-    let numbers = gst::Structure::builder(name)
+fn post_numbers(element: &gst::Element, name: &str, among: Range<u64>, count: u64) {
+    post(element, numbers(name, among, count));
+}
+
+/// The same for all these numbers of an epoch before the present one.
+fn post_earlier(element: &gst::Element, name: &str, these: Range<u64>) {
+    post(element, numbers(name, these.clone(), these.end - these.start).field("earlier", true));
+}
+
+fn numbers(name: &str, among: Range<u64>, count: u64) -> gst::structure::Builder {
+    gst::Structure::builder(name)
         .field("first", among.start)
         .field("last", among.end - 1)
-        .field("count", count);
+        .field("count", count)
+}
+
+fn post(element: &gst::Element, numbers: gst::structure::Builder) {
     // It fails only if the element is in no pipeline, and then nobody listens.
     element.post_message(gst::message::Element::builder(numbers.build()).src(element).build()).ok();
 }

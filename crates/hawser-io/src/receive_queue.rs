@@ -44,6 +44,11 @@ impl ReceiveQueue {
         Self { used: 0, ..self }
     }
 
+    /// The same buffer, less a sixteenth that is kept for later.
+    pub fn with_reserve(self) -> Self {
+        Self { size: self.size - self.size / 16, ..self }
+    }
+
     /// Counts a datagram of this length in, if it is sure to fit. Returns whether it is.
     pub fn admit(&mut self, len: usize) -> bool {
         // The kernel rounds a buffer of up to 16 KiB up to a power of two, with its headers and bookkeeping.

@@ -213,7 +213,7 @@ impl Outlet {
         run: impl Iterator<Item = (Cargo, Outgoing<'a>)> + Clone,
         ledger: &mut Ledger,
     ) -> Option<usize> {
-        let reader = Reader::of(socket, run.clone().next()?.1);
+        let reader = reader_of(socket, run.clone().next()?.1, ledger);
         self.last_reader = reader.queue().map(|it| it.cookie).or(self.last_reader);
         let knows_controller = match reader {
             Reader::Found(queue) => self.told == Told::Socket(queue.cookie),
@@ -240,7 +240,7 @@ impl Outlet {
         frame: Outgoing<'_>,
         ledger: &mut Ledger,
     ) -> bool {
-        let reader = Reader::of(socket, frame);
+        let reader = reader_of(socket, frame, ledger);
         if let (StreamEvent::Lost { .. }, Some(len)) = (&record.event, self.refused_len) {
             let takes_both = |it: Reader| it.room_for([frame.bytes.len(), len].into_iter()) > 1;
             if !takes_both(reader) && takes_both(reader.emptied()) {
@@ -627,6 +627,14 @@ impl Lane {
     fn pop_valid(&mut self, ledger: &mut Ledger) -> Option<Waiting> {
         self.lose_while(ledger, |message, _| has_run_out(message));
         self.waiting.pop_front()
+    }
+}
+
+/// A framed stream leaves room for its last frames, since [a stop](Outlet::close) cannot wait for the application.
+fn reader_of(socket: &Socket, datagram: Outgoing<'_>, ledger: &Ledger) -> Reader {
+    match Reader::of(socket, datagram) {
+        Reader::Found(queue) if ledger.framing.is_some() => Reader::Found(queue.with_reserve()),
+        reader => reader,
     }
 }
 

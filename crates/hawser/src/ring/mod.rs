@@ -56,7 +56,7 @@ use hawser_io::SharedMemory;
 use hawser_proto::TimeDelta;
 
 pub use self::bell::{Bell, MOST_SLOTS, Sleeper};
-pub use self::inlet::{Inlet, Intook};
+pub use self::inlet::{Inlet, Intook, Overrun};
 pub use self::label::{Label, Miss};
 use self::queue::OVERHANG;
 pub use self::queue::{Corrupt, Reader, Ring, Writer};

@@ -24,6 +24,8 @@ pub const CHANGES_SLOT: u32 = 0;
 
 /// The most streams or peers that one request may name.
 pub const MOST_AT_ONCE: usize = 64;
+/// These words are in the refusal of a stream that does not run, or is another user's.
+pub const NO_SUCH_STREAM: &str = "has no such stream";
 
 /// A peer with all its streams takes far less.
 const LONGEST_PACKET: usize = 32 << 10;

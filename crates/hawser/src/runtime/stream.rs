@@ -251,7 +251,7 @@ impl<'a> Dispatcher<'a> {
             stream.tell_checked(connection, self.adapters, now());
             stream.epoch.set(Some(epoch));
             stream.origin.set(connection.has_origin(id).then(|| epoch.origin()));
-            stream.tail.is_forwarded.set(stream.origin.get().is_some() && !stream.is_switched);
+            stream.tail.may_have_more.set(stream.origin.get().is_some() && !stream.is_switched);
             let bond = self.spells.bond(stream.origin.get());
             self.adapters.all[stream.adapter].set_terms(
                 stream.key,

@@ -20,8 +20,8 @@ const MOST_EARLIER: usize = 4;
 pub(super) struct Tail {
     notebook: Notebook,
     direction: Direction,
-    /// A host passes its messages on, and may learn of more after a clean end.
-    pub is_forwarded: Cell<bool>,
+    /// Its sender may learn of more messages after a clean end: it is a host, or this end has asked for that end.
+    pub may_have_more: Cell<bool>,
     present: RefCell<Option<Note>>,
     /// What the notes of the epochs before said, newest first. The present one takes their place in the notebook.
     earlier: RefCell<VecDeque<(Epoch, Seq)>>,
@@ -32,7 +32,7 @@ impl Tail {
         Self {
             notebook: Notebook::of(peer, stream),
             direction: stream.direction,
-            is_forwarded: false.into(),
+            may_have_more: false.into(),
             present: None.into(),
             earlier: RefCell::default(),
         }
@@ -53,7 +53,7 @@ impl Tail {
                 let is_agreed = if self.direction == Direction::Send {
                     confirmed == next
                 } else {
-                    clean && !self.is_forwarded.get()
+                    clean && !self.may_have_more.get()
                 };
                 self.notebook.take(NoteKind::End);
                 if self.direction == Direction::Send || next > Seq(0) {

@@ -1,6 +1,7 @@
 //! Rings in shared memory, between real services and their applications.
 
 mod both;
+mod ends;
 mod faults;
 mod hostile;
 mod hosts;

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::mpsc::SyncSender;
 
-use hawser::ring::{Inlet, Intook, StreamMemory, Word};
+use hawser::ring::{Inlet, Intook, Overrun, StreamMemory, Word};
 use hawser::runtime::Sink;
 use hawser::runtime::backlog::StreamEvent;
 use hawser::stats::Failures;
@@ -27,6 +27,7 @@ pub(super) struct Inflow {
     pub intake: Intake,
     /// The epoch and its next number, while there is one.
     next: Option<(Epoch, Seq)>,
+    pub overrun: Overrun,
     source: Option<Source>,
     is_closed: bool,
 }
@@ -44,7 +45,13 @@ struct Source {
 
 impl Inflow {
     pub fn new(log: StreamLog) -> Self {
-        Self { intake: Intake::new(log), next: None, source: None, is_closed: false }
+        Self {
+            intake: Intake::new(log),
+            next: None,
+            overrun: Overrun::default(),
+            source: None,
+            is_closed: false,
+        }
     }
 
     /// Returns the number that the application must go on from.
@@ -128,14 +135,17 @@ impl Inflow {
         scratch: Option<&mut Vec<u8>>,
         outflow: &mut Outflow,
     ) -> bool {
-        let Self { intake, next, source: Some(source), .. } = self else { return true };
+        let Self { intake, next, overrun, source: Some(source), .. } = self else { return true };
         let empty_at = source.empty_at.unwrap_or_else(hawser::now);
         let outcome = source.inlet.feed(sink, next, empty_at, scratch, |it| match it {
             Intook::Shed(first, count) => {
                 intake.note_shed(empty_at, first, count);
                 outflow.tell(StreamEvent::shed(first, count));
             }
-            Intook::Stale => intake.refuse(1, SendError::NoEpoch),
+            Intook::Stale(epoch, count) => {
+                intake.refuse(count, SendError::NoEpoch);
+                overrun.add(epoch, count)
+            }
         });
         source.empty_at.take_if(|_| !source.inlet.has_more());
         outcome.inspect_err(|_| intake.log.write_alarm(CORRUPT)).is_ok()
@@ -143,8 +153,10 @@ impl Inflow {
 
     pub fn notify(&mut self, event: ConnectionEvent) {
         match event {
-            ConnectionEvent::NewEpoch(epoch) => self.next = Some((epoch, Seq(0))),
-            ConnectionEvent::EpochEnded { .. } => self.next = None,
+            ConnectionEvent::NewEpoch(epoch) => {
+                self.overrun.follow(self.next.replace((epoch, Seq(0))))
+            }
+            ConnectionEvent::EpochEnded { .. } => self.overrun.follow(self.next.take()),
             _ => {}
         }
         self.intake.notify(event);

@@ -317,7 +317,8 @@ impl Server<'_> {
         let Some(place) = self.directory.places.find(&name).filter(is_allowed) else {
             let (peer, stream) = name;
             return Err(io::Error::other(format!(
-                "peer `{peer}` has no such stream `{stream}` for this user now"
+                "peer `{peer}` {} `{stream}` for this user now",
+                socket::NO_SUCH_STREAM
             )));
         };
         if slot == CHANGES_SLOT || slot >= MOST_SLOTS {

@@ -205,6 +205,10 @@ impl Keeper {
                     }
                     Ok(None) => outcome = outcome.and(in_use(stream)),
                     Err(_) if link.has_hung_up() => return outcome,
+                    // A reload may be replacing it. If it has gone, the next list closes its handle.
+                    Err(cause) if cause.to_string().contains(socket::NO_SUCH_STREAM) => {
+                        self.renew_at.get_or_insert(Instant::now() + ASK_AGAIN_EVERY);
+                    }
                     Err(cause) => outcome = outcome.and(Err(service.failed(cause))),
                 }
             }

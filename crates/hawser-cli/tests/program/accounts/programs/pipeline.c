@@ -40,8 +40,9 @@ static GstBusSyncReply on_message(GstBus *bus, GstMessage *message, gpointer unu
     if (is_lost || gst_message_has_name(message, "hawser-late")) {
         gst_structure_get(gst_message_get_structure(message), "first", G_TYPE_UINT64, &first, "last", G_TYPE_UINT64,
                           &last, "count", G_TYPE_UINT64, &count, NULL);
-        if (is_lost) printf("lost %" PRIu64 " %" PRIu64 " %" PRIu64 "\n", first, last + 1, count);
-        else printf("late %" PRIu64 " %" PRIu64 " %" PRIu64 "\n", late_epoch, first, last + 1);
+        if (!is_lost) printf("late %" PRIu64 " %" PRIu64 " %" PRIu64 "\n", late_epoch, first, last + 1);
+        else if (!gst_structure_has_field(gst_message_get_structure(message), "earlier"))
+            printf("lost %" PRIu64 " %" PRIu64 " %" PRIu64 "\n", first, last + 1, count);
         late_epoch = epoch;
     } else if (GST_MESSAGE_TYPE(message) == GST_MESSAGE_ERROR) {
         g_error("%s", gst_structure_to_string(gst_message_get_structure(message)));

@@ -1,0 +1,49 @@
+//! A ring, a socket or a log outlasts its stream. So if that stream has reported `LinkDown`, its successor owes the `LinkUp`.
+
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
+
+use hawser_proto::{ConnectionEvent, Event, Scope, StreamId};
+use slab::Slab;
+
+use super::stream::Stream;
+
+/// Those of one peer's streams.
+#[derive(Default)]
+pub(super) struct LinkReports {
+    /// Each name whose last report is `LinkDown`, with the stream that has made it.
+    down: RefCell<HashMap<String, StreamId>>,
+    owed: Cell<Option<StreamId>>,
+}
+
+impl LinkReports {
+    /// What `poll` gives, with a `LinkUp` after the first `NewEpoch` of such a successor.
+    pub fn next<'a>(
+        &self,
+        streams: &Slab<Stream>,
+        poll: impl FnOnce() -> Option<(Scope, Event<'a>)>,
+    ) -> Option<(Scope, Event<'a>)> {
+        if let Some(id) = self.owed.take() {
+            return Some((Scope::Stream(id), Event::Connection(ConnectionEvent::LinkUp)));
+        }
+        let next = poll()?;
+        // A switched stream's reports are about its far end, and each epoch repeats them.
+        if let (Scope::Stream(id), Event::Connection(event)) = next
+            && let Some((_, stream)) = streams.iter().find(|(_, it)| it.id == id && !it.is_switched)
+        {
+            let mut down = self.down.borrow_mut();
+            match event {
+                ConnectionEvent::LinkDown => _ = down.insert(stream.name.clone(), id),
+                ConnectionEvent::LinkUp => _ = down.remove(&stream.name),
+                ConnectionEvent::NewEpoch(_)
+                    if down.get(&stream.name).is_some_and(|&it| it != id) =>
+                {
+                    down.remove(&stream.name);
+                    self.owed.set(Some(id));
+                }
+                _ => {}
+            }
+        }
+        Some(next)
+    }
+}
