@@ -28,6 +28,10 @@ then run for 25 s with each path cut, on fresh losses. Nothing was tuned on thes
 
 That test measures rates in real time, so CI runs it as two others on the same seeds. In virtual time, `no_verdict_on_ten_sites_is_wrong_and_most_get_one` demands the same rates, MTUs, claims and verdicts, with at most four of the ten untold.
 It judges the saved recording, and runs for 600 s with the printed lines. On real processes, `ten_sites_get_no_false_claim_and_lines_with_which_real_endpoints_connect` checks what no load can change.
+`scripts/test` also runs its first half alone, as `ten_sites_get_their_rates_and_mtus`, with the same seeds and limits.
+
+Its comparison of verdicts with real runs stays out of CI, since no seed fixes which fades meet which messages. On four saturated cores it failed at site 106447, which fitted with 0.014% foretold, and missed 0.224%.
+Played by itself, that site was too close to tell with 0.052% foretold, and missed 0.037%. In that failed run every rate was within 5.1%, and the seven other verdicts that were given agreed.
 
 | sites (`HAWSER_SEED` names the first of ten) | worst rate | verdicts that agree |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::probes::{BURST_LASTS, STEADY_FROM, STEADY_MBIT, burst_start};
+use crate::probes::{BURST_LASTS, PAIR_EVERY, STEADY_FROM, STEADY_MBIT, burst_start};
 use crate::recording::Dip;
 use crate::wire::BurstSeen;
 use crate::{MILLI, Micros, quantile};
@@ -66,13 +66,24 @@ impl BurstSeen {
     /// Its rate in the time that no fade or run took, since those are replayed by themselves. `times` are those of the
     /// probes that have arrived.
     fn unfaded_mbit(&self, times: &[Micros]) -> f64 {
-        let start = burst_start(self.id);
-        let [from, to] = [start, start.saturating_add(BURST_LASTS)]
-            .map(|at| times.partition_point(|&it| it < at));
-        let gaps = times[from..to].windows(2).map(|it| f64::from(it[1] - it[0]));
+        let gaps = self.meanwhile(times).windows(2).map(|it| f64::from(it[1] - it[0]));
         let faded: f64 = gaps.filter(|&it| it > f64::from(GAP) + GAP_BITS / self.mbit()).sum();
         let lasted = f64::from(self.sent_in);
         (self.mbit() * lasted / (lasted - faded).max(1.0)).min(self.sent_mbit())
+    }
+
+    /// The part of that rate that it took from the steady probes by pushing them out of a full queue.
+    fn displaced_mbit(&self, times: &[Micros]) -> f64 {
+        let kept = self.meanwhile(times).len() as f64 / f64::from(2 * BURST_LASTS / PAIR_EVERY);
+        let kept_but_for_fades = (kept * self.unfaded_mbit(times) / self.mbit()).min(1.0);
+        (STEADY_MBIT - self.borrowed_mbit()) * (1.0 - kept_but_for_fades)
+    }
+
+    fn meanwhile<'a>(&self, times: &'a [Micros]) -> &'a [Micros] {
+        let start = burst_start(self.id);
+        let [from, to] = [start, start.saturating_add(BURST_LASTS)]
+            .map(|at| times.partition_point(|&it| it < at));
+        &times[from..to]
     }
 
     fn is_full(&self) -> bool {
@@ -110,11 +121,12 @@ impl Bursts {
     /// The times in which the link was slower than `usual` explains. Each burst stands for the time that is nearest to
     /// it, and the worst of the first ones for the trace's start.
     pub fn dips(&self, usual: &Capacity, times: &[Micros], until: Micros) -> Vec<Dip> {
-        let least = DIP_BELOW * (1.0 - usual.swing) * usual.spare_mbit;
+        let displaced = quantile(self.before(until).map(|it| it.displaced_mbit(times)), 0.5);
+        let least = DIP_BELOW * (1.0 - usual.swing) * (usual.spare_mbit - displaced);
         let (mut rates, mut mbit) = (BTreeMap::new(), f64::INFINITY);
         for burst in self.before(until) {
             let own = burst.unfaded_mbit(times);
-            let spare = own - burst.borrowed_mbit();
+            let spare = own - burst.borrowed_mbit() - burst.displaced_mbit(times);
             // A burst that did not fill the link shows no fall, and no more of a rise than its own rate.
             mbit = if own < FULL_BELOW * burst.sent_mbit() { spare } else { mbit.max(spare) };
             let at_ms = burst_start(burst.id).saturating_sub(STEADY_FROM) / MILLI;

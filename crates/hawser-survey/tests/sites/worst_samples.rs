@@ -81,3 +81,38 @@ fn the_surveys_own_queue_on_a_thin_link_changes_no_rate() {
         assert!(!recording.to_string().contains("falls to"), "{recording}");
     }
 }
+
+/// One link drops whatever meets its full queue. The other's queue counts bytes, so short probes still fit.
+fn thin_links(mbit: f64, queue_ms: u32) -> [String; 2] {
+    let of_bytes =
+        format!("radio = {{ mean_mbit = {mbit:?}, fifo = true, buffer_ms = {queue_ms} }}");
+    [format!("queue_ms = {queue_ms}"), of_bytes]
+        .map(|it| format!("rate_mbit = {mbit:?}, far.delay_ms = 20, {it}"))
+}
+
+#[test]
+fn no_steady_thin_link_is_said_to_dip() {
+    let links =
+        [(1.5, 1_500), (5.0, 1_500), (1.2, 3_000), (1.0, 3_000), (0.9, 1_000), (0.8, 3_000)];
+    let dips = |link: &String| {
+        let recording = survey(&site(1, 25, &[FIBRE, link]), Hosts::default()).unwrap();
+        recording.to_string().contains("falls to")
+    };
+    let links = links.into_iter().flat_map(|(mbit, queue_ms)| thin_links(mbit, queue_ms));
+    let dipping = Vec::from_iter(links.filter(dips));
+    assert!(dipping.is_empty(), "{dipping:#?}");
+}
+
+#[test]
+fn a_thin_link_that_loses_a_quarter_of_its_rate_is_said_to_dip() {
+    for link in [100, 1_500].into_iter().flat_map(|queue_ms| thin_links(1.5, queue_ms)) {
+        let mut site = site(1, 70, &[FIBRE, &link]);
+        strike(
+            &mut site,
+            &["p1"],
+            "do = 'degrade'; hop = 'far'; at_s = 35; for_s = 13; set.rate_mbit = 1.1",
+        );
+        let recording = survey(&site, Hosts::default()).unwrap();
+        assert!(recording.to_string().contains("falls to"), "{link}\n{recording}");
+    }
+}

@@ -82,11 +82,28 @@ impl Site {
         printed
     }
 
+    /// Checks the claims and the MTUs of its survey, and returns the worst error of a rate.
+    fn worst_error(&self, fixture: &Fixture, printed: &str) -> f64 {
+        let real = self.scenario(self.seed, None);
+        let mut error = 0f64;
+        for (found, real) in
+            Recording::load(&fixture.path("site")).unwrap().paths.iter().zip(&real.paths)
+        {
+            for ((_, it), direction) in found.directions().into_iter().zip(Direction::BOTH) {
+                assert!(
+                    it.min_delay_ms <= as_millis(real.far.delay(direction)) && it.mtu == real.mtu,
+                    "{printed}"
+                );
+                error = error.max((it.rate_mbit / real.rate_mbit - 1.0).abs());
+            }
+        }
+        error
+    }
+
     /// Returns the worst error of a rate, and whether the verdict agrees, if the survey can tell.
     fn check(&self, cores: &RwLock<()>) -> (f64, Option<bool>) {
         let (fixture, in_real_time) = (Fixture::new(), cores.read());
         let [fronts, centre] = [(); 2].map(|()| [(); 3].map(|()| reserve_address()));
-        let real = self.scenario(self.seed, None);
         let printed = self.survey(&fixture, [fronts, centre], &format!("--for {SURVEY_SECONDS}s"));
         // Each run has losses of its own, and none has the survey's.
         let runs = (1..).zip(CUTS).map(|(number, cut)| {
@@ -110,18 +127,7 @@ impl Site {
             .iter()
             .flat_map(|it| [&it["video"], &it["commands"]]);
         let foretold = shares.map(|it| it.as_f64().unwrap()).fold(0.0, f64::max);
-        let mut error = 0f64;
-        for (found, real) in
-            Recording::load(&fixture.path("site")).unwrap().paths.iter().zip(&real.paths)
-        {
-            for ((_, it), direction) in found.directions().into_iter().zip(Direction::BOTH) {
-                assert!(
-                    it.min_delay_ms <= as_millis(real.far.delay(direction)) && it.mtu == real.mtu,
-                    "{printed}"
-                );
-                error = error.max((it.rate_mbit / real.rate_mbit - 1.0).abs());
-            }
-        }
+        let error = self.worst_error(&fixture, &printed);
         let fits = verdict["fits"] == true;
         println!(
             "site {seed}: rates within {:.1}%; fits: {fits}; close: {}; misses foretold {:.3}%, and real {:.3}%",
@@ -187,6 +193,22 @@ fn ten_sites_get_no_false_claim_and_lines_with_which_real_endpoints_connect() {
         }
         let _links = emulate(real, fronts, centre);
         paste(&fixture, &printed);
+    };
+    thread::scope(|scope| {
+        (FIRST_SEED..).take(10).for_each(|it| _ = scope.spawn(move || check(Site::draw(it))));
+    });
+}
+
+#[test]
+#[ignore = "scripts/test runs it alone, since it needs a quiet machine"]
+fn ten_sites_get_their_rates_and_mtus() {
+    let check = |site: Site| {
+        let fixture = Fixture::new();
+        let addresses = [(); 2].map(|()| [(); 3].map(|()| reserve_address()));
+        let printed = site.survey(&fixture, addresses, &format!("--for {SURVEY_SECONDS}s"));
+        let error = site.worst_error(&fixture, &printed);
+        println!("site {}: rates within {:.1}%", site.seed, error * 100.0);
+        assert!(error <= 0.1, "{}\n{printed}", site.paths);
     };
     thread::scope(|scope| {
         (FIRST_SEED..).take(10).for_each(|it| _ = scope.spawn(move || check(Site::draw(it))));
