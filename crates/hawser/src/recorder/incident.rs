@@ -20,6 +20,8 @@ pub(super) const LASTING: TimeDelta = TimeDelta::from_millis(300);
 const LATE_NEWS: TimeDelta = TimeDelta::from_millis(300);
 /// An end that has had no relay for so long had a fault of its own, whatever its peer did meanwhile.
 const CUT_OFF: TimeDelta = TimeDelta::from_secs(1);
+/// A peer that is still heard after so long an outage has not caused that by its restart.
+const EARLIER_OUTAGE: TimeDelta = TimeDelta::from_secs(1);
 /// A connection whose streams are all left out is judged as if they had this deadline.
 const NO_DEADLINE: TimeDelta = TimeDelta::from_millis(200);
 
@@ -73,6 +75,8 @@ pub(super) struct Open {
     pub was_down: bool,
     /// For how long no relay has answered.
     pub cut_off: TimeDelta,
+    /// Its longest outage by the time that the first session's peer was last heard.
+    pub outage_when_heard: TimeDelta,
     pub is_of_closed_stream: bool,
     /// The longest time for which a stream carried nothing or little, and the time up to its last sign.
     pub longest_outage: TimeDelta,
@@ -106,6 +110,7 @@ impl Open {
             sums: Default::default(),
             was_down: false,
             cut_off: TimeDelta::ZERO,
+            outage_when_heard: TimeDelta::ZERO,
             is_of_closed_stream: false,
             longest_outage: TimeDelta::ZERO,
             out_for: TimeDelta::ZERO,
@@ -166,7 +171,8 @@ impl Open {
         let is_same_session = after.last_session_ended == before.last_session_ended;
         // Only what comes after a silence shows its cause.
         let is_still_down = trace.steps.last().is_some_and(|it| it.down_ms > 0);
-        let of_restart = if self.cut_off < CUT_OFF { Cause::PeerRestarted } else { Cause::Unknown };
+        let had_another_fault = self.cut_off >= CUT_OFF || self.outage_when_heard >= EARLIER_OUTAGE;
+        let of_restart = if had_another_fault { Cause::Unknown } else { Cause::PeerRestarted };
         let cause = match after.contact {
             _ if self.is_of_closed_stream && self.was_down => Cause::NoEpoch,
             _ if self.is_of_closed_stream || before.contact == Contact::Searching => Cause::Unknown,

@@ -195,6 +195,10 @@ impl Recorder {
             if last.is_cut_off && vitals.is_cut_off && !is_stall {
                 open.cut_off = open.cut_off + (now - began);
             }
+            let is_heard = packets.iter().any(|it| it[Direction::Receive as usize].arrived > 0);
+            if is_heard && vitals.last_session_ended == open.before.last_session_ended {
+                open.outage_when_heard = open.longest_outage;
+            }
             if is_down || has_restarted || is_unanswered || open.out_for > TimeDelta::ZERO {
                 open.last_outage = Some(now);
             }

@@ -201,6 +201,21 @@ fn a_loss_with_no_evidence_has_an_unknown_cause_and_a_stall_with_no_loss_is_no_i
 }
 
 #[test]
+fn a_cut_that_hides_a_restart_is_not_blamed_on_it() {
+    let cause_if_heard_for = |steps| {
+        let mut bench = Bench::new();
+        bench.silence(200, 0);
+        bench.flow(steps, |_| ());
+        bench.vitals.last_session_ended = bench.now;
+        bench.verdicts()[0].0
+    };
+    assert_eq!(cause_if_heard_for(2), Cause::Unknown);
+    hawser_testkit::known_bug("Z12", "PeerRestarted", || {
+        assert_eq!(cause_if_heard_for(0), Cause::Unknown)
+    });
+}
+
+#[test]
 fn a_new_session_is_a_restart_unless_control_has_passed() {
     let (mut bench, console) = (Bench::new(), Console::new(1));
     for (controller, cause) in [(None, Cause::PeerRestarted), (console, Cause::Handover)] {

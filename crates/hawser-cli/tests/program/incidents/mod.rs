@@ -104,3 +104,24 @@ fn a_restart_is_not_blamed_for_a_silence_in_which_no_relay_answered() {
         eventually("the incident has its cause", || has(&site, &is_it));
     }
 }
+
+#[test]
+fn a_restart_is_not_blamed_for_an_outage_through_which_the_peer_was_heard() {
+    let mut site = Site::start(Default::default(), [100, 100]);
+    let delay = |site: &Site, ms| site.links.lock().iter_mut().for_each(|it| it[0].delay_ms = ms);
+    let missed = |site: &Site| site.loads[0].received().missed;
+    let before = missed(&site);
+    delay(&site, 300);
+    eventually("three seconds are lost", || missed(&site) > before + 300);
+    site.ends[1] = None;
+    delay(&site, 0);
+    site.start_end(1);
+    let cause = || {
+        site.lines(0).into_iter().find_map(|line| match line.event {
+            Event::Incident(it) if it.lasted_ms > 2_000 => Some(it.cause),
+            _ => None,
+        })
+    };
+    eventually("the incident is told", || cause().is_some());
+    assert_ne!(cause(), Some(Cause::PeerRestarted));
+}
