@@ -1,6 +1,7 @@
 //! A confirmed take or release holds, whatever happens to one disk or one process at either end.
 
 use std::fs;
+use std::net::UdpSocket;
 use std::os::unix::fs::symlink;
 use std::process::Command;
 use std::thread;
@@ -14,6 +15,7 @@ use nix::sched::{CloneFlags, unshare};
 use rustix::process::Signal;
 
 use crate::api::pause;
+use crate::background::Background;
 use crate::fixture::{Fixture, Program, Service, output};
 use crate::handover::{
     expect_named, expect_waiting, guides_files, next_alarm, next_named, start_guides,
@@ -353,6 +355,46 @@ fn a_saved_release_that_was_not_confirmed_stops_a_booted_crane_in_spite_of_an_ea
     next_alarm(&south, Fault::ControllerUnknown);
     fixture.edit("north.toml", "id = 17", "id = 17\ntake_waiting = true");
     expect_waiting(&start(&fixture, ["north"])[0]);
+}
+
+#[test]
+fn a_saved_release_undoes_no_later_take_whose_answer_was_lost() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, [_crane, north, _]) = start_guides(&["takeover_after"]);
+    fixture.run(&command("release", &north));
+    drop(north);
+    fixture.edit("north.toml", ":7320", ":7321");
+    // The crane writes its controller's key before it answers.
+    let (memory, key) = (fixture.runtime_directory().to_owned(), fixture.read("north.public"));
+    let has_obeyed = move || {
+        let mut files = fs::read_dir(&memory).unwrap().flatten();
+        files.any(|it| fs::read_to_string(it.path()).is_ok_and(|it| it.contains(key.trim())))
+    };
+    let hop = hop_to_crane(has_obeyed.clone());
+    let [north] = start(&fixture, ["north"]);
+    eventually("the crane has obeyed", || {
+        fixture.refuses(&command("take", &north), &["not confirmed"]);
+        has_obeyed()
+    });
+    drop((north, hop));
+    let _hop = hop_to_crane(|| false);
+    expect_named(&start(&fixture, ["north"])[0], Some("north"));
+}
+
+/// Leads from port 7321 to the crane.
+fn hop_to_crane(drops_answer: impl Fn() -> bool + Send + 'static) -> Background {
+    let (socket, mut console) = (UdpSocket::bind("127.0.0.1:7321").unwrap(), None);
+    socket.set_read_timeout(Some(Duration::from_millis(50))).unwrap();
+    Background::repeat(move || {
+        let mut buffer = [0; 2_048];
+        let Ok((len, from)) = socket.recv_from(&mut buffer) else { return };
+        if from.port() != 7320 {
+            console = Some(from);
+            socket.send_to(&buffer[..len], "127.0.0.1:7320").unwrap();
+        } else if let Some(console) = console.filter(|_| !drops_answer()) {
+            socket.send_to(&buffer[..len], console).unwrap();
+        }
+    })
 }
 
 #[test]

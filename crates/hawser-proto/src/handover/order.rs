@@ -64,6 +64,8 @@ pub struct KeptRelease {
     pub term: Term,
     /// The crane has obeyed it by that term, so a later term shows a later take. Otherwise that take may have come first.
     pub is_confirmed: bool,
+    /// Its term before a later take accepted an offer, if nothing has shown since whether that take has acted.
+    pub term_before_take: Option<Term>,
 }
 
 impl From<Time> for Given {
@@ -127,6 +129,26 @@ impl Order {
 
     pub(crate) fn confirm_release(&mut self) {
         self.release.is_confirmed = true;
+    }
+
+    pub(crate) fn term_before_take(&self) -> Option<Term> {
+        self.release.term_before_take
+    }
+
+    /// A take has accepted an offer of this term, so it may end the release unheard. The release may have no term, or that
+    /// of an earlier offer, which the crane has made again.
+    pub(crate) fn doubt_release(&mut self, heard: Term, offered: Term) {
+        let own = self.kept_release(heard).term;
+        let is_earlier = own != Term::NONE && offered.is_after(own);
+        self.release.term_before_take.get_or_insert(if is_earlier {
+            own
+        } else {
+            offered.previous()
+        });
+    }
+
+    pub(crate) fn end_doubt(&mut self) {
+        self.release.term_before_take = None;
     }
 
     /// The release that it repeats, if the crane has been `heard` in this term.

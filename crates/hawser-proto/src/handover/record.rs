@@ -35,6 +35,8 @@ pub struct ControlRecord {
     pub keep_alive: TimeDelta,
     /// At a crane, the last release that came with no term, or else the last that stopped it. At a console, the one that it repeats.
     pub release: ReleaseId,
+    /// At a console, [that of the release](crate::KeptRelease::term_before_take).
+    pub term_before_take: Option<Term>,
 }
 
 impl<Controller> Standing<Controller> {

@@ -45,6 +45,11 @@ impl Term {
     }
 
     #[doc(hidden)]
+    pub fn previous(self) -> Self {
+        Self(if self.0 > 1 { self.0 - 1 } else { u32::MAX })
+    }
+
+    #[doc(hidden)]
     pub fn is_after(self, other: Self) -> bool {
         self != Self::NONE && (other == Self::NONE || self.0.wrapping_sub(other.0) as i32 > 0)
     }

@@ -234,55 +234,96 @@ fn a_console_that_has_missed_a_take_does_not_undo_its_later_release_after_a_boot
     port.expect_controller(Some(A));
 }
 
-/// The console is cut off at each moment of its take in turn. Its release has arrived before, or has not.
-#[test]
-fn a_take_with_no_answer_ends_its_consoles_release_just_if_the_crane_has_obeyed_it() {
-    for has_arrived in [true, false] {
-        let mut cases = [0; 2];
-        for (cut, after) in (0..40).flat_map(|it| [(CUT, it), ([false, true], it)]) {
-            let mut port = Port::open(Setup::one_clean_path(1), 2, None);
-            port.partition(A, if has_arrived { WHOLE } else { CUT });
-            assert_eq!(port.release(A).is_ok(), has_arrived);
-            let record = |port: &mut Port| port.connection(CRANE).control_record().unwrap();
-            let before = record(&mut port);
-            port.start_take(A).unwrap();
-            port.partition(A, WHOLE);
-            port.run(after * 3 * MS);
-            port.partition(A, cut);
-            let Err(error) = port.await_outcome(A) else { continue };
-            assert_eq!(error, HandoverError::NoAnswer);
-            let has_obeyed = record(&mut port).term != before.term;
-            cases[usize::from(has_obeyed)] += 1;
-            port.run(SECOND);
-            port.partition(A, WHOLE);
-            port.expect_controller(has_obeyed.then_some(A));
-        }
-        assert!(!cases.contains(&0), "{has_arrived}: {cases:?}");
+/// Only what a console saves of its release passes to its next process.
+fn restart(port: &mut Port, end: usize) {
+    let saved = port.connection(end).kept_release().unwrap();
+    port.start(end);
+    port.command(end, |it, _| it.repeat_release(saved));
+}
+
+/// After its `release`, the console is cut off at each moment of its take in turn.
+fn lose_the_answer_to_a_take(release: impl Fn(&mut Port), afterwards: impl Fn(&mut Port)) {
+    let mut cases = [0; 2];
+    for (cut, after) in (0..40).flat_map(|it| [(CUT, it), ([false, true], it)]) {
+        let mut port = Port::open(Setup::one_clean_path(1), 2, None);
+        release(&mut port);
+        let record = |port: &mut Port| port.connection(CRANE).control_record().unwrap();
+        let before = record(&mut port);
+        port.start_take(A).unwrap();
+        port.partition(A, WHOLE);
+        port.run(after * 3 * MS);
+        port.partition(A, cut);
+        let Err(error) = port.await_outcome(A) else { continue };
+        assert_eq!(error, HandoverError::NoAnswer);
+        let has_obeyed = record(&mut port).term != before.term;
+        cases[usize::from(has_obeyed)] += 1;
+        let id = port.connection(A).kept_release().unwrap().id;
+        afterwards(&mut port);
+        let is_last = port.connection(A).kept_release().unwrap().id == id;
+        port.run(SECOND);
+        port.partition(A, WHOLE);
+        port.expect_controller((has_obeyed && is_last).then_some(A));
+    }
+    assert!(!cases.contains(&0), "{cases:?}");
+}
+
+fn release_that(has_arrived: bool) -> impl Fn(&mut Port) {
+    move |port| {
+        port.partition(A, if has_arrived { WHOLE } else { CUT });
+        assert_eq!(port.release(A).is_ok(), has_arrived);
     }
 }
 
-/// An expected failure: `journal/bugs/open/LD4-earlier-release-undoes-an-unanswered-take.md`.
 #[test]
-#[should_panic(expected = "the release has undone the take")]
-fn open_bug_a_release_undoes_a_take_with_no_answer_if_the_console_restarts() {
-    let mut port = Port::open(Setup::one_clean_path(1), 2, None);
-    port.release(A).unwrap();
-    port.start_take(A).unwrap();
-    let has_accepted = |port: &mut Port| {
-        port.run(MS / 10);
-        port.connection(A).kept_release().unwrap().term
-            != port.connection(CRANE).control_record().unwrap().term
+fn a_take_with_no_answer_ends_its_consoles_release_just_if_the_crane_has_obeyed_it() {
+    for has_arrived in [true, false] {
+        lose_the_answer_to_a_take(release_that(has_arrived), |_| ());
+    }
+}
+
+#[test]
+fn a_console_that_restarts_still_asks_whether_its_take_with_no_answer_has_ended_its_release() {
+    for has_arrived in [true, false] {
+        lose_the_answer_to_a_take(release_that(has_arrived), |port| restart(port, A));
+    }
+}
+
+#[test]
+fn a_take_with_no_answer_also_ends_a_release_from_before_the_crane_was_heard() {
+    let release = |port: &mut Port| {
+        port.partition(A, CUT);
+        port.start(A);
+        release_that(false)(port);
     };
-    assert!((0..10_000).any(|_| has_accepted(&mut port)));
-    port.partition(A, [false, true]);
-    assert_eq!(port.await_outcome(A), Err(HandoverError::NoAnswer));
-    assert_eq!(port.controller_at(CRANE), Some(A));
-    let saved = port.connection(A).kept_release().unwrap();
-    port.start(A);
-    port.command(A, |it, _| it.repeat_release(saved));
-    port.partition(A, WHOLE);
-    port.run(2 * SECOND);
-    assert_eq!(port.controller_at(CRANE), Some(A), "the release has undone the take");
+    lose_the_answer_to_a_take(release, |_| ());
+    lose_the_answer_to_a_take(release, |port| restart(port, A));
+}
+
+/// A crane whose clock is behind its term offers the same term again.
+#[test]
+fn a_take_with_no_answer_ends_a_release_that_has_the_term_of_an_expired_offer() {
+    let release = |port: &mut Port| {
+        release_that(true)(port);
+        port.step_wall_clock(CRANE, -100 * SECOND as i64);
+        port.start_take(A).unwrap();
+        assert!((0..10_000).any(|_| {
+            port.run(MS / 10);
+            port.connection(A).kept_release().unwrap().term_before_take.is_some()
+        }));
+        port.change_end(CRANE, Change::Pause);
+        assert_eq!(port.await_outcome(A), Err(HandoverError::NoAnswer));
+        port.change_end(CRANE, Change::Wake);
+        port.run(SECOND);
+    };
+    lose_the_answer_to_a_take(release, |_| ());
+}
+
+#[test]
+fn a_take_with_no_answer_ends_no_release_that_follows_it() {
+    lose_the_answer_to_a_take(release_that(true), |port| {
+        release_that(false)(port);
+        restart(port, A);
+    });
 }
 
 #[test]

@@ -96,3 +96,31 @@ fn a_crane_that_restarts_while_it_saves_a_take_does_not_obey_after_that_has_fail
     rig.run(3 * SECOND);
     assert_eq!(beginnings(&rig), before);
 }
+
+#[test]
+fn a_take_that_the_crane_saves_after_its_console_was_cut_off_ends_the_release() {
+    let mut rig = released(1);
+    rig.ends[CRANE].disk.delay = 600 * MS;
+    rig.command(A, Connection::take).unwrap();
+    rig.run(400 * MS);
+    rig.change_end(A, Change::Pause);
+    rig.run(COMMAND_TIME);
+    assert!(rig.connection(CRANE).control_record().unwrap().standing.controller().is_some());
+    rig.change_end(A, Change::Wake);
+    expect_obedience(&mut rig);
+}
+
+#[test]
+fn a_crane_that_stands_still_while_it_saves_a_take_leaves_the_console_its_release() {
+    let mut rig = released(1);
+    let before = beginnings(&rig);
+    rig.ends[CRANE].disk.delay = 800 * MS;
+    rig.command(A, Connection::take).unwrap();
+    rig.run(400 * MS);
+    rig.change_end(CRANE, Change::Pause);
+    assert_eq!(outcome(&mut rig), Err(HandoverError::NoAnswer));
+    rig.change_end(CRANE, Change::Wake);
+    rig.run(3 * SECOND);
+    assert_eq!(beginnings(&rig), before);
+    assert!(rig.connection(A).kept_release().is_some());
+}

@@ -91,11 +91,11 @@ impl ConsoleState {
         // With no list there is no other console, and a new connection asks for control.
         let record = connection.config().handover.and(remembered).unwrap_or_default();
         connection.restore_control_record(ControlRecord { generations, ..record });
-        let ControlRecord { standing, term, release: id, .. } = self.kept;
+        let ControlRecord { standing, term, release: id, term_before_take, .. } = self.kept;
         if standing.forbids() {
             let term = if has_term(self.kept) { term } else { Term::NONE };
             let is_confirmed = standing == Standing::Released;
-            connection.repeat_release(KeptRelease { id, term, is_confirmed });
+            connection.repeat_release(KeptRelease { id, term, is_confirmed, term_before_take });
         }
     }
 
@@ -113,8 +113,10 @@ impl ConsoleState {
             (true, false) => self.kept.term.next().later(heard.term),
             (_, true) => self.kept.term.later(release.unwrap_or_default().term),
         };
+        let term_before_take = release.and_then(|it| it.term_before_take);
         let release = release.map_or(self.kept.release, |it| it.id);
-        let record = ControlRecord { term, standing, release, ..generations_of(heard) };
+        let record =
+            ControlRecord { term, standing, release, term_before_take, ..generations_of(heard) };
         if std::mem::replace(&mut self.kept, record) != record {
             self.save();
         } else if self.retry.is_due() {

@@ -4,13 +4,14 @@
 //! ```text
 //! TERM  CONTROLLER
 //! TERM  KEY:NAME:GENERATION:0 ...  CHECKSUM
-//! version 2  MARK  [NUMBERS]  [r=RELEASE]  [p=PEER]  CHECKSUM
+//! version 2  MARK  [NUMBERS]  [r=RELEASE]  [b=TERM]  [p=PEER]  CHECKSUM
 //! ```
 //!
 //! The controller is a public key, `released` or `none`. Each console has the start of its key, and a hash of its name.
 //! `MARK` is 1 for [`Standing::Stopped`], and 2 for [`ControlRecord::awaits_upgrade`]. A higher one is
 //! [`ControlRecord::keep_alive`] in milliseconds. `NUMBERS` has a digit for each
 //! listed console. `RELEASE` is [`ControlRecord::release`], and at a console `PEER` is a hash of the crane's name.
+//! `b` is [`ControlRecord::term_before_take`].
 //! Each checksum covers all before it. Every later version must keep the first two words and the last of the third row.
 //!
 //! Version 0 has only the first row, and version 1 the first two. A program of version 1 reads those two, so a
@@ -43,6 +44,7 @@ pub struct Line {
     awaits_upgrade: bool,
     keep_alive: TimeDelta,
     release: ReleaseId,
+    term_before_take: Option<Term>,
     peer: Option<u64>,
 }
 
@@ -88,8 +90,9 @@ impl List {
     }
 
     pub fn line(&self, record: ControlRecord) -> Line {
-        let ControlRecord { term, standing, generations, awaits_upgrade, keep_alive, release } =
-            record;
+        let ControlRecord {
+            term, standing, generations, awaits_upgrade, keep_alive, release, ..
+        } = record;
         let entry = |it: &Listed| Entry {
             key_start: it.key[..KEY_START].to_owned(),
             name: it.name,
@@ -104,6 +107,7 @@ impl List {
             awaits_upgrade,
             keep_alive,
             release,
+            term_before_take: record.term_before_take,
             peer: self.1,
         }
     }
@@ -134,6 +138,7 @@ impl List {
             awaits_upgrade,
             keep_alive: line.keep_alive,
             release: line.release,
+            term_before_take: line.term_before_take,
             ..Default::default()
         };
         for listed in &self.0 {
@@ -250,6 +255,7 @@ impl Line {
             Some(format!("version {VERSION} {mark}")),
             Some(String::from_iter(numbers)).filter(|it| !it.is_empty()),
             (self.release != ReleaseId::default()).then(|| format!("r={:x}", self.release.0)),
+            self.term_before_take.map(|it| format!("b={:x}", it.0)),
             self.peer.map(|it| format!("p={it:x}")),
         ];
         let third = Vec::from_iter(words.into_iter().flatten()).join(" ");
@@ -292,7 +298,9 @@ impl Line {
         let (release, peer) = (ReleaseId(value("r=").unwrap_or(0) as u32), value("p="));
         let millis = mark.and_then(|it| it.parse().ok()).filter(|&it| it > 2);
         let keep_alive = TimeDelta::from_millis(millis.unwrap_or(0));
-        Self { standing, awaits_upgrade: mark == Some("2"), keep_alive, release, peer, ..self }
+        let (awaits_upgrade, term_before_take) =
+            (mark == Some("2"), value("b=").map(Term::wrapping));
+        Self { standing, awaits_upgrade, keep_alive, release, term_before_take, peer, ..self }
     }
 
     /// A program that wrote only these rows spoke an earlier version of the protocol.

@@ -5,8 +5,9 @@ use hawser_proto::{ControlRecord, Term};
 /// The last command counts. No generation falls.
 pub fn merge(records: impl IntoIterator<Item = ControlRecord>) -> ControlRecord {
     records.into_iter().map(ControlRecord::for_disk).fold(ControlRecord::default(), |one, other| {
-        let is_later =
-            follows((other.term, other.standing.forbids()), (one.term, one.standing.forbids()));
+        let [new, old] = [other, one].map(|it| (it.term, it.standing.forbids()));
+        // A release that is in no doubt may have followed one of the same term that is.
+        let is_later = follows(new, old) || (new == old && one.term_before_take.is_some());
         let generations = std::array::from_fn(|it| one.generations[it].max(other.generations[it]));
         ControlRecord { generations, ..if is_later { other } else { one } }
     })
