@@ -10,7 +10,7 @@ without having written the code.
 | [status.md](status.md) | where the work stands |
 | [decisions/](decisions) | one file for each design decision: the problem, each option with its numbers, and the choice |
 | [runs/](runs) | measurements and fault checks, each with its commit |
-| [reviews/](reviews) | attacks on the design and the code, and [the list of promises](reviews/promises.md) |
+| [reviews/](reviews) | attacks on the design and the code, [the list of promises](reviews/promises.md), and [those that had no test](reviews/unplayed-promises.md) |
 | [bugs/open/](bugs/open) | each open bug: its cause, what was tried, and its expected failure |
 | [bugs/limits/](bugs/limits) | what no fix can mend, with the proof |
 | [bugs/fixed/](bugs/fixed) | each fixed bug, and the test that guards it |

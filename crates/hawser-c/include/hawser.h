@@ -397,8 +397,8 @@ enum hawser_status hawser_remove_stream(const struct hawser_endpoint *endpoint,
 enum hawser_status hawser_take(const struct hawser_endpoint *endpoint,
                                const char *peer);
 
-// Gives control of `peer` up. The epochs of its streams end at once. It waits for the peer to confirm that and
-// for this console's disk, for three seconds at most.
+// Gives control of `peer` up. The epochs of its streams end at once. It waits for the peer to confirm that,
+// for three seconds at most.
 enum hawser_status hawser_release(const struct hawser_endpoint *endpoint,
                                   const char *peer);
 
