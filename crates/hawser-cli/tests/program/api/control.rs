@@ -56,6 +56,29 @@ fn a_client_moves_a_crane_between_centres_and_each_step_is_listed_streamed_and_l
     assert_eq!(port.outcome("tos", SOUTH, &take, IF_FREE), "unconfirmed");
 }
 
+#[test]
+fn a_release_acts_once_for_each_crane_and_its_other_names_do_not_fill_the_log() {
+    let Some(port) = Port::new() else { return };
+    let [_crane, north, _south] = port.start();
+    let take = format!("POST {CRANE}/take");
+    eventually("it has the crane", || port.outcome("tos", NORTH, &take, "") == "ok");
+    let unknown = (0..100).map(|it| format!("other-{it}"));
+    let names = Vec::from_iter(unknown.chain(vec!["crane-17".to_owned(); 100]));
+    let body = serde_json::json!({ "cranes": names }).to_string();
+    assert_eq!(port.outcome("prometheus", NORTH, "POST /v1/release", &body), "forbidden");
+    let answer = port.ask("tos", NORTH, "POST /v1/release", &body).1;
+    let outcomes = answer["cranes"].as_array().unwrap();
+    assert!(outcomes.iter().map(|it| &it["name"]).eq(&names));
+    assert!(outcomes[..100].iter().all(|it| it["error"] == "not_found"));
+    outcomes[100..].iter().for_each(|it| assert_eq!(*it, outcomes[100]));
+
+    port.outcome("prometheus", NORTH, "POST /v1/reload", "");
+    let lines = std::iter::repeat_with(|| next_command(&north));
+    let lines = lines.take_while(|it| it.action != Action::Reload);
+    let logged = lines.filter(|it| it.action == Action::Release).map(|it| it.crane.unwrap());
+    assert_eq!(Vec::from_iter(logged), [&names[..16], &names[..16], &names[199..]].concat());
+}
+
 /// Each round begins before the loser of the last has heard of the release.
 #[test]
 fn of_two_takes_if_free_just_one_succeeds_and_nobody_is_displaced() {

@@ -15,6 +15,8 @@ use crate::monitor::server::TlsPorts;
 use crate::switchboard::Mode;
 
 const LONGEST_OPERATOR: usize = 200;
+/// A release may have any number of names. Only so many of those that are refused or unknown get a line in the log.
+pub const MOST_REFUSAL_LINES: usize = 16;
 /// A client waits five seconds for an answer, and a take or an assignment can have its effect for up to three. So it
 /// must start within the rest. Otherwise a host that was paused would obey a command that has long been given up.
 pub const STARTS_WITHIN: TimeDelta = TimeDelta::from_secs(2);
@@ -195,11 +197,13 @@ impl Commander {
         move |desk| client.as_ref().is_none_or(|it| it.has_desk(desk))
     }
 
-    /// Whether it has the right for all these cranes. A refusal is logged for each.
+    /// Whether it has the right for all these cranes. A refusal is logged for the first few.
     pub fn check(&self, api: &Api, action: Action, cranes: &[Option<&str>]) -> Result<(), Problem> {
         let verdict = cranes.iter().try_for_each(|&crane| self.check_one(action, crane));
         verdict.inspect_err(|it| {
-            cranes.iter().for_each(|&crane| self.log(api, action, crane, Some(it)))
+            for &crane in cranes.iter().take(MOST_REFUSAL_LINES) {
+                self.log(api, action, crane, Some(it));
+            }
         })
     }
 

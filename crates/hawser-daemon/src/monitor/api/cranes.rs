@@ -1,6 +1,6 @@
 //! A console's cranes: who controls them, and the commands to take and release them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use axum::body::Bytes;
@@ -14,7 +14,7 @@ use hawser_proto::{CraneControl, Time, TimeDelta};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
-use super::caller::Commander;
+use super::caller::{Commander, MOST_REFUSAL_LINES};
 use super::{Api, Caller, Code, Options, Problem, Shared, aside, json, parse};
 use crate::log::Action;
 use crate::monitor::sampler::{ANSWER_TIMEOUT, FRESH_FOR, Subject};
@@ -207,7 +207,7 @@ async fn release_these(
     .await
 }
 
-/// Nothing is done unless the caller has the right for every crane.
+/// Nothing is done unless the caller has the right for every crane. A name that is repeated counts once.
 async fn command(
     State(api): Shared,
     by: Commander,
@@ -216,18 +216,31 @@ async fn command(
     act: impl FnOnce(&EndpointControl, &[&str]) -> Vec<Option<Problem>> + Send + 'static,
 ) -> Result<Outcomes, Problem> {
     aside(move || {
-        by.check(&api, action, &Vec::from_iter(names.iter().map(|it| Some(it.as_str()))))?;
+        let mut seen = HashSet::new();
+        let cranes = Vec::from_iter(names.iter().map(String::as_str).filter(|&it| seen.insert(it)));
+        by.check(&api, action, &Vec::from_iter(cranes.iter().copied().map(Some)))?;
         let Subject::Endpoint(control) = &api.subject else {
             let problem = Problem::new(Code::NotFound, "only an endpoint can be a console");
-            names.iter().for_each(|name| by.log(&api, action, Some(name), Some(&problem)));
+            for &name in cranes.iter().take(MOST_REFUSAL_LINES) {
+                by.log(&api, action, Some(name), Some(&problem));
+            }
             return Err(problem);
         };
-        let problems = act(control, &Vec::from_iter(names.iter().map(String::as_str)));
-        let outcome = |(name, problem): (String, Option<Problem>)| {
-            by.log(&api, action, Some(&name), problem.as_ref());
-            Outcome { name, problem }
+        let problems = act(control, &cranes);
+        let mut unknown = 0;
+        for (&name, problem) in cranes.iter().zip(&problems) {
+            let is_unknown = problem.as_ref().is_some_and(|it| it.error == Code::NotFound);
+            unknown += usize::from(is_unknown);
+            if !is_unknown || unknown <= MOST_REFUSAL_LINES {
+                by.log(&api, action, Some(name), problem.as_ref());
+            }
+        }
+        let problems: HashMap<_, _> = cranes.into_iter().zip(problems).collect();
+        let outcome = |name: &String| Outcome {
+            name: name.clone(),
+            problem: problems[name.as_str()].clone(),
         };
-        Ok(Outcomes { cranes: names.into_iter().zip(problems).map(outcome).collect() })
+        Ok(Outcomes { cranes: names.iter().map(outcome).collect() })
     })
     .await
 }
