@@ -113,6 +113,16 @@ fn neither_idle_connections_nor_streams_of_events_keep_out_a_take() {
     });
 }
 
+#[test]
+fn a_stream_of_events_gets_the_place_of_one_whose_client_has_gone() {
+    let Some(port) = Port::new() else { return };
+    let _services = port.start();
+    drop(Vec::from_iter((0..32).map(|_| port.events("prometheus", NORTH, "?event=command"))));
+    let mut stream = port.events("prometheus", NORTH, "?event=command");
+    port.outcome("prometheus", NORTH, "POST /v1/reload", "");
+    assert!(matches!(stream.next(), Some(hawser_daemon::log::Event::Command(_))));
+}
+
 /// The service is paused while they connect, so that they all wait ahead of the client.
 #[test]
 fn a_client_does_not_wait_for_the_handshakes_of_another_address() {

@@ -9,9 +9,9 @@ use axum::response::sse::{self, Sse};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream::{self, StreamExt};
 use serde::Deserialize;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::broadcast::{self, error::RecvError};
-use tokio::time::{Interval, MissedTickBehavior, interval};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::{Interval, MissedTickBehavior, interval, timeout};
 
 use super::{Caller, Code, Options, Problem, Shared};
 use crate::log::{Event, Line};
@@ -20,6 +20,18 @@ use crate::monitor::server::TlsPorts;
 pub const MOST_STREAMS: usize = 32;
 /// A comment this often shows each end that the other is there.
 const PING_EVERY: Duration = Duration::from_secs(5);
+/// A request that finds no place has all streams write so many comments, and waits this long after each.
+const PROBES: usize = 5;
+const PROBE_EVERY: Duration = Duration::from_millis(100);
+
+/// The places for streams. A client that has gone looks like one that has only finished sending, until a write to it has
+/// brought a reset and the next has failed.
+pub(super) struct Places {
+    free: Arc<Semaphore>,
+    probe: watch::Sender<()>,
+    /// Only one request waits, so that they cannot keep commands out.
+    probing: Mutex<()>,
+}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -40,6 +52,7 @@ struct Subscription {
     caller: Caller,
     reloads: Option<TlsPorts>,
     pings: Interval,
+    probes: watch::Receiver<()>,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -53,13 +66,35 @@ pub(super) async fn stream(
     let no_log = Problem::new(Code::NotFound, "this program has no log");
     let logger = api.hooks.logger.as_ref().ok_or(no_log)?;
     let full =
-        |_| Problem::new(Code::Unavailable, format!("{MOST_STREAMS} streams of events are open"));
-    let _permit = api.streams.clone().try_acquire_owned().map_err(full)?;
+        || Problem::new(Code::Unavailable, format!("{MOST_STREAMS} streams of events are open"));
+    let _permit = api.streams.take().await.ok_or_else(full)?;
+    let probes = api.streams.probe.subscribe();
     let (lines, reloads, mut pings) = (logger.subscribe(), caller.ports(), interval(PING_EVERY));
     pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let subscription = Subscription { lines, wanted, caller, reloads, pings, _permit };
+    let subscription = Subscription { lines, wanted, caller, reloads, pings, probes, _permit };
     let events = stream::unfold(subscription, async |mut it| Some((it.next().await?, it)));
     Ok(Sse::new(events.map(Ok::<_, Infallible>)).into_response())
+}
+
+impl Places {
+    pub fn new() -> Self {
+        let free = Semaphore::new(MOST_STREAMS).into();
+        Self { free, probe: watch::Sender::new(()), probing: Mutex::new(()) }
+    }
+
+    async fn take(&self) -> Option<OwnedSemaphorePermit> {
+        if let Ok(place) = self.free.clone().try_acquire_owned() {
+            return Some(place);
+        }
+        let _probing = self.probing.try_lock().ok()?;
+        for _ in 0..PROBES {
+            self.probe.send_replace(());
+            if let Ok(place) = timeout(PROBE_EVERY, self.free.clone().acquire_owned()).await {
+                return place.ok();
+            }
+        }
+        None
+    }
 }
 
 impl Subscription {
@@ -71,6 +106,7 @@ impl Subscription {
                 biased;
                 Some(()) = reloaded => Err(false),
                 _ = self.pings.tick() => Err(true),
+                Ok(()) = self.probes.changed() => Err(true),
                 line = self.lines.recv() => Ok(line),
             };
             let line = match line {

@@ -20,7 +20,6 @@ use hawser_proto::TimeDelta;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::sync::Semaphore;
 
 pub(super) use self::caller::{Caller, STARTS_WITHIN};
 pub(super) use self::cranes::{List, Outcomes, Release, Take};
@@ -41,7 +40,7 @@ pub(super) struct Api {
     sampler: SamplerHandle,
     hooks: Hooks,
     listing: cranes::Listing,
-    streams: Arc<Semaphore>,
+    streams: events::Places,
     refusals: Mutex<RateLimit>,
 }
 
@@ -92,7 +91,7 @@ impl Api {
             sampler,
             hooks,
             listing: cranes::Listing::default(),
-            streams: Semaphore::new(events::MOST_STREAMS).into(),
+            streams: events::Places::new(),
             refusals: RateLimit::new(REFUSALS.0, REFUSALS.1).into(),
         }
     }
