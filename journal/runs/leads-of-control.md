@@ -19,9 +19,9 @@ The outside tests of c538f867 left leads with no script, and the analysis by cau
 | a reload with 0 to 5 descriptors left | played at both ends. The release holds. With none the reload did not succeed, and none failed halfway |
 | an old refusal confirms a new assignment | played. It is `unconfirmed` |
 | with no stream to the crane, a restart leaves its desk in control | played. The desk becomes a watcher |
-| with no stream to the crane, it counts as having answered | played. **It does:** an assignment just after a cut is confirmed. Such a desk has nothing to send |
-| a desk logs its own SIGTERM as `host_gone` | played. **It does,** and a host logs its own as `crane_gone`. No cause stands for a stop |
-| closed streams of events keep their places | played. **They do:** after 32 in quick succession, the next gets 503. The server allows half-closed requests, so it notices only when it writes |
+| with no stream to the crane, it counts as having answered | played. **It does:** an assignment just after a cut is confirmed. Such a desk has nothing to send, and nor had the former one, so this breaks no promise |
+| a desk logs its own SIGTERM as `host_gone` | played. **It does,** and a host logs its own as `crane_gone`. No cause stands for a stop. Open: LD8 |
+| closed streams of events keep their places | played. **They do:** after 32 in quick succession, the next gets 503. The server allows half-closed requests, so it notices only when it writes. Fixed: LD7 |
 
 Not played: a disk whose reads hang, 99.9% through two hops, hundreds of desks, overload at a switchboard, moves between threads, and `examples/terminal/run`.
 

@@ -241,6 +241,11 @@ impl Candidate {
         }
     }
 
+    /// The Busy that it is about to handle names a console that had the crane before the release began.
+    pub fn note_earlier_take(&mut self) {
+        self.may_control = false;
+    }
+
     /// Takes in a Busy. One that names this console is about another of its processes, and changes no wish.
     pub fn handle_busy(&mut self, control: ControlState, challenge: SessionId) -> Option<Outcome> {
         (self.crane_waits, self.is_challenged) = (false, false);
@@ -272,8 +277,10 @@ impl Candidate {
         let (has_moved_on, is_new_term) = (self.has_moved_on(), term != self.usual.term);
         self.usual = Request { intent, term };
         let outcome = match self.command.as_mut()? {
-            Command::Release if may_have_controlled && controller.is_none() => Ok(()),
-            Command::Release => Err(HandoverError::NotInControl),
+            Command::Release if !may_have_controlled => Err(HandoverError::NotInControl),
+            Command::Release if controller.is_none() => Ok(()),
+            // The crane does not say whether it has obeyed the release before that take.
+            Command::Release => Err(HandoverError::NoAnswer),
             Command::Take { .. } if has_moved_on && is_new_term => Err(HandoverError::Overtaken),
             Command::Take { .. } if has_moved_on => Err(HandoverError::NoAnswer),
             Command::Take { from, if_waiting, .. } => {
@@ -329,12 +336,18 @@ mod tests {
 
     #[test]
     fn a_release_succeeds_only_if_the_crane_then_obeys_nobody() {
-        let refused = Err(HandoverError::NotInControl);
-        for (controller, outcome) in [(None, Ok(())), (Console::new(1), refused)] {
+        for (controller, came_first, outcome) in [
+            (None, false, Ok(())),
+            (Console::new(1), true, Err(HandoverError::NotInControl)),
+            (Console::new(1), false, Err(HandoverError::NoAnswer)),
+        ] {
             let mut candidate = Candidate::new(Console::FIRST, Handover::default());
             let term = Term::NONE.next();
             candidate.handle_confirmation(term);
             candidate.release().unwrap();
+            if came_first {
+                candidate.note_earlier_take();
+            }
             let busy = ControlState { term: term.next(), controller };
             assert_eq!(candidate.handle_busy(busy, SessionId(1)), Some(outcome));
         }

@@ -229,6 +229,35 @@ fn a_release_fails_if_a_standby_has_taken_over_before_it_arrives() {
     port.start_release(A).unwrap();
     port.run(1_600 * MS);
     port.partition(A, WHOLE);
+    // A hears the same as if its release had stopped the crane, and B had then taken it.
+    assert_eq!(port.await_outcome(A), Err(HandoverError::NoAnswer));
+    assert_eq!(port.controllers(CRANE), [Some(A), Some(B)]);
+    port.expect_controller(Some(B));
+}
+
+#[test]
+fn a_release_that_has_stopped_the_crane_is_unconfirmed_if_a_take_comes_before_its_answer() {
+    let mut port = Port::open(lossless(5), 2, None);
+    port.partition(A, [false, true]);
+    port.start_release(A).unwrap();
+    port.run(500 * MS);
+    assert_eq!(port.take(B), Ok(()));
+    // The answers from before the take are still on their way to the cut.
+    port.run(300 * MS);
+    port.partition(A, WHOLE);
+    assert_eq!(port.controllers(CRANE), [Some(A), None, Some(B)]);
+    assert_eq!(port.await_outcome(A), Err(HandoverError::NoAnswer));
+    port.expect_controller(Some(B));
+}
+
+#[test]
+fn a_release_is_refused_if_a_take_that_its_console_has_missed_came_first() {
+    let mut port = Port::open(lossless(5), 2, None);
+    port.partition(A, CUT);
+    assert_eq!(port.take(B), Ok(()));
+    port.run(200 * MS);
+    port.start_release(A).unwrap();
+    port.partition(A, WHOLE);
     assert_eq!(port.await_outcome(A), Err(HandoverError::NotInControl));
     port.expect_controller(Some(B));
 }
