@@ -13,6 +13,11 @@ fn play(file: &str) {
     on_seeds([scenario.seed], |run| {
         let report = hawser_sim::run(&Scenario { seed: run.seed, ..scenario.clone() }).report;
         demands::state(run, &report, |_, _| {});
+        if file == "jitter-spells.toml" {
+            run.share_of_each_run("each run", report.on_time, 0.9997)
+                .known_bug("Z45", 0.9996)
+                .on_at_most(4);
+        }
     });
 }
 

@@ -46,7 +46,8 @@ Two drafts brought it back in virtual time: one took the long catching up for a 
 
 ## Since then
 
-There was no time to play `cranes-paused` again. Its test in virtual time still passes.
+There was no time to play `cranes-paused` again. Its test in virtual time still passes, so it has no expected failure.
+Only `scripts/lab-200-cranes target/release/hawser cranes-paused` has shown the rest, and that needs ten idle cores.
 
 [The README](../../../README.md#known-issues) lists it.
 

@@ -20,6 +20,6 @@ A script gave real players such a source, with the numbers set back by eight amo
 | and first six packets of padding, which lead once round all numbers | 7 of 8 | 4 of 8 |
 | the same, with 150 ms between their pairs | 1 of 2 | 2 of 2 |
 
-**Still open.** ffmpeg drops every number that is behind, so in half of such cases it keeps the last crane's picture for up to 32,768 packets. The padding was not built, since it can stop GStreamer. This has no expected failure.
+**Still open.** ffmpeg drops every number that is behind, so in half of such cases it keeps the last crane's picture for up to 32,768 packets. The padding was not built, since it can stop GStreamer. Expected failure: `a_desk_that_has_lost_its_disk_and_its_memory_sends_no_number_that_is_behind`.
 
 Another attempt was to go on from the highest number in the player's RTCP report. But ffmpeg 5.1, reading an SDP file, sent no packet at all while it got 2,426 in 11 s.

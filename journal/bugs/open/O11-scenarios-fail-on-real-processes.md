@@ -11,7 +11,7 @@ At most 0.001% missed, and a cut cost 0.001 to 0.002%. No liar has been measured
 
 **Lead.** Run the seven files on a quiet machine, and trace the misses as `docs/testing.md` says.
 
-No test shows the seven files' failures, which need real time on a quiet machine.
+They have no expected failure: they fail only in real time, and on a busy machine any file can. `hawser lab FILE` plays each, such as `scenarios/crane/three-streams.toml`.
 
 **The liar is fixed.** K2's sweep showed it on two paths. Dropping all data for 0.2 s in every 2.3 s cost 0.058% against the cut's 0.015%, since a failure was forgotten after 2 s.
 Now a path that fails again within 10 s is doubted for 10 s (`connection/path/state.rs`), which costs the bandwidth of a cut for that long. Test: `a_path_that_fails_as_soon_as_it_is_trusted_is_doubted_for_longer`.

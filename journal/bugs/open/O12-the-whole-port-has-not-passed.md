@@ -9,7 +9,7 @@ Status: open
 
 **Lead.** Run it on machines that do not stall.
 
-No test on one machine can show it, because the run needs about 350 cores.
+No test on one machine can show it, because the run needs about 350 cores. `scripts/lab-host twice` plays it on many, with `scenarios/scale/kestrel-cut-and-return.toml`.
 
 [The README](../../../README.md#known-issues) lists it.
 

@@ -34,7 +34,7 @@ It was not played again. No rule of one thread can give it the core that the wak
 
 ## Since then
 
-There was no time to play it again.
+There was no time to play it again. The case is `sudo taskset -c 0-2 tests/system/run --timed blackouts`.
 
 [The README](../../../README.md#known-issues) lists it.
 

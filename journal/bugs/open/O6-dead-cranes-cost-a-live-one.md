@@ -17,7 +17,7 @@ The neighbour missed 0.3 to 15% with the fix and 0 to 18% without, and its p99 w
 **Cost.** On a thread that is short of time, a crane whose way back is cut gets fewer of its messages, and handshakes take longer.
 
 **Still open.** Until cranes are found dead, they cost what live ones do. On a thread that is 50 times slower, the live crane loses 35 messages in the first half second, and none after it.
-Expected to fail: `dead_cranes_cost_a_live_one_no_message_before_they_are_found_dead`. Their messages and their relays' statuses must still be read, so the bar of 1 ms is not kept. A relay is unchanged.
+`dead_cranes_cost_a_live_one_no_message_before_they_are_found_dead` showed that. Their messages and their relays' statuses must still be read, so the bar of 1 ms is not kept. A relay is unchanged.
 
 **Tried.** It did not help to move only the timers, since each status from a relay had its connection served. Nor did a limit that left out the time for sending, which is most of the cost.
 
@@ -48,7 +48,8 @@ A dead peer's streams weigh nothing in the order, as before. Its test now passes
 
 ## Since then
 
-There was no time to play `bench neighbours` on idle cores. Its tests in virtual time pass.
+There was no time to play `bench neighbours` on idle cores. Its two older tests pass.
+On a thread that is 60 times slower, the live crane still loses a few messages. Expected failure: `dead_cranes_cost_a_live_one_no_message_on_a_thread_that_is_slower_still`.
 
 [The README](../../../README.md#known-issues) lists it.
 

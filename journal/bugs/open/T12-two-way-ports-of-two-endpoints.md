@@ -12,6 +12,7 @@ Sockets [close a few at a time](../../decisions/two-way-clients.md), which ends 
 Any user can write that table, so it only orders the ports, and can shut nobody out. It costs one more read and write for each new client.
 Test: `an_endpoint_with_other_files_takes_no_port_of_one_that_has_stopped`, which fails with the old program. Left: two containers on the host's network, each with its own `/dev/shm`.
 They do share abstract sockets, so each could claim blocks of ports there, as O2's stand-in ports are claimed. That changes how every port is chosen, and was not built.
+`tests/open-bugs/run t12` shows it, on request, since it takes over two minutes. In one run 25 of 100 late replies went astray, and in its control none.
 
 ## Up to 0.2.0
 

@@ -19,5 +19,6 @@ So the work is to find panics.
 libFuzzer found none in four core-minutes each of `receipts`, `relay`, `peer`, `consoles`, `ring` and `parsers`, at 9035785b.
 
 **Test.** `no_ack_or_part_stops_a_side_from_sending_or_makes_it_exceed_its_mtu` plays 300,000 datagrams of hostile Acks and Parts. It passed at once.
+It has no expected failure: no input is known that makes the program panic, so only a patched build shows it.
 
 [The README](../../../README.md#known-issues) lists it.

@@ -6,6 +6,6 @@ Status: open
 
 **Fix.** Not tried yet.
 
-**Test.** None yet.
+**Test.** None can be expected to fail, since processor time depends on the machine and its load. `hawser lab scenarios/scale/250-cranes-trunked.toml` [measures it](../../../docs/performance.md#cranes-for-each-core), on 32 idle cores.
 
 [The README](../../../README.md#known-issues) lists it.

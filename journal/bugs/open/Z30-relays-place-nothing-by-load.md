@@ -6,7 +6,7 @@ Status: open
 
 **Fix.** Not tried yet.
 
-**Test.** None yet.
+**Test.** `equal_streams_load_equal_relays_evenly` is expected to fail. It allows the fullest of four relays one stream more than its share. No test shows the first second of a group, which was measured only [in real time](../../decisions/placement.md).
 
 [The README](../../../README.md#known-issues) lists it.
 

@@ -6,6 +6,6 @@ Status: open
 
 **Fix.** There was no time to try one.
 
-**Test.** None yet.
+**Test.** None, since the recordings have their own licences and are not in this repository. `hawser sim` shows it with [one of them as a path's `radio`](../../../scenarios/README.md#recorded-links). [The last sweep](../../runs/sweeps-of-0.3.md#recorded-radios) has the figures.
 
 [The README](../../../README.md#known-issues) lists it.

@@ -262,6 +262,14 @@ fn dead_cranes_cost_a_live_one_no_message_before_they_are_found_dead() {
     });
 }
 
+#[test]
+fn dead_cranes_cost_a_live_one_no_message_on_a_thread_that_is_slower_still() {
+    on_seeds([1], |run| {
+        let [at_first, _] = lost_beside_dead_cranes(run.seed, 60.0);
+        run.at_most("lost at first", at_first as f64, 0.0).known_bug("O6", 25.0).on_at_most(8);
+    });
+}
+
 /// A sender that misses the start of an overload may never see it, since its wait then stops growing.
 #[test]
 fn a_stall_does_not_hide_the_start_of_an_overload_from_a_sender() {

@@ -177,6 +177,14 @@ fn a_few_busy_streams_overload_no_relay_while_another_has_room() {
 }
 
 #[test]
+fn equal_streams_load_equal_relays_evenly() {
+    let loads = loads(&pool_of(4, 1).open());
+    hawser_testkit::known_bug("Z30", "is uneven", || {
+        assert!(loads.iter().all(|&it| it <= STREAMS / 4 + 1), "{loads:?} is uneven")
+    });
+}
+
+#[test]
 fn the_secret_is_rotated_with_no_miss_and_the_old_one_then_admits_nobody() {
     let mut rig = pool_of(2, 12).open();
     let old_config = rig.ends[CONSOLE].config.clone();

@@ -456,6 +456,19 @@ mod tests {
     }
 
     #[test]
+    fn a_desk_that_has_lost_its_disk_and_its_memory_sends_no_number_that_is_behind() {
+        let (player, ms) = (([127, 0, 0, 1], 1).into(), hawser::now().as_nanos() / 1_000_000);
+        let last_of = |packets| {
+            let splice = &mut Splice::new(player, SavedSources::default());
+            (0..packets).fold(0, |_, number| pass(splice, b"AAAA", number, 0, ms).1)
+        };
+        let (before, after) = (last_of(1_000), last_of(1));
+        hawser_testkit::known_bug("H27", "is behind", || {
+            assert!(after.wrapping_sub(before).cast_signed() > 0, "{after} is behind {before}")
+        });
+    }
+
+    #[test]
     fn a_packet_that_is_sent_again_keeps_its_number_whether_it_was_lost_or_not() {
         let splice = &mut after(&[b"AAAA"], 0);
         let numbers = (1..1_000).filter(|&it| it != 700).chain([850, 851, 700, 1_000]);
