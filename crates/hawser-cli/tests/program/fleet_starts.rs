@@ -80,6 +80,7 @@ fn a_run_by_hand_takes_no_older_file_than_the_service_has_had() {
         assert!(as_service());
         sh(&fixture, &format!("cp old/{RELAY} main.toml"));
         assert!(!by_hand());
+        assert!(!starts(&fixture, &mut fixture.command("relay old/../main.toml")));
         sh(&fixture, "rm /dev/shm/hawser-trace-*");
         // After a boot, only the package's directory is found before the service has tried to start.
         assert!(state.starts_with("/var/lib") || !as_service());

@@ -383,7 +383,13 @@ fn a_saved_release_undoes_no_later_take_whose_answer_was_lost() {
 
 /// Leads from port 7321 to the crane.
 fn hop_to_crane(drops_answer: impl Fn() -> bool + Send + 'static) -> Background {
-    let (socket, mut console) = (UdpSocket::bind("127.0.0.1:7321").unwrap(), None);
+    // The child of another test may have a copy of the last hop's socket for a moment.
+    let mut socket = None;
+    eventually("the port is free", || {
+        socket = UdpSocket::bind("127.0.0.1:7321").ok();
+        socket.is_some()
+    });
+    let (socket, mut console) = (socket.unwrap(), None);
     socket.set_read_timeout(Some(Duration::from_millis(50))).unwrap();
     Background::repeat(move || {
         let mut buffer = [0; 2_048];

@@ -74,10 +74,13 @@ impl Terminal {
         for desk in 1..=3 {
             terminal.assign(desk, "watch");
             let release = format!("DELETE /v1/desks/desk-000{desk}");
-            assert_eq!(
-                terminal.port.outcome("tos", HOST, &release, r#"{"operator": "setting up"}"#),
-                "ok"
-            );
+            // For 5 s after a stall, a host refuses a release with no date.
+            eventually("the desk is released", || {
+                let outcome =
+                    terminal.port.outcome("tos", HOST, &release, r#"{"operator": "setting up"}"#);
+                assert!(["ok", "too_old"].contains(&&*outcome), "{outcome}");
+                outcome == "ok"
+            });
         }
         Some(terminal)
     }

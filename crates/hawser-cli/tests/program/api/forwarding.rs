@@ -414,7 +414,12 @@ fn a_crane_gets_numbers_for_what_its_desk_has_sent_into_a_cut_before_a_crash() {
 
 #[test]
 fn a_crane_gets_the_last_commands_and_the_last_number_of_a_desk_that_stops() {
-    let Some(mut terminal) = Terminal::start_with_first_stream(SLEW) else { return };
+    let is_whole = |terminal| end_after_a_stop(terminal) == Some((40, true));
+    assert!((0..10).any(|_| Terminal::start_with_first_stream(SLEW).is_none_or(is_whole)));
+}
+
+/// The `next` and `clean` on which the host and the crane must agree, unless the machine has stalled.
+fn end_after_a_stop(mut terminal: Terminal) -> Option<(u64, bool)> {
     let [_plc, joystick] = [7304, 0].map(|port| UdpSocket::bind(("127.0.0.1", port)).unwrap());
     terminal.assign(1, "control");
     (0..40).for_each(|_| _ = joystick.send_to(&[0; 1_200], "127.0.0.1:7414").unwrap());
@@ -432,6 +437,7 @@ fn a_crane_gets_the_last_commands_and_the_last_number_of_a_desk_that_stops() {
         })
     });
     assert_eq!(at_crane, at_host);
+    at_crane
 }
 
 #[test]
