@@ -9,4 +9,4 @@ Found by the outside test of clients (a model).
 **Why the receiver cannot mend it.** A `hawsersink` that stops and starts again has its service close the stream and add it anew. A reload does the same, with the same frames. The first must end the recording, so the second does too.
 Only a new field in the closing mark could tell them apart. That was not built.
 
-[The manual](../../../docs/gstreamer.md) says what ends a recording. No test shows it.
+[The manual](../../../docs/gstreamer.md) says what ends a recording. `a_recording_outlasts_a_reload_of_its_senders_service` is its expected failure.

@@ -141,6 +141,56 @@ fn stated_rtcp_ports_work_after_a_reload_and_a_flood_of_requests_is_spaced() {
 }
 
 #[test]
+fn each_source_of_one_payload_type_is_asked_for_a_keyframe() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let (ends, camera) = (Ends::new("rtcp_gateway = '127.0.0.1:5005'", ""), socket(5005));
+    ends.crane.signal(Signal::STOP);
+    let pictures = [RTP, b"\x80\x60\0\x01\0\0\0\0TINYpicture"];
+    pictures.iter().for_each(|it| _ = camera.send_to(it, local(5000)).unwrap());
+    ends.crane.signal(Signal::CONT);
+    let _centre = ends.start_centre();
+    let mut asked = [(); 2].map(|()| next(&camera).0[56..].to_vec());
+    asked.sort();
+    assert_eq!(asked, [b"SSRC", b"TINY"]);
+}
+
+#[test]
+fn a_request_for_a_keyframe_that_is_lost_still_has_the_camera_asked() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let back = sends("video.rtcp", local(6005), "deadline = '100ms'");
+    let ends = Ends::new("rtcp_gateway = '127.0.0.1:5005'", "");
+    ends.fixture.edit("centre.toml", "rtp = true", "");
+    ends.fixture.edit("centre.toml", LONG, &format!("{LONG}\n{back}"));
+    let (camera, _pictures) = (socket(5005), keep_sending(RTP, 5000));
+    let _centre = ends.start_centre();
+    let first = request(&camera);
+    ends.crane.signal(Signal::STOP);
+    socket(0).send_to(b"", local(6005)).unwrap();
+    // It runs out meanwhile.
+    thread::sleep(Duration::from_millis(500));
+    ends.crane.signal(Signal::CONT);
+    assert_eq!(request(&camera), first.wrapping_add(1));
+}
+
+#[test]
+fn a_reload_keeps_the_socket_of_the_second_port() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let ends = Ends::new("", "");
+    let inode = || {
+        let table = std::fs::read_to_string("/proc/net/udp").unwrap();
+        let mut rows = table.lines().map(|it| Vec::from_iter(it.split_whitespace()));
+        rows.find(|it| it[1].ends_with(&format!(":{:04X}", 5001))).unwrap()[9].to_owned()
+    };
+    let before = inode();
+    ends.fixture.edit("crane.toml", "rtp = true", "rtp = true\npriority = 'low'");
+    ends.crane.reload().unwrap();
+    assert_eq!(inode(), before);
+    let (_centre, player) = (ends.start_centre(), socket(6001));
+    socket(0).send_to(SENDER_REPORT, local(5001)).unwrap();
+    assert_eq!(next(&player).0, SENDER_REPORT);
+}
+
+#[test]
 fn a_camera_that_sends_only_reports_is_silent_at_both_ends_until_it_comes_back() {
     let Some(()) = rerun_in_namespaces() else { return };
     let ends = Ends::new("silent_after = '300ms'", "silent_after = '300ms'");

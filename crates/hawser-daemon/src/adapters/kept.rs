@@ -28,7 +28,7 @@ impl Kept {
             let streams = peers.iter().flat_map(|peer| &peer.streams);
             let own = streams.filter(|it| it.two_way_entry().is_some() == is_two_way);
             let (mut kept, addresses) =
-                (sockets.0.lock(), own.filter_map(StreamSettings::listens_at));
+                (sockets.0.lock(), own.flat_map(StreamSettings::listening_addresses));
             let wanted = addresses.map(|it| (it, kept.remove(&it).flatten())).collect();
             *kept = wanted;
         }

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use hawser::now;
 use hawser::runtime::backlog::{Backlog, Record, StreamEvent, only};
-use hawser::runtime::{Note, NoteKind, Outcomes};
+use hawser::runtime::{Note, NoteKind, Notebook, Outcomes};
 use hawser::stats::Failures;
 use hawser_io::IcmpError;
 use hawser_proto::{
@@ -52,7 +52,7 @@ pub(super) struct Ledger {
     /// What the next run must say after a crash: that run, and the messages that may be late by a hidden pause.
     unlogged_note: Option<Note>,
     unchecked: NotedRuns,
-    /// The frames that name the last run's unchecked messages, each with the [reader](Note::reader) that it is for.
+    /// The frames that the last run has left, or that name its unchecked messages, each with the [reader](Note::reader) that it is for.
     owed_frames: Vec<(u32, Record)>,
     /// When the first message was handed over since the last ICMP error.
     tried_at: Option<Time>,
@@ -96,6 +96,19 @@ impl Ledger {
             let event = StreamEvent::Late(note.numbers());
             self.owed_frames
                 .push((note.reader(), Record { at: now(), epoch: note.epoch(), event }));
+        }
+        self.owed_frames.extend(self.frame_notes().iter().flat_map(Notebook::take_events));
+    }
+
+    fn frame_notes(&self) -> Option<Notebook> {
+        let (to, id) = self.framing?;
+        Some(self.log.notebook()?.part(&format!("frames {to} {id}")))
+    }
+
+    /// Leaves the frames that wait to the next run, since this socket is full.
+    pub fn bequeath_frames(&mut self, reader: Reader) {
+        if let Some(notes) = self.frame_notes() {
+            notes.keep_events(reader.cookie(), std::iter::from_fn(|| self.frames.pop()));
         }
     }
 

@@ -277,7 +277,12 @@ impl Outlet {
     /// Gives the kernel the frames that are left, before the socket closes. They wait behind what it still holds.
     pub fn close(&mut self, socket: &Socket, ledger: &mut Ledger) {
         self.end_epoch(socket, ledger);
-        while let Some((_, to, bytes)) = ledger.take_frame() {
+        while let Some((record, to, bytes)) = ledger.take_frame() {
+            let reader = Reader::of(socket, (to, &bytes[..]).into());
+            if reader.queue().is_some_and(|mut it| !it.admit(bytes.len())) {
+                ledger.put_frame_first(record);
+                return ledger.bequeath_frames(reader);
+            }
             socket.send([(to, &bytes[..])]);
         }
     }

@@ -26,37 +26,8 @@ pub struct Inlet {
 pub enum Intook {
     /// So many from this number on have only got their numbers.
     Shed(Seq, u64),
-    /// So many were numbered in this epoch, which has ended. The event of that end tells the application so.
-    Stale(Epoch, u64),
-}
-
-/// An application numbers its messages until it hears of their epoch's end. The receiver must hear of those too.
-#[derive(Debug, Default)]
-pub struct Overrun {
-    /// The epoch that has ended, until the next begins, and the application's next number in it.
-    ended: Option<(Epoch, Seq)>,
-    is_untold: bool,
-}
-
-impl Overrun {
-    /// Call it at each start and end of an epoch, with the one that the stream has had until then.
-    pub fn follow(&mut self, ended: Option<(Epoch, Seq)>) {
-        *self = Self { ended, is_untold: false };
-    }
-
-    /// Takes note of [`Intook::Stale`].
-    pub fn add(&mut self, epoch: Epoch, count: u64) {
-        if let Some((_, next)) = self.ended.as_mut().filter(|it| it.0 == epoch) {
-            (next.0, self.is_untold) = (next.0 + count, true);
-        }
-    }
-
-    /// Has the next epoch of the stream `name` say how far the last one has got.
-    pub fn tell(&mut self, sink: &mut Sink<'_>, name: &str) {
-        if let Some((epoch, next)) = self.ended.filter(|_| std::mem::take(&mut self.is_untold)) {
-            sink.tell_earlier_end(name, epoch, next);
-        }
-    }
+    /// So many were numbered in an epoch that has ended. The event of that end tells the application so.
+    Stale(u64),
 }
 
 impl Inlet {
@@ -111,7 +82,7 @@ impl Inlet {
                 _ => return Err(Some(Corrupt)),
             };
             let Some((_, next)) = next.as_mut().filter(|it| it.0 == epoch) else {
-                note(Intook::Stale(epoch, count));
+                note(Intook::Stale(count));
                 return Ok(());
             };
             if seq != *next {

@@ -89,7 +89,7 @@ impl Label {
         }
     }
 
-    pub(super) fn encode(&self, len: usize) -> [u64; LABEL_WORDS] {
+    pub(crate) fn encode(&self, len: usize) -> [u64; LABEL_WORDS] {
         let (kind, epoch, [first, second, third]) = match *self {
             Self::Message { epoch, seq, sent_at, then } => {
                 (MESSAGE, epoch, [seq.0, sent_at.as_nanos(), then.as_nanos()])
@@ -114,7 +114,7 @@ impl Label {
     }
 
     /// The label, and the length of the record's bytes.
-    pub(super) fn decode(
+    pub(crate) fn decode(
         [head, epoch, first, second, third]: [u64; LABEL_WORDS],
     ) -> Option<(Self, usize)> {
         let (epoch, time) = (Epoch(epoch), Time::from_nanos);

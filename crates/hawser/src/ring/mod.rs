@@ -6,6 +6,7 @@
 //! | `label` | what a record says |
 //! | `bell` | which streams have new records, and who must be woken |
 //! | `inlet` | from a ring of messages to a send stream |
+//! | `numbering` | where a program's numbers end |
 //! | `spells` | how a reader learns that control has changed |
 //! | `tally` | which numbers the programs have had |
 //! | [`socket`] | how an application asks `hawser endpoint` for a stream |
@@ -28,6 +29,7 @@
 //! | 128 | program | that ring's tail |
 //! | 136, 152 | program | the position before which it has borrowed the messages; its count of refused sends |
 //! | 256, 264; 384 | program; service | the program's ring: head and base; tail |
+//! | 512 | both | a send stream's epoch plus its next number, or 1 after its end |
 //! | 4,096 | service | its ring: the capacity and 72 KiB more. A send stream's has only events, and a capacity of 64 KiB |
 //! | after that | program | its ring: a send stream's messages, or the numbers that a receive stream has missed |
 //!
@@ -42,6 +44,7 @@
 mod bell;
 mod inlet;
 mod label;
+mod numbering;
 mod queue;
 pub mod socket;
 mod spells;
@@ -56,8 +59,9 @@ use hawser_io::SharedMemory;
 use hawser_proto::TimeDelta;
 
 pub use self::bell::{Bell, MOST_SLOTS, Sleeper};
-pub use self::inlet::{Inlet, Intook, Overrun};
+pub use self::inlet::{Inlet, Intook};
 pub use self::label::{Label, Miss};
+pub use self::numbering::Numbering;
 use self::queue::OVERHANG;
 pub use self::queue::{Corrupt, Reader, Ring, Writer};
 pub use self::spells::{PeerReaders, SpellReaders, SpellTable, SpellWord, Stamp};
@@ -79,6 +83,8 @@ const MISS_RING: usize = 1 << 18;
 pub(crate) const MOST_SHED: u64 = 1 << 16;
 /// The page at the start, with the positions and the [`Word`]s.
 const HEADER: usize = 4096;
+/// The offset of the [`Numbering`], which has a cache line of its own.
+const NUMBERING: usize = 512;
 
 /// The memory of one stream, for as long as one application has it.
 #[derive(Clone, Debug)]
@@ -160,6 +166,11 @@ impl StreamMemory {
     /// One word of the header.
     pub fn word(&self, word: Word) -> &AtomicU64 {
         self.memory.word(word as usize)
+    }
+
+    /// That of a send stream.
+    pub fn numbering(&self) -> Numbering<'_> {
+        Numbering(self.memory.word(NUMBERING))
     }
 
     /// Frees the pages, although the application may still have them mapped.

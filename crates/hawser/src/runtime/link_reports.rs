@@ -1,11 +1,13 @@
 //! A ring, a socket or a log outlasts its stream. So if that stream has reported `LinkDown`, its successor owes the `LinkUp`.
+//! A note says so to a successor in another connection or process.
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 
-use hawser_proto::{ConnectionEvent, Event, Scope, StreamId};
+use hawser_proto::{ConnectionEvent, Epoch, Event, Scope, Seq, StreamId};
 use slab::Slab;
 
+use super::NoteKind;
 use super::stream::Stream;
 
 /// Those of one peer's streams.
@@ -32,14 +34,20 @@ impl LinkReports {
             && let Some((_, stream)) = streams.iter().find(|(_, it)| it.id == id && !it.is_switched)
         {
             let mut down = self.down.borrow_mut();
+            let take_note = || stream.outages.iter().any(|it| !it.take(NoteKind::End).is_empty());
             match event {
-                ConnectionEvent::LinkDown => _ = down.insert(stream.name.clone(), id),
-                ConnectionEvent::LinkUp => _ = down.remove(&stream.name),
-                ConnectionEvent::NewEpoch(_)
-                    if down.get(&stream.name).is_some_and(|&it| it != id) =>
-                {
-                    down.remove(&stream.name);
-                    self.owed.set(Some(id));
+                ConnectionEvent::LinkDown => {
+                    down.insert(stream.name.clone(), id);
+                    take_note();
+                    let notes = stream.outages.iter();
+                    notes
+                        .flat_map(|it| it.write(NoteKind::End, Epoch(0), Seq(0)..Seq(0)))
+                        .for_each(|it| it.keep());
+                }
+                ConnectionEvent::LinkUp => _ = (down.remove(&stream.name), take_note()),
+                ConnectionEvent::NewEpoch(_) if down.get(&stream.name) != Some(&id) => {
+                    let is_owed = down.remove(&stream.name).is_some() | take_note();
+                    self.owed.set(is_owed.then_some(id));
                 }
                 _ => {}
             }

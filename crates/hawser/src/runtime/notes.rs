@@ -1,6 +1,6 @@
 //! The numbers that a stream still owes a report of, in a file in memory, for the run that follows a crash.
 //!
-//! A [`Note`] is five words of a mapped file, so to change it needs no system call. It is erased when it is dropped.
+//! A [`Note`] is a few words of a mapped file, so to change it needs no system call. It is erased when it is dropped.
 //! So what a run finds there is what its predecessor had no time to tell. An endpoint with no configuration file, or
 //! whose file in memory cannot be had, keeps its notes only for as long as its process lasts.
 
@@ -13,17 +13,21 @@ use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::sync::{Arc, LazyLock, Weak};
 
 use hawser_io::{SharedMemory, open_boot_file, remove_boot_file};
-use hawser_proto::{Epoch, Seq};
+use hawser_proto::{ConnectionEvent, Epoch, Seq};
 use parking_lot::Mutex;
 
+use super::backlog::{Record, StreamEvent};
 use super::state::hash;
 use crate::config::{PeerSettings, StreamSettings};
+use crate::ring::Label;
 
 /// The file grows by so many bytes, which is a multiple of every size of page.
 const CHUNK: usize = 64 << 10;
 const MOST_CHUNKS: usize = 256;
 /// A note has a cache line of its own.
 const NOTE_LEN: usize = 64;
+/// The words of a note that have an event's kind and its values.
+const EVENT_WORDS: [usize; 4] = [2, 5, 6, 7];
 /// So many subjects may have notes that wait for a stream.
 const MOST_KEPT: usize = 1 << 16;
 
@@ -85,6 +89,51 @@ impl Notebook {
         let owner = of_file.unwrap_or_else(|| hash(peer.config.key.0.mac("notes", &[])));
         let name = hash(format!("{owner} {:?}", (&peer.name, stream.direction, &stream.name)));
         Self { file: file.unwrap_or_else(|| PRIVATE.clone()), name }
+    }
+
+    /// Another of theirs, which has a note while their last report of the link is `LinkDown`. With no configuration file,
+    /// nothing that has had that report outlasts the peer.
+    pub(super) fn of_outages(peer: &PeerSettings, stream: &StreamSettings) -> Option<Self> {
+        peer.file.as_ref().map(|_| Self::of(peer, stream).part("outages"))
+    }
+
+    /// Another of the same streams, which shares no note with this one.
+    pub fn part(&self, title: &str) -> Self {
+        Self { file: self.file.clone(), name: hash(format!("{title} {}", self.name)) }
+    }
+
+    /// Keeps the events that this [reader](Note::reader) has yet to get. They need a [part](Self::part) of their own.
+    pub fn keep_events(&self, reader: u32, records: impl Iterator<Item = Record>) {
+        for (Record { epoch, event, .. }, place) in records.zip(0..) {
+            let Some(note) = self.write(NoteKind::Unread, epoch, Seq(0)..Seq(place)) else {
+                return;
+            };
+            let [head, _, first, second, third] = Label::Event(epoch, event).encode(0);
+            for (index, word) in EVENT_WORDS.into_iter().zip([head, first, second, third]) {
+                note.slot.word(index).store(word, Relaxed);
+            }
+            note.set_reader(reader);
+            note.keep();
+        }
+    }
+
+    /// Takes those in their order, each with its reader.
+    pub fn take_events(&self) -> Vec<(u32, Record)> {
+        let mut notes = self.take(NoteKind::Unread);
+        notes.sort_by_key(|it| it.numbers().end);
+        // One with no reader was never finished.
+        Vec::from_iter(notes.iter().filter(|it| it.reader() != 0).filter_map(|note| {
+            let [head, first, second, third] =
+                EVENT_WORDS.map(|it| note.slot.word(it).load(Relaxed));
+            match Label::decode([head, note.epoch().0, first, second, third])?.0 {
+                Label::Event(epoch, event) => Some((epoch, event)),
+                Label::NewEpoch(epoch, _) => {
+                    Some((epoch, StreamEvent::Connection(ConnectionEvent::NewEpoch(epoch))))
+                }
+                _ => None,
+            }
+            .map(|(epoch, event)| (note.reader(), Record { at: crate::now(), epoch, event }))
+        }))
     }
 
     /// A new note, unless there is no room for one.

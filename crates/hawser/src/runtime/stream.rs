@@ -9,6 +9,7 @@ use hawser_proto::{
 };
 use slab::Slab;
 
+use super::Notebook;
 use super::adapter::{Adapter, PeerKey, SendStream, Sink, StreamKey, Watcher};
 use super::clock::now;
 use super::removal::CloseGuard;
@@ -54,6 +55,8 @@ pub(super) struct Stream {
     /// The latest epoch of a receive stream that its adapter has been told of.
     pub epoch: Cell<Option<Epoch>>,
     pub tail: Tail,
+    /// See [`Notebook::of_outages`].
+    pub outages: Option<Notebook>,
     pub closing: Option<CloseGuard>,
     /// Its last counters, once the protocol may have forgotten it.
     pub last: Option<ProtocolStats>,
@@ -200,11 +203,15 @@ impl<'a> Dispatcher<'a> {
             self.follow_spell(scope, change, connection);
             self.prepare_for_epoch(scope, change, connection);
             self.dispatch(scope, Event::Connection(change));
-            if let (Scope::Stream(id), ConnectionEvent::EpochEnded { .. }) = (scope, change) {
-                self.streams
-                    .iter()
-                    .filter(|it| it.1.id == id)
-                    .for_each(|it| it.1.tell_earlier_end(connection));
+            if let (Scope::Stream(id), ConnectionEvent::EpochEnded { epoch, next, .. }) =
+                (scope, change)
+                && let Some((_, stream)) = self.streams.iter().find(|it| it.1.id == id)
+            {
+                let numbered = self.adapters.all[stream.adapter].numbered(stream.key);
+                if let Some(numbered) = numbered.filter(|&it| it > next) {
+                    stream.tail.raise_end(epoch, numbered);
+                }
+                stream.tell_earlier_end(connection);
             }
         }
         while let Some((epoch, next)) = connection.poll_earlier_end() {

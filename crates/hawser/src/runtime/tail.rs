@@ -48,7 +48,7 @@ impl Tail {
                 self.notebook.take(NoteKind::End);
                 self.present.replace(self.notebook.write(NoteKind::End, epoch, Seq(0)..Seq(0)));
             }
-            Event::Connection(ConnectionEvent::EpochEnded { next, confirmed, clean, .. }) => {
+            Event::Connection(ConnectionEvent::EpochEnded { epoch, next, confirmed, clean }) => {
                 self.reach(next);
                 let is_agreed = if self.direction == Direction::Send {
                     confirmed == next
@@ -58,6 +58,10 @@ impl Tail {
                 self.notebook.take(NoteKind::End);
                 if self.direction == Direction::Send || next > Seq(0) {
                     self.earlier.take();
+                }
+                // A send on a ring may have raced with its own service's close.
+                if self.direction == Direction::Receive && is_agreed {
+                    self.remember(epoch, next);
                 }
                 self.present.take().filter(|_| !is_agreed).into_iter().for_each(Note::keep);
             }
@@ -70,16 +74,26 @@ impl Tail {
         self.present.borrow().iter().for_each(|it| it.add(&(next..next)));
     }
 
+    /// A sender's application has given out the numbers before `next`, although the epoch has just ended short of that.
+    pub fn raise_end(&self, epoch: Epoch, next: Seq) {
+        self.notebook.take(NoteKind::End);
+        self.notebook.write(NoteKind::End, epoch, Seq(0)..next).into_iter().for_each(Note::keep);
+    }
+
     /// The last epoch of this name whose end the peer may not agree on, with its next number here.
     pub fn earlier(&self) -> Option<(Epoch, Seq)> {
-        let mut earlier = self.earlier.borrow_mut();
         for note in self.notebook.take(NoteKind::End) {
-            earlier.retain(|it| it.0 != note.epoch());
-            earlier.truncate(MOST_EARLIER - 1);
-            earlier.push_front((note.epoch(), note.numbers().end));
+            self.remember(note.epoch(), note.numbers().end);
             note.keep();
         }
-        earlier.front().copied()
+        self.earlier.borrow().front().copied()
+    }
+
+    fn remember(&self, epoch: Epoch, next: Seq) {
+        let mut earlier = self.earlier.borrow_mut();
+        earlier.retain(|it| it.0 != epoch);
+        earlier.truncate(MOST_EARLIER - 1);
+        earlier.push_front((epoch, next));
     }
 
     /// At a receiver, the numbers that it has never reported of an epoch whose sender ended before `next`. They are

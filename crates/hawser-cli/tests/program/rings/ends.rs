@@ -2,7 +2,7 @@
 
 use std::net::UdpSocket;
 
-use hawser::Event;
+use hawser::{Epoch, Event};
 use hawser_daemon::adapters::udp::frame::{Body, Frame};
 use hawser_daemon::log;
 use hawser_testkit::{TIMEOUT, eventually, reserve_address};
@@ -14,28 +14,45 @@ use crate::test_network::CONSOLE;
 
 #[test]
 fn each_send_that_succeeds_as_the_receiver_reloads_gets_its_number_there() {
+    sends_as_the_receiver_reloads(Kind::Linked);
+}
+
+#[test]
+fn each_send_on_a_ring_that_succeeds_as_the_receiver_reloads_gets_its_number_there() {
+    sends_as_the_receiver_reloads(Kind::Attached);
+}
+
+fn sends_as_the_receiver_reloads(kind: Kind) {
     let mut pair = Pair::new(&[("commands", "")]);
-    let endpoint = pair.open(CONSOLE, Kind::Linked);
+    let endpoint = pair.open(CONSOLE, kind);
     let sender = endpoint.peer("peer").unwrap().sender("commands").unwrap();
     for deadline in 21..31 {
-        let epoch = sender.wait_for_epoch(TIMEOUT).unwrap();
-        pair.rewrite(CRANE, &[("commands", &format!("deadline = '{deadline}s'"))]);
-        let mut numbered = sender.send(b"up").unwrap().seq + 1;
-        pair.crane.signal(Signal::HUP);
-        while let Some(sent) = sender.send_or_shed(b"up").ok().filter(|it| it.epoch == epoch) {
-            numbered = sent.seq + 1;
-            std::thread::sleep(std::time::Duration::from_micros(20));
-        }
-        await_numbers(&pair, numbered);
+        let (epoch, numbered) = send_through_a_reload(&pair, &sender, deadline);
+        await_numbers(&pair, epoch, numbered);
     }
 }
 
-/// The crane must account for all numbers of its next epoch to end, up to this one.
-fn await_numbers(pair: &Pair, numbered: u64) {
-    let end = pair.crane.wait_for(|it| matches!(it, log::Event::EpochEnded { .. }));
+/// Returns the epoch that the crane ends, and how many sends have succeeded in it.
+fn send_through_a_reload(pair: &Pair, sender: &hawser::Sender, deadline: u32) -> (Epoch, u64) {
+    let epoch = sender.wait_for_epoch(TIMEOUT).unwrap();
+    pair.rewrite(CRANE, &[("commands", &format!("deadline = '{deadline}s'"))]);
+    let mut numbered = sender.send(b"up").unwrap().seq + 1;
+    pair.crane.signal(Signal::HUP);
+    while let Some(sent) = sender.send_or_shed(b"up").ok().filter(|it| it.epoch == epoch) {
+        numbered = sent.seq + 1;
+        std::thread::sleep(std::time::Duration::from_micros(20));
+    }
+    (epoch, numbered)
+}
+
+/// The crane must account for all numbers of the epoch, up to this one.
+fn await_numbers(pair: &Pair, epoch: Epoch, numbered: u64) {
+    let end = pair
+        .crane
+        .wait_for(|it| matches!(it, log::Event::EpochEnded { epoch: it, .. } if *it == epoch));
     if !matches!(end, log::Event::EpochEnded { next, .. } if next == numbered) {
         pair.crane.wait_for(
-            |it| matches!(it, log::Event::LostAfterEnd(it) if it.first + it.count == numbered),
+            |it| matches!(it, log::Event::LostAfterEnd(it) if it.epoch == epoch && it.first + it.count == numbered),
         );
     }
 }
@@ -43,7 +60,7 @@ fn await_numbers(pair: &Pair, numbered: u64) {
 #[test]
 fn what_waits_in_a_ring_as_the_receiver_reloads_gets_its_numbers_there() {
     let pair = Pair::new(&[("commands", "")]);
-    let (_endpoint, sender, _) = pair.sender("commands");
+    let (_endpoint, sender, epoch) = pair.sender("commands");
     send(&sender, 0..1, 0);
     arrive(&pair.crane, 1);
     pair.console.signal(Signal::STOP);
@@ -53,7 +70,7 @@ fn what_waits_in_a_ring_as_the_receiver_reloads_gets_its_numbers_there() {
     // Long enough for the crane to ask for the end, and too short for it to give up.
     std::thread::sleep(std::time::Duration::from_millis(100));
     pair.console.signal(Signal::CONT);
-    await_numbers(&pair, 100);
+    await_numbers(&pair, epoch, 100);
 }
 
 #[test]
@@ -116,6 +133,51 @@ fn a_reader_whose_socket_is_full_at_a_stop_gets_every_number_and_the_end() {
 }
 
 #[test]
+fn the_frames_that_find_no_room_at_a_stop_come_from_the_next_run() {
+    let (mut pair, address) = (Pair::new(&[("video", "")]), reserve_address());
+    let reader = UdpSocket::bind(address).unwrap();
+    socket2::SockRef::from(&reader).set_recv_buffer_size(4 << 10).unwrap();
+    reader.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let stream = receives("video", address, "deadline = '20s'");
+    pair.crane.stop(Signal::TERM);
+    write_end(
+        &pair.fixture,
+        &super::file(CRANE),
+        CRANE,
+        &peer(CRANE, "peer", pair.id, pair.address, &[stream]),
+    );
+    pair.start(CRANE);
+    let epochs = Vec::from_iter((21..41).map(|deadline| {
+        pair.crane.wait_for(|it| matches!(it, log::Event::NewEpoch { .. }));
+        let (_endpoint, sender, epoch) = pair.sender("video");
+        send(&sender, 0..3, 0);
+        pair.rewrite(CONSOLE, &[("video", &format!("deadline = '{deadline}s'"))]);
+        pair.console.reload().unwrap();
+        sender.stream().close();
+        epoch
+    }));
+    pair.crane.stop(Signal::TERM);
+    pair.start(CRANE);
+
+    let mut buffer = [0; 2_048];
+    for epoch in epochs {
+        let (mut starts, mut numbers) = (0, 0);
+        let end = loop {
+            let len = reader.recv(&mut buffer).unwrap();
+            let frame = Frame::parse(&buffer[..len]).unwrap();
+            match frame.body {
+                Body::NewEpoch => starts += 1,
+                Body::Message { .. } => numbers += 1,
+                Body::Lost(these) => numbers += these.end.0 - these.start.0,
+                Body::EpochEnded { next, .. } => break (frame.epoch, next.0),
+                _ => {}
+            }
+        };
+        assert_eq!((starts, numbers, end), (1, 3, (epoch, 3)));
+    }
+}
+
+#[test]
 fn a_stream_that_is_reloaded_in_an_outage_says_when_that_is_over() {
     let pair = Pair::new(&[("video", "")]);
     let ((_sending, sender, _), (_endpoint, mut receiver)) =
@@ -129,4 +191,70 @@ fn a_stream_that_is_reloaded_in_an_outage_says_when_that_is_over() {
     while !matches!(next(&mut receiver), Event::EpochEnded { .. }) {}
     pair.console.signal(Signal::CONT);
     pair.crane.wait_for(|it| matches!(it, log::Event::LinkUp));
+}
+
+/// Its crane has reported `LinkDown`, and has then stopped. Its console still stands still.
+fn stop_in_an_outage(pair: &mut Pair) {
+    pair.console.signal(Signal::STOP);
+    pair.crane.wait_for(|it| matches!(it, log::Event::LinkDown));
+    pair.crane.stop(Signal::TERM);
+}
+
+#[test]
+fn a_gateway_that_restarts_in_an_outage_says_when_that_is_over() {
+    let (mut pair, address) = (Pair::new(&[("video", "")]), reserve_address());
+    let reader = UdpSocket::bind(address).unwrap();
+    reader.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let text = peer(CRANE, "peer", pair.id, pair.address, &[receives("video", address, "")]);
+    pair.crane.stop(Signal::TERM);
+    write_end(&pair.fixture, &super::file(CRANE), CRANE, &text);
+    pair.start(CRANE);
+    pair.crane.wait_for(|it| matches!(it, log::Event::NewEpoch { .. }));
+    stop_in_an_outage(&mut pair);
+    pair.start(CRANE);
+    let mut buffer = [0; 2_048];
+    reader.set_nonblocking(true).unwrap();
+    while reader.recv(&mut buffer).is_ok() {}
+    reader.set_nonblocking(false).unwrap();
+    pair.console.signal(Signal::CONT);
+    pair.crane.wait_for(|it| matches!(it, log::Event::LinkUp));
+    eventually("it has its frame", || {
+        let len = reader.recv(&mut buffer).unwrap();
+        matches!(Frame::parse(&buffer[..len]).unwrap().body, Body::LinkUp)
+    });
+}
+
+#[test]
+fn a_program_that_gets_its_next_ring_only_after_an_outage_hears_that_it_is_over() {
+    let mut pair = Pair::new(&[("video", "")]);
+    let (_endpoint, mut receiver) = pair.receiver("video");
+    while !matches!(next(&mut receiver), Event::NewEpoch(_)) {}
+    stop_in_an_outage(&mut pair);
+    while !matches!(next(&mut receiver), Event::EpochEnded { .. }) {}
+    // The program does not find this one's socket.
+    let [own, other] = ["crane.toml", "other.toml"].map(|it| pair.fixture.path(it));
+    std::fs::rename(own, other).unwrap();
+    pair.crane = pair.fixture.start("endpoint other.toml");
+    pair.console.signal(Signal::CONT);
+    pair.crane.wait_for(|it| matches!(it, log::Event::NewEpoch { .. }));
+    std::fs::rename(pair.socket(CRANE).with_file_name("other.sock"), pair.socket(CRANE)).unwrap();
+    while !matches!(receiver.recv_timeout(TIMEOUT).unwrap(), Event::LinkUp) {}
+}
+
+#[test]
+fn a_senders_end_covers_each_send_that_succeeded_as_the_receiver_reloads() {
+    for kind in super::KINDS {
+        let mut pair = Pair::new(&[("commands", "")]);
+        let endpoint = pair.open(CONSOLE, kind);
+        let sender = endpoint.peer("peer").unwrap().sender("commands").unwrap();
+        let mut events = sender.events().unwrap();
+        for deadline in 21..31 {
+            let (_, numbered) = send_through_a_reload(&pair, &sender, deadline);
+            let end = std::iter::repeat_with(|| next(&mut events)).find_map(|it| match it {
+                Event::EpochEnded { next, .. } => Some(next),
+                _ => None,
+            });
+            assert_eq!(end, Some(numbered), "{kind:?}");
+        }
+    }
 }

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::mpsc::SyncSender;
 
-use hawser::ring::{Inlet, Intook, Overrun, StreamMemory, Word};
+use hawser::ring::{Inlet, Intook, StreamMemory, Word};
 use hawser::runtime::Sink;
 use hawser::runtime::backlog::StreamEvent;
 use hawser::stats::Failures;
@@ -22,12 +22,15 @@ const CORRUPT: (Fault, &str) = (
 );
 /// An application's count of its failed sends is believed up to this, so that no sum can overflow.
 const MOST_REFUSED: u64 = 1 << 32;
+/// The same for its sends beyond an epoch's end.
+const MOST_BEYOND: u64 = 1 << 24;
 
 pub(super) struct Inflow {
     pub intake: Intake,
     /// The epoch and its next number, while there is one.
     next: Option<(Epoch, Seq)>,
-    pub overrun: Overrun,
+    /// The application's next number when the last epoch ended.
+    pub numbered: Option<Seq>,
     source: Option<Source>,
     is_closed: bool,
 }
@@ -48,7 +51,7 @@ impl Inflow {
         Self {
             intake: Intake::new(log),
             next: None,
-            overrun: Overrun::default(),
+            numbered: None,
             source: None,
             is_closed: false,
         }
@@ -56,6 +59,7 @@ impl Inflow {
 
     /// Returns the number that the application must go on from.
     pub fn attach(&mut self, memory: &StreamMemory) -> Option<Seq> {
+        self.next.into_iter().for_each(|(epoch, next)| memory.numbering().begin(epoch, next));
         let inlet = Inlet::new(memory.inbound());
         self.source = Some(Source {
             inlet,
@@ -135,28 +139,31 @@ impl Inflow {
         scratch: Option<&mut Vec<u8>>,
         outflow: &mut Outflow,
     ) -> bool {
-        let Self { intake, next, overrun, source: Some(source), .. } = self else { return true };
+        let Self { intake, next, source: Some(source), .. } = self else { return true };
         let empty_at = source.empty_at.unwrap_or_else(hawser::now);
         let outcome = source.inlet.feed(sink, next, empty_at, scratch, |it| match it {
             Intook::Shed(first, count) => {
                 intake.note_shed(empty_at, first, count);
                 outflow.tell(StreamEvent::shed(first, count));
             }
-            Intook::Stale(epoch, count) => {
-                intake.refuse(count, SendError::NoEpoch);
-                overrun.add(epoch, count)
-            }
+            Intook::Stale(count) => intake.refuse(count, SendError::NoEpoch),
         });
         source.empty_at.take_if(|_| !source.inlet.has_more());
         outcome.inspect_err(|_| intake.log.write_alarm(CORRUPT)).is_ok()
     }
 
     pub fn notify(&mut self, event: ConnectionEvent) {
+        let numbering = self.source.as_ref().map(|it| it.memory.numbering());
         match event {
             ConnectionEvent::NewEpoch(epoch) => {
-                self.overrun.follow(self.next.replace((epoch, Seq(0))))
+                self.next = Some((epoch, Seq(0)));
+                numbering.iter().for_each(|it| it.begin(epoch, Seq(0)));
             }
-            ConnectionEvent::EpochEnded { .. } => self.overrun.follow(self.next.take()),
+            ConnectionEvent::EpochEnded { .. } => {
+                self.numbered = self.next.take().and_then(|(epoch, next)| {
+                    Some(numbering?.end(epoch)).filter(|it| it.0 <= next.0 + MOST_BEYOND)
+                })
+            }
             _ => {}
         }
         self.intake.notify(event);

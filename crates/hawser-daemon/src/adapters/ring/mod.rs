@@ -205,11 +205,10 @@ impl RingAdapter {
 
     /// Returns whether messages are left. Unless it `reads` them, they only get their numbers.
     fn take_in(&mut self, stream: &mut SendStream<'_>, reads: bool) -> bool {
-        let Entry { place, outflow, inflow, .. } =
+        let Entry { outflow, inflow, .. } =
             self.streams.get_mut(&stream.key).expect("the stream was added");
         let inflow = inflow.as_mut().expect("it is a send stream");
         let is_whole = inflow.feed(&mut stream.sink, reads.then_some(&mut self.scratch), outflow);
-        inflow.overrun.tell(&mut stream.sink, &place.name.1);
         outflow.flush();
         let has_more = is_whole && inflow.has_more();
         if !is_whole || (inflow.is_leaving() && !has_more) {
@@ -301,6 +300,10 @@ impl Adapter for RingAdapter {
         while self.take_in(stream, true) {}
     }
 
+    fn numbered(&self, key: StreamKey) -> Option<Seq> {
+        self.streams[&key].inflow.as_ref()?.numbered
+    }
+
     fn close_receiver(&mut self, key: StreamKey) {
         self.entry(key).outflow.note_closing();
     }
@@ -380,11 +383,6 @@ impl Adapter for RingAdapter {
             (Some(inflow), Event::Connection(event)) => {
                 inflow.notify(event);
                 outflow.tell(StreamEvent::Connection(event));
-                // The last sends must be counted before the next Open, though the bell may not have rung yet.
-                let has_ended = matches!(event, ConnectionEvent::EpochEnded { .. });
-                if has_ended && !inflow.is_closed() {
-                    self.unfinished.push(key);
-                }
             }
             (Some(_), event) => unreachable!("{event:?} is for a receive stream"),
         }

@@ -105,6 +105,12 @@ impl UdpAdapter {
         Ok(())
     }
 
+    fn unwatch_camera(&mut self, key: StreamKey) {
+        if let Some(camera) = self.senders.get_mut(&key).and_then(Ingress::camera) {
+            camera.unwatch(&self.notices);
+        }
+    }
+
     fn sender(&mut self, key: StreamKey) -> &mut Ingress {
         self.senders.get_mut(&key).expect("it is a send stream")
     }
@@ -207,10 +213,12 @@ impl Adapter for UdpAdapter {
     }
 
     fn close_stream(&mut self, stream: &mut SendStream<'_>, watcher: Watcher<'_>) {
+        self.unwatch_camera(stream.key);
         self.sender(stream.key).close(stream, watcher);
     }
 
     fn remove_stream(&mut self, key: StreamKey, watcher: Watcher<'_>) {
+        self.unwatch_camera(key);
         self.senders.remove(&key).iter_mut().for_each(|ingress| ingress.release(watcher));
         if let Some(egress) = self.receivers.remove(&key) {
             egress.unwatch(&self.notices);
@@ -273,6 +281,13 @@ impl Adapter for UdpAdapter {
                         |player, bytes| sender.is_some_and(|it| it.pass_rtcp(player, bytes)),
                     );
                 } else {
+                    // Nothing repeats a request for a keyframe, so a loss is taken for one.
+                    if let (Event::Lost(_), Some(entry)) = (&event, egress.requests_of())
+                        && let Some(session) = self.sessions.get(&(key.peer(), entry.to_owned()))
+                        && let Some(sender) = self.senders.get_mut(session)
+                    {
+                        sender.pass_rtcp(None, &[]);
+                    }
                     egress.put(event, &mut self.batch);
                 }
                 self.unflushed = Some(key);

@@ -10,9 +10,11 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 
 use hawser_proto::{ConnectionEvent, Correction, Epoch, Event, Seq, Time, TimeDelta};
 
+use super::Outage;
 use crate::endpoint::unread::{Header, Unread, is_too_late};
 use crate::ring::{
-    Bell, Corrupt, Label, Reader, Ring, Sleeper, Stamp, StreamMemory, Tally, Word, Writer,
+    Bell, Corrupt, Label, Numbering, Reader, Ring, Sleeper, Stamp, StreamMemory, Tally, Word,
+    Writer,
 };
 use crate::runtime::backlog::{StreamEvent, only};
 
@@ -31,6 +33,7 @@ pub(in crate::endpoint) struct Feed {
     tally: Option<Tally>,
     /// Where a receive stream names the messages that it has missed.
     misses: Writer,
+    pub outage: Outage,
 }
 
 /// Writes a send stream's messages.
@@ -65,11 +68,12 @@ impl Feed {
             voided: 0,
             released: 0,
             tally: None,
+            outage: Outage::default(),
         }
     }
 
     pub fn has_news(&self) -> bool {
-        self.reader.has_news()
+        self.reader.has_news() || self.outage.is_end_due()
     }
 
     /// Whether the service has written its last record.
@@ -232,7 +236,7 @@ impl Feed {
     }
 
     fn next(&mut self) -> Result<Option<Label>, Corrupt> {
-        let label = self.reader.pop()?.map(|it| self.with_name(it));
+        let label = self.outage.next(&mut self.reader)?.map(|it| self.with_name(it));
         match (&label, &mut self.tally) {
             (&Some(Label::Message { seq, .. }), Some(tally)) => tally.add(only(seq)),
             (
@@ -270,6 +274,10 @@ impl Outlet {
     /// Whether the service takes no more, although the epoch has not ended yet.
     pub fn is_closing(&self) -> bool {
         self.memory.word(Word::Closing).load(Acquire) != 0
+    }
+
+    pub fn numbering(&self) -> Numbering<'_> {
+        self.memory.numbering()
     }
 
     /// Returns false if the ring is full.

@@ -17,7 +17,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use self::later::Later;
 pub use self::loan::Loan;
-use super::attached::Feed;
+use super::attached::{Feed, Outage};
 use super::events::Queue;
 use super::sender::Outgoing;
 use super::unread::{Header, Item, Unread};
@@ -72,6 +72,10 @@ struct State {
     /// A send stream's last ring while its epoch's end is still to come, and the number that was next there.
     replaced_feed: Option<(Feed, Seq)>,
     later: Later,
+    /// That of its last ring.
+    outage: Outage,
+    /// The number that was next when a send stream's last epoch ended.
+    numbered: Option<Seq>,
     /// At a linked endpoint: the deadline of a receive stream's latest epoch.
     agreed_deadline: Option<TimeDelta>,
     /// The epochs that ended because this end closed, oldest first.
@@ -397,8 +401,14 @@ impl Stream {
             (&mut event, numbered)
         {
             *clean &= state.is_closing || (state.slot.is_some() && numbered == Some(*next));
+            *next = numbered.map_or(*next, |it| it.max(*next));
+            state.numbered = numbered;
         }
         state.tell(StreamEvent::Connection(event));
+    }
+
+    pub(super) fn numbered(&self) -> Option<Seq> {
+        self.lock().numbered
     }
 
     pub(super) fn set_terms(&self, bond: Bond, deadline: Option<TimeDelta>) {

@@ -55,13 +55,14 @@ impl Stream {
 
     pub(in crate::endpoint) fn set_rings(
         &self,
-        feed: Feed,
+        mut feed: Feed,
         outlet: Option<Outlet>,
         is_stopping: &AtomicBool,
     ) {
         let mut state = self.lock();
         if !is_stopping.load(SeqCst) && !state.is_closing {
             state.unread.more_room = state.unread.more_room.max(2 * feed.most_unread());
+            feed.outage = state.outage.for_next_ring();
             state.feed = Some(feed);
             self.outgoing().map(|outgoing| outgoing.set_outlet(outlet));
         }
@@ -92,6 +93,7 @@ impl Stream {
             return false;
         };
         let Some(feed) = state.feed.take_if(|it| it.is_replaced()) else { return false };
+        state.outage = feed.outage;
         state.replaced_feed = Some((feed, outgoing.leave_epoch().unwrap_or(Seq(0))));
         state.add_predecessor();
         true
@@ -116,7 +118,8 @@ impl Stream {
         let mut state = self.lock();
         self.outgoing().map(|outgoing| outgoing.set_outlet(None));
         state.read_replaced_feed(true);
-        if state.feed.take().is_some() {
+        if let Some(feed) = state.feed.take() {
+            state.outage = feed.outage;
             state.unread.end_ring();
             state.unread.give_up_messages(now());
         }
@@ -165,6 +168,7 @@ impl Stream {
         }
         let Some(mut feed) = state.feed.take() else { return };
         let sent = self.outgoing().map(|outgoing| outgoing.set_outlet(None).unwrap_or(Seq(0)));
+        state.outage = feed.outage;
         state.note_ended_here(feed.ended_here());
         feed.last_events(sent).into_iter().for_each(|event| state.tell(event));
         if sent.is_none() && feed.is_closed() {
@@ -202,6 +206,7 @@ impl State {
                 &mut event
             {
                 *clean &= next == sent;
+                *next = (*sent).max(*next);
             }
             if is_of_an_epoch(&event) {
                 unread.push_event(now(), event);

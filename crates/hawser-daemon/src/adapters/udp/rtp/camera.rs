@@ -4,17 +4,20 @@ use std::io;
 use std::net::SocketAddr;
 
 use hawser::runtime::SendStream;
-use hawser_io::{Datagram, Options, Poller, Socket};
+use hawser_io::{Datagram, Poller, Socket};
 use hawser_proto::{Time, TimeDelta};
 
 use super::packet::{self, is_rtcp, may_be_rtcp};
 use super::send;
 use crate::adapters::caller::Caller;
 use crate::adapters::intake::Intake;
+use crate::adapters::kept::KeptSockets;
 
 /// A keyframe is a burst, so viewers that come closer together than this share the next one.
 const KEYFRAMES_APART: TimeDelta = TimeDelta::from_millis(250);
 const MOST_SOURCES: usize = 8;
+/// A source has been replaced once so many packets of its payload type have come without one of its own.
+const REPLACED_AFTER: u32 = 10_000;
 
 pub struct Camera {
     /// At the gateway's second port.
@@ -24,11 +27,18 @@ pub struct Camera {
     stated: Option<SocketAddr>,
     /// Where its last RTCP came from, and to which port. It is never guessed, since a guess could reach any program.
     learnt: Option<(Caller, Port)>,
-    /// The last SSRC of each payload type. Only the camera knows which is its video, so all are asked.
-    sources: Vec<(u8, [u8; 4])>,
+    /// The newest is first. Only the camera knows which is its video, so all are asked.
+    sources: Vec<Source>,
     wants_keyframe: bool,
     next_request: Time,
     requests: u8,
+}
+
+struct Source {
+    payload_type: u8,
+    ssrc: [u8; 4],
+    /// The packets of its type since its own last one.
+    passed_by: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -38,9 +48,13 @@ enum Port {
 }
 
 impl Camera {
-    pub fn bind(rtcp: SocketAddr, stated: Option<SocketAddr>) -> io::Result<Self> {
+    pub fn bind(
+        rtcp: SocketAddr,
+        stated: Option<SocketAddr>,
+        kept: &KeptSockets,
+    ) -> io::Result<Self> {
         Ok(Self {
-            rtcp: Socket::bind(rtcp, &Options { free_bind: true, ..Intake::gateway_options() })?,
+            rtcp: kept.take_or_bind(rtcp, &Intake::gateway_options())?,
             has_rtcp: false,
             stated,
             learnt: None,
@@ -61,18 +75,30 @@ impl Camera {
         poller.remove(&self.rtcp).ok();
     }
 
+    /// It must not be watched.
+    pub fn release(self, kept: &KeptSockets) {
+        kept.offer(self.rtcp);
+    }
+
     /// Takes note of a datagram at the gateway's first port.
     pub fn note(&mut self, datagram: &Datagram<'_>) {
         if is_rtcp(datagram.bytes) {
             if is_cameras(&self.sources, datagram.bytes) {
                 self.learnt = Some((Caller::of(datagram), Port::Rtp));
             }
-        } else if let Some(new) = source_of(datagram.bytes)
-            && !self.sources.contains(&new)
-        {
-            self.sources.retain(|it| it.0 != new.0 && it.1 != new.1);
-            self.sources.insert(0, new);
-            self.sources.truncate(MOST_SOURCES);
+        } else if let Some(own @ (payload_type, ssrc)) = source_of(datagram.bytes) {
+            if !has(&self.sources, own) {
+                self.sources.retain(|it| it.ssrc != ssrc);
+                if self.sources.len() == MOST_SOURCES {
+                    let stalest = (0..MOST_SOURCES).max_by_key(|&it| self.sources[it].passed_by);
+                    self.sources.remove(stalest.unwrap_or_default());
+                }
+                self.sources.insert(0, Source { payload_type, ssrc, passed_by: 0 });
+            }
+            for it in self.sources.iter_mut().filter(|it| it.payload_type == payload_type) {
+                it.passed_by = if it.ssrc == ssrc { 0 } else { it.passed_by + 1 };
+            }
+            self.sources.retain(|it| it.passed_by < REPLACED_AFTER);
         }
     }
 
@@ -85,7 +111,7 @@ impl Camera {
         let empty_at = stream.empty_at.take();
         intake.read(&mut self.rtcp, stream, |datagram, submit| {
             // ffmpeg sends the ends of its pictures here if their payload type looks like RTCP.
-            if source_of(datagram.bytes).is_some_and(|it| self.sources.contains(&it))
+            if source_of(datagram.bytes).is_some_and(|it| has(&self.sources, it))
                 || packet::only_looks_like_rtcp(datagram.bytes)
             {
                 submit.send(datagram.bytes);
@@ -127,7 +153,7 @@ impl Camera {
             && self
                 .sources
                 .iter()
-                .all(|it| self.send(rtp, &packet::keyframe_request(it.1, self.requests)))
+                .all(|it| self.send(rtp, &packet::keyframe_request(it.ssrc, self.requests)))
         {
             (self.wants_keyframe, self.next_request) = (false, now + KEYFRAMES_APART);
             self.requests = self.requests.wrapping_add(1);
@@ -144,11 +170,15 @@ impl Camera {
     }
 }
 
+fn has(sources: &[Source], source: (u8, [u8; 4])) -> bool {
+    sources.iter().any(|it| (it.payload_type, it.ssrc) == source)
+}
+
 /// Whether this RTCP is not that of another viewer, which may report to the camera's group.
-fn is_cameras(sources: &[(u8, [u8; 4])], rtcp: &[u8]) -> bool {
+fn is_cameras(sources: &[Source], rtcp: &[u8]) -> bool {
     rtcp[1] == packet::SENDER_REPORT
         || sources.is_empty()
-        || sources.iter().any(|it| rtcp.get(4..8) == Some(&it.1))
+        || sources.iter().any(|it| rtcp.get(4..8) == Some(&it.ssrc))
 }
 
 /// An RTP packet's payload type and SSRC.
@@ -158,12 +188,18 @@ fn source_of(bytes: &[u8]) -> Option<(u8, [u8; 4])> {
 
 #[cfg(test)]
 mod tests {
+    use hawser_io::Options;
+
     use super::*;
 
     #[test]
     fn a_report_for_a_camera_that_sends_no_rtcp_is_no_loss() {
         let any = SocketAddr::from(([127, 0, 0, 1], 0));
         let rtp = Socket::bind(any, &Options::default()).unwrap();
-        assert!(Camera::bind(any, None).unwrap().pass(&rtp, b"\x80\xc9\0\x01PLAY"));
+        assert!(
+            Camera::bind(any, None, &KeptSockets::default())
+                .unwrap()
+                .pass(&rtp, b"\x80\xc9\0\x01PLAY")
+        );
     }
 }

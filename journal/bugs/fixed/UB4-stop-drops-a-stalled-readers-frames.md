@@ -1,6 +1,6 @@
 # UB4. A stop drops the frames that wait for a stalled reader
 
-Status: fixed in part
+Status: fixed
 
 Found by the outside test of clients (a model).
 
@@ -10,6 +10,6 @@ Found by the outside test of clients (a model).
 
 **Fix.** A framed stream leaves a sixteenth of the socket free for them. **Cost:** it has that much less room for a burst.
 
-**Left.** By reading, that holds about 15 frames in a socket of the default size. Any further ones are only in the log. To have the next run send them was not tried.
+That holds only about 15 frames: of 30 epochs that passed a stalled reader, 22 still had no end. So a stop keeps those that find no room in its notes, and the next run sends them to the same socket.
 
-**Test.** `a_reader_whose_socket_is_full_at_a_stop_gets_every_number_and_the_end`. The finder's script failed before the fix, and holds. None shows what is left.
+**Tests.** `a_reader_whose_socket_is_full_at_a_stop_gets_every_number_and_the_end`, and `the_frames_that_find_no_room_at_a_stop_come_from_the_next_run`. A script of each case failed before its fix, and holds.
