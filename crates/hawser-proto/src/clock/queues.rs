@@ -121,11 +121,18 @@ impl RecentSamples {
         self.answers.iter().rfind(|it| it.left < time).copied()
     }
 
-    /// By how much a path's last heartbeat is above the least since that time.
-    pub fn rise(&self, path: usize, since: Time) -> Offset {
-        let path = &self.paths[path];
-        let first = path.0.partition_point(|it| it.arrived <= since).saturating_sub(1);
-        path.0.back().map_or(0, |last| last.upper() - path.least(first, path.0.len()))
+    /// By how much a path's last heartbeat is above the least `since` that time. If the sender paused before its clock
+    /// read `stamp`, all that it wrote later have risen. So it counts only as far as one of the other paths' has too.
+    pub fn rise(&self, path: usize, since: Time, stamp: Time) -> Offset {
+        let witnesses =
+            self.others(path).filter(|it| it.0.back().is_some_and(|it| it.written >= stamp));
+        let knows_before = |it: &&Heartbeats| it.0[0].arrived <= since;
+        let elsewhere = witnesses.filter(knows_before).map(|it| it.rise(since)).max();
+        self.paths[path].rise(since).min(elsewhere.unwrap_or(UNBOUNDED))
+    }
+
+    fn others(&self, path: usize) -> impl Iterator<Item = &Heartbeats> {
+        self.paths.iter().enumerate().filter(move |it| it.0 != path).map(|it| it.1)
     }
 
     /// By how much it is below the one before it.
@@ -137,46 +144,55 @@ impl RecentSamples {
     /// By how much it is below those that have just come over other paths.
     pub fn lead(&self, path: usize) -> Offset {
         let Some(own) = self.paths[path].0.back() else { return 0 };
-        let others = self.paths.iter().enumerate().filter(|it| it.0 != path);
-        let others = others
-            .filter_map(|(_, it)| it.0.back().filter(|it| own.arrived - it.arrived < TICK * 2));
+        let others = self
+            .others(path)
+            .filter_map(|it| it.0.back().filter(|it| own.arrived - it.arrived < TICK * 2));
         others.map(|it| it.upper() - own.upper()).fold(UNBOUNDED, Offset::min)
     }
 
     /// Whether the last few echoes and this path's heartbeats have [shifted](super::shift) as after a pause.
     pub fn show_a_pause(&self, path: usize, jitter: Offset) -> bool {
-        THRESHOLDS.iter().any(|&it| self.have_shifted(&self.paths[path], jitter, it) == Some(true))
+        THRESHOLDS.iter().any(|&it| self.have_shifted(path, jitter, it) == Some(true))
     }
 
     /// The same for the last `count` echoes, if there are enough samples.
     fn have_shifted(
         &self,
-        path: &Heartbeats,
+        path: usize,
         jitter: Offset,
         (count, eighths): (usize, Offset),
     ) -> Option<bool> {
-        let (all, heartbeats) = (&self.answers, &path.0);
+        let (all, own) = (&self.answers, &self.paths[path]);
         let split = all.len().checked_sub(count).filter(|&it| it >= BEFORE)?;
         let level = |range| Level::of(all.range(range).map(|it| -it.lower));
         let back = Shift { before: level(split - BEFORE..split)?, after: level(split..all.len())? };
         if !back.has_moved() {
             return Some(false);
         }
-        let end = heartbeats.partition_point(|it| it.arrived <= all[split - 1].left);
-        let level = |range| Level::of(heartbeats.range(range).map(Heartbeat::upper));
-        let before = level(end.checked_sub(BEFORE)?..end)?;
-        Some(if back.is_slower() {
-            // This end may have paused before the first of those reports left, and the sender after the last arrived.
-            let from = heartbeats.partition_point(|it| it.arrived < all[split].left);
-            let to = heartbeats.partition_point(|it| it.written <= all[all.len() - 1].arrived);
-            let forward = Shift { before, after: level(from..to.max(from))? };
-            back.mirrors(forward, path.least(0, end - 1), jitter, eighths)
+        let end_of =
+            |path: &Heartbeats| path.0.partition_point(|it| it.arrived <= all[split - 1].left);
+        let shift_of = |path: &Heartbeats| {
+            let (heartbeats, end) = (&path.0, end_of(path));
+            let after = if back.is_slower() {
+                // This end may have paused before the first of those reports left, and the sender after the last arrived.
+                let from = heartbeats.partition_point(|it| it.arrived < all[split].left);
+                let to = heartbeats.partition_point(|it| it.written <= all[all.len() - 1].arrived);
+                from..to.max(from)
+            } else {
+                heartbeats.partition_point(|it| it.written < all[split].arrived)..heartbeats.len()
+            };
+            let level = |range| Level::of(heartbeats.range(range).map(Heartbeat::upper));
+            Some(Shift { before: level(end.checked_sub(BEFORE)?..end)?, after: level(after)? })
+        };
+        let forward = shift_of(own)?;
+        let is_mirrored = if back.is_slower() {
+            back.mirrors(forward, own.least(0, end_of(own) - 1), jitter, eighths)
         } else {
-            let from = heartbeats.partition_point(|it| it.written < all[split].arrived);
-            let forward = Shift { before, after: level(from..heartbeats.len())? };
             let floor = all.range(..split).map(|it| -it.lower).min()?;
             forward.is_slower() && forward.mirrors(back, floor, jitter, eighths)
-        })
+        };
+        let mut others = self.others(path).filter_map(shift_of);
+        Some(is_mirrored && !others.any(|it| it.belies(forward) && it.belies(back)))
     }
 
     /// The lower bound that a short answer counts as. There is no need to show more than `wanted`.
@@ -312,6 +328,12 @@ impl Heartbeats {
         let first = self.0.partition_point(|it| it.arrived <= answer.left).checked_sub(1)?;
         let last = self.0.partition_point(|it| it.written < answer.arrived);
         (first < last && last < self.0.len()).then_some([first, last])
+    }
+
+    /// By how much the last is above the least since that time.
+    fn rise(&self, since: Time) -> Offset {
+        let first = self.0.partition_point(|it| it.arrived <= since).saturating_sub(1);
+        self.0.back().map_or(0, |last| last.upper() - self.least(first, self.0.len()))
     }
 
     /// From the writing of one to the arrival of the other, plus the offset.

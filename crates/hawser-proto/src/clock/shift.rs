@@ -35,8 +35,18 @@ pub struct Shift {
 }
 
 impl Shift {
+    fn size(self) -> Offset {
+        (self.after.mean - self.before.mean).abs()
+    }
+
     pub fn has_moved(self) -> bool {
-        (self.after.mean - self.before.mean).abs() > TOLERANCE
+        self.size() > TOLERANCE
+    }
+
+    /// Whether all of these delays lie within half of the `other` shift. A pause moves those of every path alike.
+    pub fn belies(self, other: Self) -> bool {
+        let range = self.before.most.max(self.after.most) - self.before.least.min(self.after.least);
+        2 * range + TOLERANCE < other.size()
     }
 
     pub fn is_slower(self) -> bool {
