@@ -5,7 +5,7 @@
 
 use hawser::runtime::Checks;
 use hawser::runtime::backlog::StreamEvent;
-use hawser_proto::{Checked, Epoch, Seq, Time, TimeDelta};
+use hawser_proto::{Checked, Deliveries, Epoch, Seq, Time, TimeDelta};
 
 /// A check that gets its echoes is over sooner.
 const STALLED_AFTER: TimeDelta = TimeDelta::from_secs(2);
@@ -36,8 +36,14 @@ impl CheckMarks {
         line
     }
 
-    pub fn note_hand_over(&mut self, now: Time, epoch: Epoch, seq: Seq) {
-        self.checks.note(now, epoch, seq);
+    pub fn note_hand_over(
+        &mut self,
+        now: Time,
+        epoch: Epoch,
+        seq: Seq,
+        deliveries: &mut Deliveries,
+    ) {
+        self.checks.note(now, epoch, seq, deliveries);
     }
 
     pub fn advance(&mut self, Checked { epoch, until, next }: Checked) {

@@ -187,8 +187,9 @@ impl Ledger {
             self.give_up(seq);
         } else {
             self.confirm(seq);
-            self.deliveries.note(by, self.epoch(), seq, valid_until);
-            self.marks.note_hand_over(by, self.epoch(), seq);
+            let epoch = self.epoch();
+            self.marks.note_hand_over(by, epoch, seq, &mut self.deliveries);
+            self.deliveries.note(by, epoch, seq, valid_until);
         }
     }
 

@@ -69,6 +69,9 @@ pub struct Deliveries {
     next: Seq,
     is_unordered: bool,
     gaps: Gaps,
+    /// See [`Self::cut`].
+    is_cut: bool,
+    unchecked_since: Time,
     /// Ranges in which every delivered message has been counted, also of earlier epochs. Oldest first.
     named: VecDeque<(Epoch, Range<Seq>)>,
 }
@@ -83,6 +86,7 @@ struct Run {
     unnamed: u64,
     /// The least time that any of them had left.
     slack: TimeDelta,
+    follows_cut: bool,
 }
 
 impl Run {
@@ -102,6 +106,7 @@ impl Deliveries {
     /// Takes note of a message that was delivered by `now`, and forgets those of other epochs.
     pub fn note(&mut self, now: Time, epoch: Epoch, seq: Seq, valid_until: Time) {
         self.enter(epoch);
+        let follows_cut = std::mem::take(&mut self.is_cut);
         if seq < self.next {
             self.is_unordered = true;
             take_out(&mut self.named, epoch, &(seq..Seq(seq.0 + 1)));
@@ -109,12 +114,13 @@ impl Deliveries {
         self.next = self.next.max(Seq(seq.0 + 1));
         let (numbers, slack) = (seq..Seq(seq.0 + 1), valid_until - now);
         self.gaps.fill(numbers.clone());
-        let new = Run { first: now, last: now, numbers, unnamed: 1, slack };
+        let new = Run { first: now, last: now, numbers, unnamed: 1, slack, follows_cut };
         self.most_slack = self.most_slack.max(slack);
-        let length = RUN.max(self.most_slack / RUNS_PER_DEADLINE);
+        let length = self.run_length();
         let is_full = self.runs.len() >= MANY_RUNS;
-        let goes_on =
-            |run: &&mut Run| now - run.first < length && (is_full || run.has_about(slack));
+        let goes_on = |run: &&mut Run| {
+            !follows_cut && now - run.first < length && (is_full || run.has_about(slack))
+        };
         match self.runs.last_mut().filter(goes_on) {
             Some(run) => run.append(&new),
             None => self.runs.push(new),
@@ -129,7 +135,14 @@ impl Deliveries {
         self.enter(epoch);
         self.gaps.fill(numbers.clone());
         let (first, last) = (during.start, during.end);
-        self.runs.push(Run { first, last, numbers, unnamed: count, slack: TimeDelta::ZERO });
+        self.runs.push(Run {
+            first,
+            last,
+            numbers,
+            unnamed: count,
+            slack: TimeDelta::ZERO,
+            follows_cut: false,
+        });
         if self.runs.len() > self.join_at {
             self.join_old_runs(last);
         }
@@ -142,6 +155,16 @@ impl Deliveries {
         }
     }
 
+    /// The application may be told that all is checked up to the next message. So no run spans that point until the
+    /// check has passed it. The oldest message that waits for the check was delivered at `unchecked_since`.
+    pub fn cut(&mut self, unchecked_since: Time) {
+        (self.is_cut, self.unchecked_since) = (true, unchecked_since);
+    }
+
+    fn run_length(&self) -> TimeDelta {
+        RUN.max(self.most_slack / RUNS_PER_DEADLINE)
+    }
+
     fn enter(&mut self, epoch: Epoch) {
         if self.epoch != Some(epoch) {
             let named = std::mem::take(&mut self.named);
@@ -151,12 +174,20 @@ impl Deliveries {
 
     fn join_old_runs(&mut self, now: Time) {
         let (recent, is_full) = (RECENT.max(self.most_slack), self.runs.len() >= MANY_RUNS / 2);
+        let length = self.run_length();
         self.runs.dedup_by(|next, run| {
             let age = now - next.last;
             let joins = age > recent && next.last - run.first < age / AGE_PER_RUN;
             // A small correction after a long wait for an echo must not name a whole run for one message.
             let joins =
                 joins && ((is_full && age > recent + PATIENCE) || run.has_about(next.slack));
+            let is_one_run =
+                next.last - run.first < length && (is_full || run.has_about(next.slack));
+            let joins = if next.follows_cut {
+                next.first < self.unchecked_since && (joins || is_one_run)
+            } else {
+                joins
+            };
             if joins {
                 run.append(next);
             }
@@ -307,6 +338,16 @@ mod tests {
         let by = TimeDelta::from_millis(1);
         let late = deliveries.correct(Correction { since: at(0), until: at(5_000), by });
         assert!((0..100_000).step_by(2).all(|seq| late.iter().any(|it| it.1.contains(&Seq(seq)))));
+    }
+
+    #[test]
+    fn cuts_that_the_check_has_passed_take_no_memory_under_a_long_deadline() {
+        let mut deliveries = Deliveries::default();
+        for seq in 10..20_000 {
+            deliveries.cut(at(10 * seq - 100));
+            deliveries.note(at(10 * seq), EPOCH, Seq(seq), at(10 * seq + 60_000));
+            assert!(deliveries.runs.len() < 256);
+        }
     }
 
     #[test]

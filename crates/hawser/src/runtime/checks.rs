@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use hawser_proto::{Epoch, Seq, Time, TimeDelta};
+use hawser_proto::{Deliveries, Epoch, Seq, Time, TimeDelta};
 
 /// Messages wait in runs, and a run passes as a whole. A run lasts up to this long.
 const RUN: TimeDelta = TimeDelta::from_millis(10);
@@ -30,7 +30,8 @@ struct Run {
 
 impl Checks {
     /// Takes note of a message that was handed over by `now`, and forgets those of other epochs.
-    pub fn note(&mut self, now: Time, epoch: Epoch, seq: Seq) {
+    /// Note it in the `deliveries` afterwards, so that their reports never reach back into a run that has passed.
+    pub fn note(&mut self, now: Time, epoch: Epoch, seq: Seq, deliveries: &mut Deliveries) {
         if epoch != self.epoch() {
             *self = Self { epoch: epoch.0, ..Self::default() };
         }
@@ -38,7 +39,10 @@ impl Checks {
         let is_full = self.runs.len() >= MOST_RUNS;
         match self.runs.back_mut().filter(|it| is_full || now - it.first < RUN) {
             Some(run) => (run.last, run.lowest) = (run.last.max(now), run.lowest.min(seq)),
-            None => self.runs.push_back(Run { first: now, last: now, lowest: seq }),
+            None => {
+                self.runs.push_back(Run { first: now, last: now, lowest: seq });
+                deliveries.cut(self.runs[0].first);
+            }
         }
     }
 
@@ -75,7 +79,7 @@ mod tests {
         numbers.sort_by_cached_key(|it| it.0 + rng.u64(..20));
         let mut passed = 0;
         for (index, &seq) in numbers.iter().enumerate() {
-            checks.note(at(index), Epoch(1), seq);
+            checks.note(at(index), Epoch(1), seq, &mut Deliveries::default());
             if !(1_000..4_000).contains(&index) {
                 passed = rng.usize(passed..=index);
             }
