@@ -468,3 +468,38 @@ At 068133d9, 9 of 26,000 seeds from 3,100,000,000 fail. None breaks safety, and 
 | a late report | 3100011772 |
 | a false alarm | 3100014398, 3100014639 |
 | commands lose their share to other streams | 3100003672 |
+
+## The seeds from 9,400,000,000
+
+At a2035389, 48 of 30,000 fail. None breaks safety. Only a seed's last digits are given. Most were sorted by changing one thing in the shrunk file, which shows a condition of the failure, and not its mechanism.
+
+**28 report a loss late** ([Z7](../bugs/open/Z7-starved-ends-give-numbers-seconds-late.md)). Every shrunk file keeps a thread that takes 20 to 60 µs for a packet. Without the threads' costs, each passes, both shrunk and as drawn.
+c538f867 reports late on all as drawn but 21443, and on the shrunk file of that one. For it, the key `interrupts` was left out, which it does not know. Which of Z7's causes each has was not traced, and its file names none at a sender.
+
+| the slow thread | seeds |
+| --- | --- |
+| the receiver's | 3140, 7590, 12148, 16483, 18070, 18182, 19067, 20302, 20427, 22236, 25649 |
+| the sender's | 6660, 7615, 18388, 20289, 20364, 21278, 21443, 22730, 25648, 26089 |
+| a relay's | 4326, 17328, 18100, 20719 |
+| several | 8583, 15453, 26861, 28177 |
+
+**The other 20.** Two figures are the failures among eight seeds of the shrunk file, at a2035389 and at c538f867. A change mends it if all eight pass.
+
+| seed | failure | fails | evidence | bug |
+| --- | --- | --- | --- | --- |
+| 27667 | a stall of 1.9 s | 8, 8 | Messages of 64 KB, no `rate`, no fault, and a queue of 10 ms overflows. The rate or a queue of 50 ms mends it | S7 |
+| 8030 | a stall of 1.7 s | 5, 5 | The same, with faults and a queue of 3 ms | S7 |
+| 28771 | misses after healing | 4, 6 | An upload with no `rate` overflows a queue of 10 ms. The same two changes mend it | S7, by likeness |
+| 15244 | misses after healing | 1, 0 | No `rate`, and a queue of 10 ms overflows. But every change mends its one failure | S7, by likeness |
+| 671 | misses after healing | 7, 7 | Only the removal of its `budget` mends it | S11 or K13, by likeness |
+| 14366 | misses after healing | 6, 6 | The way back is 16 ms shorter for 0.15 s, which raises the clock's bound. The trace shows a correction by 16.5 ms, 0.8 s after its return. Synchronised clocks mend it | a documented cost of the check |
+| 19691 | an urgent stream has 96.6% | 4, 0 | Both directions are held. Synchronised clocks mend it, and its own seed passes at 66cbb732, which fixed VJ3 | VJ3, by likeness |
+| 27458 | low priority stalls for 583 ms | 8, **0** | The rate mends it. After a hold, both versions leave that stream a target rate of under 300 bit/s. Its longest gap is 1,020 ms in one and 1,038 in the other | untraced |
+| 6624 | the same for 507 ms | 6, **0** | The rate, or no `budget`, mends it | untraced |
+| 25812 | the same for 501 ms | 3, **0** | The rate, or a queue of 50 ms, mends it | untraced |
+| 6486 | commands have 99.5% | 2, 2 | Synchronised clocks mend it, but the trace shows no suspected pause | untraced |
+| 29357 | commands have 99.85% | 1, 0 | An upload and queues of 3 ms, as in S10. Most changes mend its one failure | untraced |
+| 15655 | commands have 99.3% | 7, 7 | A deeper queue and synchronised clocks change nothing | untraced |
+| 26139 | misses after healing | 2, 2 | No change mends it | untraced |
+| 13102, 27590 | stalls of 876 and 769 ms | 4, 5; 3, 3 | An upload far above the only path's rate. No change mends them | untraced |
+| 2315, 3310, 5894 | an urgent stream has 98 to 99.1% | both, on the own seed | Not varied | untraced |

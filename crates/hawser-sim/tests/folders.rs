@@ -63,6 +63,15 @@ fn network_900810_misses_no_more_than_it_did() {
     assert!(shares[..8].iter().all(|&share| share >= 0.994_918), "{shares:?}");
 }
 
+/// The other seeds of this day have no late report, so the rule for eight lets it pass.
+#[test]
+fn a_first_spell_of_jitter_is_not_taken_for_a_pause_of_the_sender() {
+    let report =
+        hawser_sim::run(&files()["open/LH1-first-spell-of-jitter-seed-975486.toml"]).report;
+    assert!(report.breaches == 0 && report.on_time > 0.997, "{report}");
+    hawser_testkit::known_bug("LH1", "on_time is", || assert!(report.on_time >= 0.999, "{report}"));
+}
+
 #[test]
 fn every_known_failure_is_played() {
     let files = files();

@@ -27,4 +27,19 @@ These are the rest, with three older seeds. All but the last two are expected fa
 | 7300026045 | With no `rate`, messages of 64 KB overflow a queue of 3 ms from the start. That loses 6% of the packets, which is too little to set a limit | S7 |
 | 7300027553 | Four commands are lost in the first 30 ms, while an upload of eleven times the path's rate begins | S10, by likeness |
 
+## The seeds from 9400000000
+
+At a2035389, 48 of 30,000 fail, and none breaks safety. [The run's record](../../runs/swarm.md#the-seeds-from-9400000000) has the evidence, and what c538f867 does. Only a seed's last digits are given.
+
+| seeds | bug |
+| --- | --- |
+| The 28 that report a loss late | Z7 |
+| 8030, 27667 | S7 |
+| 28771, 15244 | S7, by likeness |
+| 671 | S11 or K13, by likeness |
+| 19691 | It passes since the clock's changes for VJ3 |
+| 14366: a way back is 16 ms shorter for 0.15 s, and its return counts as a standing queue | [A documented cost of the check](../../../docs/clocks.md#hidden-pauses) |
+| 6624, 25812, 27458: with no `rate`, a stream of low priority stalls for 501 to 583 ms. **c538f867 passes these** | this; untraced |
+| 2315, 3310, 5894, 6486, 13102, 15655, 26139, 27590, 29357 | this; untraced |
+
 [The README](../../../README.md#known-issues) lists it.
