@@ -92,7 +92,11 @@ impl Body<Vec<u8>> {
 
 impl Body<&[u8]> {
     pub fn address(&self, attribute: u16) -> Option<IpAddr> {
-        let bytes = self.attribute(attribute)?;
+        self.address_after(FIXED_PART, attribute)
+    }
+
+    pub fn address_after(&self, fixed_part: usize, attribute: u16) -> Option<IpAddr> {
+        let bytes = self.attribute_after(fixed_part, attribute)?;
         let v4 = <[u8; 4]>::try_from(bytes).map(IpAddr::from);
         v4.or_else(|_| <[u8; 16]>::try_from(bytes).map(IpAddr::from)).ok()
     }

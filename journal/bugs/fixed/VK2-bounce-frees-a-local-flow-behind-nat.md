@@ -13,4 +13,4 @@ that opens one for each command, and counting it would bring [VF3](VF3-new-socke
 
 **Cost.** The kernel lists its UDP sockets for each datagram of a closed socket at a known port. Such datagrams stay refused after a change of control, until 150 s of silence, if an unrelated socket has the same port at another address or with another peer.
 
-**Test.** `an_answer_that_has_bounced_frees_no_flow_of_a_translated_socket_of_the_console`, which fails with the fix taken out. The finder's script holds. A translated destination was not played.
+**Test.** `an_answer_that_has_bounced_frees_no_flow_of_a_translated_socket_of_the_console`, which fails with the fix taken out. The finder's script holds. It left two gaps: [WA4](WA4-bounce-frees-other-translated-flows.md).

@@ -709,11 +709,37 @@ fn no_client_gets_a_cookie_for_tcp_fast_open() {
 #[test]
 fn an_answer_that_has_bounced_frees_no_flow_of_a_translated_socket_of_the_console() {
     let Some(()) = may_make_devices() else { return };
-    let port = Port::start("");
-    on(
-        "north",
-        "nft 'table ip t { chain c { type nat hook postrouting priority 100; oifname hawser0 masquerade; }; }'",
+    expect_refusal_after_a_bounce("masquerade", "10.11.0.2:601", "10.88.0.2:502");
+}
+
+#[test]
+fn an_answer_that_has_bounced_frees_no_flow_of_a_socket_whose_port_is_translated() {
+    let Some(()) = may_make_devices() else { return };
+    expect_refusal_after_a_bounce(
+        "udp dport 502 snat to 10.88.0.1:601",
+        "10.88.0.1:602",
+        "10.88.0.2:502",
     );
+}
+
+#[test]
+fn an_answer_that_has_bounced_frees_no_flow_of_a_translated_socket_on_loopback() {
+    let Some(()) = may_make_devices() else { return };
+    expect_refusal_after_a_bounce("masquerade", "127.0.0.1:601", "127.0.0.1:502");
+}
+
+/// The panel has the address `own` and sends to `target`. The crane sees it at 10.88.0.1:601, by that `rule`.
+fn expect_refusal_after_a_bounce(rule: &str, own: &str, target: &str) {
+    let port = Port::start("");
+    on("north", "ip link set lo up");
+    on("north", "sysctl -qw net.ipv4.conf.all.route_localnet=1");
+    for (hook, rule) in [
+        ("postrouting", &*format!("oifname hawser0 {rule}")),
+        ("output", "ip daddr 127.0.0.1 udp dport 502 dnat to 10.88.0.2"),
+    ] {
+        let chain = format!("chain at_{hook} {{ type nat hook {hook} priority 100; {rule}; }}");
+        on("north", &format!("nft 'table ip t {{ {chain}; }}'"));
+    }
     let keep_for = |seconds| {
         let key = "net.netfilter.nf_conntrack_udp_timeout";
         on("north", &format!("sysctl -qw {key}={seconds} {key}_stream={seconds}"));
@@ -721,8 +747,7 @@ fn an_answer_that_has_bounced_frees_no_flow_of_a_translated_socket_of_the_consol
     let outlast_entry = || sleep(Duration::from_millis(1_200));
     reaches("north", "10.88.0.2");
     keep_for(1);
-    let ends =
-        [("north", "10.11.0.2:601", "10.88.0.2:502"), ("crane", "10.88.0.2:502", "10.88.0.1:601")];
+    let ends = [("north", own, target), ("crane", "10.88.0.2:502", "10.88.0.1:601")];
     let [panel, server] = ends.map(|(host, own, other)| {
         let it = within(host, || UdpSocket::bind(own).unwrap());
         it.connect(other).and_then(|()| it.set_nonblocking(true)).unwrap();

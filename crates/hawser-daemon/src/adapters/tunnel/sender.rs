@@ -10,7 +10,7 @@ use std::num::NonZeroU32;
 use std::sync::LazyLock;
 
 use etherparse::LaxNetSlice;
-use hawser_io::{HostSocket, boot_id};
+use hawser_io::{HostSocket, boot_id, ends_before_nat};
 
 /// A mark has these bytes, and then the sender.
 const MAGIC: [u8; 4] = *b"sock";
@@ -31,7 +31,12 @@ impl Sender {
 
     /// Whether a socket is open whose datagrams NAT may have given this source and destination. It is not
     /// [found](Self::find), since it has other addresses. One with just these has been opened since the search.
-    pub fn may_be_translated([source, destination]: [SocketAddr; 2]) -> bool {
+    pub fn may_be_translated(ends @ [source, destination]: [SocketAddr; 2]) -> bool {
+        let Ok(before) = ends_before_nat(ends) else { return true };
+        if before != ends {
+            return !HostSocket::all_at(before[0].port()).is_ok_and(|all| all.is_empty());
+        }
+        // A NAT without state leaves no entry.
         let may_be = |[own, peer]: [SocketAddr; 2]| {
             let is_routed = !own.ip().is_unspecified() && !own.ip().is_loopback();
             let has_other_peer = peer.port() != 0 && peer != destination;
