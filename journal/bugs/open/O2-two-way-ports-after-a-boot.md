@@ -13,7 +13,7 @@ Tests: `a_forwarder_that_has_lost_all_its_files_uses_none_of_its_old_addresses_o
 **For other servers** such a start uses ports 61000 to 65499 for those two minutes, which no other flow has. The host's clock releases one each 80 ms, so a round takes six minutes. One process of a network at a time
 holds an abstract socket, and takes only the ports that were released since it got that. So the proof's second half was wrong: the clock and the kernel outlast all files.
 
-- *Cost.* Every first start takes 0.3 s longer, admits only 12 new clients a second for two minutes, and its clients then change their port once. A second such process in the network waits, and so does one whose kernel hands out those ports itself.
+- *Cost.* Every first start takes 0.3 s longer, admits only 12 new clients a second for two minutes, and its clients then change their port once. A second such process in the network waits. [WA5](../fixed/WA5-stand-in-ports-starve-other-entries.md) and [WA3](../fixed/WA3-second-restart-forgets-the-unknown-past.md) were found in this fix.
   A local user can cause that wait too, by taking the name.
 - *What failed.* At first the start did not wait, so a request in its first 80 ms was lost. Four tests of `gateways::` showed that.
 - *Not chosen.* To serve nobody for two minutes was built once, and taken out (below). A first record from `init` or `fleet` would be copied into a container's image, and then be an old record at each start.

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::fs;
 use std::hash::Hash;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 
@@ -38,6 +38,13 @@ fn lose_all_files(quickstart: &Quickstart) {
     fs::remove_file("/dev/shm/hawser-ports").ok();
 }
 
+fn server_at(quickstart: &Quickstart, host: &str) -> UdpSocket {
+    let usual = quickstart.address(SERVER);
+    let address = SocketAddr::new(host.parse().unwrap(), usual.port());
+    quickstart.fixture.edit("receiver.toml", &usual.to_string(), &address.to_string());
+    socket(address)
+}
+
 /// With ports chosen at random, about 14 of these flows would have the port of one that was open at a crash.
 fn expect_new_ports_in_each_life(before_each: impl Fn(&Quickstart)) {
     expect_new_in_each_life("127.0.0.1", |flow| flow.port(), before_each);
@@ -49,10 +56,7 @@ fn expect_new_in_each_life<T: Eq + Hash>(
     before_each: impl Fn(&Quickstart),
 ) {
     let quickstart = prepare();
-    let usual = quickstart.address(SERVER);
-    let address = SocketAddr::new(host.parse().unwrap(), usual.port());
-    quickstart.fixture.edit("receiver.toml", &usual.to_string(), &address.to_string());
-    let server = socket(address);
+    let server = server_at(&quickstart, host);
     let _running = (quickstart.start_relays(), quickstart.start_end("sender"));
     let mut flows = HashSet::new();
     for life in 0..5 {
@@ -87,6 +91,20 @@ fn a_forwarder_that_has_lost_all_its_files_uses_none_of_its_old_ports() {
     run("mount -t tmpfs none /dev/shm");
     run("ip address add 10.9.0.1/32 dev lo");
     (0..2).for_each(|_| expect_new_in_each_life("10.9.0.1", |flow| flow.port(), lose_all_files));
+}
+
+#[test]
+fn a_first_start_serves_clients_if_the_kernel_hands_out_the_stand_in_ports() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    run("mount -t tmpfs none /dev/shm");
+    run("ip address add 10.9.0.1/32 dev lo");
+    let quickstart = prepare();
+    run("echo 32768 65535 >/proc/sys/net/ipv4/ip_local_port_range");
+    let server = server_at(&quickstart, "10.9.0.1");
+    let _running =
+        (quickstart.start_relays(), quickstart.start_end("sender"), forwarder(&quickstart));
+    let flow = ask(&client(&quickstart, 1), &server, b"request");
+    assert!((61_000..65_500).contains(&flow.port()), "{flow}");
 }
 
 #[test]

@@ -135,7 +135,9 @@ impl Forwarder {
         let has_stand_in = !is_moved && self.ports.needs_stand_ins(now());
         let port = match moved {
             Some(port) => port,
-            None if has_stand_in => self.ports.stand_in(self.server, &socket_options())?,
+            None if has_stand_in => {
+                self.ports.stand_in(self.server, self.flows.len(), &socket_options())?
+            }
             None => self.ports.bind(source_for(self.server), &socket_options())?,
         };
         let outlet = Outlet::new(&port.socket, self.server, self.interface.as_deref())?;

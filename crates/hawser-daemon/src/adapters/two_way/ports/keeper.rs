@@ -10,14 +10,15 @@ use hawser::runtime::clock::entropy;
 use hawser_proto::Time;
 
 use super::record::{Found, Record, Records};
-use super::{QUARANTINE, READY, Shared, TOP_UP_BELOW};
+use super::table::UNKNOWN_UNTIL;
+use super::{QUARANTINE, READY, Shared, TOP_UP_BELOW, stand_ins};
 
 /// Linux's default of `net.ipv4.ip_local_port_range`.
 const USUAL_PORTS: RangeInclusive<u16> = 32_768..=60_999;
 
 pub struct Keeper {
     shared: Arc<Shared>,
-    /// The ports that the kernel would hand out.
+    /// The ports of flows that need no stand-in.
     candidates: Vec<u16>,
     records: Records,
     /// The ports that are on the disk for certain. While there is no record there, any port may be used.
@@ -37,10 +38,13 @@ impl Keeper {
     ) -> io::Result<Self> {
         let (records, own, others) = Records::open(state_directory);
         let (table, candidates, mut alarms) =
-            (&shared.table, KernelsPorts::read().all(), Vec::new());
+            (&shared.table, KernelsPorts::read().for_flows(), Vec::new());
         for found in others.iter().chain([&own]) {
             match found {
                 Found::Record(record) if record.table != table.id => {
+                    if record.ports.contains(&UNKNOWN_UNTIL) {
+                        table.note_unknown_past()?;
+                    }
                     table.suspect(record.ports.iter().copied(), now)?
                 }
                 Found::Record(_) | Found::Nothing => {}
@@ -95,7 +99,11 @@ impl Keeper {
         let mut needed = BTreeSet::from_iter(self.shared.ready.lock().iter().copied());
         let wanted = if needed.len() < TOP_UP_BELOW { READY - needed.len() } else { 0 };
         let saved_len = self.saved.as_ref().map_or(usize::MAX, BTreeSet::len);
-        if wanted == 0 && saved_len <= 2 * READY && !self.is_failing {
+        let is_unknown = !self.shared.table.is_complete(now);
+        needed.extend(is_unknown.then_some(UNKNOWN_UNTIL));
+        let must_save = self.is_failing
+            || self.saved.as_ref().is_some_and(|it| it.contains(&UNKNOWN_UNTIL) != is_unknown);
+        if wanted == 0 && saved_len <= 2 * READY && !must_save {
             return Ok(());
         }
         let free_times = self.shared.table.free_times()?;
@@ -121,7 +129,7 @@ impl Keeper {
         let (recorded, fresh): (Vec<_>, Vec<_>) = chosen.into_iter().partition(is_saved);
         self.shared.ready.lock().extend(recorded);
 
-        if !fresh.is_empty() || saved_len > needed.len() + READY || self.is_failing {
+        if !fresh.is_empty() || saved_len > needed.len() + READY || must_save {
             self.save(needed);
             if !self.is_failing || self.saved.is_none() {
                 self.shared.ready.lock().extend(fresh);
@@ -173,7 +181,7 @@ fn shuffled(ports: impl Iterator<Item = u16>) -> io::Result<Vec<u16>> {
 
 /// The ports that the kernel hands out by itself.
 pub struct KernelsPorts {
-    pub range: RangeInclusive<u16>,
+    range: RangeInclusive<u16>,
     reserved: Vec<RangeInclusive<u16>>,
 }
 
@@ -197,7 +205,10 @@ impl KernelsPorts {
         self.reserved.iter().any(|range| range.contains(&port))
     }
 
-    fn all(&self) -> Vec<u16> {
-        self.range.clone().filter(|&port| !self.is_reserved(port)).collect()
+    /// In order. The stand-in ports are left out, unless they are most of them.
+    pub fn for_flows(&self) -> Vec<u16> {
+        let all = Vec::from_iter(self.range.clone().filter(|&port| !self.is_reserved(port)));
+        let rest = Vec::from_iter(all.iter().copied().filter(|it| !stand_ins::PORTS.contains(it)));
+        if 2 * rest.len() >= all.len() { rest } else { all }
     }
 }

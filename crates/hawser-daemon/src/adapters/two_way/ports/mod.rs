@@ -133,10 +133,12 @@ impl Ports {
         !self.shared.table.is_complete(now)
     }
 
-    /// Call it before a server's first client comes. It may wait for stand-in ports, so a worker must not call it.
-    pub(super) fn prepare_for(&self, now: Time, server: SocketAddr) {
-        if self.needs_stand_ins(now) && !Self::has_spare_addresses(server) {
+    /// Call it with each entry's server, before clients come. It may wait for stand-in ports, so a worker must not call it.
+    pub(super) fn prepare_for(&self, now: Time, servers: impl Iterator<Item = SocketAddr>) {
+        let entries = servers.filter(|&it| !Self::has_spare_addresses(it)).count();
+        if self.needs_stand_ins(now) && entries > 0 {
             let mut stand_ins = self.shared.stand_ins.lock();
+            stand_ins.share_among(entries);
             if !stand_ins.has_claim() && stand_ins.claim(now) {
                 drop(stand_ins);
                 thread::sleep(HEAD_START);
@@ -145,11 +147,19 @@ impl Ports {
     }
 
     /// Opens a socket that no such reply can reach: at a random address, or else at a stand-in port.
-    pub(super) fn stand_in(&self, server: SocketAddr, options: &Options) -> io::Result<FlowSocket> {
+    /// Its entry has `held` sockets so far.
+    pub(super) fn stand_in(
+        &self,
+        server: SocketAddr,
+        held: usize,
+        options: &Options,
+    ) -> io::Result<FlowSocket> {
         if Self::has_spare_addresses(server) {
             return self.bind((self.stand_in, 0).into(), options);
         }
-        self.bind_with(source_for(server), options, |now| self.shared.stand_ins.lock().take(now))
+        self.bind_with(source_for(server), options, |now| {
+            self.shared.stand_ins.lock().take(now, held)
+        })
     }
 
     /// Only IPv4's loopback has any.

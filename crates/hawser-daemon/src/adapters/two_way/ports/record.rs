@@ -20,6 +20,7 @@ const BITMAP_LEN: usize = (1 << 16) / 8;
 pub struct Record {
     /// The id of the table that has the times of these ports.
     pub table: u64,
+    /// They include [`UNKNOWN_UNTIL`](super::table::UNKNOWN_UNTIL) while that table is not complete.
     pub ports: BTreeSet<u16>,
 }
 

@@ -17,7 +17,7 @@ const SIZE: usize = 8 << 16;
 const ID: u16 = 0;
 const MADE_AT: u16 = 1;
 /// Until when a process that has left no record may have had any port.
-const UNKNOWN_UNTIL: u16 = 2;
+pub const UNKNOWN_UNTIL: u16 = 2;
 
 /// For each port, eight bytes: until when it may be open. The file is in a directory that is kept in memory, so no
 /// call waits for a disk, and it is gone after a boot. A user's processes share it, since they may have one server.

@@ -210,7 +210,7 @@ fn processes_that_share_no_file_use_no_stand_in_port_again_within_four_minutes()
             });
         }
         for process in &mut processes {
-            for port in std::iter::from_fn(|| process.take(now)) {
+            for port in std::iter::from_fn(|| process.take(now, 0)) {
                 let last = taken_at.insert(port, now);
                 assert!(second > 120 && last.is_none_or(|it| now - it >= QUARANTINE * 2));
                 count += 1;
@@ -218,4 +218,37 @@ fn processes_that_share_no_file_use_no_stand_in_port_again_within_four_minutes()
         }
     }
     assert!(count > 10_000, "{count}");
+}
+
+#[test]
+fn an_unknown_past_outlasts_the_table_until_two_minutes_are_over() {
+    let (mut host, now) = (Host::new(), now());
+    for _ in 0..3 {
+        assert!(host.start(now).ports.needs_stand_ins(now));
+        host.boot();
+    }
+    // In a directory of its own, since the child of another test may still have a copy of a record's lock.
+    let (mut host, later) = (Host::new(), now + QUARANTINE);
+    host.start(now).keeper.maintain(later).unwrap();
+    host.boot();
+    assert!(!host.start(later).ports.needs_stand_ins(later));
+}
+
+#[test]
+fn an_entry_with_ever_new_clients_leaves_stand_in_ports_for_the_others() {
+    hawser_testkit::isolate();
+    for entries in [2, 1_000] {
+        let (mut ports, mut now) = (StandInPorts::new(), Time::default() + QUARANTINE);
+        ports.share_among(entries);
+        hawser_testkit::eventually("it has the claim", || ports.claim(now));
+        let mut greedy = 0;
+        for modest in 0..200 {
+            now += TimeDelta::from_millis(500);
+            while ports.take(now, greedy).is_some() {
+                greedy += 1;
+            }
+            assert!(ports.take(now, modest).is_some(), "client {modest} has no port");
+        }
+        assert!(greedy > 500, "{greedy}");
+    }
 }
