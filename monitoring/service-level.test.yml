@@ -130,3 +130,49 @@ tests:
         eval_time: 12m
         exp_samples:
           - { labels: '{peer="moved"}', value: 0.5 }
+
+  - name: Two targets have one name, since two centres have such a host, or since a label changes. Each crane is dead in minute 11.
+    interval: 5s
+    input_series:
+      - { series: 'up{job="hawser",instance="twin",centre="north"}', values: 1+0x150 }
+      - { series: 'up{job="hawser",instance="twin",centre="south"}', values: 1+0x150 }
+      - { series: 'up{job="hawser",instance="mover",centre="north"}', values: 1+0x108 stale }
+      - { series: 'up{job="hawser",instance="mover",centre="south"}', values: _x109 1+0x41 }
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="twin",centre="north",role="initiator",id="1",peer="of-twin",quality="good"}'
+        values: 0+5x120 600+0x11 605+5x17
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="twin",centre="north",role="initiator",id="1",peer="of-twin",quality="unavailable"}'
+        values: 0+0x120 5+5x11 60+0x17
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="mover",centre="north",role="initiator",id="2",peer="of-mover",quality="good"}'
+        values: 0+5x108 stale
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="mover",centre="south",role="initiator",id="2",peer="of-mover",quality="good"}'
+        values: _x109 545+5x11 600+0x11 605+5x17
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="mover",centre="south",role="initiator",id="2",peer="of-mover",quality="unavailable"}'
+        values: _x109 0+0x11 5+5x11 60+0x17
+    promql_expr_test:
+      - expr: round(20 * peer:hawser_crane_available:ratio4m) / 20
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{peer="of-twin"}', value: 0.75 }
+          - { labels: '{peer="of-mover"}', value: 0.75 }
+
+  - name: After 100 minutes no host lists two cranes. The first stays in the fleet, and the second is retired. A third was never served.
+    interval: 1m
+    input_series:
+      - { series: 'up{job="hawser",instance="north",group="centres"}', values: 1+0x400 }
+      - { series: 'up{job="hawser",instance="crane-0001",group="cranes"}', values: 0+0x400 }
+      - { series: 'up{job="hawser",instance="crane-0002",group="cranes"}', values: 0+0x100 stale }
+      - { series: 'up{job="hawser",instance="crane-0003",group="cranes"}', values: 0+0x400 }
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="north",group="centres",role="initiator",id="1",peer="crane-0001",quality="good"}'
+        values: 0+60x100 stale
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="north",group="centres",role="initiator",id="2",peer="crane-0002",quality="good"}'
+        values: 0+60x100 stale
+    promql_expr_test:
+      - expr: round(4 * avg_over_time(peer:hawser_crane_available:ratio4m[400m])) / 4
+        eval_time: 400m
+        exp_samples:
+          - { labels: '{peer="crane-0001"}', value: 0.25 }
+          - { labels: '{peer="crane-0002"}', value: 1 }
+      - expr: peer:hawser_crane_good:ratio4m + peer:hawser_crane_available:ratio4m
+        eval_time: 400m
+        exp_samples:
+          - { labels: '{peer="crane-0001"}', value: 0 }

@@ -14,6 +14,8 @@ groups:
       # 2. The increase from the very scrape at which the last evaluation ended, so that no second is skipped.
       # 3. One of those two scrapes is missing.
       # 4. The process has not answered for long.
+      #
+      # Several targets may have one `instance`: hosts of two centres, or one host before and after a change of its labels.
       - record: instance_peer_quality:hawser_crane_seconds:ratio4m
         expr: |
           (
@@ -36,12 +38,14 @@ groups:
                 / ignoring (quality) group_left () (sum without (quality) (rate(hawser_crane_seconds_total[5m])) > 0)
             )
             * count_over_time(hawser_crane_seconds_total{quality=~"good|bad"}[4m:10s])
-            / on (job, instance) group_left () count_over_time(up[4m:10s])
+            / on (job, instance) group_left () count_over_time((group by (job, instance) (up))[4m:10s])
           )
           or (0 * last_over_time(instance_peer_quality:hawser_crane_seconds:ratio4m[10m]) and on (job, instance) up == 0)
 
       # A crane has one `id` at all its centres, and whichever has control serves it. Where several connections share a name,
       # as when cranes are scraped too and each calls its peer `centre`, that name gets the worst. A host of c538f867 gives no `id`.
+      #
+      # A crane that has had a level, and that no host lists, is out for as long as it is among the fleet's targets.
       - record: peer:hawser_crane_available:ratio4m
         expr: |
           clamp_max(min by (peer) (
@@ -49,6 +53,10 @@ groups:
               + on (peer, role) group_left () sum by (peer, role) (instance_peer_quality:hawser_crane_seconds:ratio4m{id=""})
             or on (peer, role) sum by (peer, id, role) (instance_peer_quality:hawser_crane_seconds:ratio4m)
           ), 1)
+          or (
+            0 * (peer:hawser_crane_available:ratio4m or peer:hawser_crane_available:ratio30d)
+              and on (peer) label_replace(up{group="cranes"}, "peer", "$1", "instance", "(.*)")
+          )
       - record: peer:hawser_crane_good:ratio4m
         expr: |
           clamp_max(min by (peer) (
@@ -56,6 +64,7 @@ groups:
               + on (peer, role) group_left () sum by (peer, role) (instance_peer_quality:hawser_crane_seconds:ratio4m{quality="good",id=""})
             or on (peer, role) sum by (peer, id, role) (instance_peer_quality:hawser_crane_seconds:ratio4m{quality="good"})
           ), 1)
+          or 0 * peer:hawser_crane_available:ratio4m
 
       - record: peer:hawser_crane_available:ratio30d
         expr: avg_over_time(peer:hawser_crane_available:ratio1h[30d])
