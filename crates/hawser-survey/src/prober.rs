@@ -1,9 +1,10 @@
 //! The crane's end. It calls the listener on every path, chooses the bursts, and collects what both ends have seen.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::net::SocketAddr;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 
 use crate::arrivals::Arrivals;
 use crate::measure::{DOWN, Findings, Observations, UP};
@@ -34,6 +35,19 @@ pub struct Plan {
     pub ceiling_mbit: f64,
     /// The operator claims that each host's wall clock is within this of true time.
     pub clock_error_ms: Option<f64>,
+}
+
+/// The paths, at least one, on which the listener has not answered. The survey has not begun.
+#[derive(Debug)]
+pub(crate) struct Unanswered(pub Vec<(String, SocketAddr)>);
+
+impl fmt::Display for Unanswered {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|(name, at)| write!(f, "{name}: nothing answers at {at}; "))?;
+        f.write_str(
+            "check the link, the firewall, that `hawser survey listen` runs there, and that both ends have the same secret",
+        )
+    }
 }
 
 /// The prober, free of I/O. Times are in nanoseconds.
@@ -229,13 +243,9 @@ impl Prober {
             return Ok(());
         }
         ensure!(!self.listener.is_busy, "the listener is serving another survey; try again later");
-        let mut paths = self.paths.iter().zip(&self.plan.paths);
-        if let Some((_, (name, address))) = paths.find(|(it, _)| it.cookie.is_none()) {
-            bail!(
-                "{name}: nothing answers at {address}; check the link, the firewall, that \
-                 `hawser survey listen` runs there, and that both ends have the same secret"
-            );
-        }
+        let silent = self.paths.iter().zip(&self.plan.paths).filter(|it| it.0.cookie.is_none());
+        let silent = Vec::from_iter(silent.map(|it| it.1.clone()));
+        ensure!(silent.is_empty(), Unanswered(silent));
         let is_heard = self.paths.iter().any(|it| now.saturating_sub(it.heard_at) < SILENCE);
         ensure!(is_heard, "every path has been silent for a minute");
         let is_overdue = now.saturating_sub(self.until) > 5 * SILENCE;

@@ -215,10 +215,31 @@ impl Recording {
         check_whole(file, is_long_enough)
     }
 
+    /// Each path's address for the files. A listener takes several paths at one, but an endpoint needs one for each.
+    fn distinct_addresses(&self) -> Vec<SocketAddr> {
+        let mut all = Vec::from_iter(self.paths.iter().map(|it| it.address));
+        for (place, &Path { mut address, .. }) in self.paths.iter().enumerate() {
+            if all[..place].contains(&address) {
+                while all.contains(&address) {
+                    address.set_port(address.port().checked_add(1).unwrap_or(1024));
+                }
+                all[place] = address;
+            }
+        }
+        all
+    }
+
     fn write_path_lines(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let paths = Vec::from_iter(self.paths.iter().zip(self.distinct_addresses()));
+        for (Path { name, .. }, address) in paths.iter().filter(|it| it.0.address != it.1) {
+            write!(
+                f,
+                "\nEach path needs a port of its own, so these lines give {name} {address}. Open that port too."
+            )?;
+        }
         for (is_crane, whose) in [(true, "crane"), (false, "centre")] {
             write!(f, "\n\nFor the [[peer]] at the {whose}:\n\npath = [")?;
-            for path @ Path { name, address, interface, is_metered, up, down } in &self.paths {
+            for (path @ Path { name, interface, is_metered, up, down, .. }, address) in &paths {
                 let Direction { rate_mbit, mtu, .. } = if is_crane { up } else { down };
                 let route = if is_crane { "connect" } else { "listen" };
                 write!(f, "\n  {{ name = \"{name}\", {route} = \"{address}\"")?;
@@ -251,6 +272,15 @@ impl fmt::Display for Recording {
         }
         for SharedFades { paths: [a, b], share } in &self.shared_fades {
             write!(f, "\n{a} and {b} fade together, for {:.2}% of the time.", share * 100.0)?;
+        }
+        for (place, Path { name, interface, .. }) in self.paths.iter().enumerate() {
+            let other = self.paths[..place].iter().find(|it| it.interface == *interface);
+            if let Some((Path { name: other, .. }, interface)) = other.zip(interface.as_ref()) {
+                write!(
+                    f,
+                    "\n{other} and {name} both leave by {interface}. No verdict covers a cut of that interface."
+                )?;
+            }
         }
         let watched = self.watched_seconds();
         if watched > self.seconds {

@@ -1,5 +1,6 @@
 //! `hawser survey probe`
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -9,16 +10,18 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use anyhow::{Context, Result, bail, ensure};
 use hawser::config::text::{Text, check_name};
 use hawser_daemon::{outln, secrets};
-use hawser_io::{Inbox, Options, Poller, Socket};
+use hawser_io::{HostNetwork, Inbox, Options, Poller, Socket};
 use hawser_proto::{Rate, TimeDelta};
 use indicatif::{ProgressBar, ProgressFinish};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use super::saver::Saver;
 use super::{MILLISECOND, Secret, clocks, socket_options};
+use crate::prober::Unanswered;
 use crate::{Findings, MOST_PATHS, MOST_SECONDS, Plan, Prober, Recording};
 
 const LEAST_SECONDS: u32 = 12;
+const EXAMPLE: &str = "as in 5g=centre.example:7400%wwan0";
 
 /// Probe all of a site's links together, and record them
 ///
@@ -48,40 +51,53 @@ pub struct Args {
 struct Link {
     name: String,
     address: SocketAddr,
+    /// The addresses of its host's name that have not been tried.
+    untried: std::vec::IntoIter<SocketAddr>,
     interface: Option<String>,
 }
 
-pub fn run(Args { folder, links, seconds, up_to, clock_error, secret }: Args) -> Result<ExitCode> {
+pub fn run(
+    Args { folder, mut links, seconds, up_to, clock_error, secret }: Args,
+) -> Result<ExitCode> {
     ensure!(links.len() <= MOST_PATHS, "a site has at most {MOST_PATHS} paths");
     ensure!((1_000_000..=1_000_000_000).contains(&up_to.0), "--up-to must be 1Mbit/s to 1Gbit/s");
     for (place, Link { name, .. }) in links.iter().enumerate() {
         ensure!(links[..place].iter().all(|it| it.name != *name), "two paths are named {name}");
     }
-    let mut sockets = links.iter().map(Link::open).collect::<Result<Vec<_>>>()?;
-    let plan = Plan {
-        paths: links.iter().map(|it| (it.name.clone(), it.address)).collect(),
-        seconds,
-        ceiling_mbit: up_to.0 as f64 / 1e6,
-        clock_error_ms: clock_error.map(|it| it.as_nanos() as f64 / 1e6),
-    };
-    let (key, [a, b, c, d, ..]) = (secret.key()?, secrets::random()?);
+    let key = secret.key()?;
     Recording::prepare(&folder)?;
-    let mut prober = Prober::new(key, plan, [a, b, c, d], hawser_io::now());
+    let interfaces =
+        BTreeMap::from_iter(links.iter().map(|it| (it.name.clone(), it.interface.clone())));
     let measure = |findings: Findings| {
         let mut recording = findings.measure()?;
         for path in &mut recording.paths {
-            let link = links.iter().find(|it| it.name == path.name);
-            path.interface = link.and_then(|it| it.interface.clone());
+            path.interface = interfaces[&path.name].clone();
         }
         anyhow::Ok(recording)
     };
-    let outcome = std::thread::scope(|scope| {
-        // The last save reports whatever is wrong.
-        let saver = Saver::start(scope, |it| _ = measure(it).and_then(|it| it.save(&folder)));
-        let outcome = drive(&mut prober, &links, &mut sockets, seconds, saver);
-        (0..3).for_each(|_| send(&links, &sockets, prober.farewells()));
-        outcome
-    });
+    let (prober, outcome) = loop {
+        let mut sockets = links.iter().map(Link::open).collect::<Result<Vec<_>>>()?;
+        check_apart(&links, &sockets)?;
+        let plan = Plan {
+            paths: links.iter().map(|it| (it.name.clone(), it.address)).collect(),
+            seconds,
+            ceiling_mbit: up_to.0 as f64 / 1e6,
+            clock_error_ms: clock_error.map(|it| it.as_nanos() as f64 / 1e6),
+        };
+        let [a, b, c, d, ..] = secrets::random()?;
+        let mut prober = Prober::new(key.clone(), plan, [a, b, c, d], hawser_io::now());
+        let outcome = std::thread::scope(|scope| {
+            // The last save reports whatever is wrong.
+            let saver = Saver::start(scope, |it| _ = measure(it).and_then(|it| it.save(&folder)));
+            let outcome = drive(&mut prober, &links, &mut sockets, seconds, saver);
+            (0..3).for_each(|_| send(&links, &sockets, prober.farewells()));
+            outcome
+        });
+        let unanswered = outcome.as_ref().err().and_then(|it| it.downcast_ref());
+        if !unanswered.is_some_and(|it| take_next_addresses(&mut links, it)) {
+            break (prober, outcome);
+        }
+    };
     let recording = measure(match outcome {
         Ok(()) => prober.findings(),
         Err(error) => prober.salvage(&error.to_string()).ok_or(error)?,
@@ -97,6 +113,42 @@ pub fn run(Args { folder, links, seconds, up_to, clock_error, secret }: Args) ->
         ),
         None => Ok(ExitCode::SUCCESS),
     }
+}
+
+/// Refuses two paths that would measure one link. A router beyond an interface may part them by their addresses, which
+/// the operator claims by naming that interface for both.
+fn check_apart(links: &[Link], sockets: &[Socket]) -> Result<()> {
+    let mut network = HostNetwork::read().context("cannot read this host's interfaces")?;
+    let mut users = BTreeMap::<String, Vec<&Link>>::new();
+    for (link, socket) in links.iter().zip(sockets) {
+        let uplink = network.uplink(
+            link.interface.as_deref(),
+            socket.local_addr(),
+            None,
+            Some(link.address),
+        );
+        let Some(interface) = uplink.interface.filter(|_| !uplink.is_loopback) else { continue };
+        let others = users.entry(interface.clone()).or_default();
+        for other in &*others {
+            ensure!(
+                link.interface.is_some()
+                    && other.interface.is_some()
+                    && link.address != other.address,
+                "{} and {} both leave by {interface}, so they would measure one link; give each its own \
+                 interface, {EXAMPLE}. If a router parts them by their addresses, end both with %{interface}",
+                other.name,
+                link.name
+            );
+        }
+        others.push(link);
+    }
+    Ok(())
+}
+
+/// Returns whether each link that had no answer has another address.
+fn take_next_addresses(links: &mut [Link], Unanswered(silent): &Unanswered) -> bool {
+    let mut links = links.iter_mut().filter(|link| silent.iter().any(|it| it.0 == link.name));
+    links.all(|link| link.untried.next().map(|it| link.address = it).is_some())
 }
 
 fn drive(
@@ -157,15 +209,16 @@ impl Link {
 }
 
 fn link(text: &str) -> Result<Link, String> {
-    const EXAMPLE: &str = "as in 5g=centre.example:7400%wwan0";
     let (name, rest) =
         text.split_once('=').ok_or(format!("give a name and an address, {EXAMPLE}"))?;
     let named = rest.rsplit_once('%').filter(|(_, interface)| !interface.contains(']'));
     let (host, interface) = named.map_or((rest, None), |(host, it)| (host, Some(it.trim().into())));
     check_name(name.trim())?;
-    let found = host.trim().to_socket_addrs().map(|mut all| all.next());
-    let address = found.map_err(|error| format!("{error}; give a host and a port, {EXAMPLE}"))?;
-    Ok(Link { name: name.trim().into(), address: address.ok_or("it has no address")?, interface })
+    let found = host.trim().to_socket_addrs();
+    let mut untried =
+        found.map_err(|error| format!("{error}; give a host and a port, {EXAMPLE}"))?;
+    let address = untried.next().ok_or("it has no address")?;
+    Ok(Link { name: name.trim().into(), address, untried, interface })
 }
 
 fn seconds(text: &str) -> Result<u32, String> {

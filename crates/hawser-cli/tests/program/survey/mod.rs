@@ -3,6 +3,7 @@
 #[path = "../../../../hawser-survey/tests/sites/drawn.rs"]
 mod drawn;
 mod real_sites;
+mod routes;
 
 use std::net::{SocketAddr, UdpSocket};
 use std::process::Stdio;
