@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A run deletes only the files that it lists as removed, and lists none that its ledger never had. It moves the others to a new folder of `strays`, and names each.
 
-**Cost.** Old secrets stay in `strays` until the operator removes them. A run with `--adopt`, or the first with a ledger, cannot tell a copy from a host that has gone. It lists that as `removed`, and deletes it.
+**Cost.** Old secrets stay in `strays` until the operator removes them. A run with `--adopt`, or the first with a ledger, still deleted copies: see [UC3](UC3-first-run-removes-live-relays-for-a-copy.md).
 
 **Test.** `an_operators_copies_are_set_aside_with_a_word_and_are_no_hosts`, which failed before.

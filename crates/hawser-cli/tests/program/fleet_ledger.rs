@@ -411,6 +411,43 @@ fn an_operators_copies_are_set_aside_with_a_word_and_are_no_hosts() {
 }
 
 #[test]
+fn copies_are_no_hosts_in_the_first_run_with_a_ledger_or_in_one_that_adopts() {
+    for (has_ledger, flags) in [(false, ""), (false, "--adopt"), (true, "--adopt")] {
+        let fixture = stored("c538f867", "fleet");
+        if has_ledger {
+            fixture.run(RUN);
+        }
+        let copies = [
+            ("relays/old/5g-1.toml", "relays/5g-1.toml"),
+            ("cranes/crane-0001 - Copy.toml", "cranes/crane-0001.toml"),
+            ("cranes/crane-0001-2.toml", "cranes/crane-0001.toml"),
+            ("centres/north.bak/host.toml", "centres/north/host.toml"),
+            ("centres/north.bak/spare.toml", "centres/north/spare.toml"),
+        ];
+        for (copy, of) in copies {
+            sh(&fixture, &format!("install -Dm600 out/{of} 'out/{copy}'"));
+        }
+        sh(&fixture, "echo '# Before an edit.' >>out/centres/north.bak/host.toml");
+        let [list, said] = run(&fixture, &fixture.read("inventory.toml"), flags);
+        assert!(!list.contains("removed") && list.is_empty() == flags.is_empty(), "{list}");
+        for (copy, _) in copies {
+            assert!(said.contains(copy), "{said}");
+            assert!(fixture.path(&format!("out/strays/1/{copy}")).exists());
+        }
+    }
+}
+
+#[test]
+fn a_run_that_cannot_tell_a_copy_from_a_host_lists_it_but_keeps_it() {
+    let (fixture, copy) = (stored("c538f867", "fleet"), "centres/north/old.toml");
+    sh(&fixture, &format!("cp -a out/centres/north/host.toml out/{copy}"));
+    fixture.refuses(RUN, &[copy, "copy"]);
+    let [list, _] = run(&fixture, &fixture.read("inventory.toml"), "--adopt");
+    assert!(list.contains(&format!("removed {copy}")), "{list}");
+    assert!(fixture.path(&format!("out/strays/1/{copy}")).exists());
+}
+
+#[test]
 fn hidden_files_such_as_those_of_macos_are_left_alone() {
     let (fixture, hidden) = (after(&[INVENTORY]), "out/cranes/._crane-0001.toml");
     fs::write(fixture.path(hidden), b"\0\x05\x16\x07\0\x02\0\0Mac OS X").unwrap();

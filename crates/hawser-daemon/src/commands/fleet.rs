@@ -84,7 +84,7 @@ fn write_files(args: Make) -> anyhow::Result<ExitCode> {
         args.only.as_ref().is_none_or(|it| it.contains(crane))
             && args.except.as_ref().is_none_or(|it| !it.contains(crane))
     });
-    let output = Output::survey(&args.out)?;
+    let output = Output::survey(&args.out)?.with_copies_apart(&inventory);
     let key_file = args.key.clone().unwrap_or_else(|| args.out.join("fleet.key"));
     let key = FleetKey::open(&key_file, !args.adopt && !Ledger::is_in(&output))?;
     warn(&output.protect(&key_file));

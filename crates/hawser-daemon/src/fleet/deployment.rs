@@ -79,7 +79,7 @@ pub struct Pool {
 }
 
 /// One endpoint's part of a deployment.
-pub struct Endpoint(HeldKeys, Option<(u32, Crane)>);
+pub struct Endpoint(pub HeldKeys, Option<(u32, Crane)>);
 
 impl Endpoint {
     pub fn of(name: &str, file: &EndpointFile) -> Self {

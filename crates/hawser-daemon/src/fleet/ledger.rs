@@ -134,7 +134,7 @@ impl Ledger {
             }
             Some(kept) => kept,
             None if key.is_new() => fresh(Origin::NewFleet),
-            None if output.is_empty() && !adopt => bail!(
+            None if output.originals().next().is_none() && !adopt => bail!(
                 "{} is missing, so this run could bring back keys that are revoked, or move a crane; {REMEDY}",
                 file.display()
             ),
@@ -188,11 +188,14 @@ impl Ledger {
         Lineage::new(self.series, runs).follows(lineage)
     }
 
+    /// Whether this run goes by a ledger that earlier runs have saved. No other can tell every copy from a host's file.
+    pub(super) fn is_kept(&self) -> bool {
+        self.origin == Origin::Kept
+    }
+
     /// Whether it is sure that a file which the last run lacks was no host's in any other.
     pub(super) fn never_had(&self, name: &str) -> bool {
-        self.origin == Origin::Kept
-            && !self.departed.contains_key(name)
-            && !self.unlisted.contains_key(name)
+        self.is_kept() && !self.departed.contains_key(name) && !self.unlisted.contains_key(name)
     }
 
     /// Whether this is one of its own runs.

@@ -121,7 +121,7 @@ pub fn read_hosts_files(
         has_missed: false,
     };
     let (relays, endpoints): (Vec<_>, Vec<_>) =
-        output.names().partition(|it| it.starts_with("relays/"));
+        output.originals().partition(|it| it.starts_with("relays/"));
     for name in relays.into_iter().chain(endpoints) {
         let is_early = output.lineage(name) == Some(&config::Lineage::default());
         let read = match name.starts_with("relays/") {
@@ -322,9 +322,13 @@ impl Reader<'_> {
             }
         };
         let owner = ends.iter().find(lacks_a_file).map(|it| Owner::of(*it.0).name());
+        let wanted = BTreeSet::from_iter(self.inventory.machines().into_iter().map(|it| it.file()));
+        let unwanted = keys.keys().find(|it| !wanted.contains(*it));
+        let or =
+            unwanted.map(|it| format!(", or move {it} away if it is a copy")).unwrap_or_default();
         self.require(owner.is_none(), || {
             let owner = owner.unwrap_or_default();
-            format!("the files of {owner}, its hosts and its relays are not those of one run. Put those back")
+            format!("the files of {owner}, its hosts and its relays are not those of one run. Put those back{or}")
         });
     }
 

@@ -3,6 +3,7 @@
 //! The hosts' secrets and settings follow from the inventory and the fleet's one key, so a change to the inventory
 //! rewrites exactly the files that it concerns. The [`Ledger`] has what must be known of the earlier runs.
 
+mod copies;
 mod deployment;
 mod desks;
 mod files;
