@@ -46,6 +46,3 @@ A wrong guess: that a release which has waited for a paused host may count from 
 
 Another: that a later term shows a later take. A console that is cut off also misses the takes before its release ([VH1](../bugs/fixed/VH1-earlier-take-ends-a-later-release.md)), so a crane that waits no longer ends a release at its console.
 That left the crane to other consoles ([VH1b](../bugs/fixed/VH1b-other-console-undoes-a-later-release.md)). The order is known only if the console has had the release confirmed, or the crane remembers its id. Otherwise the release stops a waiting crane.
-
-A third: that the doubt about an unanswered take could live beside the release. It was lost by a restart, by an Unsaved frame and by a release with no term ([LD4](../bugs/fixed/LD4-earlier-release-undoes-an-unanswered-take.md), [VK1](../bugs/fixed/VK1-release-with-no-term-undoes-a-later-take.md)).
-It is now part of the kept release. It ends that only if the crane names this console in a later term, and a disk never names one.

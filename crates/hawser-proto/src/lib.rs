@@ -42,7 +42,7 @@ pub use connection::{
 pub use delays::Delays;
 pub use event::*;
 pub use handover::{
-    ControlRecord, CraneControl, Desk, Given, HandoverError, KeptRelease, Order, Queued, Standing,
+    ControlRecord, CraneControl, Desk, Given, HandoverError, KeptRelease, Order, Standing,
     TAKE_ENDS_WITHIN,
 };
 pub use hawser_codec::Work;

@@ -30,7 +30,7 @@ pub use candidate::Candidate;
 pub use desk::{Desk, Reservation, Seat};
 use hawser_wire::{Console, TimeDelta};
 pub use obeyed::Obeyed;
-pub use order::{Given, KeptRelease, Order, Queued};
+pub use order::{Given, KeptRelease, Order};
 pub use record::{ControlRecord, Standing};
 
 /// For how long a crane keeps an offer that would give it to a console that was commanded to take it.

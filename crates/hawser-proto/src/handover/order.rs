@@ -22,10 +22,6 @@ pub struct Order {
     confirmed: Take,
     /// When the latest release was given, whatever came of it.
     released_by: Time,
-    /// If the last releases came through one queue: the place of the latest, and `released_by` without them.
-    queued_releases: Option<(Queued, Time)>,
-    /// The place of the command that is being given.
-    queued: Option<Queued>,
     /// An earlier connection ended at this time, with a take that may have acted.
     in_doubt_until: Time,
     /// The last release that it has had to repeat.
@@ -40,7 +36,6 @@ pub struct Order {
 struct Take {
     given_at: Time,
     began_at: Time,
-    queued: Option<Queued>,
 }
 
 impl Take {
@@ -58,21 +53,6 @@ pub struct Given {
     pub earliest: Time,
     /// Nor after this.
     pub latest: Time,
-}
-
-/// The place of a command with no date in a queue where it has waited. That orders it among the others of that queue, and
-/// says nothing of any other command.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Queued {
-    /// When it left the queue.
-    pub until: Time,
-    /// Which queue that was.
-    pub queue: u8,
-}
-
-/// Whether the first is known to have followed the second.
-fn is_behind(first: Option<Queued>, second: Option<Queued>) -> bool {
-    first.zip(second).is_some_and(|(first, second)| first.queue == second.queue && first > second)
 }
 
 /// What a console must keep of a release, so that a later process can repeat it. The default is one of which nothing is known.
@@ -98,7 +78,7 @@ impl Order {
     /// For a console that cannot know what an earlier process was commanded until `now`.
     pub fn unknown_until(now: Time) -> Self {
         Self {
-            confirmed: Take { given_at: now, began_at: now, queued: None },
+            confirmed: Take { given_at: now, began_at: now },
             released_by: now,
             ..Self::default()
         }
@@ -111,18 +91,10 @@ impl Order {
         Self { confirmed, released_by, in_doubt_until, ..Self::default() }
     }
 
-    pub(crate) fn set_queued(&mut self, queued: Option<Queued>) {
-        self.queued = queued;
-    }
-
     pub(crate) fn admit_take(&self, given_at: Time) -> Result<(), HandoverError> {
-        let released_by = match self.queued_releases {
-            Some((last, others_by)) if is_behind(self.queued, Some(last)) => others_by,
-            _ => self.released_by,
-        };
         if given_at < self.in_doubt_until {
             Err(HandoverError::NoAnswer)
-        } else if given_at < released_by {
+        } else if given_at < self.released_by {
             Err(HandoverError::Overtaken)
         } else {
             Ok(())
@@ -130,13 +102,12 @@ impl Order {
     }
 
     pub(crate) fn begin_take(&mut self, now: Time, given_at: Time) {
-        self.take = Take { given_at, began_at: now, queued: self.queued };
+        self.take = Take { given_at, began_at: now };
     }
 
     pub(crate) fn confirm_take(&mut self) {
-        let (old, new) = (self.confirmed, self.take);
-        let (given_at, queued) = (old.given_at.max(new.given_at), old.queued.max(new.queued));
-        self.confirmed = Take { given_at, queued, ..new };
+        self.confirmed =
+            Take { given_at: self.confirmed.given_at.max(self.take.given_at), ..self.take };
     }
 
     /// No earlier take can begin afterwards, whatever comes of the release.
@@ -145,14 +116,9 @@ impl Order {
         given: Given,
         is_taking: bool,
     ) -> Result<(), HandoverError> {
-        let may_follow = |take: Take| take.may_follow(given) || is_behind(take.queued, self.queued);
-        if may_follow(self.confirmed) || (is_taking && may_follow(self.take)) {
+        if self.confirmed.may_follow(given) || (is_taking && self.take.may_follow(given)) {
             return Err(HandoverError::Stale);
         }
-        self.queued_releases = self.queued.map(|place| match self.queued_releases {
-            Some((last, others_by)) if last.queue == place.queue => (last.max(place), others_by),
-            _ => (place, self.released_by),
-        });
         self.released_by = self.released_by.max(given.latest);
         Ok(())
     }
@@ -228,31 +194,6 @@ impl Order {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// All were given after 0 ms, in a pause that ended at 1,000.
-    #[test]
-    fn a_take_that_has_waited_beats_only_the_releases_ahead_of_it_in_its_own_queue() {
-        let at = |millis| Time::default() + TimeDelta::from_millis(millis);
-        let release = |order: &mut Order, (millis, queue): (u64, Option<u8>)| {
-            order.set_queued(queue.map(|queue| Queued { until: at(millis), queue }));
-            order.admit_release(at(millis).into(), true).is_ok()
-        };
-        let take = |order: &mut Order| {
-            order.set_queued(Some(Queued { until: at(1_002), queue: 0 }));
-            order.admit_take(at(0)).map(|()| order.begin_take(at(1_010), at(0))).is_ok()
-        };
-        let ahead = (1_001, Some(0));
-        for other in [ahead, (1_003, Some(0)), (1_001, Some(1)), (500, None)] {
-            for releases in [[ahead, other], [other, ahead]] {
-                let mut order = Order::default();
-                assert_eq!(releases.map(|it| release(&mut order, it)), [true; 2]);
-                assert_eq!(take(&mut order), other == ahead, "{releases:?}");
-            }
-            let mut order = Order::default();
-            assert!(take(&mut order));
-            assert_eq!(release(&mut order, other), other != ahead, "{other:?}");
-        }
-    }
 
     #[test]
     fn a_booted_crane_that_tells_no_age_obeys_a_take_from_while_it_was_missing() {

@@ -1,6 +1,6 @@
 //! Takes, releases, rights, events and the log of commands.
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixStream};
 use std::thread;
@@ -211,34 +211,6 @@ fn a_take_that_has_waited_at_a_paused_console_leaves_a_later_one_alone() {
     }
     north.signal(Signal::CONT);
     assert!(next_command(&north).error.is_some());
-}
-
-#[test]
-fn of_a_take_and_a_release_that_have_waited_at_one_listener_the_later_counts() {
-    let Some(port) = Port::new() else { return };
-    let [_crane, north, _south] = port.start();
-    for (verbs, state) in
-        [(["release", "take"], "own north"), (["take", "release"], "released null")]
-    {
-        eventually("a slow machine has let the later one through", || {
-            eventually("it is taken", || {
-                port.outcome("tos", NORTH, &format!("POST {CRANE}/take"), "") == "ok"
-            });
-            // The waiting commands must be known to follow that take.
-            thread::sleep(Duration::from_millis(500));
-            let address = SocketAddr::from_abstract_name(pause(&north)).unwrap();
-            let sockets = verbs.map(|verb| {
-                let mut socket = UnixStream::connect_addr(&address).unwrap();
-                write!(socket, "POST {CRANE}/{verb} HTTP/1.1\r\n\r\n").unwrap();
-                socket
-            });
-            thread::sleep(Duration::from_millis(400));
-            north.signal(Signal::CONT);
-            let [_, last] = sockets.map(|it| io::read_to_string(it).unwrap());
-            last.starts_with("HTTP/1.1 200")
-        });
-        eventually(state, || port.state(NORTH) == state);
-    }
 }
 
 #[test]

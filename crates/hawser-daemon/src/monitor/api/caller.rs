@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::extract::FromRequestParts;
 use axum::http::{header, request::Parts};
 use hawser::config::{ApiClient, Right};
-use hawser_proto::{Given, Queued, Time, TimeDelta};
+use hawser_proto::{Given, Time, TimeDelta};
 use rustls::pki_types::CertificateDer;
 
 use super::{Api, Code, Problem};
@@ -109,12 +109,6 @@ impl Caller {
     /// Whether its command has no date, and lay in the listener's queue. That keeps the order of those that lie in it together.
     pub(super) fn was_queued(&self, listed_at: Option<u64>) -> bool {
         listed_at.is_none() && self.waited_from().is_some()
-    }
-
-    /// Its place there. Operators and clients each have a listener of their own.
-    pub(super) fn queued(&self, listed_at: Option<u64>) -> Option<Queued> {
-        let queue = matches!(self.who, Who::Certified { .. }).into();
-        self.was_queued(listed_at).then_some(Queued { until: self.accepted_at, queue })
     }
 
     fn waited_from(&self) -> Option<Time> {

@@ -162,11 +162,10 @@ async fn take_these(
         (_, true) => (Action::TakeIfFree, TakeIf::Free),
         _ => (Action::Take, TakeIf::Always),
     };
-    let date = take.first_listed_at.or(take.listed_at);
-    let times = [by.caller.given(date).earliest, by.caller.start_by(take.listed_at)];
-    let queued = by.caller.queued(date);
+    let first = by.caller.given(take.first_listed_at.or(take.listed_at)).earliest;
+    let times = Some([first, by.caller.start_by(take.listed_at)]);
     command(api, by.acting_for(take.operator)?, action, names, move |control, names| {
-        let outcomes = control.take_queued(names, condition, times, queued).into_iter();
+        let outcomes = control.take_if(names, condition, times).into_iter();
         Vec::from_iter(outcomes.map(|outcome| match outcome {
             Err(Error::NoPeer(name)) if condition == TakeIf::Waiting => Some(Problem::new(
                 Code::NotWaiting,
@@ -194,12 +193,11 @@ async fn release_these(
 ) -> Result<Outcomes, Problem> {
     let (names, by) = (names(name, release.cranes)?, by.acting_for(release.operator)?);
     let given = by.caller.release_given(release.listed_at);
-    let queued = by.caller.queued(release.listed_at);
-    // It counts as later than any take that has waited with it, unless that was behind it in its queue.
-    let given = if queued.is_some() { given.latest.into() } else { given };
+    // Of a take and a release that have waited together, the release counts as the later.
+    let given = if by.caller.was_queued(release.listed_at) { given.latest.into() } else { given };
     command(api, by, Action::Release, names, move |control, names| {
         control
-            .release_as_of(names, given, queued)
+            .release_as_of(names, given)
             .into_iter()
             .map(|it| it.err().map(Problem::from))
             .collect()
