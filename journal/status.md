@@ -1,17 +1,17 @@
 # Status
 
-This is 0.3.0, and its wire is frozen. **It is not ready for a port: hidden pauses can leave messages silently late.** [84 bugs are open](bugs/open), some of them twice under different ids. 15 [cannot be mended](bugs/limits), and 523 are fixed, some in part.
+This is 0.3.0, and its wire is frozen. **It is not ready for a port: hidden pauses can leave messages silently late.** [81 bugs are open](bugs/open), some of them twice under different ids. 17 [cannot be mended](bugs/limits), and 563 are fixed, some in part.
 [The README](../README.md#known-issues) lists the open ones and those rests, worst first.
 
 ## Next
 
-1. No outside test has tried the fixes of VJ1, VJ2, TA7, A6, Z41, VH4, VH6 and most of VI. About two of three finds in earlier fixes were regressions.
-2. Open regressions: VJ3 and VH5. The clock's rests: N18, CL1, N21, N22, Z10 and Z23.
-3. Wrong answers with a fix left to try: VK2, VK1, VK3, VI3, TA12, VH3, LD4, TC10, VH9, VG10, and O2 for servers on other hosts.
-4. A6 for libraries and rings, MS1, Z19, and most of the bugs of overload and of the scheduler, which had no time. Moves between threads are off by default (A2).
-5. Review the limits that rest on a premise: Z6, Z15, Z20, and the rests of J7 and DA3.
-6. Tests. Many Z bugs and rests have no expected failure, and many new tests were not seen to fail first; each bug's file says so. The random test of fleets stops at RS1 on seed 3. That of outcomes has no desks, C, Python or GStreamer. The test of 48 lines paces its load, and [others are still loose](decisions/seeds.md#closing-the-gaps). The survey's test of rates on real processes is still ignored. [The last second reading](reviews/tests-changed-with-the-clock.md) has more doubts.
-7. Not run on this code: 30,000 fresh seeds, the port days, `compare-scenarios`, `desks-whole-port`, `--timed`, and a second [soak](runs/soak-of-an-hour.md). Promises that no real process plays still lack their tests, and the dropped ones are not all restored.
+1. The clock: WA2 has a fix left to try, and N18, CL3 and CL4 are mended only in part. WA1 and the rest of LH1 are regressions that give needless `late` reports.
+2. Losses with no number, and wrong answers, with a fix left to try: UA3, WB2, VI3, WC1, VH3, WD2, UP1, UA6, VG10 and LD8. `lost_after_end` has no frame, so a framed gateway's application finds it only in the log.
+3. No outside test has tried the fixes of LH1, UA5, UC1 to UC5, WA3 to WA5, WB1 and WB3. Nearly half of the finds in other fixes were regressions.
+4. MS1, Z19, and most of the bugs of overload and of the scheduler, which had no time. Moves between threads are off by default (A2). A1's script failed twice on a busy machine, and that is not traced.
+5. [The swarm](runs/swarm.md) fails 48 of 30,000 fresh seeds at a2035389, none in safety. Twelve are not traced, and c538f867 passes four of those. 2,000 port days missed 0.0011% there, against c538f867's 0.0006%. Two days of LH1 made that difference, and pass now. Not run: `compare-scenarios`, `desks-whole-port` and `--timed`.
+6. Tests. Eight open bugs have no expected failure, WD1 has no test, and many new tests were not seen to fail first; each bug's file says so. The test of 48 lines paces its load, and [others are still loose](decisions/seeds.md#closing-the-gaps). The survey's comparison of verdicts with real runs is still ignored. See also [the last second reading](reviews/tests-changed-last.md), [the promises with no test](reviews/unplayed-promises.md), and [the failures under load](runs/failures-under-load.md).
+7. Review the limits that rest on a premise: Z6, Z10, Z15, Z20, and the rests of J7 and DA3.
 
 The fixes since c538f867 [cost 4 to 6% more processor time](runs/cost-of-the-fixes.md). The figures below are of 9c558a2c.
 
@@ -63,6 +63,6 @@ So a core carries 16 cranes in place of 13.7, where the goal was 27. The rooflin
 
 `stalls_that_overload_a_receiver_do_not…` and `a_relay_keeps_its_bars` are near their limits. `adversity video::` passes by one frame.
 `endpoints_hold_many_peers…` and `peers_on_different_threads_share_a_port…` each failed once at a load of over 100.
-So did `four_thousand_peers…` and `a_full_ring_keeps_its_messages…`. `incidents::random` needs quiet cores.
+So did `four_thousand_peers…` and `a_full_ring_keeps_its_messages…`. `incidents::random` and `ten_sites_get_their_rates_and_mtus` need quiet cores.
 `a_hostile_receiver_does_not_stop_a_neighbour…` missed 60% once, at a load of 200 and with half its usual processor time. Three runs by hand missed nothing, and no other cause was found.
 `open/U3-long-cut-with-no-claim` and `repairs_leave_the_time_…` are very near their limits.
