@@ -6,6 +6,7 @@
 mod encoder;
 mod latency;
 mod location;
+mod progress;
 mod reader;
 mod sink;
 mod source;

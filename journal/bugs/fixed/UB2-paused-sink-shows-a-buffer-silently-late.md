@@ -10,6 +10,6 @@ Found by the outside test of clients (a model).
 
 **Fix.** At a pause, the source reads the timestamp of each sink's last buffer. At the play it names all from there on, or before a sink with no clock those whose deadline has passed.
 
-**Cost.** The sink's last buffer is named even if it had been shown. A sink with no `last-sample` has all of the last 2 s named. One that is further behind is not covered.
+**Cost.** The sink's last buffer is named even if it had been shown. A sink with no `last-sample` had all of the last 2 s named, until [WB3](WB3-pause-names-buffers-shown-in-time.md). One that is over 2 s behind is not covered.
 
 **Test.** `a_buffer_that_a_sink_with_no_clock_keeps_through_a_pause_is_named`. The finder's script failed before the fix, and holds in all three forms.
