@@ -10,4 +10,4 @@ Status: open
 
 **Fix.** No time.
 
-**Test.** None.
+**Test.** `tests/open-bugs/run ua6` is expected to fail. Its first reload has ended control, with the cause `crane_gone`.
