@@ -467,6 +467,24 @@ fn a_crane_gets_numbers_for_what_its_desk_has_sent_while_it_restarted() {
 }
 
 #[test]
+fn a_cranes_reload_does_not_say_that_a_silent_desk_is_heard() {
+    let slew = format!("framed = true\n{}", SLEW.replace("20s", "1.234s"));
+    let Some(terminal) = Terminal::start_with_first_stream(&slew) else { return };
+    let plc = Recorder(UdpSocket::bind("127.0.0.1:7304").unwrap());
+    plc.0.set_read_timeout(Some(TIMEOUT)).unwrap();
+    terminal.assign(1, "control");
+    terminal.desks[0].signal(Signal::STOP);
+    terminal.host.wait_for(|it| *it == Event::LinkDown);
+    plc.next(&[LINK_DOWN]);
+    terminal.port.0.edit(CRANE, "1.234s", "1.235s");
+    terminal.crane.reload().unwrap();
+    plc.next(&[NEW_EPOCH]);
+    assert_eq!(plc.next(&[LINK_UP, LINK_DOWN]).0, LINK_DOWN);
+    terminal.desks[0].signal(Signal::CONT);
+    plc.next(&[LINK_UP]);
+}
+
+#[test]
 fn a_host_that_is_stopping_denies_none_of_its_desks() {
     let Some(terminal) = Terminal::start() else { return };
     let host = crate::spares::target(&terminal.host);
