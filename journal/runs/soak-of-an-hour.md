@@ -39,3 +39,5 @@ P73 the sender's outcomes are not the record's: 3 of 9
     3619.400s crane-0003 {'received': 758410, 'lost': 2568, 'unconfirmed': 0} 758618
 BROKEN
 ```
+
+Each of the three differences of P73 is exactly the number of messages that were named late, which a sender now counts as lost. The radios' relays still grow (Z17).

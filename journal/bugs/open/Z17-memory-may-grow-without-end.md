@@ -16,5 +16,5 @@ Status: open
 
 **Test.** `an_idle_relay_does_not_keep_growing`. The same measurement by hand had a rise in all 13 steps of the old program.
 
-**Still open.** The soak has not been repeated, so the centre's growth is not shown to have had the same cause. An endpoint with no peer still grew by 80 KiB in 14 minutes.
+**Still open.** In [the second soak](../../runs/soak-of-an-hour.md), the fibre's relays stayed level, but the radios' grew steadily by 2.6 to 4.3 MiB. A centre grew by 1.4 MiB after its first six minutes. Neither is traced. An endpoint with no peer still grew by 80 KiB in 14 minutes.
 It has no expected failure: no leak is known, and only a soak of hours could tell so slow a one from a heap that settles.
