@@ -1,6 +1,6 @@
 # Status
 
-This is 0.3.0, and its wire is frozen. **It is not ready for a port: hidden pauses can leave messages silently late.** [82 bugs are open](bugs/open), some of them twice under different ids. 17 [cannot be mended](bugs/limits), and 565 are fixed, some in part.
+This is 0.3.0, and its wire is frozen. **It is not ready for a port: hidden pauses can leave messages silently late.** [83 bugs are open](bugs/open), some of them twice under different ids. 17 [cannot be mended](bugs/limits), and 565 are fixed, some in part.
 [The README](../README.md#known-issues) lists the open ones and those rests, worst first.
 
 ## Next
@@ -8,7 +8,7 @@ This is 0.3.0, and its wire is frozen. **It is not ready for a port: hidden paus
 1. The clock: WA2 has a fix left to try, and N18, CL3 and CL4 are mended only in part. WA1 and the rest of LH1 are regressions that give needless `late` reports.
 2. Losses with no number, and wrong answers, with a fix left to try: UA3, WB2, VI3, WC1, VH3, WD2, UP1, UA6, VG10 and LD8. `lost_after_end` has no frame, so a framed gateway's application finds it only in the log.
 3. No outside test has tried the fixes of LH1, UA5, UC1 to UC5, WA3 to WA5, WB1 and WB3. Nearly half of the finds in other fixes were regressions.
-4. Z17: busy relays [still grow](runs/soak-of-an-hour.md). MS1, Z19, and most of the bugs of overload and of the scheduler, which had no time. Moves between threads are off by default (A2). A1's script failed twice on a busy machine, and that is not traced.
+4. Z17: busy relays [still grow](runs/soak-of-an-hour.md). MS1, Z19, and most of the bugs of overload and of the scheduler, which had no time. Moves between threads are off by default (A2). The scripts of A1 and M8 have failed on a busy machine, and that is not traced.
 5. [The swarm](runs/swarm.md) fails 48 of 30,000 fresh seeds at a2035389, none in safety. Twelve are not traced, and c538f867 passes four of those. 2,000 port days missed 0.0011% there, against c538f867's 0.0006%. Two days of LH1 made that difference, and pass now. Not run: `compare-scenarios`, `desks-whole-port` and `--timed`.
 6. Tests. Eight open bugs have no expected failure, WD1 has no test, and many new tests were not seen to fail first; each bug's file says so. The test of 48 lines paces its load, and [others are still loose](decisions/seeds.md#closing-the-gaps). The survey's comparison of verdicts with real runs is still ignored. See also [the last second reading](reviews/tests-changed-last.md), [the promises with no test](reviews/unplayed-promises.md), and [the failures under load](runs/failures-under-load.md).
 7. Review the limits that rest on a premise: Z6, Z10, Z15, Z20, and the rests of J7 and DA3.

@@ -935,3 +935,7 @@ They were read, and no mutation was tried.
 | the lab's consoles, which wait for a full ring | as strict: the wait counts against the deadline |
 | N18's four seeds, now assertions, with the same excuse. Another seed is the expected failure | stricter |
 | the recorder's new test of silences, rewritten with its rule | as exact, but one short silence alone is no longer played |
+
+## 2027-01-09: after the last fix
+
+The outside test's checker played c3359c72 in eight mixes of faults, for 30 s each, with about 650,000 sends. Six held. One flagged a host that denied a desk or a crane (P131, once). One flagged an epoch with no logged end, and three clean ends that hid messages (P25, P92). Those look like the rest of UA3, but were not traced.
