@@ -18,7 +18,7 @@ enum Command {
     Daemon(commands::Command),
     #[command(subcommand)]
     Survey(hawser_survey::commands::Survey),
-    Sim(trial::sim::Args),
+    Sim(hawser_sim::command::Args),
     Lab(Box<trial::lab::Args>),
     Bench(trial::bench::Args),
 }
@@ -28,7 +28,7 @@ fn main() -> ExitCode {
         Command::Demo(args) => trial::demo::run(args),
         Command::Daemon(command) => command.run(&Command::command()),
         Command::Survey(command) => command.run(),
-        Command::Sim(args) => trial::sim::run(args),
+        Command::Sim(args) => trial::sim(args),
         Command::Lab(args) => trial::lab::run(*args),
         Command::Bench(args) => trial::bench::run(args),
     })

@@ -11,6 +11,7 @@
 
 pub mod adversary;
 pub mod checker;
+pub mod command;
 pub mod histogram;
 pub mod link;
 pub mod overload;

@@ -7,15 +7,16 @@ use std::process::Command;
 use hawser_daemon::log::Line;
 
 use crate::fixture::Fixture;
+use crate::support::manual::Page;
 
-pub const README: &str = include_str!("../../../../README.md");
-pub const START: &str = include_str!("../../../../docs/start.md");
-const REFERENCE: &str = include_str!("../../../../docs/configuration.md");
-const LIBRARY: &str = include_str!("../../../../docs/library.md");
+pub const README: Page = Page("README.md");
+pub const START: Page = Page("docs/start.md");
+const REFERENCE: Page = Page("docs/configuration.md");
+const LIBRARY: Page = Page("docs/library.md");
 
 /// A page's fenced blocks in this language.
-pub fn blocks(page: &'static str, language: &str) -> Vec<&'static str> {
-    let fenced = page.split("```").skip(1).step_by(2);
+pub fn blocks(page: impl Into<&'static str>, language: &str) -> Vec<&'static str> {
+    let fenced = page.into().split("```").skip(1).step_by(2);
     fenced.filter_map(|block| block.strip_prefix(language)?.strip_prefix('\n')).collect()
 }
 
@@ -57,7 +58,7 @@ fn expect_costs(printed: &str) {
 
 #[test]
 fn the_references_json_lines_are_as_the_program_writes_them() {
-    let [lines] = blocks(include_str!("../../../../docs/log.md"), "json")[..] else {
+    let [lines] = blocks(Page("docs/log.md"), "json")[..] else {
         panic!("expected one block of JSON lines")
     };
     for line in lines.lines() {
@@ -87,16 +88,13 @@ fn the_library_pages_programs_are_the_examples_that_are_compiled() {
         include_str!("../../../../bindings/python/examples/echo.py"),
         include_str!("../../../../bindings/python/examples/two_way.py"),
     ];
-    assert_eq!(
-        blocks(include_str!("../../../../docs/python.md"), "python"),
-        python.map(without_heading)
-    );
+    assert_eq!(blocks(Page("docs/python.md"), "python"), python.map(without_heading));
 }
 
 #[test]
 fn the_files_that_the_architecture_names_are_there() {
     let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
-    let quoted = include_str!("../../../../docs/architecture.md").split('`').skip(1).step_by(2);
+    let quoted = Page("docs/architecture.md").split('`').skip(1).step_by(2);
     for file in quoted.filter(|text| text.ends_with(".rs")) {
         let folder = if file.starts_with("hawser") { "" } else { "hawser-proto/src/connection" };
         assert!(crates.join(folder).join(file).is_file(), "{file}");

@@ -13,8 +13,9 @@ use crate::docs::blocks;
 use crate::fixture::{Fixture, Service, output};
 use crate::fleet::settings;
 use crate::namespace::{rerun_in_namespaces, shell};
+use crate::support::manual::Page;
 
-const PAGE: &str = include_str!("../../../../docs/fleet.md");
+const PAGE: Page = Page("docs/fleet.md");
 const KESTREL: &str = include_str!("../../../../examples/kestrel.toml");
 const RUN: &str = "fleet inventory.toml --out out";
 const RELAYED: &str = "relays = [{ numbers = '1', address = '127.0.0.1:7100' }]";

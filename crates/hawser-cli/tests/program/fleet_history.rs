@@ -7,6 +7,7 @@ use std::process::Stdio;
 use hawser_proto::{PrivateKey, PublicKey};
 
 use crate::fixture::{Fixture, output};
+use crate::support::manual::Page;
 
 pub const RUN: &str = "fleet inventory.toml --out out";
 pub const INVENTORY: &str = "tokens_expire = '2100-01-01'
@@ -185,7 +186,7 @@ fn two_files_for_one_name_need_two_targets() {
 #[test]
 fn a_desk_whose_centre_is_left_with_no_crane_gets_no_file() {
     let fixture = Fixture::new();
-    let inventory = crate::docs::blocks(include_str!("../../../../docs/desks.md"), "toml").concat();
+    let inventory = crate::docs::blocks(Page("docs/desks.md"), "toml").concat();
     fixture.write("inventory.toml", &(inventory + "centres = ['south']\n"));
     fixture.edit(
         "inventory.toml",

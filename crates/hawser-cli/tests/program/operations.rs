@@ -15,8 +15,9 @@ use crate::fixture::Fixture;
 use crate::load::Load;
 use crate::namespace::{rerun_in_namespaces, run, within};
 use crate::package::packaging_shell;
+use crate::support::manual::Page;
 
-const PAGE: &str = include_str!("../../../../docs/operations.md");
+const PAGE: Page = Page("docs/operations.md");
 
 /// The test's own network routes between the hosts.
 const NETWORK: &str = "

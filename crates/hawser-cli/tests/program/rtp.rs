@@ -15,9 +15,10 @@ use crate::direct::{LONG, peer, sends, start_end, write_end};
 use crate::docs::blocks;
 use crate::fixture::{Fixture, Program, Service};
 use crate::namespace::{rerun_in_namespaces, run};
+use crate::support::manual::Page;
 use crate::test_network::{CONSOLE, CRANE};
 
-const PAGE: &str = include_str!("../../../../docs/cameras.md");
+const PAGE: Page = Page("docs/cameras.md");
 const RTP: &[u8] = b"\x80\x60\0\x01\0\0\0\0SSRCpicture";
 const SENDER_REPORT: &[u8] = b"\x80\xc8\0\x06SSRCtwenty bytes of time";
 const RECEIVER_REPORT: &[u8] = b"\x80\xc9\0\x01PLAY";

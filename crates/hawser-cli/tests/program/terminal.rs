@@ -11,8 +11,9 @@ use rustix::process::Signal;
 use crate::docs::blocks;
 use crate::fixture::{Fixture, Program};
 use crate::namespace::rerun_in_namespaces;
+use crate::support::manual::Page;
 
-const PAGE: &str = include_str!("../../../../docs/terminal.md");
+const PAGE: Page = Page("docs/terminal.md");
 
 #[test]
 fn the_terminal_switches_a_desk_and_leaves_nothing_behind() {

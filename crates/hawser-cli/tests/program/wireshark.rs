@@ -9,9 +9,10 @@ use hawser_testkit::eventually;
 use crate::fixture::{Fixture, output};
 use crate::lab_network::{LONG_DEADLINE, LabNetwork, readme};
 use crate::namespace::rerun_in_namespaces;
+use crate::support::manual::Page;
 
 const DISSECTOR: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/wireshark/hawser.lua");
-const GUIDE: &str = include_str!("../../../../docs/testing.md");
+const GUIDE: Page = Page("docs/testing.md");
 const CODING: &str = include_str!("../../../../docs/coding-vectors.txt");
 
 /// A line for each frame of the fixture's capture, of these fields.

@@ -66,7 +66,7 @@ fn receipts_replace_the_blind_repairs_on_a_short_lossy_hop_in_either_direction()
 #[test]
 fn a_clean_hop_has_no_receipts_and_a_long_one_only_those_that_measure_it() {
     let receipts = |setup| Second::on(&mut with_the_fibre_cut(setup), FIVE_G).receipts();
-    assert_eq!(receipts(Setup::edge(1, Hop::Far).losing(0.0)), []);
+    assert_eq!(receipts(Setup::edge(1, Hop::Far).losing(0.0)), [0_usize; 0]);
     let long = receipts(Setup::kestrel(1));
     assert!(
         (1..=15).contains(&long.len()) && long.iter().all(|&it| it == BARE_RECEIPT),
@@ -87,7 +87,7 @@ fn the_key_turns_them_off_and_so_do_the_yardstick_a_budget_and_a_relay_that_only
             let mut setup = Setup::edge(1, hop);
             change(&mut setup);
             let second = Second::on(&mut with_the_fibre_cut(setup), FIVE_G);
-            assert_eq!(second.receipts(), [], "change {index}, {hop:?} hop");
+            assert_eq!(second.receipts(), [0_usize; 0], "change {index}, {hop:?} hop");
         }
     }
 }

@@ -119,7 +119,7 @@ fn a_lone_crane_with_a_slow_radio_tries_one_other_relay_and_names_none() {
         let mut rig = with_a_bad_radio(on_radios(run.seed).streams(1, 200), SLOW).open();
         rig.run(20 * SECOND);
         assert!(relays_used(&rig, MAIN, OPENED).len() <= 2);
-        assert_eq!(named(&rig, CONSOLE), []);
+        assert_eq!(named(&rig, CONSOLE), [0_u16; 0]);
     });
 }
 
@@ -129,7 +129,7 @@ fn a_crane_with_a_lossy_radio_names_no_relay() {
         let mut rig = with_a_bad_radio(on_radios(run.seed), LOSSY).open();
         rig.cut_at_cranes(FIBRE, true);
         rig.run(12 * SECOND);
-        assert_eq!(named(&rig, CONSOLE), []);
+        assert_eq!(named(&rig, CONSOLE), [0_u16; 0]);
     });
 }
 

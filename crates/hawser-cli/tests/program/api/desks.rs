@@ -16,8 +16,9 @@ use crate::applications::Applications;
 use crate::background::Background;
 use crate::docs::blocks;
 use crate::fixture::{Fixture, Service};
+use crate::support::manual::Page;
 
-pub const GUIDE: &str = include_str!("../../../../../docs/desks.md");
+pub const GUIDE: Page = Page("docs/desks.md");
 pub const HOST: u16 = 9746;
 const API: &str = "
 [api]

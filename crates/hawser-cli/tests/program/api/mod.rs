@@ -22,8 +22,9 @@ use crate::docs::blocks;
 use crate::fixture::{Fixture, Program, Service, output};
 use crate::handover::{expect_named, guides_files};
 use crate::namespace::in_own_network;
+use crate::support::manual::Page;
 
-const GUIDE: &str = include_str!("../../../../../docs/api.md");
+const GUIDE: Page = Page("docs/api.md");
 /// The ports of the two consoles, and of a relay.
 const NORTH: u16 = 9743;
 const SOUTH: u16 = 9744;

@@ -7,6 +7,7 @@ pub mod fixture;
 pub mod lab_network;
 pub mod load;
 pub mod machine;
+pub mod manual;
 pub mod namespace;
 pub mod proxy;
 pub mod quickstart;

@@ -9,8 +9,9 @@ use hawser_daemon::monitor::{self, EndpointStatus, Target};
 use crate::fixture::output;
 use crate::load::Source;
 use crate::quickstart::Quickstart;
+use crate::support::manual::Page;
 
-const GUIDE: &str = include_str!("../../../../../docs/monitoring.md");
+const GUIDE: Page = Page("docs/monitoring.md");
 const MONITORING: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../monitoring");
 
 pub fn endpoint_status(target: &Target) -> EndpointStatus {

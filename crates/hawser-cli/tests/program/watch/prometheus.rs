@@ -28,7 +28,7 @@ fn every_alert_passes_its_test_and_has_a_runbook() {
     let alerts = after(&shipped("alerts.yml"), "- alert: Hawser");
     assert!(alerts.contains("DeadlineMissed"));
     assert_eq!(after(&shipped("alerts.test.yml"), "alertname: Hawser"), alerts);
-    assert_eq!(after(GUIDE, "### Hawser"), alerts);
+    assert_eq!(after(&GUIDE, "### Hawser"), alerts);
 }
 
 /// A rate needs two samples, and by default Prometheus takes one a minute.

@@ -4,10 +4,11 @@ use std::path::Path;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use hawser_proto::Policy;
-use hawser_sim::scenario::Options;
-use hawser_sim::scenario::{Overrides, Scenario};
+
+use crate::scenario::{Options, Overrides, Scenario};
 
 #[derive(clap::Args)]
+#[expect(missing_docs, reason = "clap would take it for the command's help")]
 #[group(skip)]
 pub struct Args {
     /// Print the report as one JSON object

@@ -4,10 +4,12 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use hawser_sim::report::{Page, Report};
-use hawser_sim::scenario::Scenario;
+
+use crate::report::{Page, Report};
+use crate::scenario::Scenario;
 
 #[derive(clap::Args)]
+#[expect(missing_docs, reason = "clap would take it for the command's help")]
 #[group(skip)]
 pub struct Args {
     /// Also write the report as one self-contained page, with charts
