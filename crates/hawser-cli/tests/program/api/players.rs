@@ -102,6 +102,22 @@ fn a_desk_that_has_lost_its_disk_and_its_memory_sends_from_the_same_port() {
         fs::remove_dir_all(it.port.0.path(DESK).with_extension("state")).unwrap();
     });
     assert_eq!(sender(&site), before);
+    site.terminal.desks[0].wait_for_stderr(&["restart any player", "127.0.0.1:7410"]);
+}
+
+/// Otherwise it decodes the new crane's differences onto the old crane's picture.
+#[test]
+fn a_player_sees_a_loss_at_a_change_of_crane() {
+    let Some(site) = Site::start() else { return };
+    let before = site.show(&rtp(96, 1, 1, b"SSRC")).0;
+    site.terminal.assign(3, "watch");
+    site.terminal.assign(1, "watch");
+    let mut after = before;
+    eventually("the numbers go on", || {
+        after = site.show(&rtp(96, 1, 1, b"SSRC")).0;
+        after != before
+    });
+    assert!(after.wrapping_sub(before) > 1, "{before} {after}");
 }
 
 #[test]

@@ -11,6 +11,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 
+use hawser::Direction;
 use hawser::config::{EndpointSettings, Switched};
 use hawser_io::open_boot_file;
 use parking_lot::Mutex;
@@ -72,6 +73,23 @@ pub(crate) struct SavedSources {
 impl SavedSources {
     /// It reads the disk, so a worker must not call it. A damaged file counts as none.
     pub fn open(settings: &EndpointSettings) -> io::Result<Self> {
+        let own = Self::read(settings)?;
+        let streams = settings.peers.iter().flat_map(|it| &it.streams);
+        let spliced = streams.filter(|it| {
+            it.direction == Direction::Receive && it.splices && it.rtcp_address().is_some()
+        });
+        let players = spliced.filter_map(|it| Some(it.gateway?.address));
+        let unknown = BTreeSet::from_iter(players.filter(|&it| own.of(it).sources.is_empty()));
+        for player in unknown {
+            errln!(
+                "warning: this desk has no saved RTP source for {player}, so restart any player \
+                 that has had pictures from it: one may keep the last crane's"
+            );
+        }
+        Ok(own)
+    }
+
+    fn read(settings: &EndpointSettings) -> io::Result<Self> {
         let mut hosts = settings.peers.iter().filter(|it| it.switched() == Some(Switched::Host));
         // One that the file names comes before the default.
         let named = hosts

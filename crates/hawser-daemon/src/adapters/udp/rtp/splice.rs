@@ -55,6 +55,9 @@ struct Source {
     saved_number: u16,
     /// The number that the translation has begun with.
     first_number: u16,
+    /// The number before that, while a player may still ask for it. The player never gets it, so it sees a loss, and
+    /// does not decode the new camera's differences onto the old one's picture.
+    gap: Option<u16>,
     /// The timestamp from which the clock's rate is measured.
     since: (u32, Time),
     clock_rate: u64,
@@ -85,15 +88,19 @@ impl Splice {
         self.sources.iter().filter(|it| it.is_taken).map(|it| it.translation).collect()
     }
 
-    /// Whether a packet must be left out, since another source of its payload type may still be running. A player would follow
-    /// its numbers, and take all later ones for old.
+    /// Whether a packet must be left out. It may be of another source of its payload type while the present one still
+    /// runs: a player would follow its numbers, and take all later ones for old. Or it may fill a translation's gap.
     pub fn is_foreign(&self, packet: &[u8], sent_at: Time) -> bool {
         let Some(own) = packet::position(packet) else { return false };
         self.index_of(own, packet[1] & 0x7f).map(|it| &self.sources[it]).is_some_and(|it| {
+            let sent_at = sent_at + self.ahead;
             it.is_taken
-                && it.translation.from != own.source
-                && it.used_types & 1 << (packet[1] & 0x7f) != 0
-                && !it.is_break(own, sent_at + self.ahead)
+                && if it.translation.from == own.source {
+                    it.gap == Some(it.translation.apply(own).number)
+                        && (sent_at - it.last.1 < RESTART_AFTER || !it.is_break(own, sent_at))
+                } else {
+                    it.used_types & 1 << (packet[1] & 0x7f) != 0 && !it.is_break(own, sent_at)
+                }
         })
     }
 
@@ -202,7 +209,7 @@ fn wall_ahead() -> TimeDelta {
 
 impl From<SavedSource> for Source {
     fn from(SavedSource { payload_types, position, unix_nanos, clock_rate }: SavedSource) -> Self {
-        let (translation, first_number, since, recent, is_taken) = Default::default();
+        let (translation, first_number, gap, since, recent, is_taken) = Default::default();
         let (last, saved_number) = ((position, Time::from_nanos(unix_nanos)), position.number);
         Self {
             payload_types,
@@ -211,6 +218,7 @@ impl From<SavedSource> for Source {
             last,
             saved_number,
             first_number,
+            gap,
             since,
             clock_rate,
             recent,
@@ -239,11 +247,11 @@ impl Source {
         if is_new {
             let step = ticks(silence, self.clock_rate);
             let next = Position {
-                number: last.number.wrapping_add(1),
+                number: last.number.wrapping_add(2),
                 time: last.time.wrapping_add(step.clamp(1, LONGEST_STEP) as u32),
                 ..last
             };
-            self.first_number = next.number;
+            (self.first_number, self.gap) = (next.number, Some(next.number.wrapping_sub(1)));
             (self.translation, self.since) =
                 (Translation::between(own, next), (next.time, sent_at));
         }
@@ -251,6 +259,7 @@ impl Source {
             && (1..MAX_DROPOUT).contains(&out.number.wrapping_sub(last.number).cast_signed())
         {
             self.last = (out, sent_at);
+            self.gap.take_if(|it| out.number.wrapping_sub(*it).cast_signed() >= MAX_DROPOUT);
             if self.recent.len() == MAX_DROPOUT as usize {
                 self.recent.pop_front();
             }
@@ -347,21 +356,21 @@ mod tests {
     }
 
     #[test]
-    fn another_crane_or_a_restarted_camera_goes_on_where_the_last_stopped() {
-        let splice = &mut after(&[b"AAAA"], 65_533);
+    fn another_crane_or_a_restarted_camera_goes_on_after_a_gap_of_one() {
+        let splice = &mut after(&[b"AAAA"], 65_532);
         assert_eq!(pass(splice, b"AAAA", 65_534, 0, 0), (*b"AAAA", 65_534, 0));
         assert_eq!(pass(splice, b"AAAA", 65_535, 96_500, 2_000), (*b"AAAA", 65_535, 96_500));
         splice.begin_epoch();
-        assert_eq!(pass(splice, b"BBBB", 70, u32::MAX, 2_010), (*b"AAAA", 0, 96_980));
+        assert_eq!(pass(splice, b"BBBB", 70, u32::MAX, 2_010), (*b"AAAA", 1, 96_980));
         let other = b"\x80\x60\0\0\0\0\0\0CCCC";
         let is_foreign = |ms: u64| splice.is_foreign(other, Time::from_nanos(ms * 1_000_000));
         assert_eq!([2_020, 2_210].map(is_foreign), [true, false]);
         assert_eq!(
             pass(splice, b"BBBB", 73, 19, 2_030),
-            (*b"AAAA", 3, 97_000),
+            (*b"AAAA", 4, 97_000),
             "a loss still shows"
         );
-        assert_eq!(pass(splice, b"CCCC", 9, 9, 3_030), (*b"AAAA", 4, 145_000));
+        assert_eq!(pass(splice, b"CCCC", 9, 9, 3_030), (*b"AAAA", 6, 145_000));
     }
 
     #[test]
@@ -376,17 +385,17 @@ mod tests {
             (20_001, 2 * TIME, 1_000),
         ] {
             let splice = &mut after(&[b"AAAA"], 6);
-            assert_eq!(pass(splice, b"BBBB", 20_000, TIME, 0), (*b"AAAA", 7, 0));
+            assert_eq!(pass(splice, b"BBBB", 20_000, TIME, 0), (*b"AAAA", 8, 0));
             let next = 90 * silence as u32;
-            assert_eq!(pass(splice, b"BBBB", number, time, silence), (*b"AAAA", 8, next));
+            assert_eq!(pass(splice, b"BBBB", number, time, silence), (*b"AAAA", 10, next));
             splice.begin_epoch();
-            assert_eq!(pass(splice, b"CCCC", 5, 5, silence + 1), (*b"AAAA", 9, next + 90));
+            assert_eq!(pass(splice, b"CCCC", 5, 5, silence + 1), (*b"AAAA", 12, next + 90));
         }
     }
 
     #[test]
     fn packets_and_pictures_that_are_out_of_order_keep_their_places() {
-        let splice = &mut after(&[b"AAAA"], 0);
+        let splice = &mut after(&[b"AAAA"], u16::MAX);
         for (number, time, ms) in
             [(1, 0, 0), (500, 9_000, 40), (499, 9_000, 41), (2, 0, 1), (501, 3_000, 80)]
         {
@@ -397,7 +406,7 @@ mod tests {
     #[test]
     fn a_cameras_second_source_does_not_take_the_place_of_its_video() {
         let splice = &mut after(&[b"AAAA", b"aaaa"], 6);
-        for (video, fec, number) in [(b"AAAA", b"aaaa", 7), (b"BBBB", b"bbbb", 8)] {
+        for (video, fec, number) in [(b"AAAA", b"aaaa", 8), (b"BBBB", b"bbbb", 10)] {
             splice.begin_epoch();
             let mut first = [&b"\x80\x61\0\0\0\0\0\0"[..], fec].concat();
             splice.pass(&mut first, Time::default());
@@ -470,7 +479,7 @@ mod tests {
 
     #[test]
     fn a_packet_that_is_sent_again_keeps_its_number_whether_it_was_lost_or_not() {
-        let splice = &mut after(&[b"AAAA"], 0);
+        let splice = &mut after(&[b"AAAA"], u16::MAX);
         let numbers = (1..1_000).filter(|&it| it != 700).chain([850, 851, 700, 1_000]);
         for (number, ms) in numbers.zip(0..) {
             let time = 90 * u32::from(number - 1);
@@ -480,13 +489,27 @@ mod tests {
 
     #[test]
     fn after_a_silence_a_packet_that_is_sent_again_is_told_from_a_restart_with_fixed_offsets() {
-        let splice = &mut after(&[b"AAAA"], 0);
+        let splice = &mut after(&[b"AAAA"], u16::MAX);
         let mut send = |number: u16, ms| {
             pass(splice, b"BBBB", number, u32::from(number - 1) / 20 * 45_000, ms).1
         };
         (1..=40).for_each(|number| _ = send(number, u64::from(number - 1) / 20 * 500));
         assert_eq!([25, 40, 7, 21].map(|number| send(number, 750)), [25, 40, 7, 21]);
-        assert_eq!([send(41, 1_000), send(1, 1_300), send(2, 1_300)], [41, 42, 43]);
+        assert_eq!([send(41, 1_000), send(1, 1_300), send(2, 1_300)], [41, 43, 44]);
+    }
+
+    #[test]
+    fn no_packet_that_is_late_or_sent_again_fills_the_gap_at_a_change() {
+        let splice = &mut after(&[b"AAAA"], 6);
+        let is_left_out = |splice: &Splice, number: u16| {
+            let packet = [b"\x80\x60", &number.to_be_bytes()[..], b"\0\0\0\0BBBB"].concat();
+            splice.is_foreign(&packet, Time::default())
+        };
+        for (count, number) in (500..=u16::MAX).chain(0..600).enumerate() {
+            assert!(!is_left_out(splice, number));
+            assert_eq!(pass(splice, b"BBBB", number, 0, 0).1, number.wrapping_sub(492));
+            assert_eq!(is_left_out(splice, 499), count < 2_999);
+        }
     }
 
     #[test]
@@ -495,9 +518,9 @@ mod tests {
             let (splice, ms) = (&mut after(&[b"AAAA"], 6), u64::from(missed / 2));
             pass(splice, b"BBBB", 0, 0, 0);
             let (_, number, _) = pass(splice, b"BBBB", missed as u16, 90 * ms as u32, ms);
-            assert!((8..3_007).contains(&number), "{missed}");
+            assert!((9..3_008).contains(&number), "{missed}");
             splice.begin_epoch();
-            assert_eq!(pass(splice, b"CCCC", 5, 5, ms + 1).1, number + 1);
+            assert_eq!(pass(splice, b"CCCC", 5, 5, ms + 1).1, number + 2);
         }
     }
 
