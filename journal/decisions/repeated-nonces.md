@@ -3,7 +3,7 @@
 [AEGIS in the SIV mode](cipher.md) has since taken the place of AES-GCM-SIV and GMAC, with the same property.
 
 **The problem.** A process that is restored from a snapshot, or cloned, repeats its packet numbers under the same keys. Under AES-GCM that reveals the XOR of two
-messages and allows forgery. Nothing in the restored memory shows that it is a copy. [O8](../bugs/open/O8-raced-first-initial-and-guessed-tags.md) had an expected failure for it.
+messages and allows forgery. Nothing in the restored memory shows that it is a copy. [O8](../bugs/limits/O8-raced-first-initial-and-guessed-tags.md) had an expected failure for it.
 
 ## The options
 

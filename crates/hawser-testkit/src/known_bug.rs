@@ -15,7 +15,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 #[track_caller]
 pub fn known_bug(bug: &str, words: &str, test: impl FnOnce()) {
     let Err(failure) = catch_unwind(AssertUnwindSafe(test)) else {
-        panic!("the test of {bug} passes now; remove `known_bug` and the README's known issue");
+        panic!("the test of {bug} passes now; remove `known_bug` and the known issue");
     };
     let message = message(&*failure);
     assert!(message.contains(words), "the test of {bug} fails for another reason: {message}");

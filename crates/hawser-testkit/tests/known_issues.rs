@@ -1,4 +1,4 @@
-//! The expected failures, the journal and the README name the same open bugs.
+//! Each expected failure has its file in the journal, and each limit its place in the manual.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -63,16 +63,6 @@ fn every_expected_failure_is_open_in_the_journal() {
     assert!(!tested.is_empty());
     let unrecorded = &tested - &unfixed().iter().flat_map(|file| ids_in(file)).collect();
     assert!(unrecorded.is_empty(), "`journal/bugs/open` has no file for {unrecorded:?}");
-}
-
-#[test]
-fn every_open_bug_is_a_known_issue_of_the_readme() {
-    let readme = read("README.md");
-    let listed = BTreeSet::from_iter(words(readme.split_once("## Known issues").unwrap().1));
-    for file in files(&Path::new(ROOT).join("journal/bugs/open")) {
-        let bug = words(file.file_name().unwrap().to_str().unwrap()).next().unwrap();
-        assert!(listed.contains(&bug), "the README lacks {bug}");
-    }
 }
 
 /// Another test checks that each link leads to a heading.

@@ -2,4 +2,4 @@
 
 Status: fixed
 
-It was mended together with [O2](../open/O2-two-way-ports-after-a-boot.md), which has the cause, the fix, the tests and the rerun of the first case.
+It was mended together with [O2](../limits/O2-two-way-ports-after-a-boot.md), which has the cause, the fix, the tests and the rerun of the first case.

@@ -1,6 +1,6 @@
 # LD4. A console's earlier release undoes its take whose answer was lost
 
-Status: fixed in part
+Status: fixed, but for [a limit](../limits/LD4-what-is-left-of-five-fixes.md)
 
 Found by a review of the leads of control (a model).
 

@@ -4,7 +4,7 @@ Status: fixed
 
 **Found by** the outside test of the last fixes of the clock and the gateways (a model).
 
-**How it shows.** At a plain first start, one entry has 25 new clients a second and another two. Only 12 of the second's 20 requests arrive. With `ip_local_port_range = 1024 65535`, none does. Both are regressions of [O2](../open/O2-two-way-ports-after-a-boot.md)'s fix, and were never released.
+**How it shows.** At a plain first start, one entry has 25 new clients a second and another two. Only 12 of the second's 20 requests arrive. With `ip_local_port_range = 1024 65535`, none does. Both are regressions of [O2](../limits/O2-two-way-ports-after-a-boot.md)'s fix, and were never released.
 
 **Cause.** The stand-in ports were one pool for whoever came first, and those in the kernel's range were skipped.
 

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** That fix is undone, since VH3 only stops a crane.
 
-**Cost.** [VH3](../open/VH3-queued-release-undoes-a-later-take.md) is open again.
+**Cost.** [VH3](../limits/VH3-queued-release-undoes-a-later-take.md) is open again.
 
 **Test.** The finder's script, by hand. The project has no test of it.

@@ -12,6 +12,6 @@ By reading, a route that shares one flow among links of different MTUs would mak
 One whole record that arrives starts the count again, so the chance losses of a radio rarely add up.
 
 **Cost.** Each try after such a time loses the long packets of three Acks. A hop that has healed splits its packets until the time is over.
-The end stays at its old port while the outsider passes most datagrams on, which is [O8](../open/O8-raced-first-initial-and-guessed-tags.md).
+The end stays at its old port while the outsider passes most datagrams on, which is [O8](../limits/O8-raced-first-initial-and-guessed-tags.md).
 
 **Tests.** `an_outsider_who_withholds_only_whole_symbols_costs_no_message` was an expected failure, and misses nothing now. `probes_that_pass_where_no_record_does_are_believed_ever_more_rarely_until_the_hop_heals` plays 1,000 s of it.

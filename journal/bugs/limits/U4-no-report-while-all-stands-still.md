@@ -1,6 +1,6 @@
 # U4. No loss is reported in time while every path, or the receiver, stands still
 
-Status: open
+Status: a limit
 
 **How it shows.** With all paths held for 225 ms, the receiver says `LinkDown` after 101 ms, and reports the first losses 4 ms after the hold ends. That fits the 12 late reports of the run with 400 cranes.
 

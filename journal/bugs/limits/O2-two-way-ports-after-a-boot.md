@@ -1,6 +1,6 @@
 # O2. A two-way reply reaches another client after a boot, or with no table of ports (with H10 and X6)
 
-Status: fixed for lost files; open for old ones, and for a reply that is minutes late
+Status: a limit
 
 **Proof.** A reply names its client only by an address and a port, and a host has finitely many. Once all have been used, a forwarder must use one again or refuse every new client for good, so no rest is long enough for every reply.
 And a process that has lost its files sees exactly what a first start sees. Either every first start serves nobody for two minutes, or this one may use an old port.
@@ -79,10 +79,4 @@ Each wait comes before the test's first time-out begins. `no_port_is_used_again_
 
 **Second reading** of that wait: it is as strict. It only adds the wait before the test starts. So no test shows the files of `init --two-way` in a boot's first two minutes.
 
-[The README](../../../README.md#known-issues) lists it.
-
-## What users still see
-
-| when | what happens | what to do |
-| --- | --- | --- |
-| A two-way reply is minutes late, or the forwarding end has lost both its state and its `/dev/shm` | The reply can reach another client | Let clients check that a reply is theirs |
+[The manual](../../../docs/limits.md#wrong-answers) lists it.

@@ -1,6 +1,6 @@
 # VH10. A Fast Open cookie from before the upgrade still carries an old write
 
-Status: open
+Status: a limit
 
 **Found by** the outside test of the fixes of control, tunnels and fleets (a model).
 
@@ -14,3 +14,7 @@ Status: open
 But a fresh client with `TCP_QUICKACK` off sent the same two packets, with the same flags and header lengths. To reset those would shut it out after each take, for the two minutes in which a SYN is repeated. That was not built.
 
 **Test.** `tests/open-bugs/run vh10` is expected to fail. Its client gets the cookie under `keep_tcp`.
+
+It also needs a server with Fast Open, which is not Linux's default.
+
+[The manual](../../../docs/limits.md#security) lists it.

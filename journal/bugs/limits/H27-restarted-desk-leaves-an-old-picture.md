@@ -1,6 +1,6 @@
 # H27. A desk that restarts can leave its player with an old picture
 
-Status: fixed in part
+Status: fixed, but for a limit that is not proved
 
 **How it showed.** A desk with `rtp = true` joins its cranes into one RTP source, because a browser behind MediaMTX ignored a new source in 32 of 32 changes.
 That state was only in memory. After a restart of the desk the source jumped, so a player kept its last picture, which could be another crane's.
@@ -20,6 +20,10 @@ A script gave real players such a source, with the numbers set back by eight amo
 | and first six packets of padding, which lead once round all numbers | 7 of 8 | 4 of 8 |
 | the same, with 150 ms between their pairs | 1 of 2 | 2 of 2 |
 
-**Still open.** ffmpeg drops every number that is behind, so in half of such cases it keeps the last crane's picture for up to 32,768 packets. The padding was not built, since it can stop GStreamer. Expected failure: `a_desk_that_has_lost_its_disk_and_its_memory_sends_no_number_that_is_behind`.
+**What is left.** ffmpeg drops every number that is behind, so in half of such cases it keeps the last crane's picture for up to 32,768 packets. The padding was not built, since it can stop GStreamer. Expected failure: `a_desk_that_has_lost_its_disk_and_its_memory_sends_no_number_that_is_behind`.
 
 Another attempt was to go on from the highest number in the player's RTCP report. But ffmpeg 5.1, reading an SDP file, sent no packet at all while it got 2,426 in 11 s.
+
+**The default.** Three fixes have failed, and the case needs a desk that loses disk and memory under a running ffmpeg. So a start with no saved source now logs that its players must be restarted. `a_desk_that_has_lost_its_disk_and_its_memory_sends_from_the_same_port` demands that line.
+
+[The manual](../../../docs/limits.md#wrong-answers) lists it.

@@ -1,6 +1,6 @@
 # T12. A two-way reply reaches a client of another endpoint on the host
 
-Status: fixed for endpoints that share `/dev/shm`; a limit for the others
+Status: a limit
 
 **Proof.** A reply names its client only by an address and a port. The kernel keeps a port from other processes only while a socket has it, and sockets close with their process. Two endpoints that share no file share
 only the kernel. So the one that lives on cannot tell a port that the other has just left from one that was never used. It must use such ports, or serve nobody.
@@ -53,4 +53,4 @@ With the bound, the first case again has 1,000 right and none wrong. The neighbo
 A release build from before T12 stalls for 33 to 39 ms, and lost 54 in one stop of six. The others were dev builds. By reading, most of it is the closing of 3,072 sockets in one turn. It is in the README's known issues.
 No test shows it: virtual time has no sockets, and on real processes the loss depends on the machine's load, so an expected failure would sometimes pass.
 
-[The README](../../../README.md#known-issues) lists it.
+[The manual](../../../docs/limits.md#wrong-answers) lists it.

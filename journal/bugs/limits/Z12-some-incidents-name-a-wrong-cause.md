@@ -1,6 +1,6 @@
 # Z12. Some incidents name a wrong cause
 
-Status: open
+Status: a limit
 
 **Found by** a review of the manual, the tests and the journal (a model).
 
@@ -19,4 +19,4 @@ To call all of these `unknown` would take the cause from every crash too, which 
 
 **Test.** `incidents::random`, which `scripts/test` runs alone, `stray_losses_do_not_join_two_outages_under_one_cause` and `a_full_peer_is_not_blamed_for_the_losses_of_a_surge`. `paths_that_a_flood_has_filled_are_not_called_slow` failed before its fix, and `a_restart_is_not_blamed_for_a_silence_in_which_no_relay_answered` was run only with it. `a_restart_is_not_blamed_for_an_outage_through_which_the_peer_was_heard` failed before its fix. `a_cut_that_hides_a_restart_is_not_blamed_on_it` is an expected failure.
 
-[The README](../../../README.md#known-issues) lists it.
+[The manual](../../../docs/limits.md#wrong-answers) lists it.

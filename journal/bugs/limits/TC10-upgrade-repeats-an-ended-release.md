@@ -1,6 +1,6 @@
 # TC10. After the way back, the next upgrade repeats a release that a take has ended
 
-Status: open; no safe fix was found
+Status: a limit
 
 Found by an outside test of upgrades, on real processes.
 
@@ -17,3 +17,5 @@ So the upgraded console and the crane find the same whether or not there was a t
 | begin a term whenever a console resumes with none | it loses the release where the old program only resumed, and does nothing for a release with no term |
 
 The crane stops, which is the safe one of the two errors. A take before the way back, or after the next upgrade, mends it. A confirmed release is not affected, since the take after it begins a term.
+
+[The manual](../../../docs/limits.md#commands-that-err-towards-a-stop) lists it.

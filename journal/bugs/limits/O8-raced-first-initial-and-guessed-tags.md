@@ -1,6 +1,6 @@
 # O8. A raced first Initial becomes the path, and guesses at a 64-bit tag are not limited
 
-Status: open in part. The guesses and the nonces are fixed. No end can tell a racer from a NAT, or know of a hidden restore
+Status: a limit
 
 ## The race
 
@@ -98,12 +98,4 @@ They show that no rule can *choose* the true address, or the true holder of a to
 | A relay sends to every address that has answered | a racer's drops, while the true address is among them | Any bound on the addresses can be filled, and with none the relay multiplies a stream for whoever copies one datagram |
 | The inventory pins each end's addresses | racers against ends with fixed addresses | a crane behind its carrier's NAT |
 
-[The README](../../../README.md#known-issues) lists it.
-
-## What users still see
-
-| when | what happens | what to do |
-| --- | --- | --- |
-| An attacker copies a path's first handshake packet, and the copy arrives first | It is on that path while it forwards nearly everything in time, as a NAT would. With eight addresses it can cut the path | Keep the paths on separate networks |
-| An attacker copies a path's packets while the real route loses over 20%, misses every deadline, or loses the answers to a renewal | It diverts that path, until it does as badly | Keep the paths on separate networks |
-| A token is stolen | The thief can cut that path until the token expires or is revoked | [Revoke it](../../../docs/fleet.md#a-stolen-crane) |
+[The manual](../../../docs/limits.md#security) lists it.
