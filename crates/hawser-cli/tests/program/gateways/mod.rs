@@ -6,6 +6,7 @@ mod groups;
 mod late_errors;
 mod receipts;
 mod replies;
+mod restarts;
 
 use std::collections::BTreeSet;
 use std::net::{SocketAddr, UdpSocket};
@@ -22,6 +23,7 @@ use crate::test_network::{CONSOLE, CRANE};
 type Kind = [&'static str; 2];
 const ONE_WAY: Kind = ["[[peer.send]]\ngateway", "[[peer.receive]]\ngateway"];
 const FRAMED: Kind = ["[[peer.send]]\ngateway", "[[peer.receive]]\nframed = true\ngateway"];
+const CHECKED: Kind = [ONE_WAY[0], "[[peer.receive]]\nframed = true\nchecked = true\ngateway"];
 const TWO_WAY: Kind = ["[[peer.two_way]]\nlisten", "[[peer.two_way]]\nforward_to"];
 
 /// Joins this host to the host `plc`, which has no address yet.

@@ -26,6 +26,7 @@
 //! | 8 target rate | bits per second | four bytes: 1 if it survives a cut; four bytes: millionths missed |
 //! | 9 controller | the console's number | 1 if a console is in control, otherwise 0 |
 //! | 10 checked | the first that is not | the sum of the values of the epoch's frames of kind 3 |
+//! | 11 lost after the end | the first | how many |
 
 use std::ops::Range;
 
@@ -52,6 +53,7 @@ const LINK_UP: u8 = 7;
 const TARGET_RATE: u8 = 8;
 const CONTROLLER: u8 = 9;
 const CHECKED: u8 = 10;
+const LOST_AFTER_END: u8 = 11;
 
 /// One datagram from a framed gateway.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -81,7 +83,7 @@ pub enum Body<'a> {
     Lost(Range<Seq>),
     /// These messages were handed over, but perhaps after their `valid_until`.
     Late(Range<Seq>),
-    /// Numbering starts from zero, and nothing of an earlier epoch follows.
+    /// Numbering starts from zero, and nothing of an earlier epoch follows but [`LostAfterEnd`](Self::LostAfterEnd).
     NewEpoch,
     /// The epoch is over.
     EpochEnded {
@@ -106,6 +108,9 @@ pub enum Body<'a> {
         /// The lengths of the epoch's `Late` ranges so far, added up. It shows if such a frame was dropped.
         named: u64,
     },
+    /// The frame's epoch has ended without these, its last messages. It may follow the start of a later epoch, and comes
+    /// only with `checked = true`.
+    LostAfterEnd(Range<Seq>),
 }
 
 /// Why a datagram is not a frame.
@@ -134,6 +139,7 @@ impl<'a> Frame<'a> {
             Body::Message { seq, valid_until, .. } => (MESSAGE, seq.0, valid_until.as_nanos()),
             Body::Lost(range) => (LOST, range.start.0, count(range)),
             Body::Late(range) => (LATE, range.start.0, count(range)),
+            Body::LostAfterEnd(range) => (LOST_AFTER_END, range.start.0, count(range)),
             Body::Checked { next, named } => (CHECKED, next.0, *named),
             Body::NewEpoch => (NEW_EPOCH, 0, 0),
             Body::EpochEnded { next, clean } => (EPOCH_ENDED, next.0, u64::from(*clean)),
@@ -176,6 +182,7 @@ impl<'a> Frame<'a> {
             MESSAGE => Body::Message { seq, valid_until: Time::from_nanos(value), payload },
             LOST => Body::Lost(range()?),
             LATE => Body::Late(range()?),
+            LOST_AFTER_END => Body::LostAfterEnd(range()?),
             CHECKED => Body::Checked { next: seq, named: value },
             NEW_EPOCH => Body::NewEpoch,
             EPOCH_ENDED => Body::EpochEnded { next: seq, clean: value != 0 },
@@ -207,6 +214,7 @@ impl Body<'static> {
                 (among.end.0 - among.start.0 == count).then(|| Self::Lost(among.clone()))?
             }
             StreamEvent::Checked { next, named } => Self::Checked { next, named },
+            StreamEvent::LostAfterEnd(_, ref range) => Self::LostAfterEnd(range.clone()),
             StreamEvent::Late(ref range) => Self::Late(range.clone()),
             StreamEvent::Connection(ConnectionEvent::NewEpoch(_)) => Self::NewEpoch,
             StreamEvent::Connection(ConnectionEvent::EpochEnded { next, clean, .. }) => {
@@ -223,7 +231,6 @@ impl Body<'static> {
                 | ConnectionEvent::TargetRate(_),
             )
             | StreamEvent::Unchecked(_)
-            | StreamEvent::LostAfterEnd(..)
             | StreamEvent::Shed { .. }
             | StreamEvent::Refused { .. }
             | StreamEvent::NamedController(..)
@@ -276,6 +283,7 @@ mod tests {
             }),
             Body::Controller(Console::new(3)),
             Body::Checked { next: Seq(20), named: 1 },
+            Body::LostAfterEnd(Seq(24)..Seq(27)),
         ];
         for (body, kind) in bodies.into_iter().zip(1..) {
             let bytes = bytes_of(body.clone());
@@ -294,7 +302,7 @@ mod tests {
         };
         assert_eq!(Frame::parse(&good[..HEADER_LEN - 1]), Err(BadFrame::Truncated));
         assert_eq!(with(0, 2), BadFrame::Version(2));
-        assert_eq!(with(1, 11), BadFrame::Kind(11));
+        assert_eq!(with(1, 12), BadFrame::Kind(12));
         assert_eq!(with(31, 2), BadFrame::Overflow);
     }
 }

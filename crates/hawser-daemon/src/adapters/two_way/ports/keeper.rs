@@ -1,10 +1,9 @@
 //! Keeps ports ready for new flows, so that no worker waits for a disk.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::{fs, io};
 
 use hawser::runtime::clock::entropy;
 use hawser_proto::Time;
@@ -12,9 +11,7 @@ use hawser_proto::Time;
 use super::record::{Found, Record, Records};
 use super::table::UNKNOWN_UNTIL;
 use super::{QUARANTINE, READY, Shared, TOP_UP_BELOW, stand_ins};
-
-/// Linux's default of `net.ipv4.ip_local_port_range`.
-const USUAL_PORTS: RangeInclusive<u16> = 32_768..=60_999;
+use crate::adapters::kernels_ports::KernelsPorts;
 
 pub struct Keeper {
     shared: Arc<Shared>,
@@ -38,7 +35,7 @@ impl Keeper {
     ) -> io::Result<Self> {
         let (records, own, others) = Records::open(state_directory);
         let (table, candidates, mut alarms) =
-            (&shared.table, KernelsPorts::read().for_flows(), Vec::new());
+            (&shared.table, for_flows(&KernelsPorts::read()), Vec::new());
         for found in others.iter().chain([&own]) {
             match found {
                 Found::Record(record) if record.table != table.id => {
@@ -179,36 +176,9 @@ fn shuffled(ports: impl Iterator<Item = u16>) -> io::Result<Vec<u16>> {
     Ok(ports)
 }
 
-/// The ports that the kernel hands out by itself.
-pub struct KernelsPorts {
-    range: RangeInclusive<u16>,
-    reserved: Vec<RangeInclusive<u16>>,
-}
-
-impl KernelsPorts {
-    pub fn read() -> Self {
-        let read =
-            |name| fs::read_to_string(format!("/proc/sys/net/ipv4/{name}")).unwrap_or_default();
-        // Such as "32768 60999", "40000-40100" or "40000".
-        let range = |text: &str| {
-            let ends =
-                || text.split([' ', '\t', '\n', '-']).filter_map(|it| it.parse::<u16>().ok());
-            Some(ends().min()?..=ends().max()?)
-        };
-        Self {
-            range: range(&read("ip_local_port_range")).unwrap_or(USUAL_PORTS),
-            reserved: read("ip_local_reserved_ports").split(',').filter_map(range).collect(),
-        }
-    }
-
-    pub fn is_reserved(&self, port: u16) -> bool {
-        self.reserved.iter().any(|range| range.contains(&port))
-    }
-
-    /// In order. The stand-in ports are left out, unless they are most of them.
-    pub fn for_flows(&self) -> Vec<u16> {
-        let all = Vec::from_iter(self.range.clone().filter(|&port| !self.is_reserved(port)));
-        let rest = Vec::from_iter(all.iter().copied().filter(|it| !stand_ins::PORTS.contains(it)));
-        if 2 * rest.len() >= all.len() { rest } else { all }
-    }
+/// In order. The stand-in ports are left out, unless they are most of them.
+pub fn for_flows(ports: &KernelsPorts) -> Vec<u16> {
+    let all = ports.all();
+    let rest = Vec::from_iter(all.iter().copied().filter(|it| !stand_ins::PORTS.contains(it)));
+    if 2 * rest.len() >= all.len() { rest } else { all }
 }

@@ -15,7 +15,8 @@ use std::time::Duration;
 use hawser_proto::{Time, TimeDelta};
 
 use super::QUARANTINE;
-use super::keeper::KernelsPorts;
+use super::keeper::for_flows;
+use crate::adapters::kernels_ports::KernelsPorts;
 
 pub const PORTS: Range<u16> = 61_000..65_500;
 /// A round takes six minutes: two of requests, two in which the socket stays open, and its quarantine.
@@ -39,7 +40,7 @@ pub struct StandInPorts {
 impl StandInPorts {
     pub fn new() -> Self {
         let kernels = KernelsPorts::read();
-        let usual = kernels.for_flows();
+        let usual = for_flows(&kernels);
         let barred = PORTS.filter(|it| kernels.is_reserved(*it) || usual.binary_search(it).is_ok());
         Self { barred: barred.collect(), entries: 1, taken: 0, claim: None, has_run_out: false }
     }
