@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** That fix is undone, since VH3 only stops a crane.
 
-**Cost.** [VH3](../limits/VH3-queued-release-undoes-a-later-take.md) is open again.
+**Cost.** [VH3](../limits/VH3-queued-release-undoes-a-later-take.md) is a limit.
 
-**Test.** The finder's script, by hand. The project has no test of it.
+**Test.** `a_take_with_no_date_that_has_waited_undoes_no_later_release`. It fails if a queued take counts as given when it connected.

@@ -258,3 +258,64 @@ fn a_list_that_cannot_be_read_is_not_skipped() {
         assert!(relay.reload().expect_err(script).contains(cause), "{script}");
     }
 }
+
+/// `respell NAME` makes `NAME-printable`, an authority with the same key and name, but another type of string.
+const RESPELL: &str = r"
+    printf '[req]\nstring_mask=default\ndistinguished_name=dn\n[dn]' >printable.cnf
+    respell() {
+        cp $1.key $1-printable.key
+        openssl req -x509 -config printable.cnf -key $1.key -subj /CN=$2 >$1-printable.crt
+    }
+";
+
+#[test]
+fn a_list_holds_for_the_key_that_signed_it_however_it_spells_the_name() {
+    let script = format!(
+        "{RESPELL} make middle ca basicConstraints=CA:TRUE $ec; make own middle $leaf $ec
+        cat middle.crt >>own.crt; respell ca port; respell middle middle
+        revoke ca-printable tos; mv ca-printable.crl of-tos
+        revoke ca-printable middle; revoke middle-printable own"
+    );
+    let Some((port, relay)) = start_with_lists(&script) else { return };
+    for (files, client) in [
+        ("ca.crt of-tos", "tos"),
+        ("ca.crt ca-printable.crl", "own"),
+        ("ca.crt middle.crt ca-printable.crl", "own"),
+        ("ca-printable.crt middle.crt ca-printable.crl", "own"),
+        ("middle.crt middle-printable.crl", "own"),
+    ] {
+        port.shell(&format!("cat {files} >clients.crt"));
+        relay.reload().expect(files);
+        port.0.refuses(&format!("status {}", as_client(client, RELAY)), &["Revoked"]);
+    }
+    port.shell("cat ca.crt middle.crt of-tos >clients.crt");
+    relay.reload().unwrap();
+    port.0.run(&format!("status {}", as_client("own", RELAY)));
+}
+
+#[test]
+fn a_list_that_an_authority_signs_with_a_second_key_holds() {
+    let script = "make port ca keyUsage=cRLSign $ec; revoke port tos";
+    let Some((port, relay)) = start_with_lists(script) else { return };
+    port.shell("cat ca.crt port.crt port.crl >clients.crt");
+    relay.reload().unwrap();
+    port.0.refuses(&format!("status {}", as_client("tos", RELAY)), &["Revoked"]);
+}
+
+#[test]
+fn a_list_that_fits_no_authority_is_refused_but_keeps_no_service_down() {
+    let script = format!(
+        "{RESPELL} make middle ca basicConstraints=CA:TRUE $ec; make own middle $leaf $ec
+        cat middle.crt >>own.crt; respell middle middle; revoke middle-printable own; revoke ca"
+    );
+    let Some((port, relay)) = start_with_lists(&script) else { return };
+    port.shell("cat ca.crt ca.crl middle-printable.crl >clients.crt");
+    let cause = "list 2 of revoked certificates fits no authority";
+    port.0.refuses("check relay.toml", &["api.client_ca", cause]);
+    assert!(relay.reload().unwrap_err().contains(cause));
+    drop(relay);
+    let relay = port.0.start("relay relay.toml");
+    relay.reload().unwrap();
+    port.0.refuses(&format!("status {}", as_client("own", RELAY)), &["Revoked"]);
+    port.0.run(&format!("status {}", as_client("tos", RELAY)));
+}

@@ -243,3 +243,64 @@ fn a_release_beats_an_earlier_assignment_whichever_comes_first() {
         assert_eq!(terminal.modes(), "- - -");
     }
 }
+
+const CRANE: &str = "/v1/cranes/crane-0007";
+
+/// Its client `stranger` may take and release, and the host has its crane.
+fn terminal_with_crane() -> Option<Terminal> {
+    let terminal = Terminal::start()?;
+    terminal.port.0.edit("fleet/centres/north/north-1.toml", "['watch']", "['take', 'release']");
+    terminal.host.reload().unwrap();
+    confirm(&terminal, &format!("take crane-0007 --pid {}", terminal.host.pid()));
+    Some(terminal)
+}
+
+fn post(terminal: &Terminal, port: u16, action: &str, body: &str) -> Program {
+    send(terminal.port.curl("stranger", port, &format!("{CRANE}/{action}")), "POST", body)
+}
+
+fn crane_state(terminal: &Terminal) -> serde_json::Value {
+    terminal.port.ask("tos", HOST, &format!("GET {CRANE}"), "").1["state"].take()
+}
+
+#[test]
+fn a_release_with_no_date_that_has_waited_leaves_a_later_take_alone() {
+    // The host counts only the second of these as a wait.
+    for gap in [100, 700].map(Duration::from_millis) {
+        let Some(terminal) = terminal_with_crane() else { return };
+        thread::sleep(Duration::from_millis(400));
+        let listed_at = terminal.port.ask("tos", HOST, "GET /v1/cranes", "").1["listed_at"].take();
+        let listed = Instant::now();
+        pause(&terminal.host);
+        let release = post(&terminal, HOST, "release", "");
+        eventually("the release waits", || queued_at(HOST) == 1);
+        thread::sleep(gap);
+        let date = listed_at.as_u64().unwrap() + listed.elapsed().as_nanos() as u64;
+        let take = post(&terminal, HOST, "take", &format!(r#"{{"listed_at": {date}}}"#));
+        eventually("the take waits", || queued_at(HOST) == 2);
+        terminal.host.signal(Signal::CONT);
+        let answers = [release, take].map(answer_to);
+        let is_own = crane_state(&terminal) == "own";
+        assert!(is_own || listed.elapsed() > SOON_ENOUGH, "{gap:?}: {answers:?}");
+    }
+}
+
+/// The take is held up as if its first SYN had been lost, so it lies behind the release in the host's queue.
+#[test]
+fn a_take_with_no_date_that_has_waited_undoes_no_later_release() {
+    let Some(terminal) = terminal_with_crane() else { return };
+    let detour = Detour(TcpListener::bind(("127.0.0.1", Detour::PORT)).unwrap());
+    thread::sleep(Duration::from_millis(400));
+    pause(&terminal.host);
+    let take = post(&terminal, Detour::PORT, "take", "");
+    eventually("the take is held up", || queued_at(Detour::PORT) == 1);
+    thread::sleep(Duration::from_millis(200));
+    let release = post(&terminal, HOST, "release", "");
+    eventually("the release waits", || queued_at(HOST) == 1);
+    thread::sleep(Duration::from_millis(400));
+    detour.open();
+    eventually("the take waits", || queued_at(HOST) == 2);
+    terminal.host.signal(Signal::CONT);
+    let answers = [take, release].map(answer_to);
+    assert_eq!(crane_state(&terminal), "released", "{answers:?}");
+}

@@ -13,7 +13,9 @@ use super::process::{self, Signals, Stop, warn, warn_of_relays_host};
 use super::{diagnose, last_run};
 use crate::log::Changes;
 use crate::log::{Event, Log, Logger, Output, trace};
-use crate::monitor::{Hooks, Monitor, check_api, check_follows_file_in_force, set_file_in_force};
+use crate::monitor::{
+    Hooks, Monitor, check_api_at_start, check_follows_file_in_force, set_file_in_force,
+};
 use crate::relay::Relay;
 
 /// How often a draining relay counts its connections.
@@ -34,7 +36,7 @@ pub fn run(Args { config }: Args) -> anyhow::Result<ExitCode> {
     let Signals { stops, reloads, ask_to_reload } = Signals::catch()?;
     let trace = trace::Filter::from_env()?;
     let settings = RelaySettings::load(&config)?;
-    check_api(&config, settings.api.as_ref())?;
+    check_api_at_start(&config, settings.api.as_ref())?;
     warn(&settings.warnings);
     warn_of_relays_host(&config, &settings);
     let lineage = settings.lineage.clone();

@@ -2,12 +2,15 @@
 //!
 //! webpki's own check of revocations would not do. It reads only the first list with an issuer's name, whatever key has
 //! signed that, and it never checks an authority that is in the file itself.
+//!
+//! A list holds for whatever its signer's key has issued. Names decide only where no key does, since one name has
+//! several encodings.
 
 use std::path::Path;
 use std::sync::Arc;
 
 use rustls::RootCertStore;
-use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, UnixTime};
 use webpki::{CertRevocationList, EndEntityCert, KeyUsage, OwnedCertRevocationList, VerifiedPath};
 
 use super::signed::{Certificate, algorithms, is_signed_by};
@@ -21,9 +24,12 @@ pub struct Authorities {
 }
 
 struct List {
+    whole: CertificateRevocationListDer<'static>,
     entries: CertRevocationList<'static>,
-    /// The key in the file that has signed it. With none, it holds for every authority of its issuer's name.
-    signer: Option<Vec<u8>>,
+    /// No authority in the file has signed it for itself alone, so it also holds for all of its issuer's name.
+    holds_by_name: bool,
+    /// Neither its signature nor its issuer's name leads to an authority in the file.
+    is_stray: bool,
 }
 
 impl Authorities {
@@ -42,10 +48,21 @@ impl Authorities {
                     "a list of revoked certificates in {name} cannot be used ({error}); {remedy}"
                 )
             })?;
-            let signer = all.iter().find(|it| is_signed_by(&list, it.key));
-            lists.push(List { entries: entries.into(), signer: signer.map(|it| it.key.to_vec()) });
+            lists.push(List::new(list, entries.into(), &all));
         }
         Ok(Self { roots, is_revoked: revoked_among(&all, &lists), lists })
+    }
+
+    /// Names a list that fits no authority in the file, unless the `old` file had such a list of the same issuer.
+    pub fn stray_list(&self, old: Option<&Self>) -> Option<String> {
+        let old = old.map_or(&[][..], |it| &it.lists);
+        let is_old = |new: &List| {
+            old.iter().any(|it| it.is_stray && it.entries.issuer() == new.entries.issuer())
+        };
+        let number = 1 + self.lists.iter().position(|it| it.is_stray && !is_old(it))?;
+        Some(format!(
+            "list {number} of revoked certificates fits no authority in the file, so it may revoke nobody; add the certificate of the authority that signed it"
+        ))
     }
 
     /// Succeeds if a chain with no revoked certificate leads from a client's `own` to an authority.
@@ -68,12 +85,30 @@ impl Authorities {
 
     fn has_revoked(&self, path: &VerifiedPath<'_>) -> bool {
         let mut roots = self.roots.roots.iter().zip(&self.is_revoked);
-        let mut chain = path.intermediate_certificates().chain([&**path.end_entity()]);
+        let chain = [&**path.end_entity()].into_iter().chain(path.intermediate_certificates());
+        let issuers = path.intermediate_certificates().map(|it| it.subject_public_key_info());
+        let mut chain = chain.zip(issuers.chain([webpki::spki_for_anchor(path.anchor())]));
         !roots.any(|(root, is_revoked)| root == path.anchor() && !is_revoked)
-            || chain.any(|it| {
+            || chain.any(|(it, issuer)| {
                 Certificate::parse(&it.der())
-                    .is_none_or(|it| is_listed(&it, &self.lists, |key| is_signed_by(it.whole, key)))
+                    .is_none_or(|it| is_listed(&it, &[&issuer], &self.lists))
             })
+    }
+}
+
+impl List {
+    fn new(
+        whole: CertificateRevocationListDer<'static>,
+        entries: CertRevocationList<'static>,
+        all: &[Certificate<'_>],
+    ) -> Self {
+        let signer = all.iter().find(|it| is_signed_by(&whole, it.key));
+        // An authority may certify a second key under its own name, and sign its lists with that.
+        let is_second_key =
+            |it: &Certificate<'_>| it.subject == it.issuer && !is_signed_by(it.whole, it.key);
+        let is_named = |it: &Certificate<'_>| [it.subject, it.issuer].contains(&entries.issuer());
+        let is_stray = signer.is_none() && !all.iter().any(is_named);
+        Self { holds_by_name: signer.is_none_or(is_second_key), is_stray, whole, entries }
     }
 }
 
@@ -89,16 +124,19 @@ pub fn roots(file: &Path, all: &[CertificateDer<'static>]) -> Result<Arc<RootCer
 
 /// An authority may have several certificates. Those that it has issued fall with the last of them.
 fn revoked_among(all: &[Certificate<'_>], lists: &[List]) -> Vec<bool> {
+    if lists.is_empty() {
+        return vec![false; all.len()];
+    }
     let issuers_of = |own: &Certificate<'_>| {
         let named = (0..all.len()).filter(|&it| all[it].subject == own.issuer);
         let proved =
-            Vec::from_iter(named.clone().filter(|&it| is_signed_by(own.whole, all[it].key)));
+            Vec::from_iter((0..all.len()).filter(|&it| is_signed_by(own.whole, all[it].key)));
         // Nothing else checks an authority's signature, so it may be of an unknown kind.
         if proved.is_empty() { named.collect() } else { proved }
     };
     let issuers = Vec::from_iter(all.iter().map(issuers_of));
     let mut is_revoked = Vec::from_iter(all.iter().zip(&issuers).map(|(own, issuers)| {
-        is_listed(own, lists, |key| issuers.iter().any(|&it| all[it].key == key))
+        is_listed(own, &Vec::from_iter(issuers.iter().map(|&it| all[it].key)), lists)
     }));
     while let Some(next) = (0..all.len()).find(|&it| {
         !is_revoked[it] && !issuers[it].is_empty() && issuers[it].iter().all(|&it| is_revoked[it])
@@ -108,14 +146,10 @@ fn revoked_among(all: &[Certificate<'_>], lists: &[List]) -> Vec<bool> {
     is_revoked
 }
 
-fn is_listed(
-    certificate: &Certificate<'_>,
-    lists: &[List],
-    is_issuer: impl Fn(&[u8]) -> bool,
-) -> bool {
-    lists.iter().any(|List { entries, signer }| {
-        entries.issuer() == certificate.issuer
-            && !matches!(entries.find_serial(certificate.serial), Ok(None))
-            && signer.as_deref().is_none_or(&is_issuer)
+fn is_listed(certificate: &Certificate<'_>, issuer_keys: &[&[u8]], lists: &[List]) -> bool {
+    lists.iter().any(|list| {
+        !matches!(list.entries.find_serial(certificate.serial), Ok(None))
+            && ((list.holds_by_name && list.entries.issuer() == certificate.issuer)
+                || issuer_keys.iter().any(|key| is_signed_by(&list.whole, key)))
     })
 }

@@ -60,6 +60,12 @@ impl Credentials {
         flaw(&self.certificate).map(|it| ConfigError::new("api.certificate", it))
     }
 
+    /// A list of revoked certificates that may revoke nobody, and whose issuer had no such list in the `old` ones.
+    pub(super) fn stray_list(&self, old: Option<&Self>) -> Option<ConfigError> {
+        let message = self.authorities.stray_list(old.map(|it| &it.authorities))?;
+        Some(ConfigError::new("api.client_ca", message))
+    }
+
     /// The first client that is named in a chain from a handshake. That may have been under earlier credentials.
     pub(super) fn client(&self, chain: &[CertificateDer<'_>]) -> Result<&ApiClient, String> {
         let (own, rest) = chain.split_first().ok_or("it has shown no certificate")?;
