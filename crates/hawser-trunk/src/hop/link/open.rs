@@ -1,24 +1,14 @@
-//! One side of one trunk: its keys, its packet numbers, its MTU, and the records that wait to be sealed.
+//! The receiving half of a link: it authenticates datagrams, and gives their records.
 
 use std::borrow::Cow;
-use std::net::{IpAddr, SocketAddr};
 
-use hawser_wire::crypto::{SHORT_TAG_LEN, Secret, TAG_LEN, Tagger};
-use hawser_wire::format::hop::{ClientKey, Cookie};
-use hawser_wire::format::trunk::{
-    self, Ack, OwnRecord, RecordHead, Records, TrunkDatagram, covered_towards_client,
-};
-use hawser_wire::format::{DatagramType, Header, wire_len};
-use hawser_wire::replay::{LossCounters, ReplayWindow};
-use hawser_wire::{DropReason, Outbox, Received, Time, TimeDelta, TokenClaims, Transmit};
+use hawser_wire::format::trunk::{OwnRecord, Records, TrunkDatagram, covered_towards_client};
+use hawser_wire::format::wire_len;
+use hawser_wire::replay::LossCounters;
+use hawser_wire::{DropReason, Received, Time, TimeDelta};
 
-use super::ecn::{EcnReceiver, EcnSender};
-use super::mtu::{ACK_INTERVAL, BASE_MTU, HopLimits, MtuDiscovery};
-use super::packing::Packer;
-use super::parts::Joiner;
-
-/// The replay window has this many words of 64 bits. A full trunk sends that many datagrams in 140 ms.
-const REPLAY_WORDS: usize = 128;
+use super::Link;
+use crate::hop::mtu::BASE_MTU;
 
 /// After so many wrong tags a trunk gets new keys, which bounds what a lucky guess could teach.
 const MANY_GUESSES: u32 = 1 << 20;
@@ -34,65 +24,6 @@ const CONFIRM_INTERVAL: TimeDelta = TimeDelta::from_millis(400);
 /// A server answers from another of its addresses once the client has reached only that for so long. A copied datagram
 /// therefore changes nothing in a trunk that works.
 const FOLLOW_AFTER: TimeDelta = TimeDelta::from_millis(500);
-
-/// What both sides know of a trunk when it is opened.
-pub struct Opening {
-    /// The result of the key exchange between the client's key and the pool's.
-    pub shared: Secret,
-    pub claims: TokenClaims,
-    pub client_key: ClientKey,
-    pub cookie: Cookie,
-    pub path: usize,
-}
-
-/// A relay finds it cold for each frame. So the fields that a send needs lie together, at its start.
-#[repr(C)]
-pub struct Link {
-    /// The other side's address. It never changes, so a copied datagram cannot redirect the trunk.
-    pub address: SocketAddr,
-    /// The local address that a client sent to. Replies must come from it, or its NAT drops them.
-    local_ip: Option<IpAddr>,
-    is_client: bool,
-    wrong_tags: u32,
-    /// The header of the datagrams that this side sends.
-    pub header: Header,
-    outgoing: Tagger,
-    packet_number: u64,
-    packer: Packer,
-    /// When the other side was last heard. This is the link's only clock, so nothing is probed in a silence.
-    heard: Time,
-    /// Those of the last connection that has sent a record since the last seal.
-    limits: Option<HopLimits>,
-    /// Whether the next datagram [is confirmed](Transmit::is_confirmed), and from when an Ack may bring that about.
-    confirmation: (bool, Time),
-    pub ecn: EcnSender,
-    pub discovery: MtuDiscovery,
-    /// The bytes on the wire of its probes and Acks, since somebody last took this to count them against a rate.
-    pub own_bytes: usize,
-    unacked: Unacked,
-    /// When a datagram last came to `local_ip`.
-    called_at: Time,
-    marks: EcnReceiver,
-    incoming: Tagger,
-    replay_window: ReplayWindow<REPLAY_WORDS>,
-    joiner: Joiner,
-    /// Time at which the cookie was issued, on the server's clock. It identifies the trunk.
-    pub issued: Time,
-    /// Ties the proof in an Attach to this trunk.
-    binding: Secret,
-}
-
-/// What has arrived since the last Ack.
-#[derive(Default)]
-struct Unacked {
-    longest: usize,
-    has_seen_ecn: bool,
-    /// A datagram was long, showed a gap, or was a test of ECN. Short ones with no loss say nothing new.
-    is_news: bool,
-    ack_at: Time,
-    /// A datagram was lost, or a probe has come.
-    is_awaited: bool,
-}
 
 /// The records of an authentic datagram, after those whose last part it has brought.
 pub struct Content<'a> {
@@ -122,159 +53,6 @@ pub struct Opened<'a> {
 }
 
 impl Link {
-    pub fn of_client(opening: &Opening, server: SocketAddr) -> Self {
-        Self::new(opening, true, server, None)
-    }
-
-    pub fn of_server(opening: &Opening, client: SocketAddr, local_ip: Option<IpAddr>) -> Self {
-        Self::new(opening, false, client, local_ip)
-    }
-
-    /// The client chose its key and the server chose the cookie, so an attacker cannot make either side
-    /// use the same keys twice.
-    fn new(
-        opening: &Opening,
-        is_client: bool,
-        address: SocketAddr,
-        local_ip: Option<IpAddr>,
-    ) -> Self {
-        let Opening { shared, claims, client_key, cookie, path } = opening;
-        let secret = shared.derive("trunk", &[&claims.bytes(), client_key, &cookie.mac]);
-        let tagger = |towards| Tagger::new(&secret.derive("key", &[&[towards as u8]]));
-        let towards = if is_client { claims.role.peer() } else { claims.role };
-        let (kind, connection) = (DatagramType::Trunk, claims.connection);
-        Self {
-            issued: cookie.issued,
-            address,
-            local_ip,
-            header: Header { kind, towards, path: *path, connection },
-            is_client,
-            binding: secret.derive("binding", &[]),
-            outgoing: tagger(towards),
-            packet_number: 0,
-            incoming: tagger(towards.peer()),
-            replay_window: ReplayWindow::new(0),
-            wrong_tags: 0,
-            packer: Packer::default(),
-            joiner: Joiner::default(),
-            heard: if is_client { Time::default() } else { cookie.issued },
-            discovery: MtuDiscovery::default(),
-            limits: None,
-            ecn: EcnSender::default(),
-            marks: EcnReceiver::default(),
-            called_at: cookie.issued,
-            unacked: Unacked::default(),
-            confirmation: Default::default(),
-            own_bytes: 0,
-        }
-    }
-
-    /// Proves that the holder of a token wants its connection in this trunk.
-    pub fn attach_proof(
-        &self,
-        token_key: &Secret,
-        claims: TokenClaims,
-        instance: u64,
-    ) -> [u8; TAG_LEN] {
-        token_key.mac("attach", &[self.binding.bytes(), &claims.bytes(), &instance.to_be_bytes()])
-    }
-
-    /// Adds a record whose body `write` appends, for a connection with these `limits`. Returns its
-    /// [counted size](trunk::counted_size) or that of all its parts, or zero if the body is empty and so is not sent.
-    ///
-    /// The record lies in `outbox`, which must not be cleared before [`seal`](Self::seal) is called.
-    #[inline(always)]
-    pub fn send(
-        &mut self,
-        head: RecordHead,
-        limits: HopLimits,
-        outbox: &mut Outbox,
-        write: impl FnOnce(&mut Vec<u8>),
-    ) -> usize {
-        let overhead = wire_len(self.address, trunk::HEAD_LEN + SHORT_TAG_LEN);
-        let room = self.discovery.mtu().min(limits.mtu.into()).max(BASE_MTU) - overhead;
-        let len = self.packer.push(head, room, outbox, write);
-        if len == 0 {
-            return 0;
-        }
-        self.limits = Some(limits);
-        let size = trunk::counted_size(self.address, len);
-        let Some(spare) = room.checked_sub(RecordHead::LEN + len) else {
-            self.discovery.handle_split();
-            let (count, len) = self.packer.split(room, outbox);
-            return count * (overhead + len);
-        };
-        // With a symbol it would lengthen one datagram of a run, and be lost in the same black holes.
-        let Unacked { longest, has_seen_ecn, is_news, ack_at, .. } = self.unacked;
-        if !head.kind.has_symbols() && is_news && self.heard >= ack_at && spare >= Ack::LEN {
-            let newest = self.counters().next - 1;
-            let has_seen_ecn = self.marks.confirms(self.heard, self.counters()) && has_seen_ecn;
-            self.packer.attach(Ack { newest, longest: longest as u16, has_seen_ecn }, outbox);
-            self.unacked = Unacked { ack_at: self.heard + ACK_INTERVAL, ..Unacked::default() };
-            self.own_bytes += Ack::LEN;
-        }
-        size
-    }
-
-    pub fn has_unsealed_records(&self) -> bool {
-        !self.packer.is_empty()
-    }
-
-    /// Whether the other side needs an Ack to find its MTU. One goes only with a control packet or a hop's own record.
-    pub fn owes_ack(&self) -> bool {
-        self.unacked.is_awaited
-    }
-
-    /// Makes datagrams of the records, and adds a probe if one is due. The trunk `is_shared` if it carries several
-    /// connections.
-    pub fn seal(&mut self, socket: usize, is_shared: bool, outbox: &mut Outbox) {
-        // The longest datagram, and its number. The search for the MTU learns nothing from the others.
-        let (mut longest, mut number) = ((0, 0), self.packet_number);
-        let mut head = TrunkDatagram::head(self.header, 0);
-        let mut seal =
-            |datagram: &mut [u8], range, has_symbols: Option<bool>, scratch: &mut Vec<u8>| {
-                let (tagged, tag) = datagram.split_at_mut(datagram.len() - SHORT_TAG_LEN);
-                head[Header::LEN..]
-                    .copy_from_slice(&self.packet_number.to_be_bytes()[Header::LEN..]);
-                tagged[..head.len()].copy_from_slice(&head);
-                let covered =
-                    if self.is_client { tagged } else { covered_towards_client(tagged, scratch) };
-                tag.copy_from_slice(&self.outgoing.short_tag(self.packet_number, covered));
-                // A probe is never ECN-capable, so its loss has only one meaning.
-                let ecn_capable = has_symbols
-                    .is_some_and(|it| self.ecn.marks(self.heard, self.packet_number, it));
-                let is_confirmed = std::mem::take(&mut self.confirmation.0);
-                self.packet_number += 1;
-                Transmit {
-                    ecn_capable,
-                    is_confirmed,
-                    ..Transmit::new(socket, self.address, self.local_ip, range)
-                }
-            };
-        let mut packed = 0;
-        self.packer.pack(is_shared, outbox, |datagram, range, has_symbols, scratch| {
-            packed += datagram.len();
-            if datagram.len() > longest.0 {
-                longest = (datagram.len(), number);
-            }
-            number += 1;
-            seal(datagram, range, Some(has_symbols), scratch)
-        });
-        let Outbox { bytes, transmits, scratch, .. } = outbox;
-        let headers = wire_len(self.address, 0);
-        self.discovery.handle_sent(self.heard, longest.1, headers + longest.0);
-        let limits =
-            self.limits.take().filter(|&it| !self.discovery.is_crowded(self.heard, packed, it));
-        let probe = limits.and_then(|it| self.discovery.poll_probe(self.heard, number, it));
-        if let Some(size) = probe {
-            let range = bytes.len()..bytes.len() + size - headers;
-            bytes.extend([0; trunk::HEAD_LEN]);
-            self.packer.pad(bytes, range.end);
-            transmits.push(seal(&mut bytes[range.clone()], range, None, scratch));
-            self.own_bytes += size;
-        }
-    }
-
     #[inline]
     pub fn open<'a>(
         &mut self,
@@ -373,10 +151,17 @@ impl Link {
 
 #[cfg(test)]
 mod tests {
+    use std::net::IpAddr;
+
+    use hawser_wire::crypto::Secret;
     use hawser_wire::format::Kind;
-    use hawser_wire::{ConnectionId, Console, Rate, Role};
+    use hawser_wire::format::hop::Cookie;
+    use hawser_wire::format::trunk::{self, Ack, RecordHead};
+    use hawser_wire::{ConnectionId, Console, Outbox, Rate, Role, TokenClaims};
 
     use super::*;
+    use crate::hop::link::Opening;
+    use crate::hop::mtu::HopLimits;
 
     const CLIENT: ([u8; 4], u16) = ([192, 0, 2, 1], 1);
 

@@ -1,0 +1,107 @@
+//! The sending half of a link: records go in, and tagged datagrams come out.
+
+use hawser_wire::crypto::SHORT_TAG_LEN;
+use hawser_wire::format::trunk::{self, Ack, RecordHead, TrunkDatagram, covered_towards_client};
+use hawser_wire::format::{Header, wire_len};
+use hawser_wire::{Outbox, Transmit};
+
+use super::{Link, Unacked};
+use crate::hop::mtu::{ACK_INTERVAL, BASE_MTU, HopLimits};
+
+impl Link {
+    /// Adds a record whose body `write` appends, for a connection with these `limits`. Returns its
+    /// [counted size](trunk::counted_size) or that of all its parts, or zero if the body is empty and so is not sent.
+    ///
+    /// The record lies in `outbox`, which must not be cleared before [`seal`](Self::seal) is called.
+    #[inline(always)]
+    pub fn send(
+        &mut self,
+        head: RecordHead,
+        limits: HopLimits,
+        outbox: &mut Outbox,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> usize {
+        let overhead = wire_len(self.address, trunk::HEAD_LEN + SHORT_TAG_LEN);
+        let room = self.discovery.mtu().min(limits.mtu.into()).max(BASE_MTU) - overhead;
+        let len = self.packer.push(head, room, outbox, write);
+        if len == 0 {
+            return 0;
+        }
+        self.limits = Some(limits);
+        let size = trunk::counted_size(self.address, len);
+        let Some(spare) = room.checked_sub(RecordHead::LEN + len) else {
+            self.discovery.handle_split();
+            let (count, len) = self.packer.split(room, outbox);
+            return count * (overhead + len);
+        };
+        // With a symbol it would lengthen one datagram of a run, and be lost in the same black holes.
+        let Unacked { longest, has_seen_ecn, is_news, ack_at, .. } = self.unacked;
+        if !head.kind.has_symbols() && is_news && self.heard >= ack_at && spare >= Ack::LEN {
+            let newest = self.counters().next - 1;
+            let has_seen_ecn = self.marks.confirms(self.heard, self.counters()) && has_seen_ecn;
+            self.packer.attach(Ack { newest, longest: longest as u16, has_seen_ecn }, outbox);
+            self.unacked = Unacked { ack_at: self.heard + ACK_INTERVAL, ..Unacked::default() };
+            self.own_bytes += Ack::LEN;
+        }
+        size
+    }
+
+    pub fn has_unsealed_records(&self) -> bool {
+        !self.packer.is_empty()
+    }
+
+    /// Whether the other side needs an Ack to find its MTU. One goes only with a control packet or a hop's own record.
+    pub fn owes_ack(&self) -> bool {
+        self.unacked.is_awaited
+    }
+
+    /// Makes datagrams of the records, and adds a probe if one is due. The trunk `is_shared` if it carries several
+    /// connections.
+    pub fn seal(&mut self, socket: usize, is_shared: bool, outbox: &mut Outbox) {
+        // The longest datagram, and its number. The search for the MTU learns nothing from the others.
+        let (mut longest, mut number) = ((0, 0), self.packet_number);
+        let mut head = TrunkDatagram::head(self.header, 0);
+        let mut seal =
+            |datagram: &mut [u8], range, has_symbols: Option<bool>, scratch: &mut Vec<u8>| {
+                let (tagged, tag) = datagram.split_at_mut(datagram.len() - SHORT_TAG_LEN);
+                head[Header::LEN..]
+                    .copy_from_slice(&self.packet_number.to_be_bytes()[Header::LEN..]);
+                tagged[..head.len()].copy_from_slice(&head);
+                let covered =
+                    if self.is_client { tagged } else { covered_towards_client(tagged, scratch) };
+                tag.copy_from_slice(&self.outgoing.short_tag(self.packet_number, covered));
+                // A probe is never ECN-capable, so its loss has only one meaning.
+                let ecn_capable = has_symbols
+                    .is_some_and(|it| self.ecn.marks(self.heard, self.packet_number, it));
+                let is_confirmed = std::mem::take(&mut self.confirmation.0);
+                self.packet_number += 1;
+                Transmit {
+                    ecn_capable,
+                    is_confirmed,
+                    ..Transmit::new(socket, self.address, self.local_ip, range)
+                }
+            };
+        let mut packed = 0;
+        self.packer.pack(is_shared, outbox, |datagram, range, has_symbols, scratch| {
+            packed += datagram.len();
+            if datagram.len() > longest.0 {
+                longest = (datagram.len(), number);
+            }
+            number += 1;
+            seal(datagram, range, Some(has_symbols), scratch)
+        });
+        let Outbox { bytes, transmits, scratch, .. } = outbox;
+        let headers = wire_len(self.address, 0);
+        self.discovery.handle_sent(self.heard, longest.1, headers + longest.0);
+        let limits =
+            self.limits.take().filter(|&it| !self.discovery.is_crowded(self.heard, packed, it));
+        let probe = limits.and_then(|it| self.discovery.poll_probe(self.heard, number, it));
+        if let Some(size) = probe {
+            let range = bytes.len()..bytes.len() + size - headers;
+            bytes.extend([0; trunk::HEAD_LEN]);
+            self.packer.pad(bytes, range.end);
+            transmits.push(seal(&mut bytes[range.clone()], range, None, scratch));
+            self.own_bytes += size;
+        }
+    }
+}
