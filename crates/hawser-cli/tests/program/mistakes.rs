@@ -237,3 +237,15 @@ fn a_linked_reload_reads_the_same_file_after_a_change_of_directory() {
     endpoint.reload().unwrap();
     assert_eq!(endpoint.peers()[0].name(), "meant");
 }
+
+#[test]
+fn a_relays_file_that_lacks_its_keys_is_not_taken_for_an_endpoints() {
+    let fixture = crate::fixture::Fixture::new();
+    for text in ["", "# To be filled in.\n", "threads = 2\n"] {
+        fixture.write("relay.toml", text);
+        fixture.refuses("relay relay.toml", &["relay.toml", "`listen`"]);
+        fixture.refuses("check relay.toml", &["relay.toml", "`listen`", "[[peer]]"]);
+    }
+    fixture.write("relay.toml", "max_connections = 9\n");
+    fixture.refuses("check relay.toml", &["missing", "`listen`"]);
+}

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::os::unix::net::UnixDatagram;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::process::Command;
 use std::time::Duration;
 
@@ -48,7 +49,11 @@ impl Supervisor {
         network.add_connection(1);
         network.write_ends();
         network.write_relay("a", "127.0.0.1:0", &[0]);
-        let socket = UnixDatagram::bind(network.fixture.path("notify")).unwrap();
+        let address = match &environment {
+            Some(("NOTIFY_SOCKET", name)) => SocketAddr::from_abstract_name(&name[1..]),
+            _ => SocketAddr::from_pathname(network.fixture.path("notify")),
+        };
+        let socket = UnixDatagram::bind_addr(&address.unwrap()).unwrap();
         let mut command = network.fixture.command(&format!("{kind} {file}"));
         command.env("NOTIFY_SOCKET", network.fixture.path("notify"));
         command.envs(environment);
@@ -93,6 +98,15 @@ impl Supervisor {
         let named = threads
             .find(|it| fs::read_to_string(it.join("comm")).is_ok_and(|it| it.trim() == name));
         Some(Pid::from_raw(named?.file_name().unwrap().to_str().unwrap().parse().unwrap()))
+    }
+}
+
+#[test]
+fn a_supervisor_may_listen_under_an_abstract_name() {
+    for (kind, file, _) in KINDS {
+        let name = format!("@hawser-test-notify-{}-{kind}", std::process::id());
+        let (_network, systemd) = Supervisor::start_in(kind, file, Some(("NOTIFY_SOCKET", name)));
+        assert_eq!(systemd.notification(), "READY=1\nSTATUS=running\n");
     }
 }
 

@@ -95,9 +95,12 @@ pub enum Settings {
 impl Settings {
     /// Reads and resolves a file of either kind.
     pub fn load(file: impl AsRef<Path>) -> Result<Self, ConfigError> {
-        let file = file.as_ref();
-        let mut settings =
-            Self::parse(&read(file)?, &System::beside(file)).map_err(|e| e.in_file(file))?;
+        Self::load_as(file.as_ref(), is_a_relays)
+    }
+
+    fn load_as(file: &Path, is_a_relays: fn(&Document<'_>) -> bool) -> Result<Self, ConfigError> {
+        let parsed = Self::parse_as(&read(file)?, &System::beside(file), is_a_relays);
+        let mut settings = parsed.map_err(|e| e.in_file(file))?;
         let (Self::Endpoint(EndpointSettings { warnings, .. })
         | Self::Relay(RelaySettings { warnings, .. })) = &mut settings;
         *warnings = warnings.drain(..).map(|warning| warning.in_file(file)).collect();
@@ -106,13 +109,27 @@ impl Settings {
 
     /// Resolves text of either kind. With [`Isolated`] it touches neither disk nor network.
     pub fn parse(text: &str, host: &impl Host) -> Result<Self, ConfigError> {
+        Self::parse_as(text, host, is_a_relays)
+    }
+
+    fn parse_as(
+        text: &str,
+        host: &impl Host,
+        is_a_relays: fn(&Document<'_>) -> bool,
+    ) -> Result<Self, ConfigError> {
         let document = parse_document(text)?;
         let (file_hash, lineage) = (Some(FileHash::of(text)), Lineage::of(text));
         if is_a_relays(&document) {
             let settings = deserialize::<RelayFile>(&document)?.resolve(host)?;
             Ok(Self::Relay(RelaySettings { file_hash, lineage, ..settings }))
         } else {
-            let settings = endpoint_file(&document)?.resolve(host)?;
+            let file = endpoint_file(&document)?;
+            if !is_an_endpoints(&document) {
+                let message = "it has neither `listen`, as a relay's file has, nor a [[peer]] table, as an \
+                               endpoint's has; `hawser init` writes both kinds";
+                return Err(ConfigError::new("", message));
+            }
+            let settings = file.resolve(host)?;
             Ok(Self::Endpoint(EndpointSettings { file_hash, lineage, ..settings }))
         }
     }
@@ -128,7 +145,7 @@ impl EndpointSettings {
 impl RelaySettings {
     /// Reads and resolves a relay's file.
     pub fn load(file: impl AsRef<Path>) -> Result<Self, ConfigError> {
-        match Settings::load(&file)? {
+        match Settings::load_as(file.as_ref(), |it| !is_an_endpoints(it) && !it.has("centre"))? {
             Settings::Relay(settings) => Ok(settings),
             Settings::Endpoint(_) => Err(ConfigError::new(
                 "",
@@ -163,7 +180,13 @@ pub fn to_toml(file: &impl Serialize) -> Result<String, ConfigError> {
 }
 
 fn is_a_relays(document: &Document<'_>) -> bool {
-    !document.has("peer") && (document.has("listen") || document.has("secrets"))
+    let keys = ["listen", "secrets", "revoked", "max_connections", "max_rate", "recode"];
+    !document.has("peer") && keys.iter().any(|key| document.has(key))
+}
+
+/// A file that has only the keys of both kinds, or none, is neither a relay's nor an endpoint's.
+fn is_an_endpoints(document: &Document<'_>) -> bool {
+    !is_a_relays(document) && ["peer", "key", "pool", "tunnel"].iter().any(|key| document.has(key))
 }
 
 fn endpoint_file(document: &Document<'_>) -> Result<EndpointFile, ConfigError> {

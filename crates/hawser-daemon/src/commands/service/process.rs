@@ -1,5 +1,7 @@
 //! What every service process needs: signals, notifications to systemd, and standard error.
 
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::Path;
 use std::process::ExitCode;
 use std::sync::mpsc;
@@ -135,5 +137,12 @@ pub fn warn_of_relays_host(file: &Path, settings: &RelaySettings) {
 
 /// Does nothing unless systemd is listening. If it misses something, its own time-outs handle that.
 pub(super) fn notify(states: &[NotifyState<'_>]) {
-    sd_notify::notify(states).ok();
+    let Some(name) = std::env::var_os("NOTIFY_SOCKET") else { return };
+    // `sd_notify::notify` takes an abstract name for a path.
+    let address = match name.as_encoded_bytes() {
+        [b'@', name @ ..] => SocketAddr::from_abstract_name(name),
+        _ => SocketAddr::from_pathname(name),
+    };
+    let text = String::from_iter(states.iter().map(|state| format!("{state}\n")));
+    address.and_then(|to| UnixDatagram::unbound()?.send_to_addr(text.as_bytes(), &to)).ok();
 }

@@ -11,7 +11,7 @@ mod takeovers;
 mod unlisted;
 
 use hawser_proto::testing::{HopPayload, TestHops};
-use hawser_proto::{ConnectionEvent, HandoverError, Outbox, TimeDelta};
+use hawser_proto::{ConnectionEvent, DropReason, HandoverError, Outbox, TimeDelta};
 
 use self::port::{Port, VIDEO};
 use crate::rig::*;
@@ -50,6 +50,19 @@ fn the_first_console_takes_control_and_the_standbys_disturb_nothing() {
             stats.standing_by && stats.paths.iter().all(|path| path.obstacle.is_none()),
             "{stats:?}"
         );
+    }
+}
+
+/// A standby calls through several relays of a pool, and a take repeats itself within one answer's interval.
+#[test]
+fn sound_consoles_are_never_over_the_cranes_rate() {
+    for via in VIAS {
+        let mut port = Port::open(lossless(1).all_via(via), 3, Some(500 * MS));
+        port.run(2 * SECOND);
+        assert_eq!(port.take(B), Ok(()));
+        port.run(SECOND);
+        let mut drops = port.ends[CRANE].drops().unwrap().refused();
+        assert_eq!(drops.find(|it| it.0 == DropReason::OverRate).unwrap().1, 0, "{via:?}");
     }
 }
 
