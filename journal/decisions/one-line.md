@@ -11,7 +11,7 @@ A stalled receiver was also taken for a cut of all its paths, so its senders sen
 
 **The order is also the order of shedding.** A stream's input may wait the longer, the nearer it is to the front. A queue therefore grows only until the last streams have made room, which is a proportional controller
 with no estimate of capacity. The pause only saves the cost of reading what is shed anyway. So it can be patient, and a line that is too far back harms only the streams next to it.
-`hawser-trunk/src/line.rs` has the four rules, and [the manual](../../docs/runtime.md#overload) their figures.
+`hawser-plane/src/line.rs` has the four rules, and [the manual](../../docs/runtime.md#overload) their figures.
 
 An earlier prototype had a line, but no shedding in order. It had to pause at the first sign of a queue, and missed 7 to 17% with 10 ms stolen in every 30.
 

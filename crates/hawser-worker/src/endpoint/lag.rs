@@ -1,6 +1,6 @@
 //! A connection that does not keep up in the slices that the fair queue gives it.
 //!
-//! Its queue does not show in the thread's wait, so the [line](hawser_trunk::line) alone would not move for it.
+//! Its queue does not show in the thread's wait, so the [line](hawser_plane::line) alone would not move for it.
 
 use hawser_wire::{Time, TimeDelta};
 

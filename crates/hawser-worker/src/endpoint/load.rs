@@ -1,6 +1,6 @@
 //! What an endpoint tells its connections, and so their peers, about its thread.
 
-use hawser_trunk::line::Load;
+use hawser_plane::line::Load;
 use hawser_wire::format::control::ThreadLoad;
 use hawser_wire::{Time, TimeDelta};
 
@@ -20,7 +20,7 @@ const HIGH_FROM: f64 = 0.9;
 /// take a few percent of its time.
 const CROWDED_ROUND: TimeDelta = TimeDelta::from_micros(500);
 
-/// What an endpoint measures beside its [line](hawser_trunk::line).
+/// What an endpoint measures beside its [line](hawser_plane::line).
 #[derive(Default)]
 pub(super) struct Meter {
     /// The part of this turn that went to the connections whose peer is missing. They only use up what is left.

@@ -1,13 +1,13 @@
-//! The order in which a thread keeps its streams, and where its [line](hawser_trunk::line) falls in that.
+//! The order in which a thread keeps its streams, and where its [line](hawser_plane::line) falls in that.
 //!
 //! Streams go by priority, and then by [rank](StreamRank), which is usually their connection's `importance` and id. So
 //! two ends that are both overloaded give up the same streams. Rates are source packets a second.
 
 use std::cmp::Reverse;
 
+use hawser_plane::line::MOST_GROWTH;
 use hawser_proto::StreamRank;
 use hawser_proto::for_worker::{Place, StreamLoad};
-use hawser_trunk::line::MOST_GROWTH;
 use hawser_wire::Priority;
 use rustc_hash::FxHashMap;
 

@@ -1,10 +1,10 @@
-//! How an endpoint follows its [line](hawser_trunk::line): it measures its streams, pauses those behind the line, and
+//! How an endpoint follows its [line](hawser_plane::line): it measures its streams, pauses those behind the line, and
 //! raises the alarm.
 //!
 //! A paused stream's sender only numbers its messages, so they are reported as lost in time and cost little.
 
+use hawser_plane::line::{CAUGHT_UP, FRONT, LONGEST_HORIZON, Worked};
 use hawser_proto::for_worker::Place;
-use hawser_trunk::line::{CAUGHT_UP, FRONT, LONGEST_HORIZON, Worked};
 use hawser_wire::{Priority, Time, TimeDelta};
 
 use super::load::WATCH_FROM;

@@ -4,14 +4,14 @@
 //!
 //! 1. Those that can add nothing: their symbols are known, or their stream is paused.
 //! 2. Those whose messages are past their deadline, as after a stall.
-//! 3. Those that have waited for longer than their stream's place in front of the [line](hawser_trunk::line) allows.
+//! 3. Those that have waited for longer than their stream's place in front of the [line](hawser_plane::line) allows.
 //!
 //! Control packets are always read, since they reveal the losses and carry the pauses. A packet that is shed, or that a
 //! socket drops because the thread was away, was not lost on its path. So the reports count it as arrived, and its
 //! sender adds no repairs for it.
 
-use hawser_trunk::STALE_REQUEST;
-use hawser_trunk::line::FRONT;
+use hawser_plane::line::FRONT;
+use hawser_relay::STALE_REQUEST;
 use hawser_wire::format::Kind;
 use hawser_wire::format::trunk::Record;
 use hawser_wire::{DropReason, MAX_PATHS, TICK, Time, TimeDelta};

@@ -4,7 +4,7 @@
 //! A thread that is too slow for all its connections drops a part of each, and their senders answer with
 //! more repairs. So it first stops recoding. If it is still behind, it carries only a *share* of its
 //! connections. It tells the others, which move to another relay or stop sending on this path. The
-//! share follows the thread's [line](crate::line).
+//! share follows the thread's [line](hawser_plane::line).
 //!
 //! The urgent streams have the first part of the share. So a connection is first left with only those, and
 //! loses them only when no connection has anything else.
@@ -12,9 +12,8 @@
 
 use std::ops::RangeInclusive;
 
+use hawser_plane::line::{Line, SHORTEST_HORIZON, Worked};
 use hawser_wire::{ConnectionId, DropReason, Time, TimeDelta};
-
-use crate::line::{Line, SHORTEST_HORIZON, Worked};
 
 /// A thread is late if its input has waited this long. That is more than usual scheduling jitter, and a
 /// small part of a deadline.

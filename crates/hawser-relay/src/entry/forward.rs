@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use hawser_schedule::interleaving::EncodingWindow;
+use hawser_trunk::hop::Attachment;
 use hawser_wire::format::Kind;
 use hawser_wire::format::hop::RecodingRequest;
 use hawser_wire::format::packet::DataPacket;
@@ -12,10 +13,9 @@ use hawser_wire::{DropReason, MTU_RANGE, Time, TimeDelta};
 use super::intake::Intake;
 use super::{End, EndIndex, FORWARD_BACKLOG, ForwardingEntry, Sending};
 use crate::Recode;
-use crate::hop::Attachment;
-use crate::relay::hop_receipts::NextHop;
-use crate::relay::recoding::{Plan, Recoding};
-use crate::relay::run::Arrived;
+use crate::hop_receipts::NextHop;
+use crate::recoding::{Plan, Recoding};
+use crate::run::Arrived;
 
 /// Recoded packets for each forwarded one. Below this range, buffering is not worth its cost.
 const RECODED_PER_FORWARDED: RangeInclusive<f64> = 0.005..=0.5;

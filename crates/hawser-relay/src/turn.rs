@@ -3,6 +3,7 @@
 //! A relay has no clock, and sends for all connections together. So it counts the time that each
 //! connection costs, and does not measure it.
 
+use hawser_plane::fair_queue::{SLICE, TinyRecords};
 use hawser_wire::format::trunk::{OwnRecord, Record, RecordHead, Records, TrunkDatagram};
 use hawser_wire::format::{DatagramType, Header, Kind};
 use hawser_wire::{ConnectionId, DropReason, Outbox, Received, Time, TimeDelta};
@@ -11,7 +12,6 @@ use super::initials::Waiting;
 use super::overload::Demand;
 use super::run::{Arrived, Run, Sameness};
 use super::{Backlog, Origin, Relay};
-use crate::fair_queue::{SLICE, TinyRecords};
 
 /// The time that a connection is charged for a record, and for one that may take a send of its own because
 /// its size differs from the last one's.

@@ -8,7 +8,7 @@ use hawser_wire::{DropReason, Time, TimeDelta};
 
 use super::{End, EndIndex, FORWARD_BACKLOG, ForwardingEntry, Sending};
 use crate::Recode;
-use crate::relay::admission::Admission;
+use crate::admission::Admission;
 
 /// The longest queue that recoded packets may build. They use only spare bandwidth, and delay the others by this at most,
 /// unless their sender lets them have a burst like its own.

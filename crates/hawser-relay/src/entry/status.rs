@@ -1,15 +1,15 @@
 //! The Status records that tell each end how the relay sees its connection.
 
 use hawser_schedule::hop_repair::CLEAN_HOP;
+use hawser_trunk::hop::Attachment;
 use hawser_wire::format::Kind;
 use hawser_wire::format::hop::RelayStatus;
 use hawser_wire::format::hop_receipt::ReceiptRequest;
 use hawser_wire::{Role, Time, TimeDelta};
 
 use super::{End, EndIndex, ForwardingEntry, Sending};
-use crate::hop::Attachment;
-use crate::relay::admission::{Admission, IDLE_AFTER};
-use crate::relay::overload::Service;
+use crate::admission::{Admission, IDLE_AFTER};
+use crate::overload::Service;
 
 /// Why an end is sent a Status.
 #[derive(Clone, Copy, PartialEq, Eq)]

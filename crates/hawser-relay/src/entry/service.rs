@@ -6,8 +6,8 @@ use hawser_wire::format::trunk::Record;
 use hawser_wire::{Role, Time};
 
 use super::{End, EndIndex, ForwardingEntry};
-use crate::relay::admission::Admission;
-use crate::relay::overload::{Overload, Service};
+use crate::admission::Admission;
+use crate::overload::{Overload, Service};
 
 impl ForwardingEntry {
     /// The service that its rank gives one kind of record. Data gains nothing from an end's word that it is idle.

@@ -6,6 +6,7 @@ mod repairs;
 mod service;
 mod status;
 
+use hawser_trunk::hop::{Attachment, TrunkId, TrunkServer};
 use hawser_wire::pacer::Pacer;
 use hawser_wire::{Console, DEFAULT_KEEP_ALIVE, Outbox, Rate, Role, Time, TimeDelta, TokenClaims};
 
@@ -16,7 +17,6 @@ use super::overload::Rank;
 use super::recoding::Recoding;
 use super::urgency::UrgentAllowance;
 use crate::RelayStats;
-use crate::hop::{Attachment, TrunkId, TrunkServer};
 
 /// The longest queue that forwarded packets may build in front of the next hop.
 const FORWARD_BACKLOG: TimeDelta = TimeDelta::from_millis(10);

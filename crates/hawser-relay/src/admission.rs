@@ -2,11 +2,12 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use hawser_trunk::Rush;
 use hawser_wire::{ConnectionId, Rate, Time, TimeDelta, TokenClaims};
 use rustc_hash::FxHashMap;
 
 use super::overload::Overload;
-use crate::{Recode, RelayConfig, Rush};
+use crate::{Recode, RelayConfig};
 
 /// A connection that has sent nothing for this long uses the relay only as a standby.
 pub const IDLE_AFTER: TimeDelta = TimeDelta::from_millis(500);

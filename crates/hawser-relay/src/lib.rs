@@ -1,9 +1,12 @@
 //! The relay: it forwards each packet at once, and then adds recoded packets.
 //!
 //! It keeps only soft state, which the ends can rebuild in one round trip. It reads only headers. This file
-//! has what the relay does with each record, and [`turn`] has the order in which it takes them.
+//! has what the relay does with each record, and `turn.rs` has the order in which it takes them.
+
+#![forbid(unsafe_code)]
 
 mod admission;
+mod config;
 mod entry;
 mod hop_receipts;
 mod initials;
@@ -11,6 +14,7 @@ mod overload;
 mod recoding;
 mod run;
 mod sparse;
+mod stats;
 mod tokens;
 mod transit;
 mod turn;
@@ -20,6 +24,8 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use hawser_codec::Work;
+use hawser_plane::fair_queue::FairQueue;
+use hawser_trunk::hop::{Answer, Attached, Request, TrunkId, TrunkServer};
 use hawser_wire::crypto::{Entropy, SHORT_TAG_LEN};
 use hawser_wire::format::trunk::{Record, RecordHead};
 use hawser_wire::format::{Header, Kind};
@@ -29,15 +35,14 @@ use hawser_wire::{
 use rustc_hash::FxHashMap;
 
 use self::admission::Admission;
+pub use self::config::*;
 use self::entry::{EndIndex, ForwardingEntry, Occasion, Sending};
 use self::initials::Initials;
 pub use self::overload::Backlog;
 use self::overload::{Demand, Rank, Service};
 use self::run::Arrived;
+pub use self::stats::RelayStats;
 use self::tokens::Tokens;
-use crate::fair_queue::FairQueue;
-use crate::hop::{Answer, Attached, Request, TrunkId, TrunkServer};
-use crate::{Recode, RelayConfig, RelayStats};
 
 /// An Initial or an Attach that waited longer in the socket is dropped, since its client has sent a newer one.
 /// In a rush that would wait as long, and only an answer makes the client slow down.
@@ -97,7 +102,7 @@ pub struct Relay {
 
 /// Where a record came from.
 #[derive(Clone, Copy)]
-pub struct Origin {
+pub(crate) struct Origin {
     trunk: TrunkId,
     path: u8,
     author: Role,
@@ -209,7 +214,7 @@ impl Relay {
     /// Answers or forwards a record. One that waited too long is dropped, so that a relay that wakes to a
     /// full socket does not flood the next hop.
     ///
-    /// `rest` is what follows it in its [run](run). If those need no decisions of their own, it passes and counts them too,
+    /// `rest` is what follows it in its run. If those need no decisions of their own, it passes and counts them too,
     /// and leaves `rest` empty.
     fn handle_record(
         &mut self,

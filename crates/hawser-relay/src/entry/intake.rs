@@ -7,8 +7,8 @@ use hawser_wire::pacer::Pacer;
 use hawser_wire::{Console, DropReason, Rate, Role, Time, TimeDelta};
 
 use super::{End, EndIndex, FORWARD_BACKLOG, ForwardingEntry};
-use crate::relay::Origin;
-use crate::relay::tokens::{Limits, Tokens};
+use crate::Origin;
+use crate::tokens::{Limits, Tokens};
 
 /// How far an end may get ahead of its token's rate. Jitter makes packets arrive in bursts.
 const INBOUND_BURST: TimeDelta = TimeDelta::from_millis(50);

@@ -3,7 +3,7 @@
 //! Anyone who has recorded an Initial can send it again, until its token expires. So its time is never
 //! its connection's: that would defer the connection's records, and make the thread look overloaded. In each turn
 //! a connection's first few are handled as they are read, but for known replays. All the others share one short queue.
-//! In a [rush](crate::Rush) all of them do. That bounds the trunks that are being opened, and lets the others go first.
+//! In a [rush](hawser_trunk::Rush) all of them do. That bounds the trunks that are being opened, and lets the others go first.
 
 use std::collections::VecDeque;
 

@@ -4,12 +4,12 @@
 //! Only their age and their rate are checked one by one.
 
 use arrayvec::ArrayVec;
+use hawser_plane::fair_queue::TinyRecords;
 use hawser_wire::format::packet::DataPacket;
 use hawser_wire::format::trunk::Record;
 use hawser_wire::{ConnectionId, Console, Time};
 
 use super::Origin;
-use crate::fair_queue::TinyRecords;
 
 /// A connection is charged after each run, so this bounds by how much it can exceed its slice.
 const LONGEST_RUN: usize = 24;

@@ -4,6 +4,7 @@
 use hawser_codec::Equation;
 use hawser_schedule::hop_repair::{CLEAN_HOP, HopRepairs, RECEIPT_DELAY, Source};
 use hawser_schedule::interleaving::EncodingWindow;
+use hawser_trunk::hop::Attachment;
 use hawser_wire::format::hop_receipt::{HopReceipt, KnownSymbols, ReceiptRequest, SkippedPacket};
 use hawser_wire::format::packet::{ControlPacket, DataPacket, SessionTag, split_source};
 use hawser_wire::format::symbol::peek_stamp;
@@ -13,7 +14,6 @@ use hawser_wire::{Time, TimeDelta};
 
 use super::entry::Sending;
 use super::transit::Transit;
-use crate::hop::Attachment;
 
 /// A Skipped record is sent once it has this many bytes. With one more packet it still fits the least MTU.
 const SKIPPED_ROOM: usize = 400;

@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use hawser_codec::{Equation, Recoder, Work, expand};
 use hawser_schedule::interleaving::EncodingWindow;
+use hawser_trunk::hop::Attachment;
 use hawser_wire::format::hop::MAX_RECODED_STREAMS;
 use hawser_wire::format::packet::{DataPacket, RecodedPacket, SessionTag, split_source};
 use hawser_wire::format::symbol::peek_stamp;
@@ -21,7 +22,6 @@ use hawser_wire::{DropReason, GUARD, Time, TimeDelta};
 use super::entry::Sending;
 use super::sparse::SparseSchedule;
 use crate::Recode;
-use crate::hop::Attachment;
 
 /// The most packets in the buffer.
 const BUFFER_PACKETS: usize = 256;

@@ -1,0 +1,8 @@
+//! The data plane: what one thread does for each packet, at an end or at a relay, without I/O.
+//!
+//! It cannot import `Connection`. Plans go in, and counters come out.
+
+#![forbid(unsafe_code)]
+
+pub mod fair_queue;
+pub mod line;
