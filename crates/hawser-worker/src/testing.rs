@@ -41,8 +41,26 @@ impl TestEnd {
         from: SocketAddr,
         datagram: &[u8],
     ) -> Result<(), DropReason> {
-        let driver = &mut Frozen { now, outbox: None };
-        self.endpoint.handle_datagrams(driver, [Received::new(from, now, datagram)])
+        self.handle_received(now, Received::new(from, now, datagram))
+    }
+
+    /// The same for one that may have waited in its socket.
+    pub fn handle_received(&mut self, now: Time, received: Received<'_>) -> Result<(), DropReason> {
+        self.endpoint.handle_datagrams(&mut Frozen { now, outbox: None }, [received])
+    }
+
+    /// Adds to `outbox` an authentic datagram with any repair, and nothing else.
+    #[cfg(test)]
+    pub(crate) fn send_repair(&mut self, now: Time, path: usize, body: &[u8], outbox: &mut Outbox) {
+        let (connection, trunks) = self.endpoint.with_trunks(self.handle);
+        connection.send_record(path, hawser_wire::format::Kind::Repair, body, trunks);
+        self.endpoint.flush(&mut Frozen { now, outbox: Some(outbox) });
+    }
+
+    /// Says whether its thread is behind, so that it sheds what is too old to be of use.
+    #[cfg(test)]
+    pub(crate) fn set_behind(&mut self, is_behind: bool) {
+        self.endpoint.set_behind(is_behind);
     }
 
     /// Adds to `outbox` whatever is due and the paths have room for.

@@ -2,13 +2,13 @@
 
 use std::ops::Range;
 
+use hawser_trunk::hop::Trunks;
+use hawser_wire::format::Kind;
 use hawser_wire::format::packet::StreamNumber;
-use hawser_wire::format::trunk::Record;
 use hawser_wire::replay::LossCounters;
-use hawser_wire::{DropReason, Time, TimeDelta};
+use hawser_wire::{Time, TimeDelta};
 
 use super::Connection;
-use super::path::Packet;
 use super::session::Session;
 use crate::Handover;
 use crate::protection::PacketProtection;
@@ -30,15 +30,9 @@ impl Connection {
         &mut self.established_mut().paths[path].protection
     }
 
-    /// Takes a source or a repair as if a trunk had just brought it.
-    pub fn inject_data(
-        &mut self,
-        now: Time,
-        path: usize,
-        record: Record<'_>,
-    ) -> Result<(), DropReason> {
-        let packet = Packet { size: record.body.len(), arrived: now, ..Packet::default() };
-        self.handle_data(now, path, record, packet)
+    /// Puts any record into a path's trunk, as a relay that lies could.
+    pub fn send_record(&mut self, path: usize, kind: Kind, body: &[u8], trunks: &mut Trunks) {
+        self.hops[path].link.send(kind, false, trunks, |out| out.extend(body));
     }
 
     /// Changes how it takes part in hand-overs, with no new handshake.

@@ -50,6 +50,11 @@ impl Endpoint {
         self.absence.has_overflowed |= datagrams > 0;
     }
 
+    #[cfg(test)]
+    pub(crate) fn set_behind(&mut self, is_behind: bool) {
+        self.line.load.is_behind = is_behind;
+    }
+
     /// Whether the thread may shed the records of a connection that is not deferred.
     pub(super) fn is_short(&self) -> bool {
         self.reads.is_pressed() || self.line.load.is_behind

@@ -11,7 +11,6 @@ use std::net::SocketAddr;
 use hawser_proto::*;
 use hawser_wire::TICK;
 use hawser_wire::format::packet::StreamNumber;
-use hawser_wire::format::trunk::{Record, RecordHead};
 use hawser_wire::format::{FIRST_NUMBER, Kind, wire_len};
 
 use crate::testing::TestEnd;
@@ -253,8 +252,16 @@ impl Ends {
         protection.tag_data(Kind::Repair, stream, &mut body, |out| out.extend(equation));
         protection.packet_number -= u64::from(!is_lucky);
         *body.last_mut().unwrap() ^= u8::from(!is_lucky);
-        let record = Record { head: RecordHead::new(Kind::Repair, Console::FIRST, 1), body: &body };
-        self.ends[1].inject_data(self.now, 0, record)
+        self.pass_repair(&body, self.now)
+    }
+
+    /// Gives the responder a datagram of the first path with this repair, which `arrived` then.
+    fn pass_repair(&mut self, body: &[u8], arrived: Time) -> Result<(), DropReason> {
+        let mut outbox = Outbox::default();
+        self.ends[0].send_repair(self.now, 0, body, &mut outbox);
+        let datagrams = outbox.iter().map(|it| Received::new(address(0, 0), arrived, it.1));
+        let outcomes = datagrams.map(|it| self.ends[1].handle_received(self.now, it));
+        outcomes.reduce(Result::and).expect("the trunk is open")
     }
 }
 
@@ -306,12 +313,12 @@ impl Ends {
         body
     }
 
+    /// The responder is behind, and finds this repair past its deadline.
     fn shed(&mut self, body: &[u8]) {
-        let record = Record { head: RecordHead::new(Kind::Repair, Console::FIRST, 1), body };
-        let (from, arrived) = (address(0, 0), self.now);
-        let envelope =
-            Envelope { socket: 0, from, to: None, arrived, congested: false, ecn_capable: false };
-        self.ends[1].count_unread((0, envelope), None, record);
+        self.ends[1].set_behind(true);
+        // One that it read would be malformed.
+        assert_eq!(self.pass_repair(body, self.now - DEADLINE - STEP), Ok(()));
+        self.ends[1].set_behind(false);
     }
 
     /// How many of the first path's packets the next report would show as not arrived.
