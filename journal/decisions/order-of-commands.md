@@ -46,3 +46,9 @@ A wrong guess: that a release which has waited for a paused host may count from 
 
 Another: that a later term shows a later take. A console that is cut off also misses the takes before its release ([VH1](../bugs/fixed/VH1-earlier-take-ends-a-later-release.md)), so a crane that waits no longer ends a release at its console.
 That left the crane to other consoles ([VH1b](../bugs/fixed/VH1b-other-console-undoes-a-later-release.md)). The order is known only if the console has had the release confirmed, or the crane remembers its id. Otherwise the release stops a waiting crane.
+
+## One crate
+
+The order was judged in four places: the API's `Caller`, its listener's backlog, the console's `Order` and the switchboard's `Date`. The rules are now in `hawser-control`, unchanged. The listener only measures, and gives an `Arrival`.
+
+One rule for cranes and desks was weighed and not built. Desks allow 100 ms either way, since a host and a desk judge by different clocks. A crane's take and release at one console allow none, and WD1 showed what a small change there costs.

@@ -20,7 +20,6 @@ mod desk;
 #[cfg(test)]
 mod model;
 mod obeyed;
-mod order;
 mod record;
 #[cfg(test)]
 mod tests;
@@ -28,9 +27,10 @@ mod tests;
 pub use arbiter::{Arbiter, Grounds};
 pub use candidate::Candidate;
 pub use desk::{Desk, Reservation, Seat};
+use hawser_control::OutOfOrder;
+pub use hawser_control::{Given, KeptRelease, Order};
 use hawser_wire::{Console, TimeDelta};
 pub use obeyed::Obeyed;
-pub use order::{Given, KeptRelease, Order};
 pub use record::{ControlRecord, Standing};
 
 /// For how long a crane keeps an offer that would give it to a console that was commanded to take it.
@@ -96,4 +96,14 @@ pub enum HandoverError {
         "the command was too old when the console read it, and has had no effect; give it again"
     )]
     Stale,
+}
+
+impl From<OutOfOrder> for HandoverError {
+    fn from(why: OutOfOrder) -> Self {
+        match why {
+            OutOfOrder::InDoubt => Self::NoAnswer,
+            OutOfOrder::Released => Self::Overtaken,
+            OutOfOrder::Taken => Self::Stale,
+        }
+    }
 }

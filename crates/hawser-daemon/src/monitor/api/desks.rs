@@ -4,6 +4,7 @@ use axum::body::Bytes;
 use axum::extract::State;
 use axum::response::Response;
 use hawser::config::text::check_name;
+use hawser_proto::Time;
 use serde::{Deserialize, Serialize};
 
 use super::caller::Commander;
@@ -11,7 +12,7 @@ use super::cranes::Named;
 use super::{Api, Caller, Code, Problem, Shared, aside, json, parse};
 use crate::log::Action;
 use crate::monitor::sampler::Subject;
-use crate::switchboard::{Assignment, Cause, Date, DeskState, Mode, Refusal, Switchboard};
+use crate::switchboard::{Assignment, Cause, DeskState, Mode, Refusal, Switchboard};
 
 #[derive(Serialize, Deserialize)]
 pub struct Desks {
@@ -68,9 +69,8 @@ pub(super) async fn assign(
         (Mode::Control, true) => Action::AssignIfFree,
         (Mode::Control, false) => Action::Assign,
     };
-    let date =
-        Date { given: by.caller.given(listed_at), was_queued: by.caller.was_queued(listed_at) };
-    let times = (date, by.caller.start_by(listed_at));
+    let (arrival, listed_at) = (by.caller.arrival, listed_at.map(Time::from_nanos));
+    let times = (arrival.of_grant(listed_at), arrival.start_by(listed_at));
     let by = by.acting_for(operator.clone())?;
     let may_displace = by.may_change_desk();
     command(api.clone(), by, name, (action, Some(crane.clone())), move |board, desk| {
@@ -95,8 +95,8 @@ pub(super) async fn release(
     body: Bytes,
 ) -> Result<Response, Problem> {
     let Unassign { listed_at, operator } = parse(&body)?;
-    let (given, was_queued) = (by.caller.release_given(listed_at), by.caller.was_queued(listed_at));
-    let date = (!by.caller.has_given_up()).then_some(Date { given, was_queued });
+    let (arrival, listed_at) = (by.caller.arrival, listed_at.map(Time::from_nanos));
+    let date = arrival.connected_after.map(|_| arrival.of_desk_release(listed_at));
     let by = by.acting_for(operator)?;
     command(api.clone(), by, name, (Action::Unassign, None), move |board, desk| {
         (desk.crane, desk.mode, desk.operator) = Default::default();

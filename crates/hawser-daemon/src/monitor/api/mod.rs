@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub(super) use self::caller::{Caller, STARTS_WITHIN};
+pub(super) use self::caller::Caller;
 pub(super) use self::cranes::{List, Outcomes, Release, Take};
 pub(crate) use self::desks::Assign;
 pub(super) use self::desks::{Desks, Unassign};

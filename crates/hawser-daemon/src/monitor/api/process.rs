@@ -68,7 +68,7 @@ async fn command(
     let by = by.acting_for(parse::<Body>(body)?.operator)?;
     by.check(&api, action, &[None])?;
     // Its client may have been told that it failed, and have given the opposite command since.
-    if action != Action::Reload && hawser::now() > by.caller.start_by(None) {
+    if action != Action::Reload && hawser::now() > by.caller.arrival.start_by(None) {
         let problem = Problem::new(Code::TooOld, hawser::HandoverError::Stale.to_string());
         by.log(&api, action, None, Some(&problem));
         return Err(problem);

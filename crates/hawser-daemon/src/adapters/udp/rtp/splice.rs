@@ -71,7 +71,6 @@ impl Splice {
     /// Goes on with what this player has had.
     pub fn new(player: SocketAddr, saved: SavedSources) -> Self {
         let Known { from_port, sources } = saved.of(player);
-        let from_port = if from_port == 0 { first_port(player) } else { from_port };
         let sources = sources.into_iter().map(Source::from).collect();
         let mut own =
             Self { sources, player, from_port, wants_keyframe: false, saved, ahead: wall_ahead() };
@@ -189,13 +188,6 @@ impl Splice {
         });
         self.saved.save(self.player, Known { from_port: self.from_port, sources: saved.collect() });
     }
-}
-
-/// A desk that has lost its disk comes to the same one. It is among those that Linux gives out by itself.
-fn first_port(player: SocketAddr) -> u16 {
-    let &[high, low, ..] = blake3::hash(player.to_string().as_bytes()).as_bytes();
-    let port = 49_152 + u16::from_be_bytes([high, low]) % (61_000 - 49_152);
-    if hawser_io::is_named(port) || port == player.port() { 0 } else { port }
 }
 
 fn ticks(time: TimeDelta, clock_rate: u64) -> u64 {

@@ -8,13 +8,13 @@ use hawser_wire::format::handshake::{Release, ReleaseId, Term};
 use hawser_wire::format::packet::SessionId;
 use hawser_wire::{Time, TimeDelta};
 
-use super::HandoverError;
+use crate::Given;
 
 /// A reply is taken to have been under way for half its round trip, but no longer than this: the question may have been repeated.
 const LONGEST_RETURN: TimeDelta = TimeDelta::from_millis(50);
 
 /// All that a console knows of the order of one crane's commands. A connection that replaces another
-/// [goes on with it](crate::Connection::continue_order).
+/// goes on with it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Order {
     /// The last take that has begun, and the last that has succeeded.
@@ -45,14 +45,15 @@ impl Take {
     }
 }
 
-/// When a command was given, if it may have been held up on its way. It undoes only what came before the earliest of these
-/// times, and only what comes after the latest undoes it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Given {
-    /// It was not given before this.
-    pub earliest: Time,
-    /// Nor after this.
-    pub latest: Time,
+/// Why a command may not start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OutOfOrder {
+    /// A take of an earlier connection may have acted after this take was given.
+    InDoubt,
+    /// A release was given after this take.
+    Released,
+    /// A take was given after this release.
+    Taken,
 }
 
 /// What a console must keep of a release, so that a later process can repeat it. The default is one of which nothing is known.
@@ -68,12 +69,6 @@ pub struct KeptRelease {
     pub term_before_take: Option<Term>,
 }
 
-impl From<Time> for Given {
-    fn from(time: Time) -> Self {
-        Self { earliest: time, latest: time }
-    }
-}
-
 impl Order {
     /// For a console that cannot know what an earlier process was commanded until `now`.
     pub fn unknown_until(now: Time) -> Self {
@@ -85,59 +80,61 @@ impl Order {
     }
 
     /// What holds for the next connection, which may reach the crane in another state.
-    pub(crate) fn for_successor(&self, now: Time, has_take_in_doubt: bool) -> Self {
+    pub fn for_successor(&self, now: Time, has_take_in_doubt: bool) -> Self {
         let Self { confirmed, released_by, .. } = *self;
         let in_doubt_until = if has_take_in_doubt { now } else { self.in_doubt_until };
         Self { confirmed, released_by, in_doubt_until, ..Self::default() }
     }
 
-    pub(crate) fn admit_take(&self, given_at: Time) -> Result<(), HandoverError> {
+    /// Whether a take may start.
+    pub fn admit_take(&self, given_at: Time) -> Result<(), OutOfOrder> {
         if given_at < self.in_doubt_until {
-            Err(HandoverError::NoAnswer)
+            Err(OutOfOrder::InDoubt)
         } else if given_at < self.released_by {
-            Err(HandoverError::Overtaken)
+            Err(OutOfOrder::Released)
         } else {
             Ok(())
         }
     }
 
-    pub(crate) fn begin_take(&mut self, now: Time, given_at: Time) {
+    /// An admitted take starts.
+    pub fn begin_take(&mut self, now: Time, given_at: Time) {
         self.take = Take { given_at, began_at: now };
     }
 
-    pub(crate) fn confirm_take(&mut self) {
+    /// The crane has obeyed the last take that has begun.
+    pub fn confirm_take(&mut self) {
         self.confirmed =
             Take { given_at: self.confirmed.given_at.max(self.take.given_at), ..self.take };
     }
 
     /// No earlier take can begin afterwards, whatever comes of the release.
-    pub(crate) fn admit_release(
-        &mut self,
-        given: Given,
-        is_taking: bool,
-    ) -> Result<(), HandoverError> {
+    pub fn admit_release(&mut self, given: Given, is_taking: bool) -> Result<(), OutOfOrder> {
         if self.confirmed.may_follow(given) || (is_taking && self.take.may_follow(given)) {
-            return Err(HandoverError::Stale);
+            return Err(OutOfOrder::Taken);
         }
         self.released_by = self.released_by.max(given.latest);
         Ok(())
     }
 
-    pub(crate) fn keep_release(&mut self, release: KeptRelease) {
+    /// This release must be repeated until a take ends it.
+    pub fn keep_release(&mut self, release: KeptRelease) {
         self.release = release;
     }
 
-    pub(crate) fn confirm_release(&mut self) {
+    /// The crane has obeyed that release.
+    pub fn confirm_release(&mut self) {
         self.release.is_confirmed = true;
     }
 
-    pub(crate) fn term_before_take(&self) -> Option<Term> {
+    /// See [`KeptRelease::term_before_take`].
+    pub fn term_before_take(&self) -> Option<Term> {
         self.release.term_before_take
     }
 
     /// A take has accepted an offer of this term, so it may end the release unheard. The release may have no term, or that
     /// of an earlier offer, which the crane has made again.
-    pub(crate) fn doubt_release(&mut self, heard: Term, offered: Term) {
+    pub fn doubt_release(&mut self, heard: Term, offered: Term) {
         let own = self.kept_release(heard).term;
         let is_earlier = own != Term::NONE && offered.is_after(own);
         self.release.term_before_take.get_or_insert(if is_earlier {
@@ -147,34 +144,35 @@ impl Order {
         });
     }
 
-    pub(crate) fn end_doubt(&mut self) {
+    /// The crane has shown whether that take has acted.
+    pub fn end_doubt(&mut self) {
         self.release.term_before_take = None;
     }
 
     /// The release that it repeats, if the crane has been `heard` in this term.
-    pub(crate) fn kept_release(&self, heard: Term) -> KeptRelease {
+    pub fn kept_release(&self, heard: Term) -> KeptRelease {
         KeptRelease { term: self.release.term.later(heard), ..self.release }
     }
 
     /// What tells the crane of that release.
-    pub(crate) fn release_word(&self, now: Time, term: Term) -> Release {
+    pub fn release_word(&self, now: Time, term: Term) -> Release {
         Release { id: self.release.id, term, age: now - self.released_by }
     }
 
     /// What asks the crane for the age of its last command. This console's release is left out, since an admitted take follows that.
-    pub(crate) fn question(&self) -> SessionId {
+    pub fn question(&self) -> SessionId {
         self.release.id.question()
     }
 
     /// Whether the take may act in the state that has this challenge.
-    pub(crate) fn allows(&self, challenge: SessionId) -> bool {
+    pub fn allows(&self, challenge: SessionId) -> bool {
         self.state.is_some_and(|(known, commanded_by)| {
             known == challenge && commanded_by <= self.take.given_at
         })
     }
 
     /// The crane has named its state. If it has booted, it obeyed its last command before it was `missing_since`.
-    pub(crate) fn hear(&mut self, now: Time, challenge: SessionId, missing_since: Option<Time>) {
+    pub fn hear(&mut self, now: Time, challenge: SessionId, missing_since: Option<Time>) {
         if self.state.is_none_or(|(known, _)| known != challenge)
             && self.state.replace((challenge, now)).is_some()
         {
@@ -183,7 +181,7 @@ impl Order {
     }
 
     /// The same reply has answered a question for the age. A crane of an earlier version tells none.
-    pub(crate) fn hear_age(&mut self, now: Time, asked_at: Time, age: Option<TimeDelta>) {
+    pub fn hear_age(&mut self, now: Time, asked_at: Time, age: Option<TimeDelta>) {
         let written_at = now - ((now - asked_at) / 2).min(LONGEST_RETURN);
         if let Some((_, commanded_by)) = &mut self.state {
             *commanded_by = age.map_or(self.changed_at, |age| written_at - age).min(*commanded_by);
