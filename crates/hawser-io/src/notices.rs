@@ -4,7 +4,7 @@
 //! datagram for seconds. A *receipt* is the `SOF_TIMESTAMPING_TX_SCHED` stamp, which comes when the datagram is past
 //! that wait. It needs no privilege, and no help from the driver.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::{io, mem, ptr};
 
@@ -16,8 +16,22 @@ use crate::sys::{RawAddress, set_option};
 pub enum Notice {
     /// The datagram with this number has gone to its interface. See [`Socket::restart_receipts`].
     Receipt(u32),
+    /// The same while receipts are [traced](Receipts::Traced). If that interface is loopback, it has the datagram's
+    /// destination after NAT.
+    Traced(u32, Option<SocketAddr>),
     /// Some datagram for this address did not arrive.
     Error(IcmpError, SocketAddr),
+}
+
+/// What a socket is told of each datagram that goes to its interface.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Receipts {
+    /// Nothing. The next receipt after this has the number zero.
+    Off,
+    /// [`Notice::Receipt`].
+    Plain,
+    /// [`Notice::Traced`]. Without `CAP_NET_RAW` there is no notice if `net.core.tstamp_allow_data` is zero.
+    Traced,
 }
 
 /// Why a datagram did not arrive, in the words of ICMP or ICMPv6.
@@ -70,11 +84,18 @@ impl Socket {
     /// Turns on [`Notice::Receipt`], and numbers the sends from zero. Kernels differ on whether a send that fails
     /// takes a number, so call it again after one.
     pub fn restart_receipts(&self) -> io::Result<()> {
-        let receipts = libc::SOF_TIMESTAMPING_TX_SCHED | libc::SOF_TIMESTAMPING_OPT_TSONLY;
-        [0, libc::SOF_TIMESTAMPING_OPT_ID].into_iter().try_for_each(|numbered| {
-            let flags = ARRIVAL_STAMPS | receipts | numbered;
-            set_option(&self.inner, libc::SOL_SOCKET, libc::SO_TIMESTAMPING, flags)
-        })
+        self.set_receipts(Receipts::Off).and_then(|()| self.set_receipts(Receipts::Plain))
+    }
+
+    /// Chooses the receipts of the next sends. Their numbers go on, unless they have been off.
+    pub fn set_receipts(&self, receipts: Receipts) -> io::Result<()> {
+        let traced = libc::SOF_TIMESTAMPING_TX_SCHED | libc::SOF_TIMESTAMPING_OPT_ID;
+        let flags = match receipts {
+            Receipts::Off => 0,
+            Receipts::Plain => traced | libc::SOF_TIMESTAMPING_OPT_TSONLY,
+            Receipts::Traced => traced,
+        };
+        set_option(&self.inner, libc::SOL_SOCKET, libc::SO_TIMESTAMPING, ARRIVAL_STAMPS | flags)
     }
 
     /// Lets routers fragment its IPv4 datagrams, so that a narrow link drops none.
@@ -93,8 +114,11 @@ impl Socket {
         // A flood of them must not keep the caller here.
         const MOST: usize = 256;
         let entries = std::iter::from_fn(|| next_error(&self.inner)).take(MOST);
-        entries.filter_map(|(entry, to)| match entry.ee_origin {
-            libc::SO_EE_ORIGIN_TIMESTAMPING => Some(Notice::Receipt(entry.ee_data)),
+        entries.filter_map(|(entry, to, packet)| match entry.ee_origin {
+            libc::SO_EE_ORIGIN_TIMESTAMPING => Some(match packet {
+                Some(it) => Notice::Traced(entry.ee_data, destination_on_loopback(&it)),
+                None => Notice::Receipt(entry.ee_data),
+            }),
             libc::SO_EE_ORIGIN_ICMP => Some(Notice::Error(icmp(entry.ee_type, entry.ee_code), to)),
             libc::SO_EE_ORIGIN_ICMP6 => {
                 Some(Notice::Error(icmp6(entry.ee_type, entry.ee_code), to))
@@ -144,16 +168,40 @@ fn icmp6(kind: u8, code: u8) -> IcmpError {
     }
 }
 
-/// The next error and its datagram's destination.
-fn next_error(socket: &socket2::Socket) -> Option<(libc::sock_extended_err, SocketAddr)> {
+/// The start of a packet: enough for the headers of Ethernet, IPv6, a fragment and UDP.
+type Head = [u8; 72];
+
+/// Loopback has an Ethernet header whose addresses are zero.
+fn destination_on_loopback(packet: &Head) -> Option<SocketAddr> {
+    let (ip, udp) = match packet.strip_prefix(&[0; 12])? {
+        [0x08, 0x00, ip @ ..] => {
+            (IpAddr::from(*ip[16..].first_chunk::<4>()?), ip.get(4 * usize::from(ip[0] & 0xf)..)?)
+        }
+        [0x86, 0xdd, ip @ ..] => {
+            let is_fragment = i32::from(ip[6]) == libc::IPPROTO_FRAGMENT;
+            (IpAddr::from(*ip[24..].first_chunk::<16>()?), &ip[if is_fragment { 48 } else { 40 }..])
+        }
+        _ => return None,
+    };
+    Some((ip, u16::from_be_bytes(*udp.get(2..)?.first_chunk()?)).into())
+}
+
+/// The next error, its datagram's destination, and the bytes that come with it.
+fn next_error(
+    socket: &socket2::Socket,
+) -> Option<(libc::sock_extended_err, SocketAddr, Option<Head>)> {
+    let mut head: Head = [0; _];
+    let mut piece = libc::iovec { iov_base: head.as_mut_ptr().cast(), iov_len: head.len() };
     let (mut address, mut control) = (RawAddress::ZERO, [0u64; 32]);
     // SAFETY: it is all integers and raw pointers.
     let mut header: libc::msghdr = unsafe { mem::zeroed() };
     (header.msg_name, header.msg_namelen) = (ptr::from_mut(&mut address).cast(), RawAddress::LEN);
     (header.msg_control, header.msg_controllen) =
         (control.as_mut_ptr().cast(), size_of_val(&control) as _);
+    (header.msg_iov, header.msg_iovlen) = (&mut piece, 1);
     // SAFETY: the header points to buffers of the lengths that it states.
-    if unsafe { libc::recvmsg(socket.as_raw_fd(), &mut header, libc::MSG_ERRQUEUE) } < 0 {
+    let len = unsafe { libc::recvmsg(socket.as_raw_fd(), &mut header, libc::MSG_ERRQUEUE) };
+    if len < 0 {
         return None;
     }
     // SAFETY: it is all integers.
@@ -171,5 +219,5 @@ fn next_error(socket: &socket2::Socket) -> Option<(libc::sock_extended_err, Sock
             next = libc::CMSG_NXTHDR(&header, next);
         }
     }
-    Some((error, address.parse()))
+    Some((error, address.parse(), (len > 0).then_some(head)))
 }

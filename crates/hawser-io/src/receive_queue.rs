@@ -34,9 +34,9 @@ impl ReceiveQueue {
         })
     }
 
-    /// Whether over half of it is used.
-    pub fn is_crowded(&self) -> bool {
-        self.used > self.size / 2
+    /// Whether this is the same socket as `before`, and has more in it.
+    pub fn has_grown_since(&self, before: &Self) -> bool {
+        self.cookie == before.cookie && self.used > before.used
     }
 
     /// The same buffer once all has been read.

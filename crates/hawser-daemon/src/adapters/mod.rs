@@ -3,7 +3,9 @@
 mod caller;
 mod check_marks;
 mod echoes;
+mod evidence;
 mod fate;
+mod host_drops;
 mod intake;
 pub(crate) mod kept;
 mod kernels_ports;

@@ -30,7 +30,7 @@ pub(super) enum Reader {
     /// Nothing listens at this loopback address.
     Absent,
     /// The address is this host's, but no socket is seen. There may be one behind a NAT rule, or bound to an interface,
-    /// or the kernel may show none at all.
+    /// or the kernel may show none at all. So it is too if such a rule leads past the socket that is seen.
     Unseen,
     /// Another host, or a group.
     Elsewhere,
@@ -61,13 +61,6 @@ impl Reader {
     /// The same once its application has read all.
     pub fn emptied(self) -> Self {
         self.queue().map_or(self, |it| Self::Found(it.emptied()))
-    }
-
-    /// Whether these datagrams leave so little room that another sender may take it first.
-    pub fn is_crowded_by(self, lengths: impl Iterator<Item = usize>) -> bool {
-        let Some(mut queue) = self.queue() else { return false };
-        lengths.for_each(|len| _ = queue.admit(len));
-        queue.is_crowded()
     }
 
     /// Whether the socket has dropped a datagram since this was found.

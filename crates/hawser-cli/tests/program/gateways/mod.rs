@@ -4,6 +4,7 @@ mod control;
 mod errors;
 mod groups;
 mod late_errors;
+mod own_host;
 mod receipts;
 mod replies;
 mod restarts;

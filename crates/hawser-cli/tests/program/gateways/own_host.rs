@@ -1,0 +1,127 @@
+//! A datagram for a socket of the gateway's own host can still miss it: in a queue, at a firewall, or by a NAT rule.
+
+use std::collections::BTreeSet;
+use std::net::UdpSocket;
+use std::thread::sleep;
+use std::time::Duration;
+
+use hawser_testkit::eventually;
+
+use super::{Ends, FRAMED, ONE_WAY, TWO_WAY, network, socket_at_plc, switch_plc_on};
+use crate::accounts::status;
+use crate::namespace::{is_permitted, run, shell};
+
+impl Ends {
+    /// Waits until so many have an outcome, and gives those that count as received.
+    fn received_of(&self, sent: u64) -> u64 {
+        let counts = || status(self.console.pid()).messages;
+        eventually("each has an outcome", || {
+            let counts = counts();
+            counts.peer_received + counts.passed_on + counts.peer_lost == sent
+        });
+        counts().peer_received
+    }
+
+    fn send_slowly(&self, numbers: std::ops::Range<u64>) {
+        for number in numbers {
+            self.send(number, 8);
+            sleep(Duration::from_millis(5));
+        }
+    }
+
+    fn has_named(&self, numbers: &BTreeSet<u64>) -> bool {
+        let [late, lost] = self.late_and_lost();
+        numbers.is_subset(&(&late | &lost))
+    }
+}
+
+/// The queue delays each datagram beyond the return of its send, as another core does with RPS.
+#[test]
+fn what_finds_a_socket_full_after_its_send_has_returned_is_named() {
+    const COUNT: u64 = 150;
+    const DELAY: &str = "tc qdisc add dev lo root tbf rate 1mbit burst 2k limit 1m";
+    let Some(()) = network().filter(|()| is_permitted(shell(DELAY))) else { return };
+    for kind in [ONE_WAY, FRAMED, TWO_WAY] {
+        let reader = UdpSocket::bind("127.0.0.1:502").unwrap();
+        socket2::SockRef::from(&reader).set_recv_buffer_size(20_000).unwrap();
+        reader.set_nonblocking(true).unwrap();
+        let ends = Ends::towards(kind, "127.0.0.1:502", "20s");
+        (0..COUNT).for_each(|number| ends.send(number, 8));
+        let received = ends.received_of(COUNT);
+        let (mut missing, mut bytes) = (BTreeSet::from_iter(0..COUNT), [0; 100]);
+        while let Ok(len) = reader.recv(&mut bytes) {
+            if len != 32 {
+                missing.remove(&u64::from_be_bytes(*bytes[..len].last_chunk().unwrap()));
+            }
+        }
+        assert!(received + missing.len() as u64 <= COUNT, "{received}, {missing:?}, {kind:?}");
+        eventually("the others are named", || ends.has_named(&missing));
+    }
+}
+
+#[test]
+fn what_a_firewall_drops_before_a_socket_of_this_host_is_named_with_an_alarm() {
+    const TABLE: &str = "nft 'table inet t { chain c { type filter hook input priority 0; }; }'";
+    let Some(()) = network().filter(|()| is_permitted(shell(TABLE))) else { return };
+    let cases = [(ONE_WAY, "127.0.0.1:502"), (FRAMED, "[::1]:502"), (TWO_WAY, "10.9.0.1:502")];
+    for (kind, address) in cases {
+        let _reader = UdpSocket::bind(address).unwrap();
+        let ends = Ends::towards(kind, address, "5s");
+        ends.send_slowly(0..20);
+        assert_eq!(ends.received_of(20), 20);
+        run("nft add rule inet t c udp dport 502 drop");
+        let mut sent = 20;
+        eventually("the alarm is logged", || {
+            ends.send_slowly(sent..sent + 10);
+            sent += 10;
+            ends.fixture.read("log").contains("firewall")
+        });
+        assert_eq!(ends.received_of(sent), 20, "{address}");
+        eventually("they are named", || ends.has_named(&BTreeSet::from_iter(20..sent)));
+        run("nft flush chain inet t c");
+        ends.send_slowly(sent..sent + 20);
+        assert_eq!(ends.received_of(sent + 20), 40, "{address}");
+    }
+}
+
+#[test]
+fn a_firewall_that_drops_other_datagrams_costs_a_stream_nothing() {
+    const RULE: &str =
+        "nft 'table inet t { chain c { type filter hook input priority 0; udp dport 9 drop; }; }'";
+    let Some(()) = network().filter(|()| is_permitted(shell(RULE))) else { return };
+    let _noise = crate::direct::keep_sending("127.0.0.1:9".parse().unwrap());
+    let reader = crate::direct::Reader::new();
+    let ends = Ends::towards(FRAMED, &reader.address.to_string(), "5s");
+    ends.send_slowly(0..100);
+    ends.received_of(100);
+    assert_eq!(status(ends.console.pid()).messages.peer_lost, 0);
+    assert!(!ends.fixture.read("log").contains("firewall"));
+}
+
+/// A container engine publishes a port with a NAT rule, and holds that port of the host with an idle socket.
+#[test]
+fn what_a_nat_rule_takes_past_the_socket_that_is_seen_is_not_counted_as_received() {
+    const PUBLISH: &str = "echo 1 >/proc/sys/net/ipv4/conf/all/route_localnet
+        nft 'table ip n {
+          chain o { type nat hook output priority -100; fib daddr type local udp dport 502 dnat to 10.9.0.2; }
+          chain p { type nat hook postrouting priority 100; oifname near masquerade; }; }'";
+    let Some(()) = network().filter(|()| is_permitted(shell(PUBLISH))) else { return };
+    let _holder = UdpSocket::bind("0.0.0.0:502").unwrap();
+    let cases = [(ONE_WAY, "127.0.0.1:502"), (ONE_WAY, "10.9.0.1:502"), (TWO_WAY, "127.0.0.1:502")];
+    for (kind, address) in cases {
+        let ends = Ends::towards(kind, address, "300ms");
+        ends.send_slowly(0..20);
+        assert_eq!(ends.received_of(20), 0, "{address}");
+        eventually("they are named", || ends.has_named(&BTreeSet::from_iter(0..20)));
+    }
+    switch_plc_on();
+    run("ip neighbour flush dev near");
+    let container = socket_at_plc("10.9.0.2:502");
+    for (kind, address) in cases {
+        let ends = Ends::towards(kind, address, "5s");
+        ends.send_slowly(0..20);
+        (0..20).for_each(|_| _ = container.recv(&mut [0; 8]).unwrap());
+        assert_eq!(ends.received_of(20), 0, "{address}");
+        assert_eq!(ends.late_and_lost(), [const { BTreeSet::new() }; 2]);
+    }
+}
