@@ -43,6 +43,8 @@ pub(crate) struct StreamLog {
     epoch: Epoch,
     /// The last target rate of this epoch that got a line.
     target: Option<TargetRate>,
+    /// Its last line about the link is `link_up`, so the start of an epoch needs no other.
+    is_link_up: bool,
     /// The limits of lines about messages and about changes. A flood of one kind does not delay the
     /// other.
     messages: RateLimit,
@@ -81,6 +83,7 @@ impl StreamLog {
             queue: queue.into(),
             epoch: Epoch(0),
             target: None,
+            is_link_up: false,
             messages: limit(MESSAGES),
             changes: limit(CHANGES),
             epochs: limit(EPOCHS),
@@ -166,6 +169,12 @@ impl StreamLog {
                 return record;
             }
             self.target = Some(target);
+        }
+        match record.event {
+            StreamEvent::Connection(ConnectionEvent::LinkUp) if self.is_link_up => return record,
+            StreamEvent::Connection(ConnectionEvent::LinkUp) => self.is_link_up = true,
+            StreamEvent::Connection(ConnectionEvent::LinkDown) => self.is_link_up = false,
+            _ => {}
         }
         let is_change = matches!(record.event, StreamEvent::Connection(_));
         if !is_change && self.losses == Losses::Exact {

@@ -37,6 +37,14 @@ impl Ends {
         self.sources.is_empty() && self.outputs.is_empty()
     }
 
+    /// For a crane: whether its desks can get anything of it at this host.
+    pub fn is_heard(&self) -> bool {
+        match self.sources.is_empty() {
+            true => self.queues().any(Queue::is_open),
+            false => self.sources.values().any(|it| it.is_heard()),
+        }
+    }
+
     pub fn has_answered(&self) -> bool {
         self.closing.is_empty() && self.queues().all(Queue::is_answered)
     }
@@ -57,7 +65,7 @@ impl Ends {
     pub fn renew(&mut self, origin: u16) {
         self.unplug();
         let is_news = |it: &&Queue| origin != NOBODY || it.origin() != NOBODY;
-        self.queues().filter(is_news).for_each(|it| it.renew(origin, false));
+        self.queues().filter(is_news).for_each(|it| it.renew(origin));
     }
 
     /// Stops all that goes to it, and ends its epochs after what they have been given.
@@ -86,7 +94,7 @@ impl Ends {
                 output.unplug();
                 match is_reloaded {
                     true => output.queue.end(crane.number, false),
-                    false => output.queue.renew(crane.number, true),
+                    false => output.queue.join(crane.number, source.is_heard()),
                 }
                 output.plug(source, None);
             }

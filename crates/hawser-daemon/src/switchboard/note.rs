@@ -37,6 +37,8 @@ pub(super) struct Offer {
     pub desk: String,
     /// It rises with each assignment.
     pub ticket: u64,
+    /// The ticket that has begun the assignment. It is an earlier one after a repeat, which changes no epoch.
+    pub began: u64,
     /// With the crane's number.
     pub assignment: Option<(Assignment, u16)>,
     /// That of the last change, for the desk's log.

@@ -9,7 +9,6 @@ use hawser_proto::{
 };
 use slab::Slab;
 
-use super::Notebook;
 use super::adapter::{Adapter, PeerKey, SendStream, Sink, StreamKey, Watcher};
 use super::clock::now;
 use super::removal::CloseGuard;
@@ -55,8 +54,6 @@ pub(super) struct Stream {
     /// The latest epoch of a receive stream that its adapter has been told of.
     pub epoch: Cell<Option<Epoch>>,
     pub tail: Tail,
-    /// See [`Notebook::of_outages`].
-    pub outages: Option<Notebook>,
     pub closing: Option<CloseGuard>,
     /// Its last counters, once the protocol may have forgotten it.
     pub last: Option<ProtocolStats>,

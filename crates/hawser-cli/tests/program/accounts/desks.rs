@@ -163,9 +163,22 @@ impl Run {
             .ok_or_else(|| format!("of {}, some are open: {source:?}, {host:?}", self.written))
     }
 
+    /// Those of the host's `desk` lines.
+    fn causes(&self) -> Vec<serde_json::Value> {
+        let lines = crane::lines(&self.ends[HOST].1).unwrap().into_iter();
+        lines.filter(|it| it["event"] == "desk").map(|it| it["cause"].clone()).collect()
+    }
+
+    /// How many numbers the far end has reported in that way.
+    fn lost_after_end(&self) -> i64 {
+        let lines = crane::lines(&self.ends[FAR_END].1).unwrap().into_iter();
+        lines.filter(|it| it["event"] == "lost_after_end").flat_map(|it| it["count"].as_i64()).sum()
+    }
+
     fn play_epoch(&mut self, ending: Ending) {
         println!("{ending:?}");
         let before = until_agreed(|| self.not_passed_on());
+        let (causes, told) = (self.causes().len(), self.lost_after_end());
         (0..self.rng.u8(4..12)).for_each(|_| self.step());
         self.send(20);
         match ending {
@@ -184,13 +197,20 @@ impl Run {
             },
             Ending::Release => true,
         };
+        let is_hosts = matches!(ending, Ending::Reload(entry) if OWNERS[entry] == HOST);
+        if ends_control && is_hosts {
+            eventually("the log names the reload", || self.causes()[causes..] == ["reloaded"]);
+            // The crane is told at its next epoch, and the host may not know all before the desk has heard of the end.
+            until_agreed(|| self.not_passed_on());
+        }
         if ends_control {
             self.command("desk control desk crane");
         }
         self.get_one_through();
         until_agreed(|| match self.not_passed_on()? - before {
             0 => Ok(()),
-            1.. if ends_control => Ok(()),
+            1.. if ends_control && !is_hosts => Ok(()),
+            more if ends_control && more == self.lost_after_end() - told => Ok(()),
             more => Err(format!("the source has numbered {more} more than the host")),
         });
     }

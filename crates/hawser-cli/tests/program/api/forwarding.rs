@@ -20,23 +20,23 @@ use crate::docs::blocks;
 use crate::fixture::Fixture;
 use crate::namespace::run;
 
-const CRANE: &str = "fleet/cranes/crane-0007.toml";
-const DESK: &str = "fleet/desks/desk-0001.toml";
-const SLEW: &str =
+pub(super) const CRANE: &str = "fleet/cranes/crane-0007.toml";
+pub(super) const DESK: &str = "fleet/desks/desk-0001.toml";
+pub(super) const SLEW: &str =
     "name = 'slew'\nfrom = 'centre'\ndeadline = '20s'\ncrane_gateway = '127.0.0.1:7304'
         desk_gateway = '127.0.0.1:7404'\n[[stream]]\nname = 'video'";
-const MESSAGE: u8 = 1;
+pub(super) const MESSAGE: u8 = 1;
 const LOST: u8 = 2;
-const NEW_EPOCH: u8 = 4;
-const EPOCH_ENDED: u8 = 5;
-const LINK_DOWN: u8 = 6;
-const LINK_UP: u8 = 7;
+pub(super) const NEW_EPOCH: u8 = 4;
+pub(super) const EPOCH_ENDED: u8 = 5;
+pub(super) const LINK_DOWN: u8 = 6;
+pub(super) const LINK_UP: u8 = 7;
 
 /// The application at a desk's framed port for video.
-struct Recorder(UdpSocket);
+pub(super) struct Recorder(pub UdpSocket);
 
 impl Recorder {
-    fn watching(terminal: &Terminal, desk: u8) -> Self {
+    pub fn watching(terminal: &Terminal, desk: u8) -> Self {
         let socket = UdpSocket::bind(("127.0.0.1", 7400 + u16::from(desk) * 10)).unwrap();
         socket.set_read_timeout(Some(TIMEOUT)).unwrap();
         terminal.assign(desk, "watch");
@@ -44,7 +44,7 @@ impl Recorder {
     }
 
     /// The kind, the number and the message of the next frame that is of one of these kinds.
-    fn next(&self, kinds: &[u8]) -> (u8, u64, Vec<u8>) {
+    pub fn next(&self, kinds: &[u8]) -> (u8, u64, Vec<u8>) {
         let mut frame = [0; 2_000];
         loop {
             let len = self.0.recv(&mut frame).expect("the frame never came");
@@ -56,7 +56,7 @@ impl Recorder {
     }
 }
 
-fn film(picture: &[u8]) {
+pub(super) fn film(picture: &[u8]) {
     UdpSocket::bind("127.0.0.1:0").unwrap().send_to(picture, "127.0.0.1:7300").unwrap();
 }
 

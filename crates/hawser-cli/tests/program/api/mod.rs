@@ -5,6 +5,7 @@ mod certificates;
 mod control;
 mod delays;
 mod desks;
+mod endings;
 mod forwarding;
 mod listen;
 mod openapi;

@@ -204,9 +204,11 @@ fn ask(target: Target, pid: Option<u32>, desk: Option<String>) -> io::Result<Opt
 }
 
 fn print(
-    DeskState { name, connected, unconfirmed, crane, mode, operator, .. }: &DeskState,
+    DeskState { name, connected, unconfirmed, crane, waiting, mode, operator, .. }: &DeskState,
 ) -> anyhow::Result<()> {
     let verb = match (mode, unconfirmed) {
+        (Some(Mode::Control), _) if *waiting => "waits to control",
+        _ if *waiting => "waits for",
         (Some(Mode::Control), false) => "controls",
         (Some(Mode::Control), true) => "may be controlling",
         (_, false) => "watches",

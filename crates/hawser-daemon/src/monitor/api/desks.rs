@@ -76,6 +76,7 @@ pub(super) async fn assign(
     command(api.clone(), by, name, (action, Some(crane.clone())), move |board, desk| {
         (desk.crane, desk.mode, desk.operator) =
             (Some(crane.clone()), Some(mode), operator.clone());
+        (desk.waiting, desk.unconfirmed) = (false, false);
         let hears_crane = matches!(&api.subject, Subject::Endpoint(it) if it.hears(&crane));
         board.assign(
             &desk.name,
@@ -99,7 +100,7 @@ pub(super) async fn release(
     let date = arrival.connected_after.map(|_| arrival.of_desk_release(listed_at));
     let by = by.acting_for(operator)?;
     command(api.clone(), by, name, (Action::Unassign, None), move |board, desk| {
-        (desk.crane, desk.mode, desk.operator) = Default::default();
+        (desk.crane, desk.waiting, desk.mode, desk.operator) = Default::default();
         board.release(&desk.name, date.ok_or(Refusal::TooOld)?)
     })
     .await

@@ -26,7 +26,6 @@ pub(super) struct Port {
     pub shown: Option<Shown>,
     pub empty_at: Option<Time>,
     pub blame: Blame,
-    is_down: bool,
     /// The latest epochs that it has ended itself, each with the next number that it gave.
     left: VecDeque<(Epoch, Seq)>,
 }
@@ -37,8 +36,6 @@ pub(super) struct Shown {
     /// Only what was written from then on is sent. There is none once the desk has left the epoch.
     pub takes_from: Option<Time>,
     pub unchecked_since: Option<Time>,
-    /// A link that stays down is reported again in each epoch.
-    has_been_down: bool,
     /// The numbers below this have been reported, but for the gaps of an unordered stream.
     next: Seq,
     gaps: Vec<Range<Seq>>,
@@ -54,7 +51,6 @@ impl Port {
             shown: None,
             empty_at: None,
             blame: Blame::new(stream),
-            is_down: false,
             left: VecDeque::new(),
         }
     }
@@ -81,7 +77,6 @@ impl Port {
             epoch,
             takes_from,
             unchecked_since,
-            has_been_down: false,
             next: Seq(0),
             gaps: Vec::new(),
         });
@@ -100,26 +95,9 @@ impl Port {
                 }
                 self.shown = None;
             }
-            Event::Connection(it @ (ConnectionEvent::LinkDown | ConnectionEvent::LinkUp)) => {
-                self.set_link(*it == ConnectionEvent::LinkDown, gateways);
-                return;
-            }
             _ => {}
         }
         gateways.handle_event(self.key, event);
-    }
-
-    /// Tells the application of its link, if that is news. Returns whether it is.
-    pub fn set_link(&mut self, is_down: bool, gateways: &mut impl Adapter) -> bool {
-        let Some(shown) = &mut self.shown else { return false };
-        let is_news = self.is_down != is_down || (is_down && !shown.has_been_down);
-        self.is_down = is_down;
-        shown.has_been_down |= is_down;
-        if is_news {
-            let link = if is_down { ConnectionEvent::LinkDown } else { ConnectionEvent::LinkUp };
-            gateways.handle_event(self.key, Event::Connection(link));
-        }
-        is_news
     }
 
     /// Stops the epoch at once. A receiver cannot wait for its end, since that host may be dead. A sender's end follows

@@ -10,7 +10,6 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 
 use hawser_proto::{ConnectionEvent, Correction, Epoch, Event, Seq, Time, TimeDelta};
 
-use super::Outage;
 use crate::endpoint::unread::{Header, Unread, is_too_late};
 use crate::ring::{
     Bell, Corrupt, Label, Numbering, Reader, Ring, Sleeper, Stamp, StreamMemory, Tally, Word,
@@ -33,7 +32,6 @@ pub(in crate::endpoint) struct Feed {
     tally: Option<Tally>,
     /// Where a receive stream names the messages that it has missed.
     misses: Writer,
-    pub outage: Outage,
 }
 
 /// Writes a send stream's messages.
@@ -68,12 +66,11 @@ impl Feed {
             voided: 0,
             released: 0,
             tally: None,
-            outage: Outage::default(),
         }
     }
 
     pub fn has_news(&self) -> bool {
-        self.reader.has_news() || self.outage.is_end_due()
+        self.reader.has_news()
     }
 
     /// Whether the service has written its last record.
@@ -236,7 +233,7 @@ impl Feed {
     }
 
     fn next(&mut self) -> Result<Option<Label>, Corrupt> {
-        let label = self.outage.next(&mut self.reader)?.map(|it| self.with_name(it));
+        let label = self.reader.pop()?.map(|it| self.with_name(it));
         match (&label, &mut self.tally) {
             (&Some(Label::Message { seq, .. }), Some(tally)) => tally.add(only(seq)),
             (

@@ -8,7 +8,6 @@ mod feed;
 mod holds;
 mod keeper;
 mod link;
-mod outage;
 mod spells;
 
 use std::collections::VecDeque;
@@ -29,7 +28,6 @@ use slab::Slab;
 pub(super) use self::feed::{Doorbell, Feed, Outlet};
 use self::holds::Holds;
 use self::keeper::{Job, Keeper};
-pub(super) use self::outage::Outage;
 use self::spells::Spells;
 use super::{Peer, Registry, Stream};
 use crate::Error;

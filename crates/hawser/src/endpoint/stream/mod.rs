@@ -17,7 +17,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use self::later::Later;
 pub use self::loan::Loan;
-use super::attached::{Feed, Outage};
+use super::attached::Feed;
 use super::events::Queue;
 use super::sender::Outgoing;
 use super::unread::{Header, Item, Unread};
@@ -72,8 +72,6 @@ struct State {
     /// A send stream's last ring while its epoch's end is still to come, and the number that was next there.
     replaced_feed: Option<(Feed, Seq)>,
     later: Later,
-    /// That of its last ring.
-    outage: Outage,
     /// The number that was next when a send stream's last epoch ended.
     numbered: Option<Seq>,
     /// At a linked endpoint: the deadline of a receive stream's latest epoch.

@@ -55,14 +55,13 @@ impl Stream {
 
     pub(in crate::endpoint) fn set_rings(
         &self,
-        mut feed: Feed,
+        feed: Feed,
         outlet: Option<Outlet>,
         is_stopping: &AtomicBool,
     ) {
         let mut state = self.lock();
         if !is_stopping.load(SeqCst) && !state.is_closing {
             state.unread.more_room = state.unread.more_room.max(2 * feed.most_unread());
-            feed.outage = state.outage.for_next_ring();
             state.feed = Some(feed);
             self.outgoing().map(|outgoing| outgoing.set_outlet(outlet));
         }
@@ -93,7 +92,6 @@ impl Stream {
             return false;
         };
         let Some(feed) = state.feed.take_if(|it| it.is_replaced()) else { return false };
-        state.outage = feed.outage;
         state.replaced_feed = Some((feed, outgoing.leave_epoch().unwrap_or(Seq(0))));
         state.add_predecessor();
         true
@@ -118,8 +116,7 @@ impl Stream {
         let mut state = self.lock();
         self.outgoing().map(|outgoing| outgoing.set_outlet(None));
         state.read_replaced_feed(true);
-        if let Some(feed) = state.feed.take() {
-            state.outage = feed.outage;
+        if state.feed.take().is_some() {
             state.unread.end_ring();
             state.unread.give_up_messages(now());
         }
@@ -168,7 +165,6 @@ impl Stream {
         }
         let Some(mut feed) = state.feed.take() else { return };
         let sent = self.outgoing().map(|outgoing| outgoing.set_outlet(None).unwrap_or(Seq(0)));
-        state.outage = feed.outage;
         state.note_ended_here(feed.ended_here());
         feed.last_events(sent).into_iter().for_each(|event| state.tell(event));
         if sent.is_none() && feed.is_closed() {

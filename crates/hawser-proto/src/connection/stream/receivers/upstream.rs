@@ -4,9 +4,9 @@ use hawser_wire::format::packet::StreamNumber;
 use hawser_wire::{StreamId, Time, TimeDelta, Upstream};
 
 use super::{Receiver, Receivers};
+use crate::Correction;
 use crate::clock::ClockBound;
 use crate::event_queue::EventQueue;
-use crate::{ConnectionEvent, Correction};
 
 /// A frame's times are rounded by up to this much.
 const ROUNDING: TimeDelta = TimeDelta::from_millis(1);
@@ -27,18 +27,18 @@ pub(super) struct Forwarded {
 }
 
 impl Forwarded {
-    /// Until the first frame, the link stays as it was last reported.
-    pub fn new(now: Time, is_down: bool) -> Self {
+    pub fn new(now: Time) -> Self {
         Self {
-            told: (Upstream { is_down, ..Upstream::default() }, Time::default()),
+            told: Default::default(),
             unchecked_since: Some((Time::default(), now)),
             waiting: None,
             gives_up_at: Some(now + PATIENCE),
         }
     }
 
-    pub fn is_down(&self) -> bool {
-        self.told.0.is_down
+    /// It is not known before the first frame.
+    pub fn is_down(&self) -> Option<bool> {
+        (self.told.1 != Time::default()).then_some(self.told.0.is_down)
     }
 }
 
@@ -59,11 +59,7 @@ impl Receivers {
             return;
         };
         let local = |time| clock.earliest(now, time, TimeDelta::ZERO).unwrap_or_default();
-        let (old, old_at) = std::mem::replace(&mut state.told, (new, written));
-        // Any other new epoch shows that its sender is heard.
-        if old_at == Time::default() && new.is_down && receiver.link_down {
-            events.push(receiver.stats.stream, ConnectionEvent::LinkDown);
-        }
+        let (old, _) = std::mem::replace(&mut state.told, (new, written));
         let known = state.unchecked_since;
         (state.gives_up_at, self.awaits_upstream) = (Some(now + PATIENCE), true);
         state.unchecked_since = new.unchecked_since.map(|since| {
@@ -95,7 +91,7 @@ impl Receivers {
 
     /// There is none unless some stream is forwarded.
     pub fn is_upstream_down(&self) -> Option<bool> {
-        self.receivers.iter().filter_map(|it| Some(it.forwarded.as_ref()?.is_down())).max()
+        self.receivers.iter().filter_map(|it| Some(it.forwarded.as_ref()?.told.0.is_down)).max()
     }
 
     /// Passes on the corrections that have waited long enough.
