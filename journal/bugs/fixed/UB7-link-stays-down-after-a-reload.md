@@ -16,3 +16,5 @@ And a program may get its next ring only after the `LinkUp`. So the library give
 **Cost.** After a restart, a new program may get a `LinkUp` whose `LinkDown` went to its predecessor.
 
 **Tests.** `a_stream_that_is_reloaded_in_an_outage_says_when_that_is_over`, `a_gateway_that_restarts_in_an_outage_says_when_that_is_over`, and `a_program_that_gets_its_next_ring_only_after_an_outage_hears_that_it_is_over`.
+
+That mechanism was replaced: see [ST1](ST1-no-link-up-while-the-desk-is-idle.md).

@@ -20,21 +20,35 @@ use crate::namespace::run;
 
 const HOST: &str = "fleet/centres/north/north-1.toml";
 
-/// Desk 1 drives, and its crane has had three commands. It writes seven more, which its host cannot hear yet.
-fn terminal_with_unheard_commands() -> Option<(Terminal, UdpSocket)> {
+/// Desk 1 drives, and its crane has had three commands.
+fn driven_terminal() -> Option<(Terminal, UdpSocket)> {
     let terminal = Terminal::start_with_first_stream(SLEW)?;
-    let [plc, joystick] = [7304, 0].map(|port| UdpSocket::bind(("127.0.0.1", port)).unwrap());
+    let plc = UdpSocket::bind("127.0.0.1:7304").unwrap();
     plc.set_read_timeout(Some(TIMEOUT)).unwrap();
-    let write = |count| (0..count).for_each(|_| _ = joystick.send_to(b"left", "127.0.0.1:7414"));
     terminal.assign(1, "control");
     write(3);
     (0..3).for_each(|_| _ = plc.recv(&mut []).unwrap());
-    run(
-        "nft 'table inet cut { chain c { type filter hook input priority 0; udp sport 7419 drop; }; }'",
-    );
+    Some((terminal, plc))
+}
+
+/// The desk has then written seven more, which its host cannot hear yet.
+fn terminal_with_unheard_commands() -> Option<(Terminal, UdpSocket)> {
+    let (terminal, plc) = driven_terminal()?;
+    cut("sport");
     write(7);
     eventually("they are sent", || sent(&terminal.desks[0]) == 10);
     Some((terminal, plc))
+}
+
+fn write(count: usize) {
+    let joystick = UdpSocket::bind("127.0.0.1:0").unwrap();
+    (0..count).for_each(|_| _ = joystick.send_to(b"left", "127.0.0.1:7414").unwrap());
+}
+
+/// Drops the packets from desk 1, which have its port as their `sport`, or those to it.
+fn cut(key: &str) {
+    let rule = format!("type filter hook input priority 0; udp {key} 7419 drop");
+    run(&format!("nft 'table inet cut {{ chain c {{ {rule}; }}; }}'"));
 }
 
 fn sent(desk: &Service) -> u64 {
@@ -60,15 +74,19 @@ fn a_crane_gets_numbers_for_the_commands_that_its_hosts_reload_has_dropped() {
 
 #[test]
 fn a_crane_that_restarts_while_its_desk_is_cut_off_gets_numbers_for_all_its_commands() {
-    let Some((mut terminal, _plc)) = terminal_with_unheard_commands() else { return };
+    let Some((mut terminal, _plc)) = driven_terminal() else { return };
+    cut("dport");
     terminal.crane.signal(Signal::KILL);
     eventually("the crane is dead", || UdpSocket::bind("127.0.0.1:7300").is_ok());
     terminal.crane = terminal.port.0.start(&format!("endpoint {CRANE}"));
     eventually("its control has ended", || terminal.modes() == "watch - -");
-    run("nft delete table inet cut");
-    terminal.host.wait_for(|it| {
-        matches!(it, Event::EpochEnded { next: 10, .. }) || matches!(it, Event::LostAfterEnd(_))
+    write(7);
+    eventually("the host has them", || {
+        let status = status(terminal.host.pid());
+        status.streams().any(|it| it.name == "slew" && it.messages.received == 10)
     });
+    run("nft delete table inet cut");
+    terminal.host.wait_for(|it| matches!(it, Event::EpochEnded { next: 10, .. }));
     terminal.assign(2, "control");
     terminal.crane.wait_for(is_the_rest);
 }
@@ -159,7 +177,7 @@ fn a_desk_is_listed_as_waiting_for_as_long_as_it_gets_nothing_of_its_crane() {
     terminal.assign(1, "control");
     terminal.assign(3, "watch");
     let is_listed = |first: &str, third: &str| {
-        let list = terminal.port.0.run("desk list");
+        let list = terminal.port.0.run(&format!("desk list --pid {}", terminal.host.pid()));
         [format!("desk-0001 {first} crane"), format!("desk-0003 {third} crane")]
             .iter()
             .all(|it| list.contains(it))

@@ -140,9 +140,7 @@ fn numbers_that_the_forwarder_gives_up_are_losses_before_their_deadline_and_late
 fn a_new_epoch_begins_with_the_true_state_of_its_link() {
     let mut ends = Ends::forwarding();
     let [down, up] = [ConnectionEvent::LinkDown, ConnectionEvent::LinkUp].map(Event::Connection);
-    for (is_down, news) in
-        [(true, Some(&down)), (true, Some(&down)), (false, Some(&up)), (false, None)]
-    {
+    for (is_down, news) in [(true, &down), (true, &down), (false, &up), (false, &up)] {
         ends.run(100, false);
         ends.told.clear();
         ends.ends[0].renew(ends.now, ends.streams[0], 7);
@@ -150,6 +148,6 @@ fn a_new_epoch_begins_with_the_true_state_of_its_link() {
         ends.ends[0].set_upstream(ends.now, ends.streams[0], upstream);
         ends.run(12, false);
         let told = ends.told.iter().filter(|it| [&down, &up].contains(it));
-        assert!(told.eq(news), "{is_down}: {:?}", ends.told);
+        assert!(told.eq([news]), "{is_down}: {:?}", ends.told);
     }
 }

@@ -1,6 +1,6 @@
 # LD8. A desk or a host logs its own stop as its peer's
 
-Status: open; no time
+Status: fixed
 
 Found by playing [a lead](../../runs/leads-of-control.md) of an outside test (a model).
 
@@ -8,6 +8,6 @@ Found by playing [a lead](../../runs/leads-of-control.md) of an outside test (a 
 
 **Cause,** by reading. A stop removes each stream as a reload does, and `switchboard::Cause` has no value for a stop.
 
-**A fix to try.** Log a new cause while `Switchboard::is_stopping`. It must stay out of the offers, which carry `Cause` to desks of the released version.
+**Fix.** A process that is stopping logs the cause `stopped`.
 
-**Test.** Its script is expected to fail.
+**Test.** `a_desk_and_a_host_log_their_own_stop_as_that`.

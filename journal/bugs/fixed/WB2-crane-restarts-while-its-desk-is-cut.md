@@ -1,6 +1,6 @@
 # WB2. Commands get no number if a crane restarts while its desk is cut off
 
-Status: open
+Status: fixed
 
 **Found by** the outside test of the last fixes of desks and clients (a model).
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause, by reading.** The crane's epoch then ends unclean at the host. The fix of [UA3](UA3-commands-vanish-behind-a-clean-end.md) passes on the desk's end only after a clean one (`Carried::note_end`).
 
-**Fix.** No time, and none was tried. Each change of desk also ends an epoch unclean, so to drop that condition would change the numbers of those too.
+**Fix.** That condition is gone, so a change of desks gives `lost_after_end` too.
 
-**Test.** `tests/open-bugs/run wb2` is expected to fail.
+**Test.** `a_crane_that_restarts_while_its_desk_is_cut_off_gets_numbers_for_all_its_commands`.

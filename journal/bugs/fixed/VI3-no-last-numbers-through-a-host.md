@@ -1,6 +1,6 @@
 # VI3. A crane gets no numbers for the last commands of a desk that crashes in a cut
 
-Status: open in part
+Status: fixed
 
 Found by the outside test of the fixes (a model).
 
@@ -16,6 +16,5 @@ A test on real processes with no delay on the path passed without the fix, and w
 **Fixed: the sending desk is killed.** The host remembers which epoch of the crane has carried the desk's, and sends an Ended frame for that with the crane's next epoch. A receiver now takes a later end for an epoch of which it has had one.
 `a_crane_gets_numbers_for_what_its_desk_has_sent_into_a_cut_before_a_crash` failed before, and the finder's script holds. It cost nothing.
 
-**Left: another desk gets the crane before the first is back.** Only the host's log has the numbers then. A stream tells of one end at a time, and only with an Open, and the crane forgets an end once a later epoch has had messages. That was not tried.
-
-**Test.** `tests/open-bugs/run vi3` now plays that case.
+**Fixed: another desk gets the crane before the first is back.** A stream told of one end at a time, and the crane forgot an end once a later epoch had messages. Now the host follows four epochs, a stream tells four ends, and a receiver keeps eight.
+`a_crane_gets_the_last_numbers_of_a_desk_that_returns_after_another_has_driven`.

@@ -1,6 +1,6 @@
 # UA3. A desk's commands vanish behind a crane's clean end
 
-Status: fixed for the crane's reload or restart, and open for the host's
+Status: fixed
 
 **Found by** the outside test of desks (a model).
 
@@ -12,4 +12,5 @@ Status: fixed for the crane's reload or restart, and open for the host's
 
 **Test.** `a_crane_gets_numbers_for_what_its_desk_has_sent_while_it_restarted`, which fails with the program from before.
 
-**Still open.** A host that closes its stream to the crane forgets the commands of one round trip to the desk. It would have to end control first, and wait for the desk's end. There was no time. `tests/open-bugs/run ua3` is expected to fail.
+**The host's reload or stop** still forgot the commands of one round trip, since what a crane's epoch had carried died with its queue. The board now keeps that, and what it owes is in notes that outlast the process.
+`a_crane_gets_numbers_for_the_commands_that_its_hosts_reload_has_dropped`, and `accounts/desks.rs` demands the exact count.
