@@ -67,7 +67,7 @@ tests:
         eval_time: 12m
         exp_samples:
           - { labels: '{peer="cut"}', value: 900 }
-          - { labels: '{peer="restarted"}', value: 875 }
+          - { labels: '{peer="restarted"}', value: 900 }
           - { labels: '{peer="crane-1"}', value: 1000 }
           - { labels: '{peer="crane-2"}', value: 0 }
           - { labels: '{peer="centre"}', value: 0 }
@@ -88,7 +88,7 @@ tests:
       - expr: round(1000 * peer:hawser_crane_available:ratio4m)
         eval_time: 12m
         exp_samples:
-          - { labels: '{peer="fading"}', value: 875 }
+          - { labels: '{peer="fading"}', value: 900 }
 
   - name: A standby changes no crane's figure, whether it has no `id`, or restarts and then takes the crane.
     interval: 5s
@@ -176,3 +176,53 @@ tests:
         eval_time: 400m
         exp_samples:
           - { labels: '{peer="crane-0001"}', value: 0 }
+
+  - name: A host dies at second 547, and is back at 577. Its standby takes one crane after 2 s and one after 60 s, and a third has none.
+    interval: 15s
+    input_series:
+      - { series: 'up{job="hawser",instance="north"}', values: 1+0x36 0 0 1+0x20 }
+      - { series: 'up{job="hawser",instance="south"}', values: 1+0x59 }
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="north",role="initiator",id="1",peer="quick",quality="good"}'
+        values: 0+15x36 stale _ 0+0x20
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="north",role="initiator",id="1",peer="quick",quality="standby"}'
+        values: 0+0x36 stale _ 8+15x20
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="south",role="initiator",id="1",peer="quick",quality="good"}'
+        values: 0+0x36 6+15x22
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="south",role="initiator",id="1",peer="quick",quality="standby"}'
+        values: 0+15x36 549+0x22
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="north",role="initiator",id="2",peer="slow",quality="good"}'
+        values: 0+15x36 stale _ 0+0x20
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="north",role="initiator",id="2",peer="slow",quality="standby"}'
+        values: 0+0x36 stale _ 8+15x20
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="south",role="initiator",id="2",peer="slow",quality="good"}'
+        values: 0+0x40 8+15x18
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="south",role="initiator",id="2",peer="slow",quality="standby"}'
+        values: 0+15x40 607+0x18
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="north",role="initiator",id="3",peer="alone",quality="good"}'
+        values: 0+15x36 stale _ 8+15x20
+    promql_expr_test:
+      - expr: round(240 * sum_over_time((1 - peer:hawser_crane_good:ratio4m)[11m:4m]), 0.5)
+        eval_time: 14m
+        exp_samples:
+          - { labels: '{peer="quick"}', value: 1.5 }
+          - { labels: '{peer="slow"}', value: 59.5 }
+          - { labels: '{peer="alone"}', value: 30 }
+
+  - name: A drain at second 555 costs nothing, although the two hosts are scraped half a minute apart.
+    interval: 30s
+    input_series:
+      - { series: 'up{job="hawser",instance="north"}', values: 1+0x24 }
+      - { series: 'up{job="hawser",instance="south"}', values: 1+0x24 }
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="north",role="initiator",id="1",peer="drained",quality="good"}'
+        values: 0 _ 60 _ 120 _ 180 _ 240 _ 300 _ 360 _ 420 _ 480 _ 540 _ 555 _ 555 _ 555
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="north",role="initiator",id="1",peer="drained",quality="standby"}'
+        values: 0 _ 0 _ 0 _ 0 _ 0 _ 0 _ 0 _ 0 _ 0 _ 0 _ 45 _ 105 _ 165
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="south",role="initiator",id="1",peer="drained",quality="good"}'
+        values: _ 0 _ 0 _ 0 _ 0 _ 0 _ 0 _ 0 _ 0 _ 0 _ 15 _ 75 _ 135 _
+      - series: 'hawser_crane_seconds_total{job="hawser",instance="south",role="initiator",id="1",peer="drained",quality="standby"}'
+        values: _ 30 _ 90 _ 150 _ 210 _ 270 _ 330 _ 390 _ 450 _ 510 _ 555 _ 555 _ 555 _
+    promql_expr_test:
+      - expr: round(1000 * peer:hawser_crane_good:ratio4m)
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{peer="drained"}', value: 1000 }

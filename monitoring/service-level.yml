@@ -7,39 +7,37 @@ groups:
   - name: hawser-service-level
     interval: 4m
     rules:
-      # The first of these that has a value holds. A process serves nobody while it does not answer, or does not list the crane.
+      # Every five seconds, a process counts with its share between its last two scrapes. So all hosts lag alike, whenever each
+      # is scraped, and their shares add up across a hand-over. That share is multiplied by the part of the interval in which it ran:
       #
-      # 1. The connection has started again since the last evaluation. It counted nothing while it was gone, so its seconds are
-      #    measured against the clock. All that five minutes lack is charged to these four, and the time as a standby is left to the others.
-      # 2. The increase from the very scrape at which the last evaluation ended, so that no second is skipped.
-      # 3. One of those two scrapes is missing.
-      # 4. The process has not answered for long.
+      # 1. a half, if it has answered only one of the two scrapes;
+      # 2. what it has counted since, if the connection has started again between them;
+      # 3. all of it, if it lists the crane.
       #
+      # The share is of a longer time if scrapes are closer than the steps, or if an idle connection has counted nothing between two.
+      # The range is just under four minutes, so that no step counts twice.
       # Several targets may have one `instance`: hosts of two centres, or one host before and after a change of its labels.
       - record: instance_peer_quality:hawser_crane_seconds:ratio4m
         expr: |
-          (
-            rate(hawser_crane_seconds_total{quality=~"good|bad"}[5m])
-              / ignoring (quality) group_left () (sum without (quality) (rate(hawser_crane_seconds_total{quality!="standby"}[5m])) > 0)
-              * ignoring (quality) group_left () clamp(
-                (5 * sum without (quality) (rate(hawser_crane_seconds_total[5m])) - 1) / 4
-                  - sum without (quality) (rate(hawser_crane_seconds_total{quality="standby"}[4m]) or 0 * hawser_crane_seconds_total),
-                0, 1
-              )
-              and ignoring (quality) sum without (quality) (resets(hawser_crane_seconds_total[5m])) > 0
-              and ignoring (quality) sum without (quality) (hawser_crane_seconds_total)
-                < max without (quality) (timestamp(hawser_crane_seconds_total) - timestamp(hawser_crane_seconds_total offset 4m))
-          )
-          or (
+          sum_over_time((
             (
-              (hawser_crane_seconds_total{quality=~"good|bad"} - hawser_crane_seconds_total offset 4m >= 0)
-                / ignoring (quality) group_left () (sum without (quality) (hawser_crane_seconds_total - hawser_crane_seconds_total offset 4m) > 0)
-              or rate(hawser_crane_seconds_total{quality=~"good|bad"}[5m])
-                / ignoring (quality) group_left () (sum without (quality) (rate(hawser_crane_seconds_total[5m])) > 0)
+              rate(hawser_crane_seconds_total{quality=~"good|bad"}[10s])
+                / ignoring (quality) group_left () (sum without (quality) (rate(hawser_crane_seconds_total[10s])) > 0)
+              or irate(hawser_crane_seconds_total{quality=~"good|bad"}[4m])
+                / ignoring (quality) group_left () (sum without (quality) (irate(hawser_crane_seconds_total[4m])) > 0)
+              or rate(hawser_crane_seconds_total{quality=~"good|bad"}[4m])
+                / ignoring (quality) group_left () (sum without (quality) (rate(hawser_crane_seconds_total[4m])) > 0)
             )
-            * count_over_time(hawser_crane_seconds_total{quality=~"good|bad"}[4m:10s])
-            / on (job, instance) group_left () count_over_time((group by (job, instance) (up))[4m:10s])
-          )
+            * ignoring (quality) group_left () (
+              group without (quality) (last_over_time(hawser_crane_seconds_total{quality="good"}[4m])) / 2
+                and ignoring (id, peer, role) idelta(up[4m]) != 0
+              or clamp_max(sum without (quality) (irate(hawser_crane_seconds_total[4m])), 1)
+                and min without (quality) (idelta(hawser_crane_seconds_total[4m])) < 0
+                and ignoring (quality) hawser_crane_seconds_total{quality="good"}
+              or group without (quality) (hawser_crane_seconds_total{quality="good"})
+            )
+          )[3m59s999ms:5s])
+            / on (job, instance) group_left () count_over_time((group by (job, instance) (idelta(up[4m])))[3m59s999ms:5s])
           or (0 * last_over_time(instance_peer_quality:hawser_crane_seconds:ratio4m[10m]) and on (job, instance) up == 0)
 
       # A crane has one `id` at all its centres, and whichever has control serves it. Where several connections share a name,
