@@ -82,6 +82,32 @@ tests:
               summary: The application sends nothing, on 1 of the streams of north
               streams: "Among them: crane-3/video"
 
+  - name: A desk that gets nothing of its crane is critical, and one that only cannot be given a crane is a warning
+    interval: 15s
+    input_series:
+      - series: 'hawser_troubled_streams{instance="north", trouble="desk_gets_nothing"}'
+        values: 0 1+0x3 0
+      - series: 'hawser_stream_trouble{instance="north", peer="crane-3", stream="video", trouble="desk_gets_nothing"}'
+        values: _ 1+0x3 stale
+      - series: 'hawser_unheard_unused_peers{instance="desk-1"}'
+        values: 0 1+0x30
+    alert_rule_test:
+      - { eval_time: 30s, alertname: HawserDeskGetsNothing }
+      - eval_time: 45s
+        alertname: HawserDeskGetsNothing
+        exp_alerts:
+          - exp_labels: { instance: north, trouble: desk_gets_nothing, severity: critical }
+            exp_annotations:
+              summary: A desk gets nothing of its crane, for 1 of the streams of north
+              streams: "Among them: crane-3/video"
+      - { eval_time: 5m, alertname: HawserDeskOutOfReach }
+      - eval_time: 6m
+        alertname: HawserDeskOutOfReach
+        exp_alerts:
+          - exp_labels: { instance: desk-1, severity: warning }
+            exp_annotations:
+              summary: desk-1 does not hear 1 of its desks or hosts
+
   - name: An encoder gets half a minute to come down to its target rate
     interval: 15s
     input_series:

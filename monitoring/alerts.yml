@@ -42,6 +42,22 @@ groups:
           summary: "Messages do not reach the application, on {{ $value }} of the streams of {{ $labels.instance }}"
           streams: 'Among them:{{ range printf `hawser_stream_trouble{instance="%s",trouble="%s"}` $labels.instance $labels.trouble | query | sortByLabel "stream" | sortByLabel "peer" }} {{ .Labels.peer }}/{{ .Labels.stream }}{{ end }}'
 
+      - alert: HawserDeskGetsNothing
+        expr: hawser_troubled_streams{trouble="desk_gets_nothing"} > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "A desk gets nothing of its crane, for {{ $value }} of the streams of {{ $labels.instance }}"
+          streams: 'Among them:{{ range printf `hawser_stream_trouble{instance="%s",trouble="desk_gets_nothing"}` $labels.instance | query | sortByLabel "stream" | sortByLabel "peer" }} {{ .Labels.peer }}/{{ .Labels.stream }}{{ end }}'
+
+      # Long enough for a host to boot, since every desk of the port would say so.
+      - alert: HawserDeskOutOfReach
+        expr: hawser_unheard_unused_peers > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not hear {{ $value }} of its desks or hosts"
+
       - alert: HawserRemainingPathsTooSlow
         expr: |
           hawser_troubled_streams{trouble="over_target"} > 0

@@ -27,7 +27,33 @@ A month's figure must join the centres, since each counts only the seconds in wh
 A restart between two scrapes is therefore not counted, and a centre that only Prometheus cannot reach counts against its cranes.
 G.826 calls time unavailable after ten bad seconds in a row. Here one is enough, since a crane stops long before that.
 
+## Hand-overs
+
+At d1d6d5e9 each host's window ended at its own scrape, and a restart was estimated from five minutes of rates. The figures are seconds charged, in promtool with made-up series.
+
+| rule | a takeover of 1 s, at eight times in a window | a clean drain, with hosts scraped 30 s apart | 24 s of restart between two scrapes |
+| --- | --- | --- | --- |
+| one share for each window | 7.8 to 21.2 | 30 | 30 |
+| **a share every 5 s, of the last two scrapes** | 1.5 each | 0 | 24 |
+
+All hosts now lag by one scrape interval, so their shares add up. A host that has missed a scrape gets half of that interval, which is right on average. To give it none would charge every crash another half interval.
+A restart between two scrapes is charged all that it has not counted. A hand-over at the very edge of a window can still cost a few seconds, since each window is cut off at 1.
+The rule has twice the steps and more operands. Its cost in a Prometheus with 4,000 cranes was not measured.
+
+## Desks
+
+The service level stopped at the host, so a crash that left a desk black for 12 s scored 100%.
+
+| option | outcome |
+| --- | --- |
+| join the desks' own series in the rules | Not built. It needs every desk scraped, and `hawser top` of the hosts would still say `ok` |
+| each host judges its own desks | After a crash or a drain, the host that has the crane has never heard of the desk |
+| **that, and a desk that gets nothing tells all its hosts** | **Chosen.** The crane's seconds and its row come from the one account as before. The rules are unchanged |
+
+A dead recorder makes a second `bad`, and not `unavailable`, since the crane can still be driven.
+
 ## The screen
 
-A crane has one row, from the centre at which it is worst, so that a standby's broken links still show. Its streams follow only if it is the only one, or with `--crane`.
+A crane has one row. It was from the centre at which the crane was worst, which after a take was the empty row of the standby. It is now the controller's, and adds what the others know.
+Each host lists only its worst peers, so the command asks a second time for the cranes that a standby has listed. Its streams follow only if it is the only one, or with `--crane`.
 12 cranes at two centres take 27 lines.

@@ -199,8 +199,21 @@ pub struct Failures {
     pub icmp_error_at: Option<Time>,
     /// It is a desk's, and leads to no crane, so it is meant to refuse its messages.
     pub is_unassigned: bool,
+    /// Its connection is between a desk and a host, and the desk has no crane of that host's.
+    pub is_unused: bool,
+    /// It is a crane's at a host, and a desk that has this crane gets nothing of it, from any host.
+    pub unserved: Option<Unserved>,
     /// A gateway has had no message for its stream's `silent_after`.
     pub is_silent: bool,
+}
+
+/// The kind of desk that gets nothing of its crane. The worse comes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Unserved {
+    /// One that may only watch, such as a recorder. The crane can still be driven.
+    Watcher,
+    /// One that may control cranes.
+    Desk,
 }
 
 /// What became of the datagrams on the paths.

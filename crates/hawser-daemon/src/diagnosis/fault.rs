@@ -41,6 +41,8 @@ faults! {
     NoListener = "no_listener",
     /// ICMP errors say that a receiver's messages do not get as far as its gateway's port.
     GatewayUnreachable = "gateway_unreachable",
+    /// A desk has this crane, and gets nothing of it.
+    DeskGetsNothing = "desk_gets_nothing",
     /// Over 0.1% of the last minute's messages missed the deadline.
     DeadlineMissed = "deadline_missed",
     /// It sends more than its target rate, so the paths that would remain after a cut could not carry it.
@@ -146,12 +148,13 @@ faults! {
 
 impl Fault {
     /// The faults that are states of a whole stream, worst first.
-    pub const OF_STREAMS: [Self; 11] = [
+    pub const OF_STREAMS: [Self; 12] = [
         Self::Unmatched,
         Self::Down,
         Self::Silent,
         Self::NoListener,
         Self::GatewayUnreachable,
+        Self::DeskGetsNothing,
         Self::DeadlineMissed,
         Self::OverTarget,
         Self::Exposed,

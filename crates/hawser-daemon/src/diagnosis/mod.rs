@@ -66,7 +66,8 @@ impl Diagnosis {
                 note(cause, None, &paths);
             }
             for stream in &peer.streams {
-                if let Some(cause) = stream_cause(stream) {
+                let applies = |it: &Cause| it.0 != Fault::Exposed || !peer.is_of_desk_in_room();
+                if let Some(cause) = stream_cause(stream).filter(applies) {
                     note(cause, Some(stream), &[]);
                 }
             }

@@ -93,6 +93,9 @@ pub struct EndpointStatus {
     /// For how many of them it is a console that stands by.
     #[serde(default)]
     pub standing_by: usize,
+    /// How many of its connections are between a desk and a host.
+    #[serde(default)]
+    pub desk_connections: usize,
     /// The time for which the alarm `overloaded` has stood, summed over its threads.
     #[serde(default)]
     pub overloaded_s: f64,
@@ -190,6 +193,9 @@ pub struct StreamStatus {
     /// Its outages and misses raise no alert, since its peer is judged by other streams.
     #[serde(default)]
     pub minor: bool,
+    /// It is between a desk and a host that share no crane. Nothing is missed while it is down.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unused: bool,
     /// What became of its messages.
     pub messages: Messages,
     /// Its time since it was opened.
@@ -390,11 +396,12 @@ impl Status {
         }
     }
 
-    /// A copy that lists at most so many peers.
-    pub(super) fn with_worst(&self, most: usize) -> Self {
+    /// A copy that lists at most so many peers, and also those with these `ids`.
+    pub(super) fn with_worst(&self, most: usize, ids: &[u32]) -> Self {
         let mut status = self.clone();
         if let Service::Endpoint(endpoint) = &mut status.service {
-            endpoint.peers = endpoint.worst(most).cloned().collect();
+            let worst = BTreeSet::from_iter(endpoint.worst(most).map(|it| it.name.clone()));
+            endpoint.peers.retain(|it| worst.contains(&it.name) || ids.contains(&it.id));
         }
         status
     }
@@ -405,7 +412,8 @@ impl StreamStatus {
     pub fn alerts(&self) -> impl Iterator<Item = Fault> {
         use Fault::{DeadlineMissed, Down, GatewayUnreachable, NoListener};
         let is_outage = |it| matches!(it, Down | NoListener | GatewayUnreachable | DeadlineMissed);
-        self.troubles.iter().copied().filter(move |&it| !(self.minor && is_outage(it)))
+        let is_quiet = move |it| (self.minor && is_outage(it)) || (self.unused && it == Down);
+        self.troubles.iter().copied().filter(move |&it| !is_quiet(it))
     }
 
     /// Orders streams by their worst trouble, then the minor ones last, and then by their misses.
@@ -417,13 +425,30 @@ impl StreamStatus {
 
 impl PeerStatus {
     /// Orders peers by their worst streams. Those that have none come last, and so do standbys among equals.
+    /// A desk's connection comes after the cranes, unless it is in use and in trouble.
     pub fn worst_first(&self, other: &Self) -> Ordering {
-        match (self.streams.first(), other.streams.first()) {
+        let by_streams = match (self.streams.first(), other.streams.first()) {
             (Some(ours), Some(theirs)) => {
                 ours.worst_first(theirs).then(self.standing_by.cmp(&other.standing_by))
             }
             (ours, theirs) => ours.is_none().cmp(&theirs.is_none()),
-        }
+        };
+        let by_kind = self.yields_to_cranes().cmp(&other.yields_to_cranes());
+        by_kind.then(by_streams).then(self.is_unused().cmp(&other.is_unused()))
+    }
+
+    /// Whether it is between a desk and a host that share no crane.
+    pub fn is_unused(&self) -> bool {
+        self.streams.iter().any(|it| it.unused)
+    }
+
+    /// Whether this end has the connection: it hears the peer, and is no standby.
+    pub fn is_connected(&self) -> bool {
+        self.link_up && !self.standing_by
+    }
+
+    fn yields_to_cranes(&self) -> bool {
+        self.of_desk && (self.is_unused() || self.worst_trouble().is_none())
     }
 
     fn worst_alert(&self) -> Option<Fault> {
@@ -447,15 +472,23 @@ impl EndpointStatus {
     }
 
     /// At `most` so many peers, selected round-robin by fault, so that a common fault cannot hide a
-    /// rare one. Peers with no fault come last.
+    /// rare one. Peers with no fault come last. Desks take turns with the cranes, so that neither hide the others.
     pub(super) fn worst(&self, most: usize) -> impl Iterator<Item = &PeerStatus> {
         let mut counts = BTreeMap::<_, usize>::new();
         let ranks = self.peers.iter().map(|peer| {
-            let rank = counts.entry((peer.worst_trouble(), peer.worst_alert())).or_default();
+            let kind = (peer.of_desk, peer.worst_trouble(), peer.worst_alert());
+            let rank = counts.entry(kind).or_default();
             *rank += 1;
             (peer.worst_trouble().is_none(), *rank)
         });
         let mut order: Vec<_> = ranks.zip(0_usize..).collect();
+        order.sort_unstable();
+        let mut turns = [0; 2];
+        for ((is_last, rank), index) in &mut order {
+            let of_desk = self.peers[*index].of_desk;
+            turns[usize::from(of_desk)] += 1;
+            (*is_last, *rank) = (*is_last && of_desk, turns[usize::from(of_desk)]);
+        }
         order.sort_unstable();
         let mut kept: Vec<_> = order.into_iter().take(most).map(|(_, index)| index).collect();
         kept.sort_unstable();

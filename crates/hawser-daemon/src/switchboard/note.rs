@@ -52,6 +52,15 @@ pub(super) struct Offer {
 }
 
 /// From a desk.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct DeskNote {
+    /// There is none before this host's first offer.
+    pub answer: Option<Answer>,
+    /// The crane that it has from any host, if it gets nothing of that.
+    pub unserved: Option<String>,
+}
+
+/// What a desk has done with a host's offer.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Answer {
     /// That of the newest offer.

@@ -86,6 +86,11 @@ impl crate::stats::PeerSnapshot {
     pub fn is_of_desk(&self) -> bool {
         NOTES.iter().all(|name| self.stream(name).is_some())
     }
+
+    /// Whether it is that of a desk in its host's room. It has one path with no relay, and is not meant to survive a cut.
+    pub fn is_of_desk_in_room(&self) -> bool {
+        self.is_of_desk() && self.paths.len() == 1 && self.tokens_expire.is_none()
+    }
 }
 
 impl PeerSettings {

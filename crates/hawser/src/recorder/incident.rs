@@ -146,7 +146,7 @@ impl Open {
         self.was_down || self.sums.iter().any(|it| it.missed() > 0)
     }
 
-    /// Such a change cannot wait for the clock's check, so the last deliveries before it are named as late.
+    /// Such a change drops the old desk's messages that the application has not read.
     fn is_only_a_change_of_desks(&self, after: &Vitals) -> bool {
         let [sent, received] = &self.sums;
         after.origin_changes != self.before.origin_changes

@@ -42,7 +42,7 @@ period! {
     up,
     /// For how long it could not. What a dead peer does not send gets no number, so only this shows it.
     down,
-    /// For how long it was not meant to, because this console was not in control, or none was.
+    /// For how long it was not meant to, because this console was not in control, or none was, or a desk had no crane of this host's.
     standby,
     /// The first part of `down`, if that was a short wait for its first epoch, or a standby's waits and old outages.
     starting,
@@ -50,6 +50,10 @@ period! {
     stalled,
     /// The part of `up` in which most of its latest messages had been missed.
     losing,
+    /// The part of `up` in which an operator's desk had this crane, and got nothing of it.
+    desk_unserved,
+    /// The same for a desk that may only watch.
+    watcher_unserved,
     ;
     counts:
     /// Messages that a sender has numbered.
@@ -66,6 +70,8 @@ period! {
     undelivered,
     /// The undelivered ones that it did get, but whose age the clock bound could not prove.
     unproven,
+    /// Those of the arrived ones whose check a change of desks has cut short. They are neither taken nor missed.
+    unchecked,
     /// Messages that left later, while it was not known whether the cause of such errors had gone.
     doubtful,
     /// Messages that did not come in time. At a sender, also those that will never be confirmed.
@@ -95,15 +101,16 @@ impl Period {
         self.lost.saturating_add(self.undelivered).saturating_add(self.refused)
     }
 
-    /// The share of its messages that were missed, or of its time down if that is greater.
+    /// The share of its messages that were missed, or of its time down or with its desk unserved if that is greater.
     pub fn miss_ratio(&self) -> f64 {
-        share(self.missed(), self.settled()).max(self.down_share())
+        share(self.missed(), self.settled()).max(self.share_of_time(self.desk_unserved))
     }
 
     /// Whether that share is more than the promise allows, without what TCP transfers have caused themselves.
     pub fn breaks_the_promise(&self) -> bool {
         let (excused, among) = self.excuse();
-        self.missed() as f64 - excused > among * ALLOWED_MISS || self.down_share() > ALLOWED_MISS
+        self.missed() as f64 - excused > among * ALLOWED_MISS
+            || self.share_of_time(TimeDelta::ZERO) > ALLOWED_MISS
     }
 
     pub(super) fn quality(&self) -> Quality {
@@ -113,9 +120,11 @@ impl Period {
             0 => self.up,
             _ => self.losing,
         };
-        if (self.down + self.stalled.max(losing)) * 2 > self.up + self.down {
+        let flawed = self.down + self.desk_unserved + self.watcher_unserved;
+        if (self.down + self.stalled.max(losing).max(self.desk_unserved)) * 2 > self.up + self.down
+        {
             Quality::Unavailable
-        } else if is_broken || self.down > TimeDelta::ZERO || self.doubtful > 0 {
+        } else if is_broken || flawed > TimeDelta::ZERO || self.doubtful > 0 {
             Quality::Bad
         } else {
             Quality::Good
@@ -123,7 +132,7 @@ impl Period {
     }
 
     pub(super) fn taken(&self) -> u64 {
-        self.arrived.saturating_sub(self.undelivered)
+        self.arrived.saturating_sub(self.undelivered).saturating_sub(self.unchecked)
     }
 
     /// The messages whose outcome is known.
@@ -131,9 +140,10 @@ impl Period {
         self.taken().saturating_add(self.missed())
     }
 
-    fn down_share(&self) -> f64 {
+    /// The share of its time that it was down, with so much `more`.
+    fn share_of_time(&self, more: TimeDelta) -> f64 {
         let whole = self.up + self.down + self.standby - self.starting;
-        share((self.down - self.starting).as_nanos(), whole.as_nanos())
+        share((self.down - self.starting + more).as_nanos(), whole.as_nanos())
     }
 
     /// A TCP transfer in a tunnel speeds up until its packets are shed, and sends those again. This gives the misses

@@ -88,7 +88,7 @@ impl Adapter {
 
 pub fn status(pid: u32) -> EndpointStatus {
     let own = Target::local().unwrap().into_iter().find(|it| it.pid() == Some(pid));
-    match own.unwrap().status(2).unwrap().service {
+    match own.unwrap().status(usize::MAX).unwrap().service {
         monitor::Service::Endpoint(endpoint) => *endpoint,
         relay => panic!("{relay:?}"),
     }

@@ -1,6 +1,7 @@
 //! Watching real processes, with the tools that an operator would use.
 
 mod commands;
+mod desks;
 mod metrics;
 mod prometheus;
 

@@ -157,7 +157,7 @@ fn drain_relay(
 
 fn find_relay(wanted: Option<SocketAddr>) -> anyhow::Result<(Target, SocketAddr)> {
     let relay = |(target, status): super::Answer| Some((target, as_relay(status.ok()?)?.listen));
-    let mut relays: Vec<_> = ask(local()?, 0).into_iter().filter_map(relay).collect();
+    let mut relays: Vec<_> = ask(local()?, 0, &[]).into_iter().filter_map(relay).collect();
     relays.retain(|(target, listen)| target.has_bound(*listen).unwrap_or(false));
     let mut fitting = relays.iter().filter(|(_, listen)| wanted.is_none_or(|it| it == *listen));
     match (fitting.next(), fitting.next()) {

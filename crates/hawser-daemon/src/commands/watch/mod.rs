@@ -8,6 +8,7 @@ pub mod reload;
 pub mod status;
 pub mod top;
 
+mod peers;
 mod remote;
 mod table;
 mod view;
@@ -52,14 +53,15 @@ fn local() -> anyhow::Result<Vec<Target>> {
 ///
 /// Any user can listen under a name like Hawser's, and never answer. So once the processes that may be trusted have
 /// answered, the others have only a short time more.
-fn ask(targets: Vec<Target>, peers: usize) -> Vec<Answer> {
+fn ask(targets: Vec<Target>, peers: usize, ids: &[u32]) -> Vec<Answer> {
     const FOR_STRANGERS: Duration = Duration::from_millis(250);
     let trusted = Target::local_to_trust(None).unwrap_or_default();
     let is_stranger =
         |it: &Target| it.pid().is_some() && !trusted.is_empty() && !trusted.contains(it);
     let start = |target: &Target| {
         let ((answer, answers), target) = (mpsc::channel(), target.clone());
-        thread::spawn(move || answer.send(target.status(peers)).is_ok());
+        let ids = ids.to_vec();
+        thread::spawn(move || answer.send(target.status_with(peers, &ids)).is_ok());
         answers
     };
     let asking = Vec::from_iter(targets.iter().map(start));
@@ -79,9 +81,4 @@ fn ask(targets: Vec<Target>, peers: usize) -> Vec<Answer> {
         status.or_else(late).unwrap_or_else(silent)
     });
     targets.into_iter().zip(statuses).collect()
-}
-
-fn ask_one(target: Target, peers: usize) -> Answer {
-    let status = target.status(peers);
-    (target, status)
 }

@@ -36,8 +36,14 @@ pub fn run(Args { targets, json, peers, crane }: Args) -> anyhow::Result<ExitCod
         bail!("no endpoint or relay is running on this machine; start one, or give an address");
     }
     let usual = if json || crane.is_some() { usize::MAX } else { USUAL_PEERS };
-    let answers = ask(targets, peers.unwrap_or(usual));
-    let (mut answered, silent): (Vec<_>, Vec<_>) = answers.into_iter().partition(|it| it.1.is_ok());
+    let most = peers.unwrap_or(usual);
+    let (mut answered, mut silent) = by_success(ask(targets, most, &[]));
+    let wanted = view::wanted_ids(&answered);
+    if !json && !wanted.is_empty() {
+        let again = by_success(ask(answered.into_iter().map(|it| it.0).collect(), most, &wanted));
+        answered = again.0;
+        silent.extend(again.1);
+    }
     if let Some(name) = crane
         && keep_only(&name, &mut answered) == 0
         && silent.is_empty()
@@ -55,6 +61,10 @@ pub fn run(Args { targets, json, peers, crane }: Args) -> anyhow::Result<ExitCod
         errln!("error: {target}: {}{remedy}", error.to_string().escape_debug());
     }
     Ok(if silent.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn by_success(answers: Vec<Answer>) -> (Vec<Answer>, Vec<Answer>) {
+    answers.into_iter().partition(|it| it.1.is_ok())
 }
 
 /// Returns how many endpoints have the peer.

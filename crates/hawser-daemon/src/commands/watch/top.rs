@@ -11,7 +11,7 @@ use ratatui::style::Stylize;
 use ratatui::text::Text;
 use ratatui::{DefaultTerminal, Frame};
 
-use super::{Answer, Targets, ask_one, or_local, table, view};
+use super::{Answer, Targets, or_local, table, view};
 use crate::monitor::Target;
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
@@ -68,10 +68,12 @@ fn is_farewell(event: &Event) -> bool {
 
 impl Poll {
     fn ask(&mut self, targets: Vec<Target>, peers: usize) {
+        let wanted = view::wanted_ids(&self.answers);
         for target in &targets {
             if !self.asking.iter().any(|(asked, _)| asked == target) {
-                let asked = target.clone();
-                self.asking.push((target.clone(), thread::spawn(move || ask_one(asked, peers))));
+                let (asked, ids) = (target.clone(), wanted.clone());
+                let ask = move || (asked.clone(), asked.status_with(peers, &ids));
+                self.asking.push((target.clone(), thread::spawn(ask)));
             }
         }
         self.targets = targets;

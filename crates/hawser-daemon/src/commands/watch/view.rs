@@ -1,12 +1,13 @@
 //! What is shown of some processes: themselves, their paths, and one row for each crane, each worst first.
 //! If there is only one connection, its streams follow.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 use std::fmt::Display;
 
 use hawser_proto::MAX_PATHS;
 
 use super::Answer;
+use super::peers::{self, Joined};
 use super::table::{Cell, Table, Tone};
 use crate::diagnosis::Fault;
 use crate::monitor::{
@@ -41,6 +42,11 @@ pub fn diagnoses(answers: &[Answer]) -> impl Iterator<Item = String> {
             endpoint.diagnoses.iter().map(|it| it.message.replace(char::is_control, " "));
         messages.map(move |message| format!("{pid}: {message}"))
     })
+}
+
+/// See [`peers::wanted_ids`].
+pub fn wanted_ids(answers: &[Answer]) -> Vec<u32> {
+    peers::wanted_ids(&Vec::from_iter(endpoints(answers)))
 }
 
 fn endpoints(answers: &[Answer]) -> impl Iterator<Item = (u32, &EndpointStatus)> {
@@ -133,27 +139,26 @@ fn paths<'a>(paths: impl Iterator<Item = (u32, &'a PathSummary)>) -> Table {
     Table::new(headings.split(' '), worst_first(rows))
 }
 
-/// A crane that several centres know has the row of the one at which it is worst, or else of its controller.
 fn peers(endpoints: &[(u32, &EndpointStatus)]) -> Table {
-    let (mut peers, mut shown) = (Vec::from_iter(each_peer(endpoints)), HashSet::new());
-    peers.sort_by(|(_, one), (_, other)| one.worst_first(other));
-    peers.retain(|(_, peer)| shown.insert((&peer.name, peer.id, peer.role)));
+    let peers = peers::join(endpoints);
     // A column for each name of a path.
     let mut columns = Vec::new();
-    for path in peers.iter().flat_map(|(_, peer)| &peer.paths) {
+    for path in peers.iter().flat_map(|it| &it.peer.paths) {
         if columns.len() < MAX_PATHS && !columns.contains(&&*path.name) {
             columns.push(&*path.name);
         }
     }
-    let rows = peers.iter().map(|&(pid, peer)| peer_row(pid, peer, &columns)).collect();
+    let rows = peers.iter().map(|it| peer_row(it, &columns)).collect();
     let headings = "PEER STATE >MISSED >GAPS".split(' ').chain(columns);
     let mut table = Table::new(headings.chain(">MSG/S >P99 >CLOCK >PID CONTROL".split(' ')), rows);
-    // Each of the others is counted at the process that does not stand by for it.
+    // Each of the other cranes is counted at the process that does not stand by for it. All hosts have the same desks.
     let unlisted = |it: &EndpointStatus| {
-        let listed = it.peers.iter().filter(|peer| !peer.standing_by).count();
-        it.connections.saturating_sub(it.standing_by + listed)
+        let listed = it.peers.iter().filter(|peer| !peer.standing_by && !peer.of_desk).count();
+        it.connections.saturating_sub(it.standing_by + it.desk_connections + listed)
     };
-    table.whole += endpoints.iter().map(|(_, it)| unlisted(it)).sum::<usize>();
+    let desks = endpoints.iter().map(|(_, it)| it.desk_connections).max().unwrap_or(0);
+    table.whole += endpoints.iter().map(|(_, it)| unlisted(it)).sum::<usize>()
+        + desks.saturating_sub(peers.iter().filter(|it| it.peer.of_desk).count());
     table.whole = endpoints.iter().map(|(_, it)| it.connections).fold(table.whole, usize::max);
     table
 }
@@ -164,21 +169,32 @@ fn each_peer<'a>(
     endpoints.iter().flat_map(|&(pid, it)| it.peers.iter().map(move |peer| (pid, peer)))
 }
 
-fn peer_row(pid: u32, peer: &PeerStatus, columns: &[&str]) -> Vec<Cell> {
-    let worst = peer.streams.first().and_then(|it| Some((&it.name, *it.troubles.first()?)));
+fn peer_state(joined: &Joined) -> Cell {
+    let peer = joined.peer;
     let is_on_all = |trouble| peer.streams.iter().all(|it| it.troubles.contains(&trouble));
-    let state = match worst {
-        _ if peer.standing_by => Cell::new("standby", Tone::Good),
-        _ if !peer.link_up => Cell::new("down", Tone::Bad),
-        Some((stream, trouble)) => {
-            let which = if is_on_all(trouble) { String::new() } else { format!("{stream}: ") };
-            let idle = if peer.idle { "idle, " } else { "" };
-            Cell::new(format!("{idle}{which}{}", words(trouble.name())), tone(trouble))
+    let (mut text, mut worst) = match joined.worst() {
+        Some((_, trouble @ Fault::DeskGetsNothing)) if peer.standing_by => {
+            (format!("standby, {}", words(trouble.name())), tone(trouble))
         }
-        None => Cell::new(if peer.idle { "idle" } else { "ok" }, Tone::Good),
+        _ if peer.standing_by => ("standby".into(), Tone::Good),
+        _ if !peer.link_up => ("down".into(), Tone::Bad),
+        Some((StreamStatus { name, .. }, trouble)) => {
+            let which = if is_on_all(trouble) { String::new() } else { format!("{name}: ") };
+            let idle = if peer.idle { "idle, " } else { "" };
+            (format!("{idle}{which}{}", words(trouble.name())), tone(trouble))
+        }
+        None => (if peer.idle { "idle" } else { "ok" }.into(), Tone::Good),
     };
+    if peer.is_connected() && joined.is_unheard_elsewhere() {
+        text += ", unheard at another host";
+        worst = worst.min(Tone::Doubtful);
+    }
+    Cell::new(text, worst)
+}
+
+fn peer_row(joined @ &Joined { pid, peer, .. }: &Joined, columns: &[&str]) -> Vec<Cell> {
     let streams = || peer.streams.iter();
-    let missed = percent(streams().map(|it| it.miss_ratio).fold(0.0, f64::max), 2);
+    let (state, missed) = (peer_state(joined), percent(joined.miss_ratio(), 2));
     let mut row = vec![plain(&peer.name), state, plain(missed), plain(peer.incidents)];
     let named = |name| peer.paths.iter().find(|path| path.name == name);
     let health = |&name| named(name).filter(|_| !peer.standing_by).map_or(plain("-"), path_health);
@@ -308,5 +324,86 @@ mod tests {
         let lines = Vec::from_iter(lines.iter().map(ToString::to_string));
         assert!(lines[1..4].iter().all(|row| row.contains("888")), "{lines:#?}");
         assert_eq!(lines[4..], ["and 27 more"]);
+    }
+
+    type Change = fn(&mut PeerStatus);
+
+    /// A host whose peers are copies of a healthy one, with these names and changes.
+    fn host(peers: &[(&str, Change)]) -> EndpointStatus {
+        let statuses = serde_json::from_str::<Vec<Status>>(include_str!("snapshot/harbour.json"));
+        let answers = statuses.unwrap().into_iter().map(|it| ("a:1".parse().unwrap(), Ok(it)));
+        let answers = Vec::from_iter(answers);
+        let mut healthy = endpoints(&answers).next().unwrap().1.peers[0].clone();
+        (healthy.link_up, healthy.idle) = (true, false);
+        healthy.streams.iter_mut().for_each(|it| (it.troubles, it.miss_ratio) = (vec![], 0.0));
+        let peer = |&(name, change): &(&str, Change)| {
+            let mut peer = PeerStatus { name: name.into(), ..healthy.clone() };
+            change(&mut peer);
+            peer
+        };
+        let peers = Vec::from_iter(peers.iter().map(peer));
+        let standing_by = peers.iter().filter(|it| it.standing_by).count();
+        EndpointStatus { connections: peers.len(), standing_by, peers, ..EndpointStatus::default() }
+    }
+
+    fn rows(north: &EndpointStatus, south: &EndpointStatus) -> Vec<String> {
+        let lines = stack(&[peers(&[(777, north), (888, south)])], usize::MAX);
+        let words = |it: String| Vec::from_iter(it.split_whitespace()).join(" ");
+        lines[1..].iter().map(|it| words(it.to_string())).collect()
+    }
+
+    fn trouble(peer: &mut PeerStatus, fault: Fault) {
+        peer.streams.iter_mut().for_each(|it| (it.troubles, it.miss_ratio) = (vec![fault], 0.25));
+    }
+
+    fn former_controller(peer: &mut PeerStatus) {
+        (peer.standing_by, peer.link_up) = (true, false);
+        trouble(peer, Fault::DeadlineMissed);
+    }
+
+    fn unheard(peer: &mut PeerStatus) {
+        peer.link_up = false;
+        trouble(peer, Fault::Down);
+    }
+
+    #[test]
+    fn a_cranes_row_is_its_controllers_with_what_the_other_hosts_add() {
+        let controller = host(&[("crane", |_| ())]);
+        for (other, start) in [
+            (former_controller as Change, "deadline missed 25.00% "),
+            (unheard, "crane ok, unheard at another host 0% "),
+        ] {
+            let [row] = &rows(&host(&[("crane", other)]), &controller)[..] else { panic!() };
+            assert!(row.contains(start) && row.contains(" 888 "), "{row}");
+        }
+    }
+
+    #[test]
+    fn a_crane_that_only_a_standby_lists_is_asked_for_at_the_hosts_that_have_left_some_out() {
+        let standby = host(&[("crane", former_controller)]);
+        let mut other = host(&[("other", |it| it.id = 99)]);
+        assert!(peers::wanted_ids(&[(777, &standby), (888, &other)]).is_empty());
+        other.connections = 30;
+        assert_eq!(peers::wanted_ids(&[(777, &standby), (888, &other)]), [standby.peers[0].id]);
+    }
+
+    #[test]
+    fn a_desk_has_one_row_and_comes_before_a_sound_crane_only_if_it_is_in_use_and_in_trouble() {
+        let mut north = host(&[
+            ("desk-well", |_| ()),
+            ("desk-off", |it| {
+                unheard(it);
+                it.streams.iter_mut().for_each(|it| it.unused = true);
+            }),
+            ("desk-cut", unheard),
+            ("crane", |_| ()),
+        ]);
+        north.desk_connections = 3;
+        north.peers[..3].iter_mut().for_each(|it| it.of_desk = true);
+        let mut south = north.clone();
+        south.peers[..3].iter_mut().for_each(|it| it.id += 1 << 16);
+        let rows = rows(&north, &south);
+        let names = rows.iter().filter_map(|it| it.split(' ').next());
+        assert_eq!(Vec::from_iter(names), ["desk-cut", "crane", "desk-off", "desk-well"]);
     }
 }

@@ -3,7 +3,8 @@
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use serde::Deserialize;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer};
 
 use super::{Options, Problem, Shared, aside, json};
 use crate::monitor::{Status, metrics};
@@ -14,9 +15,17 @@ const NAMED_PEERS: usize = 20;
 #[derive(Deserialize)]
 pub struct Worst {
     peers: Option<usize>,
+    /// For the status: the ids of further peers to list, with commas between them.
+    #[serde(default, deserialize_with = "numbers")]
+    ids: Vec<u32>,
 }
 
-pub async fn metrics(api: Shared, Options(Worst { peers }): Options<Worst>) -> Response {
+fn numbers<'de, D: Deserializer<'de>>(text: D) -> Result<Vec<u32>, D::Error> {
+    let text = String::deserialize(text)?;
+    text.split_terminator(',').map(|it| it.parse().map_err(D::Error::custom)).collect()
+}
+
+pub async fn metrics(api: Shared, Options(Worst { peers, .. }): Options<Worst>) -> Response {
     page(api, move |status| {
         let kind = [(header::CONTENT_TYPE, metrics::CONTENT_TYPE)];
         (kind, metrics::render(status, peers.unwrap_or(NAMED_PEERS))).into_response()
@@ -24,8 +33,8 @@ pub async fn metrics(api: Shared, Options(Worst { peers }): Options<Worst>) -> R
     .await
 }
 
-pub async fn status(api: Shared, Options(Worst { peers }): Options<Worst>) -> Response {
-    page(api, move |status| json(&status.with_worst(peers.unwrap_or(usize::MAX)))).await
+pub async fn status(api: Shared, Options(Worst { peers, ids }): Options<Worst>) -> Response {
+    page(api, move |status| json(&status.with_worst(peers.unwrap_or(usize::MAX), &ids))).await
 }
 
 pub async fn health(api: Shared) -> Response {

@@ -84,6 +84,7 @@ impl History {
             overloaded_s: 0.0,
             connections: peers.len(),
             standing_by: peers.iter().filter(|peer| peer.standing_by).count(),
+            desk_connections: peers.iter().filter(|peer| peer.of_desk).count(),
             senders: count(Direction::Send),
             receivers: count(Direction::Receive),
             troubles: count_each(streams().flat_map(|stream| stream.troubles.iter().copied())),

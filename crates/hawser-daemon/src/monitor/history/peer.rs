@@ -70,7 +70,7 @@ impl PeerHistory {
                 now,
                 stream,
                 departed.before(peer, stream),
-                connection,
+                peer,
                 &paths,
                 is_minor,
             )

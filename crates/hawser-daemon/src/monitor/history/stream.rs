@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use hawser::stats::{Period, ProtocolStats, StreamSnapshot};
-use hawser_proto::{ConnectionStats, Delays, Epoch, TargetRate, Time, TimeDelta};
+use hawser::stats::{PeerSnapshot, Period, ProtocolStats, StreamSnapshot};
+use hawser_proto::{Delays, Epoch, TargetRate, Time, TimeDelta};
 
 use super::recent::Recent;
 use super::{Totals, millis};
@@ -70,7 +70,7 @@ impl StreamHistory {
         now: Time,
         stream: &StreamSnapshot,
         mut minute: Period,
-        connection: &ConnectionStats,
+        peer: &PeerSnapshot,
         paths: &[PathStatus],
         minor: bool,
     ) -> StreamStatus {
@@ -83,8 +83,9 @@ impl StreamHistory {
             name: stream.name.clone(),
             direction: stream.direction(),
             epoch: epoch(stream).map(|epoch| epoch.to_string()),
-            troubles: troubles(stream, connection, paths, &minute, over_target),
+            troubles: troubles(stream, peer, paths, &minute, over_target),
             minor,
+            unused: stream.failures.is_unused,
             messages: self.messages,
             seconds: StreamSeconds::of(&self.life),
             messages_per_s: recent.numbered() as f64 / seconds,
@@ -92,7 +93,7 @@ impl StreamHistory {
             target_bits_per_s: target.map(|target| target.rate.0),
             largest_burst: target.map(|target| target.largest_burst),
             receiver_miss_ratio: target
-                .filter(|_| connection.link_up)
+                .filter(|_| peer.connection.link_up)
                 .map(TargetRate::missed_share),
             delay_p99_ms: self.delays.since(delays).quantile(0.99).map(millis),
         }
@@ -113,11 +114,12 @@ fn target(stream: &StreamSnapshot) -> Option<TargetRate> {
 /// A stream is judged by the paths in its own direction. To be idle is no trouble.
 fn troubles(
     stream: &StreamSnapshot,
-    connection: &ConnectionStats,
+    peer: &PeerSnapshot,
     paths: &[PathStatus],
     minute: &Period,
     over_target: bool,
 ) -> Vec<Fault> {
+    let connection = &peer.connection;
     let states = paths.iter().map(|path| path.one_way(stream.direction()).state);
     let active = states.filter(|&state| state == PathState::Active).count();
     let (survives_a_cut, unmatched, clock_claim_dropped) = match &stream.protocol {
@@ -132,7 +134,8 @@ fn troubles(
     let up = stream.can_carry;
     let is_down = !up && !connection.standing_by;
     // While an outage lasts, its time is that trouble alone.
-    let minute = if is_down { &Period { down: TimeDelta::ZERO, ..*minute } } else { minute };
+    let is_outage = is_down && !stream.failures.is_unused;
+    let minute = if is_outage { &Period { down: TimeDelta::ZERO, ..*minute } } else { minute };
     let at_gateway = stream.failures.icmp_error.map(|error| icmp_cause(error).0);
     let faults = [
         (Fault::Unmatched, unmatched),
@@ -140,9 +143,10 @@ fn troubles(
         (Fault::Silent, stream.failures.is_silent),
         (Fault::NoListener, at_gateway == Some(Fault::NoListener)),
         (Fault::GatewayUnreachable, at_gateway == Some(Fault::GatewayUnreachable)),
+        (Fault::DeskGetsNothing, !is_down && stream.failures.unserved.is_some()),
         (Fault::DeadlineMissed, minute.breaks_the_promise()),
         (Fault::OverTarget, up && over_target),
-        (Fault::Exposed, up && !survives_a_cut),
+        (Fault::Exposed, up && !survives_a_cut && !peer.is_of_desk_in_room()),
         (Fault::SharedInterface, paths.iter().any(|path| path.shares_interface)),
         (Fault::ClockClaim, clock_claim_dropped),
         (Fault::Degraded, up && active < paths.len()),

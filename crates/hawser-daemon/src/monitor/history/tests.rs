@@ -267,7 +267,7 @@ fn peers_are_told_worst_first_and_one_trouble_does_not_hide_another() {
     assert_eq!(names(&endpoint).join(" "), order);
     assert_eq!(
         Fault::OF_STREAMS.map(|trouble| endpoint.troubled(trouble)),
-        [0, 3, 0, 0, 0, 2, 0, 1, 0, 1, 3]
+        [0, 3, 0, 0, 0, 0, 2, 0, 1, 0, 1, 3]
     );
     assert_eq!(
         PathState::ALL.map(|it| received_on(&endpoint, "fibre").states.get(&it).copied()),
@@ -387,4 +387,64 @@ fn minor_troubles_of_all_peers_do_not_crowd_out_the_one_that_alerts() {
         crane
     });
     assert!(History::default().update(at(1), &cranes).worst(2).any(|it| it.name == "c"));
+}
+
+/// A host's connection to a desk, over so many paths.
+fn desk(name: &str, paths: usize, change: impl FnOnce(&mut PeerSnapshot)) -> PeerSnapshot {
+    let mut desk = peer(name, |it, _| {
+        it.paths.truncate(paths);
+        it.survives_a_cut = paths > 1;
+    });
+    desk.paths.truncate(paths);
+    desk.streams.extend(["switchboard.offers", "switchboard.answers"].map(|it| sender(it, |_| ())));
+    change(&mut desk);
+    desk
+}
+
+#[test]
+fn a_desk_in_the_room_is_not_exposed_but_any_other_peer_with_one_path_left_is() {
+    let cut = |it: &mut PeerSnapshot| it.connection.paths[0].recv.heard = false;
+    for (case, (peer, is_exposed)) in [
+        (desk("in-the-room", 1, |_| ()), false),
+        (desk("one-pool", 1, |it| it.tokens_expire = Some(1)), true),
+        (desk("cut", 2, cut), true),
+        (desk("crane", 1, |it| it.streams.truncate(1)), true),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let endpoint = History::default().update(at(1), &[peer]);
+        assert_eq!(endpoint.troubled(Fault::Exposed) > 0, is_exposed, "case {case}");
+    }
+}
+
+fn switch_off(desk: &mut PeerSnapshot, is_unused: bool) {
+    desk.connection.link_up = false;
+    for stream in &mut desk.streams {
+        (stream.can_carry, stream.failures.is_unused) = (false, is_unused);
+    }
+}
+
+#[test]
+fn a_desk_that_is_down_alerts_only_if_it_has_a_crane_or_has_had_one() {
+    for (is_unused, down, alert) in
+        [(true, 0, None), (true, 5, Some(Fault::DeadlineMissed)), (false, 5, Some(Fault::Down))]
+    {
+        let mut desk = desk("desk", 1, |it| switch_off(it, is_unused));
+        desk.streams[0].life.down = TimeDelta::from_secs(down);
+        let endpoint = History::default().update(at(9), &[desk]);
+        assert_eq!(endpoint.troubled(Fault::Down), 3);
+        assert!(endpoint.alerts.into_keys().eq(alert), "{is_unused} {down}");
+    }
+}
+
+#[test]
+fn desks_take_at_most_half_of_a_list_from_the_cranes_and_only_if_they_are_in_trouble() {
+    for (is_off, listed_desks) in [(false, 0), (true, 10)] {
+        let change = |it: &mut _| _ = is_off.then(|| switch_off(it, false));
+        let desks = (0..24).map(|it| desk(&format!("desk-{it}"), 1, change));
+        let cranes = (0..24).map(|it| peer(&format!("the-crane-{it}"), |_, _| ()));
+        let endpoint = History::default().update(at(1), &Vec::from_iter(desks.chain(cranes)));
+        assert_eq!(endpoint.worst(20).filter(|it| it.of_desk).count(), listed_desks);
+    }
 }

@@ -70,6 +70,9 @@ impl Page<'_> {
 
     fn endpoint(&mut self, endpoint: &EndpointStatus, worst: usize) -> &'static str {
         self.put("peers", "Peers held.", endpoint.connections);
+        let unheard = endpoint.peers.iter().filter(|it| it.is_unused() && !it.link_up);
+        let help = "Desks that this host does not hear, or hosts that this desk does not, with no crane between them.";
+        self.put("unheard_unused_peers", help, unheard.count());
         for (direction, count) in DIRECTIONS.into_iter().zip([endpoint.senders, endpoint.receivers])
         {
             self.with("direction", direction.name()).put("streams", "Streams held.", count);

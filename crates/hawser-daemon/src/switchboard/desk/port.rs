@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use hawser::config::StreamSettings;
+use hawser::config::{Rtp, StreamSettings};
 use hawser::runtime::backlog::only;
 use hawser::runtime::{Adapter, StreamKey};
 use hawser::{Direction, now};
@@ -33,6 +33,8 @@ pub(super) struct Port {
 pub(super) struct Shown {
     pub stream: StreamKey,
     epoch: Epoch,
+    /// The host, or the crane behind it, is not heard.
+    is_down: bool,
     /// Only what was written from then on is sent. There is none once the desk has left the epoch.
     pub takes_from: Option<Time>,
     pub unchecked_since: Option<Time>,
@@ -75,6 +77,7 @@ impl Port {
         self.shown = Some(Shown {
             stream,
             epoch,
+            is_down: false,
             takes_from,
             unchecked_since,
             next: Seq(0),
@@ -85,6 +88,10 @@ impl Port {
     /// Gives the application an event of the epoch that is shown.
     pub fn pass(&mut self, mut event: Event<'_>, gateways: &mut impl Adapter) {
         let Some(shown) = &mut self.shown else { return };
+        if let Event::Connection(it @ (ConnectionEvent::LinkDown | ConnectionEvent::LinkUp)) = event
+        {
+            shown.is_down = it == ConnectionEvent::LinkDown;
+        }
         match &mut event {
             Event::Delivered { seq, .. } => shown.count(only(*seq)),
             Event::Lost(numbers) => shown.count(numbers.clone()),
@@ -126,6 +133,20 @@ impl Port {
     pub fn after_end(&self, epoch: Epoch, numbers: Range<Seq>) -> Range<Seq> {
         self.left.iter().find(|it| it.0 == epoch).map_or(numbers.start, |it| it.1)..numbers.end
     }
+}
+
+/// Whether none of a crane's streams reaches its application at the desk, or one that should never be idle is.
+pub(super) fn get_nothing(ports: &[Port], gateways: &impl Adapter) -> bool {
+    let is_for_player = |it: &&Port| {
+        it.settings.direction == Direction::Receive && it.settings.rtp != Some(Rtp::Control)
+    };
+    let ports = ports.iter().filter(is_for_player);
+    let works = |port: &Port| {
+        port.shown.as_ref().is_some_and(|it| !it.is_down)
+            && gateways.failures(port.key).icmp_error.is_none()
+    };
+    ports.clone().map(works).max() == Some(false)
+        || ports.clone().any(|it| gateways.failures(it.key).is_silent)
 }
 
 impl Shown {

@@ -1,0 +1,217 @@
+//! What the status and the metrics say of cranes that have desks, in a port with two hosts.
+
+use std::net::UdpSocket;
+use std::thread;
+use std::time::Duration;
+
+use hawser_daemon::diagnosis::Fault;
+use hawser_daemon::monitor::{self, EndpointStatus, PeerStatus, Target};
+use hawser_testkit::eventually;
+use rustix::process::Signal;
+
+use crate::background::Background;
+use crate::fixture::{Fixture, Service};
+use crate::namespace::in_own_network;
+
+const INVENTORY: &str = r#"
+tokens_expire = "2099-01-01"
+take_waiting = true
+takeover_after = "2s"
+metrics = "0.0.0.0:9740"
+targets = { relays = "127.0.1.{n}", cranes = "127.0.2.{n}", desks = "127.0.3.{n}", north-1 = "127.0.4.1", north-2 = "127.0.4.2" }
+pool = [{ name = "a", rate = "30Mbit/s", relays = [{ numbers = "1", address = "127.0.1.{n}:7100" }] }]
+desks = [{ numbers = "1-2", may = "control", address = "127.0.0.1:7409", port_step = 10 }]
+
+[[stream]]
+name = "video"
+from = "crane"
+deadline = "5s"
+crane_gateway = "127.0.0.1:7300"
+desk_gateway = "127.0.0.1:7400"
+
+[[stream]]
+name = "commands"
+from = "centre"
+deadline = "5s"
+crane_gateway = "127.0.0.1:7302"
+desk_gateway = "127.0.0.1:7402"
+
+[centre.north]
+hosts = { north-1 = "1", north-2 = "2" }
+standby = { north-2 = "1" }
+"#;
+const NORTH_1: &str = "127.0.4.1:9740";
+const NORTH_2: &str = "127.0.4.2:9740";
+const DESK_1: &str = "127.0.3.1:9740";
+const CRANE: &str = "crane-0001";
+
+struct Port {
+    hosts: [Service; 2],
+    desks: [Service; 2],
+    /// The first desk's.
+    player: Option<Background>,
+    _camera: Background,
+    others: [Service; 3],
+    fixture: Fixture,
+}
+
+impl Port {
+    /// The first desk controls the first host's crane, and has had a picture.
+    fn start() -> Option<Self> {
+        in_own_network()?;
+        let fixture = Fixture::new();
+        fixture.write("inventory.toml", INVENTORY);
+        fixture.run("fleet inventory.toml --out fleet");
+        let start = |file: String| fixture.start(&format!("endpoint fleet/{file}.toml"));
+        let (relay, crane) = (fixture.start("relay fleet/relays/a-1.toml"), |it| {
+            start(format!("cranes/crane-000{it}"))
+        });
+        let camera = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let port = Self {
+            others: [relay, crane(1), crane(2)],
+            hosts: [1, 2].map(|it| start(format!("centres/north/north-{it}"))),
+            desks: [1, 2].map(|it| start(format!("desks/desk-000{it}"))),
+            player: Some(application("127.0.0.1:7410")),
+            _camera: Background::repeat(move || {
+                camera.send_to(b"picture", "127.0.2.1:7300").unwrap();
+                thread::sleep(Duration::from_millis(10));
+            }),
+            fixture,
+        };
+        port.confirm(&format!("take {CRANE}"), 0);
+        port.confirm(&format!("desk control desk-0001 {CRANE}"), 0);
+        eventually("it has a picture", || status(DESK_1).messages.received > 0);
+        Some(port)
+    }
+
+    fn confirm(&self, command: &str, host: usize) {
+        let command = format!("{command} --pid {}", self.hosts[host].pid());
+        eventually(&command, || self.fixture.command(&command).output().unwrap().status.success());
+    }
+
+    /// The crane's row in the status of these hosts.
+    fn row(&self, arguments: &str) -> String {
+        let output = self.fixture.command(&format!("status {arguments}")).output().unwrap();
+        let text = String::from_utf8(output.stdout).unwrap();
+        text.lines().find(|it| it.starts_with(CRANE)).unwrap_or_default().into()
+    }
+
+    /// Until the host says so in the crane's row, and has counted a second as unavailable.
+    fn expect_desk_gets_nothing(&self, host: &str) {
+        eventually("the row says so", || self.row(host).contains("desk gets nothing"));
+        let before = peer(host, CRANE).seconds.unavailable;
+        eventually("it is unavailable", || peer(host, CRANE).seconds.unavailable > before + 1.5);
+    }
+
+    fn expect_good(&self, host: &str) {
+        let before = peer(host, CRANE).seconds.good;
+        eventually("it is good", || {
+            peer(host, CRANE).seconds.good > before && !self.row(host).contains("desk")
+        });
+    }
+}
+
+/// It reads all that comes.
+fn application(address: &str) -> Background {
+    let socket = UdpSocket::bind(address).unwrap();
+    socket.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+    Background::repeat(move || _ = socket.recv(&mut [0; 16]))
+}
+
+fn status(address: &str) -> EndpointStatus {
+    let target: Target = address.parse().unwrap();
+    match super::eventually("it answers", || target.status(usize::MAX).ok()).service {
+        monitor::Service::Endpoint(endpoint) => *endpoint,
+        relay => panic!("{relay:?}"),
+    }
+}
+
+fn peer(address: &str, name: &str) -> PeerStatus {
+    status(address).peers.into_iter().find(|it| it.name.ends_with(name)).unwrap()
+}
+
+/// Its player is dead too, so the desk gets nothing whether or not it follows its crane.
+#[test]
+fn a_crane_is_not_good_at_its_standby_while_the_dead_hosts_desk_gets_nothing() {
+    let Some(mut port) = Port::start() else { return };
+    port.player = None;
+    port.hosts[0].signal(Signal::KILL);
+    eventually("the standby has it", || peer(NORTH_2, CRANE).is_connected());
+    port.expect_desk_gets_nothing(NORTH_2);
+    port.confirm("desk watch desk-0001 crane-0002", 1);
+    port.expect_good(NORTH_2);
+}
+
+#[test]
+fn a_crane_is_not_good_while_its_desk_or_its_player_is_dead() {
+    let Some(mut port) = Port::start() else { return };
+    port.desks[0].signal(Signal::STOP);
+    port.expect_desk_gets_nothing(NORTH_1);
+    port.desks[0].signal(Signal::CONT);
+    port.expect_good(NORTH_1);
+    port.player = None;
+    port.expect_desk_gets_nothing(NORTH_1);
+}
+
+#[test]
+fn a_desk_and_a_host_that_share_no_crane_raise_no_alert_at_each_others_outage() {
+    let Some(port) = Port::start() else { return };
+    for (paused, observer, name) in
+        [(&port.hosts[1], "127.0.3.2:9740", "north-2"), (&port.desks[1], NORTH_1, "desk-0002")]
+    {
+        let alerts =
+            || Vec::from_iter(peer(observer, name).streams.iter().flat_map(|it| it.alerts()));
+        let is_heard = || peer(observer, name).link_up;
+        eventually("it is heard", is_heard);
+        paused.signal(Signal::STOP);
+        eventually("it is not heard", || !is_heard());
+        thread::sleep(Duration::from_secs(2));
+        assert_eq!(alerts(), []);
+        let page = observer.parse::<Target>().unwrap().get("/metrics").unwrap();
+        assert!(!page.contains("hawser_unheard_unused_peers 0"));
+        paused.signal(Signal::CONT);
+        eventually("it is heard again", is_heard);
+        assert!(alerts().iter().all(|&it| it == Fault::Degraded), "{:?}", alerts());
+    }
+}
+
+#[test]
+fn a_cranes_row_is_its_controllers_with_the_misses_that_its_former_host_remembers() {
+    let Some(port) = Port::start() else { return };
+    port.confirm("desk release desk-0001", 0);
+    port.others[1].signal(Signal::STOP);
+    eventually("it is down", || !peer(NORTH_1, CRANE).link_up);
+    thread::sleep(Duration::from_millis(500));
+    port.others[1].signal(Signal::CONT);
+    eventually("it is up", || peer(NORTH_1, CRANE).is_connected());
+    port.confirm(&format!("take {CRANE}"), 1);
+    // So the controller's worst peer is its other crane.
+    port.others[2].signal(Signal::KILL);
+    eventually("the other is down", || !peer(NORTH_2, "crane-0002").link_up);
+    let controller = format!(" {} ", port.hosts[1].pid());
+    eventually("it is the controller's", || {
+        let row = port.row(&format!("{NORTH_1} {NORTH_2} --peers 1"));
+        row.contains(&controller) && row.contains("deadline missed")
+    });
+}
+
+#[test]
+fn a_change_of_desks_is_no_miss_at_the_crane_or_at_the_desk() {
+    let Some(port) = Port::start() else { return };
+    let joystick = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let _plc = application("127.0.2.1:7302");
+    let _commands = Background::repeat(move || {
+        joystick.send_to(b"left", "127.0.0.1:7412").unwrap();
+        thread::sleep(Duration::from_millis(10));
+    });
+    let ends = ["127.0.2.1:9740", DESK_1];
+    eventually("it is obeyed", || status(ends[0]).messages.received > 50);
+    port.confirm("desk watch desk-0001 crane-0002", 1);
+    eventually("the last messages are named", || {
+        ends.iter().all(|it| status(it).messages.late > 0)
+    });
+    thread::sleep(Duration::from_millis(500));
+    for end in ends.map(status) {
+        assert!(end.peers.iter().all(|it| it.lost == 0), "{:?}", end.peers);
+    }
+}
