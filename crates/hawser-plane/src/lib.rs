@@ -6,3 +6,5 @@
 
 pub mod fair_queue;
 pub mod line;
+#[allow(missing_docs)]
+pub mod send;

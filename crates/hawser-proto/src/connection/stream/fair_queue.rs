@@ -100,6 +100,6 @@ impl FairQueue {
         }
         let (served, tier) = (self.served(stream, path), stream.place.tier);
         self.virtual_time[stream.priority as usize][tier] = served;
-        stream.lane_mut(path).served = (tier, served + bytes as u64);
+        stream.lanes.get_mut(path).served = (tier, served + bytes as u64);
     }
 }

@@ -10,8 +10,6 @@ use hawser_wire::format::control::HighWaterMark;
 use hawser_wire::format::symbol::{self, Label, Piece};
 use hawser_wire::{Seq, Time};
 
-use crate::protection::StreamParameters;
-
 /// What a source packet takes on the wire beside its symbol, in bytes.
 pub const SOURCE_OVERHEAD: usize = 61;
 /// A mean over so many messages spans several frames.
@@ -37,11 +35,10 @@ pub struct Window {
 }
 
 impl Window {
-    pub fn new(parameters: &StreamParameters) -> Self {
-        let max_symbol = parameters.max_symbol;
+    pub fn new(keys: Keyring, max_symbol: usize) -> Self {
         Self {
             encoder: Encoder::new(FIRST_NUMBER, max_symbol),
-            keys: parameters.symbol_keys(),
+            keys,
             labels: Labels::new(FIRST_NUMBER),
             has_fragments: false,
             symbols_per_message: 1.0,
