@@ -1,6 +1,7 @@
 # Tests that do not depend on one seed
 
 [The manual](../../crates/hawser-sim/README.md#seeds) has the rule, and `hawser-testkit/src/seeds.rs` its code. Unless said otherwise, the figures here are of a4f87b33.
+[A comparison with a record](comparison.md) has since replaced the ceilings.
 
 ## The problem
 

@@ -1,66 +1,58 @@
 //! Plays whole folders of scenario files, so that a new file is tested from the start.
 //!
-//! Each file is judged by the rule of [`hawser_testkit::seeds`], with the ceilings in
-//! `known-failures.txt`. `HAWSER_FILES=a,b` plays only the files whose names contain `a` or `b`.
+//! Each file is judged by the rule of [`hawser_testkit::seeds`]. Its misses and bytes are also held
+//! against the record, as are the figures in `known-failures.txt`.
 
 mod demands;
 
 use std::collections::BTreeMap;
 use std::env;
 use std::path::Path;
-use std::str::SplitWhitespace;
 
+use hawser_sim::report::Report;
 use hawser_sim::scenario::Scenario;
-use hawser_testkit::seeds::{Run, judge, runs};
+use hawser_testkit::seeds::{self, Figure, Run, recorded_runs, recorded_tests, worse_together};
 use rayon::prelude::*;
 
+/// A file is quick if the record could afford so many runs of it.
+const RUNS_OF_A_QUICK_FILE: usize = 128;
+
 /// The folders that are played, from this crate's directory.
-const FOLDERS: [&str; 6] = [
+const FOLDERS: [&str; 7] = [
     "../../scenarios/congestion",
     "../../scenarios/crane",
+    "../../scenarios/edge",
     "tests/found",
     "tests/open",
     "tests/reported",
     "tests/reported/swarm",
 ];
 
+/// The limits that the files in this crate's folders set themselves, which are no promises of the product.
+const OWN_LIMITS: [&str; 5] =
+    ["as_if_alone", "heal_ms", "healed_on_time", "recovers_fully", "stall_ms"];
+
 #[test]
-fn every_file_keeps_its_limits_or_its_ceilings() {
+fn every_file_keeps_its_limits_and_is_no_worse_than_the_record() {
     let wanted = env::var("HAWSER_FILES").unwrap_or_default();
-    let mut files = Vec::from_iter(files());
-    files.retain(|(name, _)| wanted.split(',').any(|part| name.contains(part)));
+    let is_quick = |name| recorded_runs(name) >= Some(RUNS_OF_A_QUICK_FILE);
+    let is_wanted = |name, part| if part == "quick" { is_quick(name) } else { name.contains(part) };
+    let all = files();
+    let mut files = Vec::from_iter(&all);
+    files.retain(|(name, _)| wanted.split(',').any(|part| is_wanted(name, part)));
     assert!(!files.is_empty(), "HAWSER_FILES matches no file");
-    // With the longest first, no core is idle until the end.
-    files.sort_by_cached_key(|(name, _)| std::cmp::Reverse(cpu_ms(name).unwrap_or(u64::MAX)));
+    // With the costly ones first, no core is idle until the end.
+    files.sort_by_key(|(name, _)| recorded_runs(name));
 
-    let jobs = files.iter().flat_map(|(name, scenario)| {
-        runs([scenario.seed]).into_iter().map(move |run| (name, scenario, run))
-    });
-    let played = jobs
-        .par_bridge()
-        .map(|(name, scenario, run)| (name, run.play(|run| play(name, scenario, run))));
-    let mut runs = BTreeMap::<_, Vec<_>>::new();
-    for (name, run) in played.collect::<Vec<_>>() {
-        runs.entry(name).or_default().push(run);
-    }
-    let complaints = Vec::from_iter(runs.iter().flat_map(|(name, runs)| judge(name, runs)));
+    let files = files.into_iter().par_bridge();
+    let verdicts: Vec<_> =
+        files.map(|(name, it)| seeds::play(name, [it.seed], |run| play(name, it, run))).collect();
+    let together = [("missed", 0.02), ("wire_bytes", 0.005), ("sender_bytes", 0.005)]
+        .map(|(suffix, slack)| worse_together(&verdicts, suffix, slack));
+    let together = together.into_iter().chain([seeds::more_breaks_together(&verdicts)]);
+    let alone = verdicts.into_iter().flat_map(|verdict| verdict.complaints);
+    let complaints = Vec::from_iter(alone.chain(together.flatten()));
     assert!(complaints.is_empty(), "{}", complaints.join("\n"));
-}
-
-/// The mean of eight seeds of this network moves by more than its ceiling's margin whenever the random numbers shift.
-/// So that ceiling is loose, and this holds the mean of 64 to that of 944c5091, with no margin.
-#[test]
-fn network_900810_misses_no_more_than_it_did() {
-    let scenario = &files()["open/k9-network-900810.toml"];
-    let seeds = Vec::from_iter([scenario.seed].into_iter().chain(8801..8864));
-    let play = |&seed: &u64| {
-        let report = hawser_sim::run(&Scenario { seed, ..scenario.clone() }).report;
-        assert_eq!(report.breaches, 0, "{report}");
-        report.on_time
-    };
-    let shares: Vec<f64> = seeds.par_iter().map(play).collect();
-    assert!(shares.iter().sum::<f64>() / shares.len() as f64 >= 0.997_804, "{shares:?}");
-    assert!(shares[..8].iter().all(|&share| share >= 0.994_918), "{shares:?}");
 }
 
 /// The other seeds of this day have no late report, so the rule for eight lets it pass.
@@ -73,31 +65,44 @@ fn a_first_spell_of_jitter_is_not_taken_for_a_pause_of_the_sender() {
 }
 
 #[test]
-fn every_known_failure_is_played() {
+fn every_file_that_is_recorded_or_listed_is_played() {
     let files = files();
-    for KnownFailure { file, .. } in known_failures() {
+    for file in known_failures().map(|[_, file, _]| file).chain(recorded_tests().map(|it| &**it)) {
         assert!(files.contains_key(file), "{file} is not played");
     }
 }
 
 fn play(name: &str, scenario: &Scenario, run: &mut Run) {
     let report = hawser_sim::run(&Scenario { seed: run.seed, ..scenario.clone() }).report;
-    let mut known = Vec::from_iter(known_failures().filter(|known| known.file == name));
-    demands::state(run, &report, |key, figure| {
-        for KnownFailure { bug, ceiling, options, .. } in known.extract_if(.., |it| it.key == key) {
-            let bug = figure.known_bug(bug, ceiling);
-            for option in options {
-                match option.split_once('=') {
-                    Some(("worst", worst)) => bug.at_worst(worst.parse().expect(option)),
-                    _ if option == "not-own" => bug.not_on_own_seeds(),
-                    _ => bug.on_at_most(option.parse().expect(option)),
-                };
-            }
+    let mut known = Vec::from_iter(known_failures().filter(|[_, file, _]| *file == name));
+    let is_shipped = ["congestion/", "crane/", "edge/"].iter().any(|it| name.starts_with(it));
+    let mut mark = |key: &str, figure: &mut Figure| {
+        if !is_shipped && key.rsplit('.').next().is_some_and(|key| OWN_LIMITS.contains(&key)) {
+            figure.may_break_by_luck();
         }
-    });
-    assert!(known.is_empty(), "it has no figure named {}", known[0].key);
+        known.extract_if(.., |[.., it]| *it == key).for_each(|[bug, ..]| figure.open_bug(bug));
+    };
+    demands::state(run, &report, &mut mark);
+    if name == "edge/jitter-spells.toml" {
+        let key = "each_run.on_time";
+        mark(key, run.share_of_each_run(key, report.on_time, 0.9997));
+    }
+    assert!(known.is_empty(), "it has no figure for {known:?}");
     if name == "crane/three-streams.toml" {
         assert!(report.also.values().map(|also| also.sent).eq([144_000; 2]), "{report}");
+    }
+    state_misses_and_bytes(run, &report);
+}
+
+/// Any change moves a file's figures a little, even those that no seed changes. So each has some slack.
+fn state_misses_and_bytes(run: &mut Run, report: &Report) {
+    let also = report.also.iter().map(|(name, it)| (format!("also.{name}.missed"), it.missed));
+    for (key, missed) in also.chain([("missed".to_owned(), report.missed)]) {
+        run.no_worse(&key, missed as f64, 2.0 + 0.05 * missed as f64);
+    }
+    for (key, ratio) in [("wire_bytes", report.wire_ratio), ("sender_bytes", report.sender_ratio)] {
+        let for_each_kilobyte = (1_000.0 * ratio).round();
+        run.no_worse(key, for_each_kilobyte, 0.02 * for_each_kilobyte);
     }
 }
 
@@ -114,27 +119,9 @@ fn files() -> BTreeMap<String, Scenario> {
     files
 }
 
-/// How long one run of a file took when the baseline was recorded.
-fn cpu_ms(name: &str) -> Option<u64> {
-    let (_, name) = name.split_once('/')?;
-    let (_, rest) = include_str!("baseline.tsv").split_once(&format!("\n{name}\tcpu_ms\t"))?;
-    rest.split_whitespace().next()?.parse().ok()
-}
-
-/// A line of `known-failures.txt`, which describes its columns.
-struct KnownFailure {
-    bug: &'static str,
-    file: &'static str,
-    key: &'static str,
-    ceiling: f64,
-    options: SplitWhitespace<'static>,
-}
-
-fn known_failures() -> impl Iterator<Item = KnownFailure> {
+/// The bug, the file and the key of each line of `known-failures.txt`.
+fn known_failures() -> impl Iterator<Item = [&'static str; 3]> {
     let lines = include_str!("known-failures.txt").lines();
-    lines.filter(|line| !line.is_empty() && !line.starts_with('#')).map(|line| {
-        let mut words = line.split_whitespace();
-        let [bug, file, key, ceiling] = [(); 4].map(|()| words.next().expect(line));
-        KnownFailure { bug, file, key, ceiling: ceiling.parse().expect(line), options: words }
-    })
+    let lines = lines.filter(|line| !line.is_empty() && !line.starts_with('#'));
+    lines.map(|line| Vec::from_iter(line.split_whitespace()).try_into().expect(line))
 }

@@ -171,7 +171,7 @@ fn ecn_marks_from_either_hop_stop_the_repairs_before_a_short_queue_overflows() {
                 let report = hawser_sim::run(&text.parse().unwrap()).report;
                 demands::state(run, &report, |key, figure| {
                     if key == "loss_overdue" {
-                        figure.known_bug("S8", 34.0).on_at_most(7).at_worst(50.0);
+                        figure.open_bug("S8");
                     }
                 });
                 report.paths[0].overflowed

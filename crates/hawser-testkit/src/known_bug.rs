@@ -7,7 +7,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 ///
 /// The failure's message must contain `words`, so that another failure is not taken for the bug.
 /// Whoever fixes the bug removes this call. If the bug spoils a figure, or shows on some seeds only,
-/// give it a [ceiling](crate::seeds::Figure::known_bug) instead.
+/// [mark that figure](crate::seeds::Figure::open_bug) instead.
 ///
 /// # Panics
 ///

@@ -35,8 +35,9 @@ fn expected_to_fail() -> BTreeSet<String> {
         let name = file.strip_prefix(ROOT).unwrap().to_str().unwrap();
         if name.ends_with(".rs") && !name.contains("crates/hawser-testkit/") {
             let text = read(&file);
-            let calls = text.split("known_bug(").skip(1);
-            bugs.extend(calls.flat_map(|call| ids(call.split(',').next().unwrap())));
+            let calls =
+                ["known_bug(", "open_bug("].into_iter().flat_map(|it| text.split(it).skip(1));
+            bugs.extend(calls.flat_map(|call| ids(call.split([',', ')']).next().unwrap())));
         }
     }
     let list = read("crates/hawser-sim/tests/known-failures.txt");

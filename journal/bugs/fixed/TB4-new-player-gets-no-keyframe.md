@@ -17,4 +17,4 @@ A list of the port's sockets was dropped on paper: it does not show their groups
 
 **Cost and limits.** A worker with such a gateway starts five short threads a second. It does not see a player that joins within 200 ms of another's leaving, or one that listens to a broadcast.
 
-**Test.** `a_player_that_joins_the_gateways_group_has_the_camera_asked`, which failed before. The finder's script has 3 of 3.
+**Test.** `each_player_that_joins_the_gateways_group_has_the_camera_asked` demands one request for each of three players in turn. The finder's script has 3 of 3.

@@ -28,7 +28,7 @@ So does `steady::frames_keep_their_spacing_through_a_fibre_cut` with no claims. 
 
 **Cause.** Not looked for. Most files have several streams that share paths with little room.
 
-**Tests.** Each file has a ceiling in `known-failures.txt`. `HAWSER_SEEDS=64 HAWSER_FILES=NAME scripts/test --test folders -- --nocapture` prints each seed's figure, and `hawser sim FILE --seed N` replays one.
+**Tests.** Each file has a line in `known-failures.txt`. `HAWSER_SEEDS=64 HAWSER_FILES=NAME scripts/test --test folders -- --nocapture` prints each seed's figure, and `hawser sim FILE --seed N` replays one.
 
 **Since c538f867** there was no time for a further attempt.
 

@@ -235,7 +235,7 @@ fn a_player_that_replaces_another_has_the_camera_asked_from_the_address_that_it_
 }
 
 #[test]
-fn a_player_that_joins_the_gateways_group_has_the_camera_asked() {
+fn each_player_that_joins_the_gateways_group_has_the_camera_asked() {
     let Some(()) = rerun_in_namespaces() else { return };
     run("ip link add lan up type veth peer far; ip link set far up
         ip address add 10.9.0.1/24 dev lan; ip address add fd09::1/64 dev lan nodad
@@ -245,19 +245,21 @@ fn a_player_that_joins_the_gateways_group_has_the_camera_asked() {
         ends.fixture.edit("centre.toml", "127.0.0.1:6000", group);
         let (camera, _pictures) = (socket(5005), keep_sending(RTP, 5000));
         let _centre = ends.start_centre();
-        let (first, mut players) = (request(&camera), Vec::new());
-        camera.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
-        // The gateway's first look may come after the first player.
-        eventually("the camera is asked again", || {
+        let join = || {
             let player = UdpSocket::bind("[::]:0").unwrap();
             match group.parse().unwrap() {
                 SocketAddr::V4(it) => player.join_multicast_v4(it.ip(), &0.into()).unwrap(),
                 SocketAddr::V6(it) => player.join_multicast_v6(it.ip(), 0).unwrap(),
             }
-            players.push(player);
-            camera.peek(&mut []).is_ok()
-        });
-        assert_eq!(request(&camera), first.wrapping_add(1));
+            player
+        };
+        let first = request(&camera);
+        for players in 1..=3 {
+            // The gateway counts the group's members five times a second, and must see that it has none.
+            thread::sleep(Duration::from_secs(1));
+            let _player = join();
+            assert_eq!(request(&camera), first.wrapping_add(players));
+        }
     }
 }
 

@@ -19,8 +19,7 @@ fn assert_losses_are_reported_within_100_ms(stand_still: impl Fn(&mut Rig, bool)
             }
         }
         rig.settle();
-        run.at_most("ms to the first report", first_ms.unwrap().into(), 300.0)
-            .known_bug("U4", 340.0);
+        run.at_most("ms to the first report", first_ms.unwrap().into(), 300.0).open_bug("U4");
     });
 }
 
@@ -48,6 +47,6 @@ fn a_relay_that_recodes_everything_does_not_make_a_clean_path_seem_lossy() {
             rig.connection(CONSOLE).stats().paths[FIBRE].send.loss
         });
         assert!(fitted < 0.01);
-        run.at_most("seeming loss", all, 0.01).known_bug("T33", 0.805);
+        run.at_most("seeming loss", all, 0.01).open_bug("T33");
     });
 }

@@ -119,7 +119,7 @@ fn a_sender_that_loses_most_of_its_core_reports_the_first_losses_in_time() {
         rig.run(SECOND);
         assert!(rig.losses().iter().sum::<u64>() > 100_000, "it is not overloaded");
         let late: u64 = rig.checkers().flat_map(|it| it.verdict().offences.values()).sum();
-        run.at_most("reported late", late as f64, 0.0).known_bug("D3", 20.0);
+        run.at_most("reported late", late as f64, 0.0).open_bug("D3");
     });
 }
 
@@ -266,7 +266,7 @@ fn dead_cranes_cost_a_live_one_no_message_before_they_are_found_dead() {
 fn dead_cranes_cost_a_live_one_no_message_on_a_thread_that_is_slower_still() {
     on_seeds([1], |run| {
         let [at_first, _] = lost_beside_dead_cranes(run.seed, 60.0);
-        run.at_most("lost at first", at_first as f64, 0.0).known_bug("O6", 25.0).on_at_most(8);
+        run.at_most("lost at first", at_first as f64, 0.0).open_bug("O6");
     });
 }
 

@@ -245,6 +245,18 @@ fn short_pauses_in_turn_on_a_route_that_has_just_grown_do_not_cover_each_other()
 }
 
 #[test]
+fn such_pauses_leave_no_more_silently_late_under_other_jitter() {
+    for day in [3_002_623, 3_017_237] {
+        hawser_testkit::seeds::on_seeds([0], |run| {
+            // An even step keeps the fibre's delay.
+            let rig = Day { seed: day + 2 * run.seed, ..in_turn(day) }.play();
+            let silent = late(&rig).filter(|it| !it.is_named_late).count();
+            run.at_most("silently late", silent as f64, 0.0).open_bug("N18");
+        });
+    }
+}
+
+#[test]
 fn pauses_in_turn_that_are_as_long_as_a_route_has_just_grown_do_not_cover_each_other() {
     expect_nothing_silently_late([in_turn(8_003_953)]);
 }

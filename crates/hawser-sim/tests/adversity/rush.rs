@@ -205,7 +205,7 @@ fn cranes_on_lossy_paths_resume_within_a_second_although_they_restart_together()
             (1..100).find(have_resumed).expect("they resume") as f64 / 10.0
         });
         run.at_most("seconds for ten", few, 1.0);
-        run.at_most("seconds for all", all, 1.0).known_bug("Z37", 2.5).at_worst(4.0).on_at_most(6);
+        run.at_most("seconds for all", all, 1.0).open_bug("Z37");
     });
 }
 

@@ -6,7 +6,7 @@ use hawser_testkit::seeds::{Figure, Run};
 /// The keys that are judged over all seeds. Every other limit must hold in every run.
 const SHARES: [&str; 3] = ["on_time", "cut_on_time", "worst_stream_on_time"];
 
-/// Asserts safety, and states each other demand as a figure, to which `mark` may give a ceiling.
+/// Asserts safety, and states each other demand as a figure, which `mark` may put down to an open bug.
 pub fn state(run: &mut Run, report: &Report, mut mark: impl FnMut(&str, &mut Figure)) {
     let broken = report.demands.iter().filter(|demand| demand.is_broken()).count();
     assert!(report.breaches == 0 && report.failures.len() == broken, "{:?}", report.failures);

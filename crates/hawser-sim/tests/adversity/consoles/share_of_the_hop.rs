@@ -203,6 +203,6 @@ fn a_take_and_a_restart_need_at_most_500_ms_at_128_kbit() {
         assert_eq!(port.take(B), Ok(()));
         port.run(3 * SECOND);
         let slower = restart.max(port.moved_after(since, B) / MS);
-        run.at_most("ms", slower as f64, 500.0).known_bug("X4", 1_000.0);
+        run.at_most("ms", slower as f64, 500.0).open_bug("X4");
     });
 }
