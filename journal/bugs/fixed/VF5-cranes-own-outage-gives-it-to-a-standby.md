@@ -12,6 +12,6 @@ Found by the outside test of the fixes of control and the tunnel (a model).
 
 **Cost.** A crane of c538f867 skips the frame, so it keeps a deaf controller, as it did.
 
-**Limit.** If the crane hears but cannot send, it is still only the standby that holds back.
+**Limit.** If the crane hears but cannot send, it is still only the standby that holds back. See [I22](I22-cranes-one-way-fade-causes-a-takeover.md).
 
 **Test.** `a_cranes_own_outage_does_not_give_it_to_a_standby_that_knows_nothing_of_it`. It was not run before the fix.

@@ -222,3 +222,49 @@ fn crashes_that_cost_under_a_fifth_of_the_time_move_nothing() {
     (0..3).for_each(|_| crash_in_a_loop(&mut port, &[A], (150, 1_300)));
     port.expect_controller(Some(A));
 }
+
+/// The controller is further away than the standby, so the standby is the first to answer after the fade.
+#[test]
+fn a_fade_of_only_the_cranes_own_sending_is_no_reason_for_a_takeover() {
+    #[derive(Clone, Copy, Debug)]
+    enum Meanwhile {
+        CameraStarts,
+        ControllerRestarts,
+        CraneRestarts,
+    }
+    let mut lost = Vec::new();
+    for case in [Meanwhile::CameraStarts, Meanwhile::ControllerRestarts, Meanwhile::CraneRestarts] {
+        for (via, limit) in VIAS.into_iter().flat_map(|via| [(via, 500 * MS), (via, SECOND)]) {
+            for fade in [760, 900, 1_300, 1_800, 3_000, 7_000] {
+                let mut port = Port::open(lossless(fade).all_via(via), 2, Some(limit));
+                for end in [CRANE, A, B] {
+                    port.ends[end].config.keep_alive = TimeDelta::from_secs(5);
+                    port.start(end);
+                    port.run(SECOND);
+                }
+                port.fall_silent();
+                port.run(2 * SECOND);
+                if let Meanwhile::CraneRestarts = case {
+                    port.start(CRANE);
+                    port.run(100 * MS);
+                }
+                port.partition(CRANE, [true, false]);
+                if let Meanwhile::ControllerRestarts = case {
+                    port.start(A);
+                }
+                port.quiet = false;
+                port.traffic[MAIN].per_second = 0;
+                port.run(fade * MS);
+                port.partition(A, [false, true]);
+                port.partition(CRANE, WHOLE);
+                port.run(150 * MS);
+                port.partition(A, WHOLE);
+                port.run(3 * SECOND);
+                if port.controllers(CRANE).contains(&Some(B)) {
+                    lost.push((case, via, limit / MS, fade));
+                }
+            }
+        }
+    }
+    assert!(lost.is_empty(), "the standby has taken over: {lost:?}");
+}
