@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The earlier check](checking-deliveries-again.md) let one later echo confirm a delivery, under three limits. Pauses of both ends kept getting past those ([N18](../bugs/open/N18-four-hidden-pauses-in-turn.md)), and its test excused silently late messages by a formula.
+[The earlier check](checking-deliveries-again.md) let one later echo confirm a delivery, under three limits. Pauses of both ends kept getting past those ([N18](../bugs/limits/N18-N20-two-clocks-cannot-show-every-pause.md)), and its test excused silently late messages by a formula.
 
 ## The design
 
@@ -71,4 +71,4 @@ The *hard* days are those 1,325 of 20,000, from seed 3,000,000, that have 2 ms o
 
 On fresh days from seed 7,000,000, just before the last fix: none of 5,000 with pauses in turn had a silently late message, nor any of 500 with pauses of the receiver alone. The old check left 65, on nine of the first 2,500.
 On 1,000 with no hidden pause, 27,505 messages were named needlessly, against the old check's 28,344. The final check names 27,384 there,
-and leaves 59 silently late on [three of 6,000 other days](../bugs/open/N18-four-hidden-pauses-in-turn.md).
+and leaves 59 silently late on [three of 6,000 other days](../bugs/limits/N18-N20-two-clocks-cannot-show-every-pause.md).

@@ -59,7 +59,7 @@ But of 1,500 days with three to seven hidden pauses in quick succession, 45 brok
 | the same without the rule for falls | 1; 4,627 | | |
 | **chosen:** with it, as far as every path shows the fall. The ticks and turns had changed by then | 0; 174 | 47,332 | 0.13% |
 
-The test's rule excuses those 174. Of 3,000 other days one breaks it: [N18](../bugs/open/N18-four-hidden-pauses-in-turn.md). Without the rule for falls, three of 1,500 did.
+The test's rule excuses those 174. Of 3,000 other days one breaks it: [N18](../bugs/limits/N18-N20-two-clocks-cannot-show-every-pause.md). Without the rule for falls, three of 1,500 did.
 The limit of eight times was landed, and named 0.9% of `congestion/busy-host` needlessly: there a queue lasts less than a round trip, so the heartbeats fall back just as the slow echoes come.
 A fibre whose route flaps then still named 0.3% (`congestion/flapping-route`), so a fall now counts only as far as every path that is heard shows it.
 On days with at most four pauses of any kind, needless reports stayed as they were (278,000 against 280,000). Two wrong guesses: to cap such an echo at the bound, and not end the wait, left 7 bad days.
@@ -67,7 +67,7 @@ And a path that returns from a cut beats its own drifted bound, so the record is
 
 ## Three limits for a later echo
 
-Four more conditions left one bad day in 1,000 ([N18](../bugs/open/N18-four-hidden-pauses-in-turn.md)). They are replaced, together with those of the last section.
+Four more conditions left one bad day in 1,000 ([N18](../bugs/limits/N18-N20-two-clocks-cannot-show-every-pause.md)). They are replaced, together with those of the last section.
 
 **What can be known.** Let *r* and *s* be the time that the receiver and the sender have hidden. An echo is *s* − *r* less the delay back, and a heartbeat is *s* − *r* plus the forward delay *f*.
 A delivery needs a lower bound of *s* at its stamp less *r* at its hand-over. Its first echo is one, but for a pause of the sender in that round trip. Any other echo can be carried to the delivery along the heartbeats.

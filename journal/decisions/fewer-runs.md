@@ -60,7 +60,7 @@ So a cut may cost a quarter more, which is 0.06 messages. That is within the noi
 ## What failed
 
 - **The hold** (3670614b, "Let redundancy leave in fewer runs"). With it, `pauses_in_turn_while_a_route_becomes_shorter…` had 58 silently late messages, and `jitter_and_cuts_make_no_message_be_named_as_late` failed.
-  Both passed with only the hold switched off. The cause was not traced: it may only have shifted a sample into [N18](../bugs/open/N18-four-hidden-pauses-in-turn.md). It gained too little time for that doubt.
+  Both passed with only the hold switched off. The cause was not traced: it may only have shifted a sample into [N18](../bugs/limits/N18-N20-two-clocks-cannot-show-every-pause.md). It gained too little time for that doubt.
 - **An Initial only with each hop report, once a path has been cut for 2 s** (e889c8c8, "Let a relay's repairs join a frame, and a long-cut path rest; take no memory ahead for recoding"). It saves 38 of a crane's 65 sends on that path.
   But a relay that returned after 6 s then had all its streams after 1.4 s, where a second is promised.
 - **Early repairs alone** saved the relay no run. It kept its repairs out of any queue over 1.5 ms, and a frame is such a queue.

@@ -36,7 +36,7 @@ The assertions of the real tests were read, except where a row says *by name*. T
 | P133 | a list shows another's take | `api::control::a_client_moves_a_crane_between_centres_…` | No test was found for the 250 ms |
 | P152 | the log's limit is fair and exact | **new:** `log_limit::` | Merged losses, and the shared budget: the unit tests of `hawser-daemon/src/log` |
 | P160 | a `budget` holds | **new:** `spending::a_stream_that_needs_more_repairs_…`, in symbols | In bytes: sim `a_budget_is_kept_through_cuts_and_fades` |
-| P161 | `feedback` | **new:** `spending::with_feedback_…` | Its first form had a silent application, and failed. That is now the expected failure of [UP1](../bugs/open/UP1-silent-stream-repeats-an-old-target.md) |
+| P161 | `feedback` | **new:** `spending::with_feedback_…` | Its first form had a silent application, and failed. That is now the expected failure of [UP1](../bugs/fixed/UP1-silent-stream-repeats-an-old-target.md) |
 
 ## Dropped or weakened between a4f87b33 and c538f867
 

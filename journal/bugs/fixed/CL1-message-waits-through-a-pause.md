@@ -14,5 +14,5 @@ Found by the outside test of clocks (a model).
 
 **Test.** `a_hidden_pause_ages_a_message_that_still_waits_and_a_silent_sender_does_not`. It failed before the fix.
 
-**Still open.** If the sender is not heard again in that session after the pause, nothing proves it, and such a message is not named. The receiver's clock and packets are then just those of a sender that has died, where the read is on time.
+**Left, until [CL6](CL6-unread-after-a-clean-end.md).** If the sender is not heard again in that session after the pause, nothing proves it, and such a message is not named. The receiver's clock and packets are then just those of a sender that has died, where the read is on time.
 But it never counts as checked: `a_read_after_a_hidden_pause_never_counts_as_checked_if_the_sender_is_not_heard_again`, which needed no change. A correction now also ages what `hawsersrc` has read ahead, which was not tried with a real pause.

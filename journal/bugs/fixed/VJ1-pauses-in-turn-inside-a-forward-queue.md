@@ -24,7 +24,7 @@ Found by the outside test of the new check for hidden pauses (a model).
 
 **Test.** `pauses_in_turn_inside_a_forward_queue_make_nothing_silently_late`. It failed before the fix. It has no jitter.
 
-**Still open.** Such pauses of under three times the jitter can stay unseen, as in [N18](../open/N18-four-hidden-pauses-in-turn.md).
+**Still open.** Such pauses of under three times the jitter can stay unseen, as in [N18](../limits/N18-N20-two-clocks-cannot-show-every-pause.md).
 
 **CI** then found that `congestion/after-a-spike` fell to 99.2%, through the step at the end. At first that step was counted only after 200 ms of short echoes, a bound that was chosen against that scenario.
 

@@ -4,7 +4,7 @@ Status: fixed
 
 **Found by** a review of the manual, the tests and the journal (a model).
 
-**How it showed.** As [CL4](../open/CL4-late-while-no-report-gets-back.md): with no way back, nothing told an application that its messages were unchecked.
+**How it showed.** As [CL4](../limits/N18-N20-two-clocks-cannot-show-every-pause.md): with no way back, nothing told an application that its messages were unchecked.
 
 **Fix.** [The checked mark](../../decisions/checked-marks.md). Frames have it only with `checked = true`. Without that, a gateway's log names the first unchecked number after 2 s.
 

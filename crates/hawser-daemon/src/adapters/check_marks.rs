@@ -46,7 +46,7 @@ impl CheckMarks {
         self.checks.note(now, epoch, seq, deliveries);
     }
 
-    pub fn advance(&mut self, Checked { epoch, until, next }: Checked) {
+    pub fn advance(&mut self, Checked { epoch, until, next, .. }: Checked) {
         self.checks.pass(epoch, until);
         self.next = self.checks.next().min(next);
     }

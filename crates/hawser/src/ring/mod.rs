@@ -121,6 +121,9 @@ pub enum Word {
     CheckedEpoch = 88,
     /// From the service: not zero once the successor of a closing send stream has an epoch.
     Replaced = 96,
+    /// From the service: the [`abandoned_until`](hawser_proto::Checked::abandoned_until) of [`CheckedEpoch`](Self::CheckedEpoch).
+    /// Read it before [`CheckedUntil`](Self::CheckedUntil).
+    AbandonedUntil = 104,
     /// From the application: it has read the messages before this position in time, and will settle them itself.
     LentTo = 136,
     /// From the application: those are lost so many nanoseconds after their deadline.

@@ -11,6 +11,7 @@ use hawser_daemon::adapters::udp::frame::{Body, Frame};
 use hawser_daemon::log::{Event as Logged, Line};
 use hawser_proto::Role;
 use hawser_testkit::{eventually, reserve_address};
+use rustix::process::Signal;
 
 use crate::background::Background;
 use crate::direct::{LONG, peer, sends, start_end, write_end};
@@ -43,6 +44,7 @@ struct Told {
     epoch: Option<Epoch>,
     taken: u64,
     checked: u64,
+    late: Vec<u64>,
 }
 
 /// Returns where the console connects.
@@ -112,9 +114,13 @@ impl Pair {
         let (log, told, mut bytes) = (self.log(), &mut self.told, [0; 100]);
         if let Some((events, _)) = &mut self.events {
             while let Ok((_, event)) = events.try_recv() {
-                if let Event::Message(message) = event {
-                    told.epoch.get_or_insert(message.epoch());
-                    told.taken += 1;
+                match event {
+                    Event::Message(message) => {
+                        told.epoch.get_or_insert(message.epoch());
+                        told.taken += 1;
+                    }
+                    Event::Late { numbers, .. } => told.late.extend(numbers),
+                    _ => {}
                 }
             }
             told.checked = told.epoch.map_or(0, |it| events.checked(it));
@@ -181,6 +187,36 @@ fn an_attached_program_can_ask_how_far_is_checked() {
 #[test]
 fn a_linked_program_can_ask_how_far_is_checked() {
     the_mark_waits_for_the_way_back(Adapter::Linked);
+}
+
+/// Nothing could then show a pause of the crane's host before the read.
+#[test]
+fn a_message_that_is_read_when_no_check_can_follow_is_delivered_and_named_as_late() {
+    let ends =
+        [(false, Signal::TERM), (false, Signal::KILL), (true, Signal::TERM), (true, Signal::KILL)];
+    let cases = ends.map(|it| (Adapter::Ring, it)).into_iter();
+    for (adapter, (at_crane, signal)) in
+        cases.chain(ends[..2].iter().map(|&it| (Adapter::Linked, it)))
+    {
+        let mut pair = Pair::new(adapter, "");
+        pair.deliver(10);
+        eventually("they are checked", || pair.read().checked == 10);
+        (0..4).for_each(|_| _ = pair.socket.send_to(b"stop", pair.gateway).unwrap());
+        thread::sleep(Duration::from_millis(300));
+        let ending = pair.crane.as_mut().filter(|_| at_crane).unwrap_or(&mut pair.console);
+        if signal == Signal::TERM {
+            ending.stop(signal);
+        } else {
+            ending.signal(signal);
+            // Longer than the silence after which no check is expected.
+            thread::sleep(Duration::from_millis(1_500));
+        }
+        eventually("they are read and named", || {
+            let told = pair.read();
+            told.taken == 14 && (10..14).all(|it| told.late.contains(&it))
+        });
+        assert!(pair.told.late.iter().all(|&it| it >= 10), "{:?}", pair.told.late);
+    }
 }
 
 #[test]

@@ -118,7 +118,10 @@ impl Port {
             let events =
                 gaps.into_iter().map(Event::Lost).chain(doubt).chain([Event::Connection(end)]);
             events.for_each(|event| gateways.handle_event(self.key, event));
-            gateways.note_checked(self.key, Checked { epoch, until: now(), next });
+            gateways.note_checked(
+                self.key,
+                Checked { epoch, until: now(), next, abandoned_until: Time::default() },
+            );
         }
     }
 

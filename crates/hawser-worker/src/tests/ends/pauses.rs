@@ -27,13 +27,9 @@ fn a_hidden_pause_ages_a_message_that_still_waits_and_a_silent_sender_does_not()
 #[test]
 fn a_read_after_a_hidden_pause_never_counts_as_checked_if_the_sender_is_not_heard_again() {
     let mut ends = Ends::with_deadline(1, 1, TimeDelta::from_secs(5));
-    let epoch = ends.told.iter().find_map(|it| match it {
-        Event::Connection(hawser_proto::ConnectionEvent::NewEpoch(epoch)) => Some(*epoch),
-        _ => None,
-    });
-    let checked_until = |ends: &Ends| {
-        ends.ends[1].checked(ends.now - ends.paused[1], epoch.unwrap()).map(|it| it.until)
-    };
+    let epoch = first_epoch(&ends);
+    let checked_until =
+        |ends: &Ends| ends.ends[1].checked(ends.now - ends.paused[1], epoch).map(|it| it.until);
     let sent_at = ends.now;
     ends.run(1, true);
     ends.run(300, false);
@@ -45,4 +41,35 @@ fn a_read_after_a_hidden_pause_never_counts_as_checked_if_the_sender_is_not_hear
         ends.run(10, false);
         assert!(checked_until(&ends) < Some(read_at));
     }
+}
+
+#[test]
+fn the_check_of_a_clean_end_waits_a_little_for_a_reader_and_is_then_abandoned() {
+    for (reads_after, is_abandoned) in [(1, false), (25, false), (45, false), (400, true)] {
+        let mut ends = Ends::with_deadline(1, 1, TimeDelta::from_secs(5));
+        let epoch = first_epoch(&ends);
+        ends.run(1, true);
+        ends.run(1, false);
+        assert_eq!(ends.delivered, 1);
+        let none = Undelivered::none(epoch);
+        ends.ends[1].set_undelivered(Undelivered { held_from: Some(Seq(0)), ..none });
+        ends.ends[0].close_stream(ends.now, ends.streams[0]);
+        ends.run(reads_after, false);
+        let read_at = ends.now;
+        ends.run(1, false);
+        ends.ends[1].set_undelivered(none);
+        ends.run(1_000, false);
+        let checked = ends.ends[1].checked(ends.now, epoch).unwrap();
+        assert_eq!(checked.until <= read_at, is_abandoned, "after {reads_after} ms");
+        assert!(checked.abandoned_until > read_at);
+        assert!(!ends.told.iter().any(|it| matches!(it, Event::Corrected(_))), "nothing is lost");
+    }
+}
+
+fn first_epoch(ends: &Ends) -> Epoch {
+    let epoch = ends.told.iter().find_map(|it| match it {
+        Event::Connection(hawser_proto::ConnectionEvent::NewEpoch(epoch)) => Some(*epoch),
+        _ => None,
+    });
+    epoch.unwrap()
 }

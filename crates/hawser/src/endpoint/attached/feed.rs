@@ -83,9 +83,9 @@ impl Feed {
         self.memory.word(Word::Replaced).load(Acquire) != 0
     }
 
-    /// Whether it has read an epoch's start, and not its end.
-    pub fn is_in_epoch(&self) -> bool {
-        self.tally.is_some()
+    /// The epoch whose start it has read, and not its end.
+    pub fn open_epoch(&self) -> Option<Epoch> {
+        Some(self.tally.as_ref()?.epoch)
     }
 
     pub fn present_epoch(&self) -> Option<Epoch> {
@@ -113,8 +113,9 @@ impl Feed {
 
     /// Reads a receive stream's records into `unread`: up to the first message that is still in time, or `all`.
     pub fn fill(&mut self, unread: &mut Unread, now: Time, all: bool) -> Result<(), Corrupt> {
-        let [until, checked] =
-            [Word::CheckedUntil, Word::CheckedEpoch].map(|it| self.memory.word(it).load(Acquire));
+        let [abandoned, until, checked] =
+            [Word::AbandonedUntil, Word::CheckedUntil, Word::CheckedEpoch]
+                .map(|it| self.memory.word(it).load(Acquire));
         let ahead = self.memory.word(Word::ReadAheadTo).load(Acquire);
         self.reader.look()?;
         // After the look, so that it is as new as any record.
@@ -127,9 +128,7 @@ impl Feed {
             match self.next()? {
                 None => break,
                 Some(Label::Spell(spell)) => self.spell = spell,
-                Some(Label::Checked(epoch, until)) => {
-                    unread.checks.pass(epoch, until.minus_nanos(self.ahead))
-                }
+                Some(Label::Checked(epoch, times)) => self.note_checked(unread, now, epoch, times),
                 Some(Label::Accounted(_)) => {}
                 Some(Label::Miss(_)) => return Err(Corrupt),
                 Some(Label::Message { epoch, seq, sent_at, then }) => {
@@ -159,9 +158,14 @@ impl Feed {
                 }
             }
         }
-        unread.checks.pass(Epoch(checked), Time::from_nanos(until).minus_nanos(self.ahead));
+        self.note_checked(unread, now, Epoch(checked), [until, abandoned].map(Time::from_nanos));
         unread.awaited = self.tally.as_ref().map(|it| (it.epoch, it.next));
         Ok(())
+    }
+
+    fn note_checked(&self, unread: &mut Unread, now: Time, epoch: Epoch, times: [Time; 2]) {
+        let [until, abandoned_until] = times.map(|it| it.minus_nanos(self.ahead));
+        unread.note_checked(now, epoch, until, abandoned_until);
     }
 
     /// Tells the service what has failed, and then what the application has been given. What is released and was not

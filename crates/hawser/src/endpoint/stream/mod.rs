@@ -421,10 +421,13 @@ impl Stream {
         unread.account.outcomes().is_some_and(|it| it.held() > 0)
     }
 
-    pub(super) fn note_checked(&self, Checked { epoch, until, next }: Checked) {
-        let unread = &mut self.lock().unread;
-        unread.checks.pass(epoch, until);
-        unread.awaited = Some((epoch, next));
+    pub(super) fn note_checked(&self, Checked { epoch, until, next, abandoned_until }: Checked) {
+        let state = &mut *self.lock();
+        state.unread.note_checked(now(), epoch, until, abandoned_until);
+        state.unread.awaited = Some((epoch, next));
+        if abandoned_until > until {
+            self.list(state);
+        }
     }
 
     pub(super) fn undelivered(&self) -> Option<Undelivered> {

@@ -166,6 +166,9 @@ impl Stream {
         let Some(mut feed) = state.feed.take() else { return };
         let sent = self.outgoing().map(|outgoing| outgoing.set_outlet(None).unwrap_or(Seq(0)));
         state.note_ended_here(feed.ended_here());
+        if let Some(epoch) = feed.open_epoch().filter(|_| sent.is_none()) {
+            state.unread.abandon(now(), epoch);
+        }
         feed.last_events(sent).into_iter().for_each(|event| state.tell(event));
         if sent.is_none() && feed.is_closed() {
             state.unread.keep_account();
@@ -208,7 +211,7 @@ impl State {
                 unread.push_event(now(), event);
             }
         });
-        if !is_over && outcome.is_ok() && feed.is_in_epoch() {
+        if !is_over && outcome.is_ok() && feed.open_epoch().is_some() {
             return false;
         }
         feed.last_events(Some(*sent)).into_iter().for_each(|it| unread.push_event(now(), it));

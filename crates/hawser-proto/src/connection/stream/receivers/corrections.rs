@@ -24,6 +24,9 @@ impl Receivers {
         }
         self.follow_upstream(now, events);
         self.unchecked = clock.unchecked();
+        for receiver in self.receivers.iter_mut().filter(|it| it.account.is_held()) {
+            receiver.held_at = Some(now);
+        }
         while let Some(index) = self.receivers.iter().position(|it| {
             it.checking.is_some_and(|(_, until)| until <= now || self.is_checked(it))
         }) {
@@ -37,18 +40,19 @@ impl Receivers {
         let goes_on = |it: &&Receiver| {
             it.account.epoch() == epoch && (it.stream.is_some() || it.checking.is_some())
         };
-        let (since, next) = match self.receivers.iter().find(goes_on) {
-            Some(it) => (
-                self.unchecked_since(it.stats.stream)
-                    .into_iter()
-                    .chain(it.spared.map(|it| it.0))
-                    .min(),
-                it.stream.as_ref().map(|it| it.next()),
-            ),
-            None => (self.ended_checks.iter().find(|it| it.0 == epoch)?.1, None),
+        let (since, spared, next) = match self.receivers.iter().find(goes_on) {
+            Some(it) => {
+                let next = it.stream.as_ref().map(|it| it.next());
+                (self.unchecked_since(it.stats.stream), it.spared, next)
+            }
+            None => (None, self.ended_checks.iter().find(|it| it.0 == epoch)?.1, None),
         };
-        let until = since.map_or(now, |it| it.min(now));
-        Some(Checked { epoch, until, next: next.unwrap_or(Seq(u64::MAX)) })
+        Some(Checked {
+            epoch,
+            until: since.into_iter().chain(spared.map(|it| it.0)).fold(now, Time::min),
+            next: next.unwrap_or(Seq(u64::MAX)),
+            abandoned_until: spared.map(|it| it.1).unwrap_or_default(),
+        })
     }
 
     /// Ends an epoch whose numbers are all accounted for.
@@ -72,8 +76,12 @@ impl Receivers {
         self.receivers.iter().any(|it| it.checking.is_some_and(|(ended, _)| ended == number))
     }
 
+    /// The check also waits for a reader that is a little behind, whose last messages would otherwise be named as late.
+    /// But the messages of the next epoch do not wait for that.
     fn is_checked(&self, receiver: &Receiver) -> bool {
-        self.unchecked.iter().flatten().all(|it| Some(it.since) > receiver.delivered_at)
+        let read_at = receiver.held_at.filter(|_| receiver.successor.is_none());
+        let last = receiver.delivered_at.max(read_at);
+        self.unchecked.iter().flatten().all(|it| Some(it.since) > last)
     }
 }
 
