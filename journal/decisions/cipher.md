@@ -42,6 +42,20 @@ and the nonce of a key stream. AEGISMAC may repeat a nonce, but its authors do n
 
 A short tag may still be forgeable after a repeated nonce, as with GMAC, and still has keys of its own.
 
+## A kernel of our own
+
+`hawser-codec/src/aegis.rs` keeps the state in AVX2 registers, and the library remains for processors with no VAES. A test holds it to the library's bytes at every length. Warm, on a busy Xeon, in ns:
+
+| 70 bytes; 1,250 bytes | a tag | the MAC | a key stream |
+| --- | --- | --- | --- |
+| libaegis | 87; 133 | 119; 163 | 60; 107 |
+| **the kernel** | 42; 79 | 70; 101 | 29; 77 |
+
+So each call saves about 45 ns. By the count of calls, that is about 0.3 µs a message at a sender, 0.2 at a receiver and 0.12 at the relays. It needs no change of the wire, and no batches.
+
+- **A wrong guess:** that the chain through each input's XOR set the pace. Moving the XOR behind the round gained under a tenth, and the same in the set-up nothing.
+- Not built: two tags at once with AVX-512, which took 67 ns each against the library's 160 in a prototype, and eight SipHashes at once. Beside this kernel each would save a relay under 2%.
+
 ## Small things
 
 - SipHash spent a third of its time on joining three slices: 31 ns for 30 bytes, against 20 with the counter as one word. The bytes are the same.
