@@ -12,3 +12,5 @@ A gateway whose first choice is taken notes the port that it got.
 **What stays.** The port changes if another socket takes it while the service is down. A stale NAT entry for the gateway's flow now outlasts a restart of the service.
 
 **Test.** `a_gateway_sends_from_the_same_port_after_a_reload_a_crash_and_a_boot`. It saw four ports before the fix.
+
+**Another case,** found by a second reader (a model). `frame_id` is the peer's `id` by default, so a crane that got another id froze the player again. A bare gateway's port now ignores it. The test has that case, which failed before.

@@ -115,6 +115,14 @@ fn a_gateway_sends_from_the_same_port_after_a_reload_a_crash_and_a_boot() {
         ends.fixture.boot();
         ends.crane = ends.fixture.start_logging("endpoint crane.toml", "log");
         sources.insert(source(&ends));
+        if kind == ONE_WAY {
+            // As the successor of a stolen crane has.
+            for (file, end) in [("crane.toml", &ends.crane), ("console.toml", &ends.console)] {
+                ends.fixture.edit(file, "id = 1\n", "id = 2\n");
+                ends.fixture.run(&format!("reload {}", end.pid()));
+            }
+            sources.insert(source(&ends));
+        }
         assert_eq!(sources.len(), 1, "{sources:?}");
 
         // It keeps the port that it has had to take instead, also once its first choice is free again.

@@ -46,7 +46,9 @@ impl SourcePort {
 /// They are among those that the kernel hands out. Gateways that differ only in their port get different first ones.
 fn choices(gateway: &GatewaySettings, ports: &KernelsPorts) -> Vec<u16> {
     let (ip, port) = (gateway.address.ip(), gateway.address.port());
-    let hash = blake3::hash(format!("{ip} {}", gateway.frame_id).as_bytes());
+    // Only framed gateways share an address. A bare one keeps its port when its crane gets another id.
+    let frame_id = if gateway.framed { gateway.frame_id } else { 0 };
+    let hash = blake3::hash(format!("{ip} {frame_id}").as_bytes());
     let offsets = hash.as_bytes().as_chunks::<2>().0.iter().take(CHOICES);
     let all = offsets.map(|&it| ports.nth(u32::from(u16::from_be_bytes(it)) + u32::from(port)));
     all.filter(|&it| !ports.is_reserved(it) && it != port).collect()
