@@ -9,8 +9,13 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::Outcome;
+use crate::scenario::Scenario;
 
 const FADES: &str = "loss = 0.05, burst_packets = 20, burst_shape = 'fixed'";
+/// What work costs at an end, which is three times as much as on a real core, and at a relay.
+const END_COSTS: &str =
+    "connections = 1000\nread_us = 2.4\npacket_us = 1.8\nsend_us = 6\nmessage_us = 6\nwork_ns = 3";
+const RELAY_COSTS: &str = "read_us = 5\nsend_us = 18\nwork_ns = 3";
 /// A stall ends a second after the warm-up. The bytes are compared over the five tenths of a second that begin in this range.
 const AROUND_STALL_S: std::ops::Range<f64> = 0.89..1.39;
 
@@ -100,13 +105,48 @@ impl Node {
         if self == Self::Relay { 2.0 } else { 0.0 }
     }
 
-    /// Plays `staying` cranes, and `leaving` ones that stop their video a second after the warm-up. The shares count from `from_s`.
-    /// A relay has the only path, so that what it does not carry is missed.
+    /// The port's paths, with one thread here for all the `streams`. Its costs are multiplied by `slowness`. `rest`
+    /// follows its table. The shares count from `from_s`. A relay has the only path, so that what it does not carry is missed.
+    pub fn port(
+        self,
+        seed: u64,
+        streams: &str,
+        [from_s, seconds]: [f64; 2],
+        (slowness, rest): (f64, &str),
+    ) -> Scenario {
+        let (radios, costs) = match self {
+            Self::Relay => (String::new(), RELAY_COSTS),
+            _ => (
+                format!(
+                    "[[paths]]\nname = '5g'\nrate_mbit = 40
+                    near = {{ delay_ms = 5 }}\nfar = {{ delay_ms = 20, jitter_ms = 2, {FADES} }}
+                    [[paths]]\nname = 'microwave'\nrate_mbit = 30
+                    near = {{ delay_ms = 10 }}\nfar = {{ delay_ms = 30, jitter_ms = 1, {FADES} }}"
+                ),
+                END_COSTS,
+            ),
+        };
+        let text = format!(
+            "about = 'Overload.'\nseed = {seed}\nseconds = {seconds:.1}\ndeadline_ms = 60
+            expect = {{ from_s = {from_s:.1} }}\n{streams}
+            [[paths]]\nname = 'fibre'\nrate_mbit = 45
+            near = {{ delay_ms = 2 }}\nfar = {{ delay_ms = 6, loss = 0.0001 }}\n{radios}
+            [{self}_thread]\n{costs}\n{rest}"
+        );
+        let mut scenario: Scenario = text.parse().unwrap_or_else(|error| panic!("{error}"));
+        let Scenario { sender_thread, receiver_thread, .. } = &mut scenario;
+        for keys in sender_thread.iter_mut().chain(receiver_thread) {
+            *keys = keys.slowed(slowness);
+        }
+        scenario
+    }
+
+    /// Plays `staying` cranes, and `leaving` ones that stop their video a second after the warm-up.
     fn play(
         self,
         seed: u64,
         [staying, leaving]: [usize; 2],
-        [from_s, seconds]: [f64; 2],
+        times: [f64; 2],
         thread: &str,
     ) -> Outcome {
         let until = format!("until_s = {:.1}", self.warm_up_s() + 1.0);
@@ -118,27 +158,31 @@ impl Node {
                 traffic = 'steady'\npps = 50\nbytes = 64\n"
             )
         }));
-        let rest = match self {
-            Self::Relay => "[relay_thread]\nread_us = 5\nsend_us = 18\nwork_ns = 3".to_owned(),
-            _ => format!(
-                "[[paths]]\nname = '5g'\nrate_mbit = 40
-                near = {{ delay_ms = 5 }}\nfar = {{ delay_ms = 20, jitter_ms = 2, {FADES} }}
-                [[paths]]\nname = 'microwave'\nrate_mbit = 30
-                near = {{ delay_ms = 10 }}\nfar = {{ delay_ms = 30, jitter_ms = 1, {FADES} }}
-                [{self}_thread]\nconnections = 1000
-                read_us = 2.4\npacket_us = 1.8\nsend_us = 6\nmessage_us = 6\nwork_ns = 3"
-            ),
-        };
-        let text = format!(
-            "about = 'Overload.'\nseed = {seed}\nseconds = {seconds:.1}\ndeadline_ms = 60
-            relay_sharers = 1000\nexpect = {{ from_s = {from_s:.1} }}\n{streams}
-            [[paths]]\nname = 'fibre'\nrate_mbit = 45
-            near = {{ delay_ms = 2 }}\nfar = {{ delay_ms = 6, loss = 0.0001 }}\n{rest}\n{thread}"
-        );
-        let outcome = crate::run(&text.parse().expect("the scenario is valid"));
+        let streams = format!("relay_sharers = 1000\n{streams}");
+        let outcome = crate::run(&self.port(seed, &streams, times, (1.0, thread)));
         assert_eq!(outcome.report.breaches, 0, "{outcome}");
         outcome
     }
+}
+
+/// The most by which a core may be slowed, so that some load still `fits`. It is found in steps of 3% from 1, since the
+/// seed alone moves it by 1%.
+pub fn slowest_that_fits(fits: impl Fn(f64) -> bool) -> f64 {
+    let slowness = |steps| 1.03_f64.powi(steps);
+    slowness(largest_that_fits(0, |steps| fits(slowness(steps))))
+}
+
+/// The largest number that `fits`, where all below it do too. The search begins at `guess`, and is quick if that is near.
+fn largest_that_fits(guess: i32, fits: impl Fn(i32) -> bool) -> i32 {
+    let guess_fits = fits(guess);
+    let (mut near, mut step) = (guess, if guess_fits { 1 } else { -1 });
+    while fits(near + step) == guess_fits {
+        assert!(step.abs() < 256, "nothing fits, or everything");
+        (near, step) = (near + step, 2 * step);
+    }
+    let low = near.min(near + step);
+    let between = Vec::from_iter(low + 1..low + step.abs());
+    low + between.partition_point(|&it| fits(it)) as i32
 }
 
 impl Case {
@@ -157,13 +201,10 @@ impl Case {
 impl Thread {
     /// Finds its capacity.
     pub fn measure(node: Node, seed: u64) -> Self {
-        let fits = |&count: &usize| {
-            node.play(seed, [count, 0], [0.0, 1.5].map(|it| it + node.warm_up_s()), "")
-                .report
-                .on_time
-                >= 0.999
-        };
-        Self { node, capacity: Vec::from_iter(1..32).partition_point(fits) }
+        let times = [0.0, 1.5].map(|it| it + node.warm_up_s());
+        let on_time = |count| node.play(seed, [count, 0], times, "").report.on_time;
+        let fits = |count: i32| count <= 0 || on_time(count as usize) >= 0.999;
+        Self { node, capacity: largest_that_fits(19, fits) as usize }
     }
 
     /// Plays one case.
@@ -312,5 +353,12 @@ impl fmt::Display for Bar {
             (false, false) => "MISSED",
         };
         write!(f, "{case:<24} {figure:<28} {value:>9.2}  {side:>8} {limit:<5} {verdict}")
+    }
+}
+
+#[test]
+fn the_search_finds_the_largest_from_either_side() {
+    for largest in -70..70 {
+        assert_eq!(largest_that_fits(3, |it| it <= largest), largest);
     }
 }

@@ -64,7 +64,7 @@ fn a_thread_that_its_idle_peers_nearly_fill_resumes_within_500_ms_of_a_short_sta
         let [before, soon, later] = [(5.7, 7.7), (8.5, 10.0), (10.5, 11.5)]
             .map(|times| play(run, 50, 64.0, times, (200, 8000)));
         run.share("before", before, 1.0);
-        run.share("soon after", soon, 0.999).known_bug("D10", 0.9);
+        run.share("soon after", soon, 0.999).open_bug("D10");
         run.share("later", later, 1.0);
     });
 }

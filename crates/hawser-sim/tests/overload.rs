@@ -1,42 +1,35 @@
 //! A thread that is offered more than it can carry keeps some connections whole, and recovers.
 //!
-//! The threads here are three times slower than a real core, so that fewer cranes fill one. Each test
-//! first finds out how many that is, since it changes with the protocol.
+//! Each load is a share of the thread's [measured capacity](capacity).
 
+mod capacity;
 mod demands;
 
-use std::sync::LazyLock;
-
 use hawser_sim::Outcome;
-use hawser_sim::scenario::{End, Expect, Scenario, Shape};
+use hawser_sim::scenario::{End, Scenario, Shape};
 use hawser_testkit::seeds::{Run, on_seeds};
 
-/// The most cranes that each end's thread carries whole.
-static CAPACITY: LazyLock<[usize; 2]> = LazyLock::new(|| {
-    let (sender, receiver) = rayon::join(|| capacity(End::Sender), || capacity(End::Receiver));
-    [sender, receiver]
-});
+use self::capacity::{RECEIVER, RECEIVER_OF_SLOW_STREAMS, SENDER, Thread, VIDEO};
+
+fn thread(end: End) -> &'static Thread {
+    [&SENDER, &RECEIVER][end as usize]
+}
+
+/// The most cranes that this end's thread carries whole.
+fn capacity(end: End) -> usize {
+    thread(end).measured().count(1.0)
+}
 
 /// `count` cranes on the port's paths, with one thread for all of them at `end`. The shares count from
 /// 2 s on. `streams` follows their table, and `rest` ends the file.
 fn port(end: End, count: usize, streams: &str, rest: &str) -> Scenario {
-    let text = format!(
-        "about = 'A test.'\nseed = 1\nseconds = 4\ndeadline_ms = 60
-        [[streams]]\ncount = {count}\ntraffic = 'console'\npps = 2000\nbytes = 1200\n{streams}
-        [[paths]]\nname = 'fibre'\nrate_mbit = 45
-        near = {{ delay_ms = 2 }}\nfar = {{ delay_ms = 6, loss = 0.0001 }}
-        [[paths]]\nname = '5g'\nrate_mbit = 40
-        near = {{ delay_ms = 5 }}\nfar = {{ delay_ms = 20, jitter_ms = 2, {FADES} }}
-        [[paths]]\nname = 'microwave'\nrate_mbit = 30
-        near = {{ delay_ms = 10 }}\nfar = {{ delay_ms = 30, jitter_ms = 1, {FADES} }}
-        [expect]\nfrom_s = 2
-        [{end}_thread]\nconnections = 1000
-        read_us = 2.4\npacket_us = 1.8\nsend_us = 6\nmessage_us = 6\nwork_ns = 3\n{rest}"
-    );
-    text.parse().unwrap_or_else(|error| panic!("{error}"))
+    thread(end).port(&format!("[[streams]]\ncount = {count}\n{VIDEO}\n{streams}"), [2.0, 4.0], rest)
 }
 
-const FADES: &str = "loss = 0.05, burst_packets = 20, burst_shape = 'fixed'";
+/// So many more, until this time.
+fn leaving(count: usize, until_s: u32) -> String {
+    format!("[[streams]]\ncount = {count}\n{VIDEO}\nuntil_s = {until_s}")
+}
 
 /// Demands only the promises of safety.
 fn play_safely(run: &Run, scenario: &Scenario) -> Outcome {
@@ -52,19 +45,8 @@ fn play(run: &mut Run, scenario: &Scenario) -> Outcome {
     outcome
 }
 
-fn capacity(end: End) -> usize {
-    let fits = |count: usize| {
-        let scenario =
-            Scenario { seconds: 1.5, expect: Expect::default(), ..port(end, count, "", "") };
-        hawser_sim::run(&scenario).report.on_time >= 0.999
-    };
-    let count = Vec::from_iter(0..31).partition_point(|&count| fits(count + 1));
-    assert!((8..31).contains(&count), "{count} cranes fill the {end}'s thread");
-    count
-}
-
 fn at_both_ends(test: impl Fn(&mut Run, End, usize) + Sync) {
-    let capacity = *CAPACITY;
+    let capacity = End::BOTH.map(capacity);
     on_seeds([1], |run| {
         End::BOTH.into_iter().for_each(|end| test(run, end, capacity[end as usize]))
     });
@@ -115,7 +97,7 @@ fn a_few_long_messages_count_as_many_packets() {
 }
 
 #[test]
-fn uploads_are_paused_before_any_video() {
+fn uploads_give_way_before_any_video() {
     let upload = "[[streams.also]]\nname = 'upload'\npriority = 'low'
         traffic = 'steady'\npps = 4000\nbytes = 300";
     at_both_ends(|run, end, capacity| {
@@ -128,10 +110,7 @@ fn uploads_are_paused_before_any_video() {
 #[test]
 fn it_recovers_within_a_second() {
     at_both_ends(|run, end, capacity| {
-        let (staying, leaving) = (capacity * 85 / 100, capacity * 115 / 100);
-        let others = format!(
-            "[[streams]]\ncount = {leaving}\ntraffic = 'console'\npps = 2000\nbytes = 1200\nuntil_s = 2"
-        );
+        let (staying, others) = (capacity * 85 / 100, leaving(capacity * 115 / 100, 2));
         let mut scenario = port(end, staying, &others, "");
         scenario.expect.from_s = Some(3.0);
         let outcome = play(run, &scenario);
@@ -143,12 +122,9 @@ fn it_recovers_within_a_second() {
 /// A receiver does not pass this yet: see `journal/decisions/overload.md`.
 #[test]
 fn a_sender_that_is_always_busy_recovers_too() {
-    let (end, capacity) = (End::Sender, CAPACITY[End::Sender as usize]);
+    let (end, capacity) = (End::Sender, capacity(End::Sender));
     on_seeds([1], |run| {
-        let (staying, leaving) = (capacity * 65 / 100, capacity * 135 / 100);
-        let others = format!(
-            "[[streams]]\ncount = {leaving}\ntraffic = 'console'\npps = 2000\nbytes = 1200\nuntil_s = 1"
-        );
+        let (staying, others) = (capacity * 65 / 100, leaving(capacity * 135 / 100, 1));
         let mut scenario = port(end, staying, &others, "batch_us = 100");
         scenario.expect.from_s = Some(2.0);
         let outcome = play_safely(run, &scenario);
@@ -159,7 +135,7 @@ fn a_sender_that_is_always_busy_recovers_too() {
 }
 
 #[test]
-fn stalls_a_cut_and_a_flood_pause_nothing_on_a_thread_that_has_room() {
+fn stalls_a_cut_and_a_flood_raise_no_alarm_on_a_thread_that_has_room() {
     let stalls = "preempted = { for_ms = 25, every_ms = 500 }";
     let cut = "[[faults]]\ndo = 'cut'\npath = 'fibre'\nat_s = 1";
     let flood = "[[faults]]\ndo = 'garbage'\npath = 'microwave'\nat_s = 1\npps = 20000
@@ -177,8 +153,8 @@ fn stalls_a_cut_and_a_flood_pause_nothing_on_a_thread_that_has_room() {
 const SMALL_SOCKETS: &str = "socket_kib = 70";
 
 #[test]
-fn bursts_that_overflow_small_sockets_pause_nothing_on_a_thread_that_has_room() {
-    let capacity = CAPACITY[End::Receiver as usize];
+fn bursts_that_overflow_small_sockets_raise_no_alarm_on_a_thread_that_has_room() {
+    let capacity = capacity(End::Receiver);
     on_seeds([1], |run| {
         let trouble = format!("{SMALL_SOCKETS}\npreempted = {{ for_ms = 2, every_ms = 20 }}");
         let outcome = play_safely(run, &port(End::Receiver, capacity * 65 / 100, "", &trouble));
@@ -189,12 +165,9 @@ fn bursts_that_overflow_small_sockets_pause_nothing_on_a_thread_that_has_room() 
 
 #[test]
 fn a_receiver_with_small_sockets_recovers_too() {
-    let capacity = CAPACITY[End::Receiver as usize];
+    let capacity = capacity(End::Receiver);
     on_seeds([1], |run| {
-        let (staying, leaving) = (capacity * 65 / 100, capacity * 135 / 100);
-        let others = format!(
-            "[[streams]]\ncount = {leaving}\ntraffic = 'console'\npps = 2000\nbytes = 1200\nuntil_s = 2"
-        );
+        let (staying, others) = (capacity * 65 / 100, leaving(capacity * 135 / 100, 2));
         let mut scenario = port(End::Receiver, staying, &others, SMALL_SOCKETS);
         scenario.expect.from_s = Some(3.0);
         let outcome = play_safely(run, &scenario);
@@ -204,7 +177,8 @@ fn a_receiver_with_small_sockets_recovers_too() {
 }
 
 #[test]
-fn costly_cranes_that_claim_high_priority_get_no_neighbour_paused() {
+fn costly_cranes_that_claim_high_priority_cost_their_neighbours_nothing() {
+    let neighbours = RECEIVER.measured().count(0.25);
     on_seeds([1], |run| {
         for costly in [1, 3] {
             let pps = 60_000 / costly;
@@ -213,7 +187,7 @@ fn costly_cranes_that_claim_high_priority_get_no_neighbour_paused() {
             [[streams.also]]\nname = 'costly'\npriority = 'high'
             traffic = 'steady'\npps = {pps}\nbytes = 64"
         );
-            let mut scenario = port(End::Receiver, 5, &others, "");
+            let mut scenario = port(End::Receiver, neighbours, &others, "");
             scenario.paths.iter_mut().for_each(|path| path.rate_mbit = 200.0);
             let outcome = play_safely(run, &scenario);
             run.share("on_time", outcome.report.on_time, 0.999);
@@ -236,7 +210,7 @@ fn a_receiver_does_not_sleep_through_a_tight_deadline() {
 
 #[test]
 fn a_receiver_that_loses_half_of_its_core_reports_losses_in_time() {
-    let capacity = CAPACITY[End::Receiver as usize];
+    let capacity = capacity(End::Receiver);
     on_seeds(1..=4, |run| {
         let scenario =
             port(End::Receiver, capacity, "", "preempted = { for_ms = 3, every_ms = 6 }");
@@ -246,6 +220,7 @@ fn a_receiver_that_loses_half_of_its_core_reports_losses_in_time() {
 
 #[test]
 fn the_last_stream_is_never_paused() {
+    SENDER.measured();
     on_seeds([1], |run| {
         let mut scenario = port(End::Sender, 1, "", "");
         scenario.sender_thread.as_mut().unwrap().message_us = 1_000.0;
@@ -275,9 +250,10 @@ fn filler_after_a_cut_takes_only_the_time_that_a_thread_has() {
 /// Filler is many times the packets of these streams, so even a thread that was mostly idle has no time for all of it.
 #[test]
 fn filler_does_not_swamp_a_thread_that_had_a_light_load() {
+    let thread = RECEIVER_OF_SLOW_STREAMS.measured();
     on_seeds([1], |run| {
         let cut = "[[faults]]\ndo = 'cut'\npath = 'fibre'\nat_s = 2";
-        let mut scenario = Scenario { seconds: 6.0, ..port(End::Receiver, 80, "", cut) };
+        let mut scenario = thread.port(&thread.load(0.52), [2.0, 6.0], cut);
         let traffic = &mut scenario.streams[0].traffic;
         (traffic.shape, traffic.pps, traffic.bytes) = (Shape::Steady, 50.0, 64);
         let outcome = play(run, &scenario);
@@ -288,7 +264,7 @@ fn filler_does_not_swamp_a_thread_that_had_a_light_load() {
 
 /// The first flood takes about a twentieth of the thread, and the second a fifth.
 #[test]
-fn a_flood_on_one_path_does_not_keep_an_overloaded_thread_from_pausing() {
+fn a_flood_on_one_path_hides_no_overload() {
     at_both_ends(|run, end, capacity| {
         let [light, heavy] = [700, 3_000].map(|pps| {
             let flood = |hop| format!("[[faults]]\ndo = 'garbage'\npath = 'microwave'\nhop = '{hop}'\nat_s = 0\npps = {pps}\n");
@@ -305,7 +281,7 @@ fn a_flood_on_one_path_does_not_keep_an_overloaded_thread_from_pausing() {
 /// Its senders would answer with repairs, just when it has the least time for them. And it would refuse its own queue
 /// as replays, with the marks in it.
 #[test]
-fn a_receiver_that_sheds_and_defers_finds_no_loss_and_no_replay_on_a_clean_path() {
+fn an_overloaded_receiver_finds_no_loss_and_no_replay_on_a_clean_path() {
     on_seeds([1], |run| {
         for (count, pps) in [(4, 15_000), (1, 90_000)] {
             let text = format!(
@@ -316,6 +292,7 @@ fn a_receiver_that_sheds_and_defers_finds_no_loss_and_no_replay_on_a_clean_path(
                 preempted = {{ for_ms = 15, every_ms = 50 }}"
             );
             let outcome = play_safely(run, &text.parse().unwrap_or_else(|error| panic!("{error}")));
+            assert!(outcome.report.on_time < 0.99, "{count} cranes are no overload");
             let replays = outcome.diagnostics.refusals.get("receiver.replayed");
             assert_eq!(
                 (outcome.diagnostics.paths[0].missing, replays),

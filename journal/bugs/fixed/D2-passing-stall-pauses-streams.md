@@ -10,8 +10,8 @@ On real processes a centre that was 65% busy paused video for 972 ms.
 **Fix.** The thread remembers the longest time that it was kept from its core in one of its last 16 intervals. For its first 400 ms behind, that much of the wait does not count, unless streams are paused already.
 So one stall of 80 ms is excused. A core that is shared for good is excused only by what one interval loses, so it is met nearly as soon as before.
 
-**Tests.** `a_stall_in_each_second_pauses_nothing_beside_commands` fails without this rule: 6 to 8 alarms, and 11 to 13% missed against 7.5%.
-`a_stall_in_each_second_pauses_nothing` and `short_stalls_that_cost_no_message_pause_nothing` failed before, and pass with the fixes of D1 alone.
+**Tests.** `a_stall_in_each_second_raises_no_alarm_beside_commands` fails without this rule: 6 to 8 alarms, and 11 to 13% missed against 7.5%.
+`a_stall_in_each_second_raises_no_alarm` and `a_senders_short_stalls_cost_no_message` failed before, and pass with the fixes of D1 alone.
 The simulator stops a thread only within a turn, so no test has a stall between two turns.
 
 **Real processes.** The outside check's `stalls-busy` was played once, beside the code before these fixes, on a machine with over twice as many busy threads as cores. Both were overloaded from the start, and missed about 90% of the video. Safety held. It must be played again on idle cores.
@@ -39,7 +39,7 @@ A stall between two turns now has a test, which fails without its rule: `a_gap_b
 ## The second fix
 
 The backlog outlasted the 400 ms, because the senders took the sockets' overflow for loss and the receiver worked through all that was stale. [D1](../open/D1-deferred-connection-never-catches-up.md#the-second-fix) has the fix and the runs on real processes.
-`a_stall_in_each_second_pauses_nothing_on_a_nearly_full_thread` now passes: no alarm and 9.0% missed, for stalls that take 10% of the time. It had 15 alarms and 24%.
+`a_stall_in_each_second_raises_no_alarm_on_a_nearly_full_thread` now passes: no alarm and 9.0% missed, for stalls that take 10% of the time. It had 15 alarms and 24%.
 
 ## The attack on the second fix
 
@@ -63,8 +63,8 @@ That ends after 400 ms, or when the wait has grown by three times the stall's le
 
 | test | without | with |
 | --- | --- | --- |
-| `frequent_stalls_pause_nothing_on_a_thread_that_is_all_but_full` | 11 alarms, 16% missed | none, 2.2% |
-| `stalls_pause_hardly_more_streams_on_a_thread_that_has_paused_some` (13 alarms with no stalls) | 30 alarms | 16 |
+| `frequent_stalls_raise_no_alarm_on_a_thread_that_is_all_but_full` | 11 alarms, 16% missed | none, 2.2% |
+| `stalls_hardly_add_to_the_alarms_of_an_overloaded_receiver` (13 alarms with no stalls) | 30 alarms | 16 |
 
 **Real processes,** in turns, on ten cores of a busy machine. Timing was spoiled in every run, and **P34 held only on the fastest cores:** once with the fix, and three times at 05bc39f0. With no alarm the rule does nothing.
 "Busy" is the centre's share of its core in the first second, before any stall. The drafts are those under "Tried".
@@ -100,7 +100,7 @@ By a separate review, in virtual time only. Receivers with 14 to 24 cranes had s
 With 17 cranes and 45 ms in every 200, it missed 20% of the video and 11% of the commands, and raised no alarm. With the recovery switched off it paused, and missed 2.5% of the commands.
 
 **Mended.** What it sheds in recoveries beyond 2% of its input is a debt. Over 30 ms of input, the next stall is no excuse and raises the alarm. One stall alone never does.
-`stalls_that_overload_a_receiver_raise_the_alarm` and `stalls_that_overload_a_receiver_do_not_keep_it_from_pausing_for_its_commands` fail without that. In the second, 0.6% of the commands miss, against 9.4%.
+`stalls_that_overload_a_busy_receiver_raise_the_alarm` and `a_receiver_that_stalls_overload_keeps_its_commands` fail without that. In the second, 0.6% of the commands miss, against 9.4%.
 
 **Cost.** Such a thread pauses video again: with 18 cranes and 45 ms in every 300, 27% of it misses against 16%. Real processes were not played.
 

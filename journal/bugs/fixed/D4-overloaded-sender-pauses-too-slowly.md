@@ -12,7 +12,7 @@ A long interval counts as several. At 3.5 times its capacity no command is misse
 That broke `a_sender_that_is_always_busy_recovers_too`. In turns of 4 ms, that thread's fixed costs make its 13 cranes look like a load of 94%, so the last one never seemed to fit.
 While streams are paused, a thread that mostly sends now takes a turn every 6 ms. The test passes unchanged, and its scenario missed nothing on three seeds.
 
-**Tests.** `a_sender_that_sheds_saves_its_commands_within_a_second`. `a_sender_that_is_far_behind_keeps_some_streams_whole_after_a_second` is for the size of the step, `a_sender_with_a_tenth_of_its_core_raises_the_alarm` for the long intervals,
+**Tests.** `a_sender_that_is_far_behind_saves_its_commands_within_a_second`. `a_sender_that_is_far_behind_keeps_some_streams_whole_after_a_second` is for the size of the step, `a_sender_with_a_tenth_of_its_core_raises_the_alarm` for the long intervals,
 and `a_sender_that_is_always_busy_recovers_from_a_long_overload` for the longer turn. For real processes, see [D3](../open/D3-sender-far-behind-pauses-nothing.md).
 
 **Cost.** While streams are paused, the others' p99 is 22 ms, where it was 19.

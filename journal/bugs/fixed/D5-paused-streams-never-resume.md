@@ -9,7 +9,7 @@ Status: fixed
 **Fix.** After a second with no change, a thread that is not behind resumes the smallest class of the highest paused priority, whatever its figures say. If it then has to pause again, the wait doubles, up to 8 s.
 A full thread that is over 80% busy waits 8 s at once. So no figure can keep a stream paused for good.
 
-**Tests.** `a_large_stream_resumes_beside_many_quiet_ones` fails without it, with 37% missed. `one_stall_pauses_no_crane_for_good` failed before, but since [D1](../open/D1-deferred-connection-never-catches-up.md) that stall pauses nothing.
+**Tests.** `a_large_stream_resumes_beside_many_quiet_ones` fails without it, with 37% missed. `one_stall_costs_no_crane_its_video_for_good` failed before, but since [D1](../open/D1-deferred-connection-never-catches-up.md) that stall pauses nothing.
 No test covers the doubling, or the try after 8 s. The first case was these two tests.
 
 **Cost.** A stream that really does not fit is tried every 8 s, and can delay the others for a moment then.

@@ -9,7 +9,7 @@ Status: fixed
 **Fix.** Each stream has a leaky bucket of its own packets (`connection/stream/pace.rs`). Within a paused priority, only those are paused that are over a second ahead of 100 packets a second.
 One that becomes fast later is paused then. The 52% are now none.
 
-**Tests.** `a_stream_with_under_100_packets_a_second_is_never_paused`, which was also the first case; `slow_streams_are_not_paused_with_the_video_of_their_own_direction`; and those of `pace.rs`.
+**Tests.** `an_overloaded_receiver_keeps_slow_streams_that_go_the_other_way`, which was also the first case; `an_overloaded_receiver_keeps_slow_streams_of_normal_priority`; and those of `pace.rs`.
 
 **Cost.** Many slow streams cannot be shed, however much they are together. A stream that was paused for one burst stays paused as long as its priority does.
 

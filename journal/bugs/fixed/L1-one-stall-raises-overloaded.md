@@ -18,4 +18,4 @@ Two samples of the last second must each have lost over 25 ms. One stop excuses 
 
 **Cost.** A real overload that begins just after a long sleep is excused for one more turn. While a stopped end catches up it can still lose messages, by number: 0 to 3,789 of 43,000 in the script.
 
-**Tests.** `a_stop_that_interrupts_the_poll_raises_no_alarm`, `a_stall_outlasts_the_turn_that_ends_it_but_no_later_rest` and `a_stall_whose_first_batch_is_empty_makes_a_relay_refuse_nobody`. All three failed first.
+**Tests.** `a_stop_of_500_ms_that_interrupts_the_poll_raises_no_alarm`, `a_stall_outlasts_the_turn_that_ends_it_but_no_later_rest` and `a_stall_whose_first_batch_is_empty_makes_a_relay_refuse_nobody`. All three failed first.

@@ -15,7 +15,7 @@ Status: fixed
 **Cost.** None was measured. It changes only when the alarm is raised.
 
 **Still open.** A thread pauses a connection's streams of one priority together, and never the last such class. So if all of a crane's load has one priority, nothing is paused and nothing stays whole.
-A fix needs pauses for single streams, also in the frame that a receiver sends. It was not tried. Expected to fail: `an_overloaded_sender_with_one_peer_keeps_a_stream_whole`.
+A fix needs pauses for single streams, also in the frame that a receiver sends. It was not tried. Expected to fail: `an_overloaded_sender_with_one_peer_raises_the_alarm_and_keeps_a_stream_whole`.
 
 **A test was replaced.** `the_last_stream_is_never_paused` took the absence of the alarm as its sign that nothing was paused. So it demanded silence from an end that missed everything, which is this bug.
 It now counts the paused messages themselves, demands the alarm, and shows with a second stream that the count can rise. Its workload and seed are unchanged.
@@ -27,4 +27,4 @@ A second reading agrees that the old test was wrong, and that the new one is as 
 
 ## With one line
 
-[The line](../../decisions/one-line.md) pauses single streams. In `an_overloaded_sender_with_one_peer_keeps_a_stream_whole` the first stream now misses nothing.
+[The line](../../decisions/one-line.md) pauses single streams. In `an_overloaded_sender_with_one_peer_raises_the_alarm_and_keeps_a_stream_whole` the first stream now misses nothing.

@@ -16,7 +16,7 @@ One interval counts for at most 150 ms, so one stall is not enough.
 **What is left.** Stopped for 70 ms of each 100, a receiver misses 23% and has no alarm within a second. That case of the test is expected to fail. The first rule, below, passed it.
 Which share shows it depends on the phase of the ticks, so the test tries five, from 66 to 74 ms.
 
-**Tried first.** To count every interval that is behind failed two tests: `the_last_stream_is_never_paused` and `frequent_stalls_pause_nothing_on_a_thread_that_is_all_but_full`. So the rule was narrowed.
+**Tried first.** To count every interval that is behind failed two tests: `the_last_stream_is_never_paused` and `frequent_stalls_raise_no_alarm_on_a_thread_that_is_all_but_full`. So the rule was narrowed.
 
 **The first case.** With that first rule, on real processes, the alarm came after 0.65 and 0.72 s beside seven busy programs, and after 0.69 s with 15 ms of each 100. The control raised none. Each was run once. For the narrower rule, see [the attack](#the-attack).
 

@@ -109,7 +109,7 @@ The floors and the checks of the claims did not, because that time rests on the 
 
 Most of those real runs were so starved that they timed out, in both builds. One in each build got a `late` report of earlier numbers with `same_host`, which was not traced.
 
-The four that fail are `a_stream_that_takes_all_of_a_connections_time…`, with a loss reported 2.6 ms too late, `frequent_stalls_pause_nothing_on_a_thread…`, and both `stalls_that_overload_a_receiver…`. Why they fail was not found.
+The four that fail are `a_stream_that_takes_all_of_a_connections_time…`, with a loss reported 2.6 ms too late, `frequent_stalls_raise_no_alarm_on_a_thread…`, and both `stalls_that_overload_a_receiver…`. Why they fail was not found.
 So the trial would trade fewer false reports, which are safe, for a late report of a loss and missed commands. Whoever finds that cause should try it again. The waits of the sender and of a relay would remain, so it cannot end this bug.
 
 A simulated host that has had a hidden pause must give the time of the read: its kernel stood still too. With the true arrival times, two expected failures of N11 pass for no real reason.

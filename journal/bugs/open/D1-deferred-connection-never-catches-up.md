@@ -24,8 +24,8 @@ A stall also made the senders send more, in two ways (`connection/path/estimator
 | the slice alone | 0 | 3.7 |
 | all of it | 0 and 0.02% | 3.1 |
 
-**Tests.** `a_deferred_connection_catches_up_after_a_stall` and `a_deferred_connection_reports_its_losses_in_time` fail without the slice.
-`a_receivers_short_stalls_hardly_make_its_senders_send_more` fails without either rule of the estimator. `a_peer_that_claims_false_losses_does_not_keep_its_neighbours_paused` failed without the age of the oldest input.
+**Tests.** `a_receivers_short_stalls_cost_no_message_and_add_nothing_to_what_its_senders_send` and `a_receiver_that_short_stalls_leave_no_room_reports_its_losses_in_time` fail without the slice.
+`a_receivers_short_stalls_cost_no_message_and_add_nothing_to_what_its_senders_send` fails without either rule of the estimator. `a_peer_that_claims_false_losses_does_not_keep_its_neighbours_paused` failed without the age of the oldest input.
 
 On real processes the machine was far too busy to judge timing: see [D2](../fixed/D2-passing-stall-pauses-streams.md).
 
@@ -93,9 +93,9 @@ Another review covered f9645b3a and found no fault in it. Nobody has attacked it
 
 | without | then | test |
 | --- | --- | --- |
-| passing over what is known | 8% missed | `a_receiver_that_is_behind_spends_no_time_on_copies_that_it_does_not_need` |
+| passing over what is known | 8% missed | `a_receiver_that_short_stalls_leave_no_room_misses_nothing` |
 | counting shed packets as arrived; the overflow; the trunk's | a wire ratio of 4.7; 3.8; the relays add 0.07 | `long_stalls_hardly_make_the_senders_send_more_and_cost_only_their_own_time` |
-| shedding for a deferred connection | 8,400 late reports | `a_connection_that_cannot_keep_up_does_not_leave_its_marks_behind_its_data` |
+| shedding for a deferred connection | 8,400 late reports | `a_connection_that_cannot_keep_up_reports_its_losses_in_time` |
 
 The order of reading, the rule for a flood and the limit on what shed packets excuse have unit tests.
 
@@ -116,14 +116,14 @@ The order of reading, the rule for a flood and the limit on what shed packets ex
 
 A nearly full thread sheds some bulk that is still in time while it catches up. Expected to fail: `a_nearly_full_receiver_misses_nothing_that_is_sent_after_a_stall`, which misses 1.4%.
 To excuse the wait that a stall explains made that test pass, but did much worse on real processes, so it was taken out.
-With the third draft, `stall-lab.py receiver 32 10 20 200` paused streams and missed 8.9 and 12%. So a receiver that lacks its core now waits 400 ms before it pauses: `a_busy_receiver_with_half_of_its_core_for_200_ms_pauses_nothing`, which was not run without that rule.
+With the third draft, `stall-lab.py receiver 32 10 20 200` paused streams and missed 8.9 and 12%. So a receiver that lacks its core now waits 400 ms before it pauses: `a_busy_receiver_with_half_of_its_core_for_200_ms_raises_no_alarm`, which was not run without that rule.
 **That rule, and the deferred connection's limit of 50 ms, have not been played on real processes.**
 
 **Cost.** While a thread is short of time, it does not authenticate what it sheds. A relay's false recoded packets are not sampled if they add nothing.
 A true loss at the time of an overflow is not reported, and bursts are not measured while packets are shed.
 
 **Still open.** During the silence itself a sender cannot tell a stall from a cut, and must act as for a cut. Stalls of 30 ms in every 300 add 8% to its packets, which the receiver now passes over.
-To wait for proof would delay every true failover, so that was not tried. Expected to fail: `a_receivers_short_stalls_add_nothing_to_what_its_senders_send`.
+To wait for proof would delay every true failover, so that was not tried. Expected to fail: `a_receivers_short_stalls_cost_no_message_and_add_nothing_to_what_its_senders_send`.
 
 ## The attack on the second fix
 
@@ -151,8 +151,8 @@ An overflow now leaves one packet of each gap as lost. Test: `a_receivers_stalls
 
 **Second reading of the changed tests.**
 
-- `a_receivers_short_stalls_hardly_make_its_senders_send_more` had not regressed: its limit of 12% was unwrapped and passed. The expected failure was a new limit of 1% in the same function, and now has a test of its own.
-- `a_small_part_of_the_load_keeps_high_priority_whatever_the_size_of_its_neighbours` was a little weaker. With 80 neighbours the claimants were 9% of an overload, where they had been 12%. A further port has 13%.
+- `a_receivers_short_stalls_cost_no_message_and_add_nothing_to_what_its_senders_send` had not regressed: its limit of 12% was unwrapped and passed. The expected failure was a new limit of 1% in the same function, and now has a test of its own.
+- `two_cranes_keep_high_priority_among_small_neighbours` was a little weaker. With 80 neighbours the claimants were 9% of an overload, where they had been 12%. A further port has 13%.
 - The simulated thread reads by the same rules as the worker, and now pays for a shed packet, which was free. It is as strict as before, but that price is an estimate.
 
 **Real processes,** with release builds, in the order of the runs. Timing was spoiled in all: the checker itself stood still for up to 21 to 29 ms in the first two rows, and for 28 to 54 ms in the others.
@@ -197,7 +197,7 @@ Silence on all paths is now taken for a stall. A stall of 100 ms makes the sende
 
 **Fix.** A packet is shed as it is read only if none of its path is queued. The replay window notes which numbers it has excused, and leaves the other gaps open. An overflow is noted for the paths of the batch that shows it.
 
-**Tests.** `a_receiver_that_sheds_and_defers_finds_no_loss_and_no_replay_on_a_clean_path` had about 3,600 false losses before. With only the first fix it had 220, and with only the second its other load had 5,000 replays.
+**Tests.** `an_overloaded_receiver_finds_no_loss_and_no_replay_on_a_clean_path` had about 3,600 false losses before. With only the first fix it had 220, and with only the second its other load had 5,000 replays.
 `one_sockets_overflow_hides_no_loss_of_another_path` was an expected failure.
 
 **Cost.** A deferred connection's needless packets are copied into its queue before they are shed.

@@ -22,7 +22,7 @@ D2 is about short stalls that repeat, and [D10](D10-idle-peers-keep-a-thread-ove
 
 **Fix.** That of [D1](D1-deferred-connection-never-catches-up.md#the-second-fix): the receiver passes over what the stall has made late, and does not report its own drops as loss.
 
-**Test.** `one_long_stall_pauses_none_of_many_slow_streams` failed before, and now has no alarm and no miss from 500 ms after the stall.
+**Test.** `many_slow_streams_are_whole_again_500_ms_after_a_long_stall` failed before, and now has no alarm and no miss from 500 ms after the stall.
 
 **Still open.** With a draft of that fix, the first case had a longest gap of 1,961 ms with the stall's second, where 1,500 are allowed. It was played once, on a machine that was overloaded apart from its ten cores. The cause of the rest is not known, and no test shows it.
 

@@ -2,7 +2,7 @@
 
 Status: open
 
-**How it shows.** These tests of `hawser-sim/tests/stalls.rs` passed on their own seeds. [On others](../../decisions/seeds.md), a4f87b33 breaks their limits. No run broke safety.
+**How it shows.** These tests of `hawser-sim/tests/stalls/main.rs` passed on their own seeds. [On others](../../decisions/seeds.md), a4f87b33 breaks their limits. No run broke safety.
 
 | case | limit | seeds that break it | worst |
 | --- | --- | --- | --- |
@@ -18,7 +18,7 @@ Status: open
 
 **Cause.** Not looked for. In the first row the test's own seed was the exception, so that behaviour was never really there.
 
-**Tests.** Each has a ceiling for D13 in `stalls.rs`, but for the third row, which the rule allows.
+**Tests.** The first and the fourth row, and a relay at four times its capacity, are held to the record. The others now keep their limits.
 
 ## With one line
 
@@ -52,5 +52,6 @@ It then pauses a tenth, and after that it does catch up. To pause nothing it nee
 | --- | --- | --- |
 | A relay's socket fills in its stall | Cranes that have no other path also lose the last 20 ms of the stall, which could still have been in time | Use a second path |
 | A relay gets twice its capacity from the start | In the first two seconds, it may carry video for only half of its capacity | Use a second path |
+| A relay gets four times its capacity | On 5 of 16 seeds it misses 3 to 12% of the commands, and reports up to 4,700 losses late | Use a second path |
 | A nearly full receiver stalls often | It pauses a few streams though it could catch up, and can miss up to 13% of commands | Give each token only the `rate` that it needs |
 | A sender's overload begins, or a full sender stalls | Video of high priority misses up to 0.4% at first, and with stalls up to a quarter | Give each token only the `rate` that it needs |

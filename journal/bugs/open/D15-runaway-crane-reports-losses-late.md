@@ -14,7 +14,7 @@ With half of the cranes parked, five innocent ones had only 67 to 94% of their v
 
 **Fix.** [The decision](../../decisions/one-line.md#a-runaway-crane) has the parts and their figures.
 
-**Tests.** `a_runaway_crane_gets_its_losses_reported_in_time_and_costs_its_neighbours_nothing` and `a_stream_that_never_fits_is_tried_ever_more_seldom`, in `hawser-sim/tests/stalls.rs`.
+**Tests.** `a_runaway_crane_gets_its_losses_reported_in_time_and_costs_its_neighbours_nothing` and `a_stream_that_never_fits_is_tried_ever_more_seldom`, in `hawser-sim/tests/stalls/main.rs`.
 
 **Left.** If merely to read the crane's datagrams takes several times the thread, the shared sockets hold 100 ms before the pause has its effect. That costs the neighbours up to 0.3 s once, and
 some runs had several hundred reports that were up to 40 ms late. It was seen only on real processes, with a debug build on under half of a core, and has no test. A first step that does not wait for the debt would gain about 50 ms.

@@ -10,7 +10,7 @@ Status: fixed in part
 With [D4](../fixed/D4-overloaded-sender-pauses-too-slowly.md), at 4.5 times its capacity a sender now misses no command from 1 s on, where it missed 73%, and keeps 11 or 12 cranes whole.
 With 48 cranes and a quarter of its core, it misses no command from 1.5 s on.
 
-**Tests.** `a_sender_that_is_far_behind_pauses_its_video`. `a_sender_with_a_tenth_of_its_core_raises_the_alarm` is for the second half of the rule.
+**Tests.** `a_sender_that_stays_far_behind_keeps_its_commands`. `a_sender_with_a_tenth_of_its_core_raises_the_alarm` is for the second half of the rule.
 
 **Real processes.** The outside check's `overload-deep` was played once, beside the code before these fixes, on a machine with over twice as many busy threads as cores. So this shows only a direction.
 Commands missed 48% against 99.5%. The latest loss report took 415 ms against 5,116. No video was whole in either, and safety held. After the peak, more video was missed: 47% against 34%.
@@ -40,7 +40,7 @@ A stream that starves is only numbered, and is paused at once. The first mark of
 A resting sender counts a late start as busy time. What a stall has left starves nothing, and is not taken for a growing wait. The tunnel keeps each stream's packets by themselves, since they may now wait.
 
 **Tests.** `a_sender_that_is_far_behind_reports_its_losses_in_time` was the expected failure. New are `a_sender_keeps_the_commands_from_the_start_of_an_overload`, `a_sender_keeps_video_of_high_priority_from_the_start_of_an_overload`,
-`a_sender_that_is_far_behind_with_high_priority_reports_its_losses_in_time` and `long_stalls_pause_nothing_at_a_busy_sender`, and two unit tests in `endpoint/overload.rs`.
+`a_sender_that_is_far_behind_with_high_priority_reports_its_losses_in_time` and `stalls_of_100_ms_raise_no_alarm_at_a_busy_sender`, and two unit tests in `endpoint/overload.rs`.
 
 **Real processes,** on ten cores whose siblings were busy, so the checker called the timing spoiled in every run. The builds are drafts in their order; *before* is 99ec7fc5. Safety and P33 held in all. 2b92335 was not played again.
 
@@ -86,7 +86,7 @@ The tunnel's waiting packets are bounded only by their deadline. A starved gatew
 
 In six overloads with 56 to 75 cranes, video of high priority missed 4 messages, against 249. With a quarter of a core, about 30% fewer reports are late in three runs, and 1% more in the fourth.
 
-**A pause after the stall was over.** After later fixes to the sender, `a_thread_that_waits_for_its_core_for_a_moment_pauses_nothing` failed, with and without those two changes. One stream starved while the thread was catching up,
+**A pause after the stall was over.** After later fixes to the sender, `a_thread_that_waits_for_its_core_for_a_moment_raises_no_alarm` failed, with and without those two changes. One stream starved while the thread was catching up,
 and was paused when nothing waited any more. A sender that has caught up after a stall now pauses nothing for that. This came after the runs below.
 
 **19 cranes and stalls of 100 ms** is no new bug: the build before the bounded turn fails on the next seed. After the stall, the streams are fed one by one for about 50 ms, and the last ones number their oldest messages just too late.
@@ -139,7 +139,7 @@ one after the other, 05bc39f0 lost 0% and 12%, and 99ec7fc5 lost 14%. But a trac
 The socket then reports what waits in it as dropped, so that no message gets a later one's number (`hawser-io`, `take_drops`). A stall is now the longest time between two readings of the clock.
 A sender that is past a stall, and has its core, sheds what starves and pauses nothing for that. A full thread numbers a stream that is 60 ms past its deadline, whatever held it up. A run of shed messages gets one line.
 
-**Tests.** `a_sender_that_has_no_time_to_read_its_sockets_still_numbers_nearly_all_in_time` (about 14,000 late reports before, and 300 to 1,300 now), `stalls_do_not_pause_more_and_more_at_a_sender_that_is_just_full`
+**Tests.** `a_sender_that_has_no_time_to_read_its_sockets_still_numbers_nearly_all_in_time` (about 14,000 late reports before, and 300 to 1,300 now), `stalls_do_not_cost_more_and_more_at_a_sender_that_is_just_full`
 (22% missed before, and 15% now, of which the stalls cost 11), `an_overloaded_sender_reports_the_losses_of_a_stall_in_time` (for the rule of the 60 ms: 400 to 1,300 late reports without it), and
 `datagrams_that_wait_while_later_drops_are_taken_count_as_dropped`. The figures without the fix are from the same scenarios, played with those builds. Cause 4 has no test.
 The simulated thread follows the gateway's new steps.
@@ -177,7 +177,7 @@ It passed 18 times of 18, three at once on two busy cores. It cannot force a pau
 Test: `a_socket_that_is_found_empty_counts_no_later_datagram_as_dropped`.
 
 **The simulated thread was too kind.** A stream that ran again sent the messages that the kernel had dropped meanwhile. They are now lost, as in a gateway. No limit was changed.
-`stalls_do_not_pause_more_and_more_at_a_sender_that_is_just_full` then misses 15.7%, and may miss 19. Its seeds give 12 to 20% each, so a change to the sender can tip it.
+`stalls_do_not_cost_more_and_more_at_a_sender_that_is_just_full` then misses 15.7%, and may miss 19. Its seeds give 12 to 20% each, so a change to the sender can tip it.
 The simulator still feeds such a stream as soon as it has messages, where a gateway waits for 15 ms.
 
 **Frequent stalls hide no overload.** Stalls of equal length renew the excuse each time. But with 26 and 40 cranes, and stalls of 15 to 40 ms in each 60 to 400, the sender paused in every run, and delivered within a point as much as 05bc39f0, or more.

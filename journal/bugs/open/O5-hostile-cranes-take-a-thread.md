@@ -3,14 +3,14 @@
 Status: fixed in part
 
 **How it showed.** Beside twelve cranes that each sent 3,000 messages a second and claimed high priority, five honest ones missed 80%. Beside four with 25,000, they missed 91 to 100%.
-`costly_cranes_that_claim_high_priority_get_no_neighbour_paused` had not shown that: its costly streams end after one second, and it counts from the second one.
+`costly_cranes_that_claim_high_priority_cost_their_neighbours_nothing` had not shown that: its costly streams end after one second, and it counts from the second one.
 
 **Cause.** A receiver takes a stream's priority from its sender, and paused the lowest priority first.
 
 **Fix.** A peer's claim of high priority counts only up to 1.25 times the median rate of the neighbours' normal streams. A larger stream is paused before those, and resumed after them (`endpoint/overload.rs`).
 A paused stream is no longer decoded, whether its peer obeys or not ([O9](O9-overloaded-receiver-loses-commands.md)). The honest cranes now miss nothing in both cases.
 
-**Tests.** `cranes_that_fill_a_thread_and_claim_high_priority_get_no_neighbour_paused` fails without it. `a_few_cranes_keep_high_priority_for_video_as_large_as_their_neighbours` and
+**Tests.** `cranes_that_fill_a_thread_with_high_priority_cost_their_neighbours_nothing` fails without it. `a_few_cranes_keep_high_priority_for_video_as_large_as_their_neighbours` and
 `video_keeps_its_high_priority_beside_a_smaller_stream_of_the_same_crane` keep it from going too far. No test has a peer that ignores Pause frames.
 
 **Cost.** On an overloaded receiver, honest streams of high priority that are much larger than their neighbours' normal ones lose their place too, if they are over a quarter of the load (see the attack).
@@ -40,7 +40,7 @@ Source files are under `crates/hawser-proto/src/`. Figures are from the simulato
 In the last, the median fell from 2,000 to 150 as the videos were paused. The commands were then paused, while videos of normal priority went on.
 
 The limit now applies only while the streams above it are over a quarter of all that the thread is offered. Less than that is not the cause of an overload.
-`a_small_part_of_the_load_keeps_high_priority_whatever_the_size_of_its_neighbours` has the three ports, and fails without that rule. The tests with hostile cranes pass unchanged.
+`two_cranes_keep_high_priority_among_small_neighbours` has the three ports, and fails without that rule. The tests with hostile cranes pass unchanged.
 **The cost:** false claims for up to a quarter of the load can displace normal streams, on a thread that the others fill to three quarters. And large honest claims of over a quarter still lose their place.
 
 A peer that goes on sending in a pause now has a test: `a_paused_stream_is_not_decoded_although_its_sender_goes_on`, which fails without the rule.

@@ -11,7 +11,7 @@ And a pause had no effect for a round trip plus the backlog, while the wait went
 **Fix.** Those two, and a receiver no longer decodes a stream that it has paused (`connection/receive.rs`). Its packets are still authenticated and counted as arrived, so its sender sees no loss on the paths.
 In the first test, five seeds of six now miss no command, and one misses 0.11%. They missed 1.7 and 0.7%.
 
-**Tests.** `an_overloaded_receiver_keeps_the_commands_of_high_priority`. `a_receiver_saves_its_commands_within_300_ms_of_an_overload` fails without the new rule. It has little margin: other seeds miss up to 0.5%.
+**Tests.** `an_overloaded_receiver_keeps_the_commands_of_high_priority`. `a_receiver_keeps_the_commands_from_the_start_of_an_overload` fails without the new rule. It has little margin: other seeds miss up to 0.5%.
 
 **Real processes.** The outside check's `overload-receiving` was played once, beside the code before these fixes, on a machine with over twice as many busy threads as cores. So this shows only a direction.
 Commands missed 3.6% against 38%, and 29,000 losses were reported late against 603,000. No video was whole in either, and safety held.
@@ -57,8 +57,8 @@ It builds on [that of D1](D1-deferred-connection-never-catches-up.md#the-second-
 | 30 cranes, with the fibre cut | 2.4% | 1.0 to 1.2% |
 
 **Tests.** `a_receiver_keeps_the_commands_from_the_start_of_an_overload` now passes. `a_stream_that_takes_all_of_a_connections_time_does_not_delay_anothers_loss_reports` and `a_connection_whose_upload_is_paused_still_shares_the_thread` are new.
-`bursts_that_overflow_small_sockets_pause_nothing_on_a_thread_that_has_room` fails without the second rule.
-One port of `a_small_part_of_the_load_keeps_high_priority_whatever_the_size_of_its_neighbours` no longer overloads its thread, and misses nothing. It stays, and must pause or miss nothing; a port with 80 streams in place of 60 must pause.
+`bursts_that_overflow_small_sockets_raise_no_alarm_on_a_thread_that_has_room` fails without the second rule.
+One port of `two_cranes_keep_high_priority_among_small_neighbours` no longer overloads its thread, and misses nothing. It stays, and must pause or miss nothing; a port with 80 streams in place of 60 must pause.
 
 **Real processes,** `overload-receiving`, as in D1's table. The drafts are in the order of their runs.
 

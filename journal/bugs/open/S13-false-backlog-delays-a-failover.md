@@ -13,7 +13,7 @@ That is mended where the report names no new packet. Beside a new one, the error
 - `reported/narrow-path-at-a-thread-that-batches-more.toml` had 0.998979 on time, below 0.999. Of the seeds 1 to 12 it fails on 4 with that fix, and on 3 with no fix.
 - `found/longer-route-with-jitter-seed-405040669.toml` failed, and its twin in `open/` passed. That is [S3](../fixed/S3-longer-route-taken-for-a-queue.md): with no fix it fails on all of those 12 seeds.
 
-**Tried again,** after S3 was fixed. With the whole fix, `frequent_stalls_pause_nothing_on_a_thread_that_is_all_but_full` and `stalls_that_overload_a_receiver_raise_the_alarm` failed. Both pass without it, so it was left out again.
+**Tried again,** after S3 was fixed. With the whole fix, `frequent_stalls_raise_no_alarm_on_a_thread_that_is_all_but_full` and `stalls_that_overload_a_busy_receiver_raise_the_alarm` failed. Both pass without it, so it was left out again.
 
 **Lead.** Mend what those tests show, and then make the whole fix.
 

@@ -14,4 +14,4 @@ Status: fixed in part
 
 **Left.** A flood that takes half of the thread explains any excess, so it still stops the line. So does junk from a peer or a relay, whose time is not measured. `the_line_moves_beside_a_flood_that_takes_half_of_the_thread` is an expected failure for the first, on the line alone: simulated threads still paused streams beside 60,000 datagrams a second on each hop. No test shows the second.
 
-**Test.** `a_flood_on_one_path_does_not_keep_an_overloaded_thread_from_pausing`. Its second flood was an expected failure at a sender, and now passes. [The README](../../../README.md#known-issues) lists it.
+**Test.** `a_flood_on_one_path_hides_no_overload`. Its second flood was an expected failure at a sender, and now passes. [The README](../../../README.md#known-issues) lists it.

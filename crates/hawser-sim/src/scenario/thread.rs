@@ -59,6 +59,20 @@ impl Default for ThreadKeys {
     }
 }
 
+impl ThreadKeys {
+    /// The same thread on a core that is so many `times` slower. A batch is the application's work, and takes as long as before.
+    pub fn slowed(self, times: f64) -> Self {
+        Self {
+            read_us: self.read_us * times,
+            packet_us: self.packet_us * times,
+            send_us: self.send_us * times,
+            message_us: self.message_us * times,
+            work_ns: self.work_ns * times,
+            ..self
+        }
+    }
+}
+
 impl Preempted {
     /// How long a thread that wants to run at `elapsed` must wait.
     pub(crate) fn wait(self, elapsed: Nanos) -> Nanos {

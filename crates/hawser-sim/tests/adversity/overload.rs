@@ -1,20 +1,43 @@
 //! A thread resumes all its streams after an overload, and no peer or relay can make it pause more.
 
 use std::collections::HashMap;
+use std::sync::OnceLock;
 
 use hawser_proto::{Alarm, ConnectionEvent, TimeDelta};
 use hawser_sim::adversary::{HopPacket, Lie, lies};
+use hawser_sim::overload::slowest_that_fits;
 use hawser_sim::scenario::{Preempted, ThreadKeys};
 use hawser_testkit::seeds::on_seeds;
 
 use crate::rig::*;
 
+/// The cranes that fill the thread of a [`port`], at a sender and at a receiver.
+const FULL: [f64; 2] = [65.0, 81.0];
+
+/// A core that is made slower or faster until [`FULL`] is true of it.
+fn measured_core(end: End) -> ThreadKeys {
+    const CRANES: usize = 24;
+    static SLOWNESS: [OnceLock<f64>; 2] = [const { OnceLock::new() }; 2];
+    let fits = |slowness| {
+        let mut rig = port_on(ThreadKeys::default().slowed(slowness), end, CRANES);
+        load(&mut rig, (end, CRANES), 1.0, 1_500 * MS);
+        let lost: u64 = rig.losses().iter().sum();
+        println!("a full {end}, {slowness:.3} times slower: {lost} lost");
+        lost <= 3 * CRANES as u64
+    };
+    ThreadKeys::default().slowed(*SLOWNESS[end as usize].get_or_init(|| slowest_that_fits(fits)))
+}
+
 /// The main streams of `cranes` connections, with one thread for all of them at `end`. Each connection
 /// also has 50 commands a second, of high priority.
 fn port(end: End, cranes: usize) -> Rig {
+    port_on(measured_core(end), end, cranes)
+}
+
+fn port_on(core: ThreadKeys, end: End, cranes: usize) -> Rig {
     let setup = Setup::kestrel(1).losing(0.0).streams(cranes, 2_000);
     let mut setup = setup.also(Direction::Forward, Priority::High);
-    let keys = Some(ThreadKeys { connections: cranes, ..ThreadKeys::default() });
+    let keys = Some(ThreadKeys { connections: cranes, ..core });
     match end {
         End::Sender => setup.scenario.sender_thread = keys,
         End::Receiver => setup.scenario.receiver_thread = keys,
@@ -22,6 +45,11 @@ fn port(end: End, cranes: usize) -> Rig {
     let mut rig = setup.build();
     rig.traffic[cranes..].fill(Traffic { per_second: 50, lengths: 64..=64 });
     rig.open()
+}
+
+/// For `span`, a measured core is so slow that its cranes take this `share` of its capacity.
+fn load(rig: &mut Rig, (end, cranes): (End, usize), share: f64, span: Nanos) {
+    slow_down(rig, end, share * FULL[end as usize] / cranes as f64, span);
 }
 
 /// For `span`, all the thread's work takes so many `times` as long, as when other programs share its core.
@@ -48,7 +76,7 @@ fn still_missing(rig: &mut Rig, streams: std::ops::Range<usize>) -> usize {
 fn a_thread_that_was_very_slow_for_two_seconds_resumes_every_stream() {
     for end in End::BOTH {
         let mut rig = port(end, 4);
-        slow_down(&mut rig, end, 100.0, 2 * SECOND);
+        load(&mut rig, (end, 4), 6.15, 2 * SECOND);
         assert_eq!(still_missing(&mut rig, 0..4), 4, "the {end} was overloaded");
         assert_eq!(still_missing(&mut rig, 0..8), 0, "at the {end}");
     }
@@ -82,7 +110,7 @@ fn a_starved_receiver_with_one_peer_raises_the_alarm_within_a_second() {
 
 /// On a host with other busy programs, a thread often gets too little of its core for a moment.
 #[test]
-fn a_thread_that_waits_for_its_core_for_a_moment_pauses_nothing() {
+fn a_thread_that_waits_for_its_core_for_a_moment_raises_no_alarm() {
     const CRANES: usize = 24;
     for end in End::BOTH {
         let mut rig = port(end, CRANES);
@@ -125,13 +153,13 @@ fn a_sender_that_loses_most_of_its_core_reports_the_first_losses_in_time() {
 
 /// The moment is over before a pause would be, and a pause would lose more than the receiver sheds in it.
 #[test]
-fn a_busy_receiver_with_half_of_its_core_for_200_ms_pauses_nothing() {
+fn a_busy_receiver_with_half_of_its_core_for_200_ms_raises_no_alarm() {
     let mut rig = port(End::Receiver, 16);
     rig.run(500 * MS);
     let half = Some(Preempted { for_ms: 10.0, every_ms: 20.0, interrupts: false });
     for (preempted, span) in [(None, 300 * MS), (half, 200 * MS), (None, 300 * MS)] {
         rig.thread_keys(End::Receiver).preempted = preempted;
-        slow_down(&mut rig, End::Receiver, 3.5, span);
+        load(&mut rig, (End::Receiver, 16), 0.7, span);
     }
     assert!((0..rig.ends.len()).all(|host| !rig.alarms(host).contains(&Alarm::Overloaded)));
 }
@@ -141,9 +169,9 @@ fn a_busy_receiver_with_half_of_its_core_for_200_ms_pauses_nothing() {
 fn a_full_receiver_whose_core_slows_down_keeps_some_streams_whole() {
     const CRANES: usize = 24;
     let mut rig = port(End::Receiver, CRANES);
-    slow_down(&mut rig, End::Receiver, 4.0, 1_500 * MS);
+    load(&mut rig, (End::Receiver, CRANES), 1.185, 1_500 * MS);
     let before = rig.losses();
-    slow_down(&mut rig, End::Receiver, 6.8, 700 * MS);
+    load(&mut rig, (End::Receiver, CRANES), 2.015, 700 * MS);
     let after = rig.losses();
     let least = (0..CRANES).map(|it| after[it] - before[it]).min().unwrap();
     assert!(least <= 14, "each stream lost at least {least} of 1,400");
@@ -153,14 +181,15 @@ fn a_full_receiver_whose_core_slows_down_keeps_some_streams_whole() {
 #[test]
 fn a_busy_receiver_that_has_fallen_behind_twice_resumes_every_stream() {
     const CRANES: usize = 24;
-    const USUAL: f64 = 2.8;
+    const USUAL: f64 = 0.83;
     let mut rig = port(End::Receiver, CRANES);
-    for (times, span) in [(USUAL, SECOND), (4.0, 1_500 * MS), (6.8, 700 * MS), (USUAL, 2 * SECOND)]
+    for (share, span) in
+        [(USUAL, SECOND), (1.185, 1_500 * MS), (2.015, 700 * MS), (USUAL, 2 * SECOND)]
     {
-        slow_down(&mut rig, End::Receiver, times, span);
+        load(&mut rig, (End::Receiver, CRANES), share, span);
     }
     let before = rig.losses();
-    slow_down(&mut rig, End::Receiver, USUAL, 500 * MS);
+    load(&mut rig, (End::Receiver, CRANES), USUAL, 500 * MS);
     assert_eq!(rig.losses(), before);
 }
 
@@ -174,12 +203,12 @@ fn a_peer_that_claims_false_losses_does_not_keep_its_neighbours_paused() {
         rig.hostile = Some(CRANES);
         let commands = rig.connection(CONSOLE).stats().senders[0].stream;
         let mut losses = Vec::new();
-        for (slowness, rounds) in [(1.0, 10), (12.0, 100), (1.0, 50), (1.0, 50)] {
+        for (share, rounds) in [(0.1, 10), (1.2, 100), (0.1, 50), (0.1, 50)] {
             let before = rig.losses();
             for _ in 0..rounds {
                 let now = rig.ends[CONSOLE].host.clock.read(rig.now());
                 rig.connection(CONSOLE).skip(now, commands, claimed).unwrap();
-                slow_down(&mut rig, End::Receiver, slowness, 20 * MS);
+                load(&mut rig, (End::Receiver, CRANES), share, 20 * MS);
             }
             losses.push((1..CRANES).map(|it| rig.losses()[it] - before[it]).sum::<u64>());
         }
@@ -282,7 +311,7 @@ fn a_stall_does_not_hide_the_start_of_an_overload_from_a_sender() {
         rig.thread_keys(End::Sender).preempted = None;
         rig.run(100 * MS);
         let steps = (1..40).find(|_| {
-            slow_down(&mut rig, End::Sender, 8.0, 25 * MS);
+            load(&mut rig, (End::Sender, 24), 2.95, 25 * MS);
             (0..rig.ends.len()).any(|host| rig.alarms(host).contains(&Alarm::Overloaded))
         });
         steps.expect("it is overloaded") * 25 * MS
@@ -349,17 +378,17 @@ fn a_thread_that_video_fills_finds_its_dead_idle_peers_within_their_keep_alive()
     const IDLE: usize = 8;
     let mut setup = Setup::kestrel(1).losing(0.0).streams(CRANES, 2_000);
     setup.scenario.receiver_thread =
-        Some(ThreadKeys { connections: CRANES, ..ThreadKeys::default() });
+        Some(ThreadKeys { connections: CRANES, ..measured_core(End::Receiver) });
     let mut rig = setup.build();
     rig.ends.iter_mut().for_each(|end| end.config.keep_alive = TimeDelta::from_millis(100));
     rig.traffic[..IDLE].iter_mut().for_each(|it| it.per_second = 0);
     let mut rig = rig.open();
     rig.run(SECOND);
     let delays = Vec::from_iter((0..IDLE).map(|number| {
-        slow_down(&mut rig, End::Receiver, 5.0, 310 * MS);
+        load(&mut rig, (End::Receiver, CRANES - IDLE), 1.0, 310 * MS);
         rig.change_end(2 * number + CONSOLE, Change::Kill);
         let is_found = |_: &u64| {
-            slow_down(&mut rig, End::Receiver, 5.0, 10 * MS);
+            load(&mut rig, (End::Receiver, CRANES - IDLE), 1.0, 10 * MS);
             rig.events(2 * number + CRANE).any(|it| it == ConnectionEvent::LinkDown)
         };
         (1..100).find(is_found).expect("it is found") * 10
