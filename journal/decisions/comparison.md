@@ -49,3 +49,48 @@ So about four wholly fresh sets in five still fail on one of these. The failure 
 ## The record
 
 The seeds are each file's own, and 8801 on. A file has as many as fit in 10 s, from 8 to 128. One with an open bug has 30 s, and 16 to 256. One with limits of its own has at least 64, unless a run takes over 2.5 s.
+A release build made it. Four files were recorded again by the tests' own build, and gave the same lines.
+
+## False alarms
+
+**By resampling.** Each of 1,000 sets took up to 32 of a file's recorded runs as the new build's, and the rest as its record. That halves most records, so it overstates the last two rows. It also draws a new own seed. Files with eight runs are left out: their chance is at most 1 in 12,870 for each figure.
+
+| check | sets that failed |
+| --- | --- |
+| the rank test, on any figure | 0.3% |
+| all files together | none |
+| the worst run of an open bug | 4.6%. Most was `k9-network-900810` against eight runs, and it now has 64 |
+| a file's own limits | 8% |
+| the promises' limits, which did not change | 79% |
+
+So the comparison meets the aim of under 2%, and the suite as a whole does not.
+
+**By playing.** The quick files were played on five fresh sets (`HAWSER_SHIFT=100000` to `500000`), on a build whose fixes had not moved their figures. Neither the rank test nor the totals raised an alarm.
+Only one set passed. `S2-woken-sender…` failed four and `seed-30040390` two of them, as d1d6d5e9 does on those seeds. S2 misses in a cut on 13 of 401 further seeds.
+One set also had a stall of 1,631 ms in `Z42-late-after-an-early-pause`, over three times its limit. That factor now applies to the record's worst, if that breaks the limit.
+The costly files were not played on a fresh set, for lack of processor time.
+
+## Planted regressions
+
+These were played on d1d6d5e9, on the files with 64 recorded runs or more.
+
+| change | files that the comparison failed | all together | files that a limit failed |
+| --- | --- | --- | --- |
+| 0.002 more repairs for each symbol (harmless) | 0 | misses +1.3%, bytes +0.2%: passes | 0 |
+| 0.1 more repairs for each symbol | 33 | bytes +1.8%, where 1.3% is allowed | 1 |
+| the decoder ignores a tenth of the equations, on fresh seeds | 2 | misses +0.7%: passes | 4, two of them by luck |
+| it ignores three tenths | 7 | misses +9.1%, where 6.2% is allowed | 2 |
+
+## As strict as the ceilings?
+
+Each open bug's recorded figure was scaled up until half of the sets failed, again with halved records. For the shares that miss on most seeds, that took about as much as the ceiling allowed:
+1.06 to 1.17 times for K12's four files (ceilings: 1.05 to 1.26), 1.35 for `k9-network-901043` (1.25), and 2.2 and 2.4 for S7's video (2.0 and 1.9). Most counts and stalls are now held tighter, such as 3.6 for 15.9.
+It is looser for `no-filler-on-very-thin-radios` (1.8 for 1.1), the commands of `Z7-slow-receiver` (8.7 for 3.7), and any figure that is bad on few seeds. There it sees more bad seeds, but hardly worse ones.
+A mark no longer spares the own seed, since after a shift that seed is like any other.
+
+## Also tightened
+
+- Thirteen files had `on_time = 0.0`. Each now has a limit just under its worst recorded run. Three more have runs with under 6%, so only the comparison holds them.
+- `S10-short-queue-seed-770107294` kept its limit on all 256 seeds, so its mark is gone.
+- N18's two days are also played under other jitter. Up to 59 and 72 messages are then silently late, on a third of the seeds. The bound of 70 for their own seeds stays.
+- VH10's script showed its bug five times of five, and must now do so. CL3's showed it in 11 of 25 tries, and CL4's in 2 of 15, so they need not.

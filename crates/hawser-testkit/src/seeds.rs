@@ -582,6 +582,7 @@ mod tests {
         for values in [&[11.0][..], &[0.0, 31.0], &[0.0, 11.0, 11.0, 11.0, 11.0]] {
             assert!(!passes(&never, values), "{values:?}");
         }
+        assert!(passes(&once, &[0.0, 33.0]) && !passes(&once, &[0.0, 33.1]));
         assert!(!passes(&never[..63], &[0.0, 11.0, 11.0]));
     }
 

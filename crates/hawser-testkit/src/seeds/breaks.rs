@@ -12,6 +12,8 @@ const FALSE_ALARM: f64 = 2e-3;
 pub struct Breaks {
     new: Vec<f64>,
     old: Vec<f64>,
+    /// The limit, or the record's worst value if that breaks it.
+    worst: f64,
 }
 
 impl Breaks {
@@ -23,9 +25,10 @@ impl Breaks {
             let mark = |value| f64::from(kind.breaks(value, limit));
             // The record leaves out a figure that always kept its limit.
             let old = recorded.get(&figure.name).into_iter().flatten();
+            let worst = old.clone().fold(limit, |a, &b| if kind.breaks(b, a) { b } else { a });
             let mut old = Vec::from_iter(old.map(|&value| mark(value)));
             old.resize(runs, 0.0);
-            Self { new: stated.iter().map(|(_, it)| mark(it.value)).collect(), old }
+            Self { new: stated.iter().map(|(_, it)| mark(it.value)).collect(), old, worst }
         })
     }
 
@@ -41,7 +44,7 @@ impl Breaks {
     pub fn fault(&self, stated: &Stated) -> Option<String> {
         let &Figure { kind, limit, .. } = stated[0].1;
         let (count, runs) = (self.count(), self.new.len());
-        let worst = kind.much_worse_than(limit);
+        let worst = kind.much_worse_than(self.worst);
         let on_own = stated.iter().any(|(run, it)| run.is_own && kind.breaks(it.value, limit));
         if on_own && self.expected() == 0.0 {
             // A file often shows the bug that it was kept for on that seed alone.
