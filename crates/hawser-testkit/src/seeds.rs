@@ -234,7 +234,6 @@ impl Run {
             kind,
             value,
             limit,
-            bug: None,
             open_bug: None,
             may_break_by_luck: false,
         })
@@ -248,7 +247,6 @@ pub struct Figure {
     kind: Kind,
     value: f64,
     limit: f64,
-    bug: Option<KnownBug>,
     open_bug: Option<String>,
     may_break_by_luck: bool,
 }
@@ -270,50 +268,6 @@ impl Figure {
 
     fn is_compared(&self) -> bool {
         self.open_bug.is_some() || matches!(self.kind, Kind::NoWorse { .. })
-    }
-
-    /// Expects the figure to break its limit, because the bug `id` is open. It must keep `ceiling`.
-    ///
-    /// Once every seed keeps the limit, the test fails until this call is removed.
-    pub fn known_bug(&mut self, id: &str, ceiling: f64) -> &mut KnownBug {
-        self.bug.insert(KnownBug {
-            id: id.to_owned(),
-            ceiling,
-            worst: ceiling,
-            most_seeds: None,
-            spares_own_seeds: false,
-        })
-    }
-}
-
-/// An open bug that spoils a [`Figure`].
-pub struct KnownBug {
-    id: String,
-    ceiling: f64,
-    worst: f64,
-    most_seeds: Option<usize>,
-    spares_own_seeds: bool,
-}
-
-impl KnownBug {
-    /// The bug breaks the limit on some seeds only: at most so many of eight.
-    ///
-    /// All eight may then pass by luck, so that prints a note and does not fail.
-    pub fn on_at_most(&mut self, seeds: usize) -> &mut Self {
-        self.most_seeds = Some(seeds);
-        self
-    }
-
-    /// Where the rule lets a run break a limit, it may break the ceiling, as far as `worst`.
-    pub fn at_worst(&mut self, worst: f64) -> &mut Self {
-        self.worst = worst;
-        self
-    }
-
-    /// The test's own seeds must keep the limit itself.
-    pub fn not_on_own_seeds(&mut self) -> &mut Self {
-        self.spares_own_seeds = true;
-        self
     }
 }
 
@@ -354,8 +308,9 @@ impl Kind {
         }
     }
 
-    /// How the `values` break the rule for this `limit`, if they do. No run may break `worst`.
-    fn fault(self, values: &Values, limit: f64, worst: f64) -> Option<String> {
+    /// How the `values` break the rule for this `limit`, if they do.
+    fn fault(self, values: &Values, limit: f64) -> Option<String> {
+        let worst = self.much_worse_than(limit);
         let (runs, failing) = (values.len(), self.failing(values, limit));
         if self == Self::Share {
             // Differences are exact near the limit, so runs that just reach it also do so together.
@@ -401,7 +356,8 @@ fn judge_limits(test: &str, runs: &[Run], recorded: &record::Figures) -> Vec<Str
         let figure @ &Figure { kind, limit, .. } = stated[0].1;
         let values = Values::from_iter(stated.iter().map(|(run, figure)| (*run, figure.value)));
         let (title, by_seed) = (format!("{test}: {name}"), by_seed(&stated));
-        if !kind.failing(&values, limit).is_empty() {
+        let failing = kind.failing(&values, limit).len();
+        if failing > 0 {
             println!("{title}, with a limit of {limit}. {by_seed}");
         }
         if figure.is_compared() || Breaks::of(&stated, recorded).is_some() {
@@ -411,7 +367,10 @@ fn judge_limits(test: &str, runs: &[Run], recorded: &record::Figures) -> Vec<Str
             let broken = old.iter().filter(|&&value| kind.breaks(value, limit)).count();
             format!(" The record breaks that limit on {broken} of {} seeds.", old.len())
         });
-        let fault = fault(&title, figure, &values);
+        if failing > 0 && kind != Kind::Share {
+            note(&format!("{title} breaks {limit} on {failing} of {} seeds", values.len()));
+        }
+        let fault = kind.fault(&values, limit);
         complaints.extend(fault.map(|fault| format!("{title} {fault}.{before} {by_seed}")));
     }
     complaints
@@ -441,36 +400,6 @@ fn judge_by_record(test: &str, runs: &[Run], recorded: &record::Figures) -> Vec<
         comparison.worsening().or_else(|| comparison.fault_as_open_bug(bug?)).map(complaint)
     });
     complaints.collect()
-}
-
-fn fault(name: &str, Figure { kind, limit, bug, .. }: &Figure, values: &Values) -> Option<String> {
-    let (runs, failing) = (values.len(), kind.failing(values, *limit).len());
-    let broken = format!("breaks {limit} on {failing} of {runs} seeds");
-    let Some(KnownBug { id, ceiling, worst, most_seeds, spares_own_seeds }) = bug else {
-        if failing > 0 && *kind != Kind::Share {
-            note(&format!("{name} {broken}"));
-        }
-        return kind.fault(values, *limit, kind.much_worse_than(*limit));
-    };
-    let has_spread = most_seeds.is_some_and(|most| failing > most * runs.div_ceil(SEEDS));
-    let on_own = *spares_own_seeds && kind.failing(values, *limit).iter().any(|run| run.is_own);
-    let on_own = on_own.then(|| format!("breaks {limit} on its own seed"));
-    if let Some(fault) =
-        kind.fault(values, *ceiling, *worst).or(has_spread.then_some(broken)).or(on_own)
-    {
-        return Some(format!("{fault}, which is worse than the open bug {id}"));
-    }
-    if failing == 0 && runs >= SEEDS {
-        match most_seeds {
-            None => return Some(format!("passes on every seed, so remove its ceiling for {id}")),
-            Some(_) => note(&format!("{name} passes on all {runs} seeds. Is {id} fixed?")),
-        }
-    }
-    let worse =
-        Vec::from_iter(values.iter().map(|&(run, value)| (run, kind.much_worse_than(value))));
-    let is_far = *ceiling > 0.0 && kind.failing(&worse, *ceiling).is_empty();
-    (is_far && failing > 0 && runs >= SEEDS)
-        .then(|| format!("is far better than {ceiling}, so tighten the ceiling for {id}"))
 }
 
 /// The test harness would hide what `eprintln!` prints in a test that passes.
@@ -553,6 +482,15 @@ mod tests {
     fn only_a_bug_that_the_record_shows_excuses_a_figure() {
         assert!(!passes(&[], 150.0, open_bug));
         assert!(against(&[10.0; 8], &[], 5.0, open_bug).complaints[0].contains("does not excuse"));
+    }
+
+    #[test]
+    fn an_open_bug_excuses_nothing_else() {
+        let verdict = against(&spread(), &[], 150.0, |run, value| {
+            open_bug(run, value);
+            run.at_most("y", value, 10.0);
+        });
+        assert!(verdict.complaints[0].contains("y breaks 10"));
     }
 
     #[test]
@@ -646,14 +584,6 @@ mod tests {
     }
 
     #[test]
-    fn a_known_bug_may_not_get_worse_and_is_fixed_when_every_seed_passes() {
-        let test = |run: &mut Run, value| _ = run.share("x", value, 0.999).known_bug("Z1", 0.99);
-        assert!(passes(&[], 0.99, test) && passes(&[0.995], 1.0, test));
-        assert!(!passes(&[], 0.989, test) && !passes(&[0.989], 1.0, test));
-        assert!(!passes(&[], 0.999, test));
-    }
-
-    #[test]
     fn no_seed_may_break_a_limit_of_zero() {
         assert!(!passes(&[0.0, 1.0], 0.0, |run, value| _ = run.at_most("x", value, 0.0)));
     }
@@ -665,47 +595,5 @@ mod tests {
         for values in [&[0.9989][..], &[1.0, 0.997], &[1.0, 0.9989, 0.9989]] {
             assert!(!passes(values, 1.0, test), "{values:?}");
         }
-    }
-
-    #[test]
-    fn a_run_may_break_a_ceiling_only_as_far_as_is_stated() {
-        let test = |run: &mut Run, value| _ = run.at_most("x", value, 5.0).known_bug("Z1", 9.0);
-        assert!(!passes(&[9.0, 9.1], 9.0, test));
-        let test = |run: &mut Run, value| {
-            run.at_most("x", value, 5.0).known_bug("Z1", 9.0).at_worst(10.0);
-        };
-        assert!(passes(&[9.0, 10.0], 9.0, test));
-        assert!(!passes(&[9.0, 10.1], 9.0, test) && !passes(&[9.0, 10.0, 10.0], 9.0, test));
-    }
-
-    #[test]
-    fn a_bug_of_common_seeds_leaves_the_own_seed_its_limit() {
-        let test = |run: &mut Run, value| {
-            run.share("x", value, 0.999).known_bug("Z1", 0.99).not_on_own_seeds();
-        };
-        assert!(passes(&[1.0], 0.99, test) && !passes(&[0.998], 0.99, test));
-    }
-
-    #[test]
-    fn a_ceiling_must_follow_a_bug_that_has_become_much_smaller() {
-        let test = |run: &mut Run, value| _ = run.at_most("x", value, 0.0).known_bug("Z1", 10.0);
-        assert!(passes(&[4.0], 0.0, test) && !passes(&[], 3.0, test));
-    }
-
-    #[test]
-    fn a_bug_of_some_seeds_may_hide_but_not_spread() {
-        let test = |run: &mut Run, value| {
-            run.at_most("x", value, 5.0).known_bug("Z1", 9.0).on_at_most(2);
-        };
-        assert!(passes(&[], 0.0, test) && passes(&[9.0; 2], 0.0, test));
-        assert!(!passes(&[6.0; 3], 0.0, test) && !passes(&[9.1], 0.0, test));
-    }
-
-    #[test]
-    fn a_known_bug_excuses_nothing_else() {
-        assert!(!passes(&[7.0], 6.0, |run, value| {
-            run.at_most("x", value, 5.0).known_bug("Z1", 9.0);
-            assert!(value < 7.0, "wrong bytes");
-        }));
     }
 }
