@@ -49,7 +49,7 @@ So about four wholly fresh sets in five still fail on one of these. The failure 
 ## The record
 
 The seeds are each file's own, and 8801 on. A file has as many as fit in 10 s, from 8 to 128. One with an open bug has 30 s, and 16 to 256. One with limits of its own has at least 64, unless a run takes over 2.5 s.
-A release build made it. Four files were recorded again by the tests' own build, and gave the same lines.
+It has 27,684 runs of 322 files. A release build made it. Four files were recorded again by the tests' own build, and gave the same lines.
 
 ## False alarms
 
@@ -68,7 +68,7 @@ So the comparison meets the aim of under 2%, and the suite as a whole does not.
 **By playing.** The quick files were played on five fresh sets (`HAWSER_SHIFT=100000` to `500000`), on d1d6d5e9 with the first fixes of 0.4.0. Neither the rank test nor the totals raised an alarm.
 Only one set passed. `S2-woken-sender…` failed four and `seed-30040390` two of them, as d1d6d5e9 does on those seeds. S2 misses in a cut on 13 of 401 further seeds.
 One set also had a stall of 1,631 ms in `Z42-late-after-an-early-pause`, over three times its limit. That factor now applies to the record's worst, if that breaks the limit.
-The costly files were not played on a fresh set, for lack of processor time.
+The other files were not played on a fresh set, for lack of processor time.
 
 ## Planted regressions
 
