@@ -19,7 +19,8 @@ use hawser::runtime::backlog::only;
 use hawser_io::{IcmpError, Outgoing, ReceiveQueue, Socket};
 use hawser_proto::{Seq, Time, TimeDelta};
 
-use super::host_drops::HostDrops;
+use super::doubt::Doubt;
+use super::host_drops::{HostDrops, Reading};
 use super::ledger::Ledger;
 use super::reader::Reader;
 
@@ -31,8 +32,6 @@ const LEAVES_WITHIN: TimeDelta = TimeDelta::from_secs(4);
 const PATIENCE: TimeDelta = TimeDelta::from_millis(500);
 /// NAT decides once for a flow, so the way changes only with the rules or the table of connections.
 const TRACE_EVERY: TimeDelta = TimeDelta::from_secs(1);
-/// So many samples must agree, since each may coincide with another packet's drop.
-const SAMPLES: u32 = 3;
 const FORGET_AFTER: TimeDelta = TimeDelta::from_secs(10);
 
 /// What is known of the way to one address.
@@ -56,7 +55,7 @@ struct Sample {
     at: Time,
     queue: ReceiveQueue,
     /// The host's count, if it is read around this send.
-    bracket: Option<i64>,
+    bracket: Option<Reading>,
 }
 
 struct Round {
@@ -71,15 +70,6 @@ struct Round {
     queued_at: Time,
     /// What the examination of later sends has shown.
     finding: Option<Verdict>,
-}
-
-/// Of the bracketed sends that were not seen in the socket.
-#[derive(Default)]
-struct Doubt {
-    /// The host has dropped something during so many, and during so many it has not.
-    vanished: u32,
-    passed: u32,
-    passed_in_a_row: u32,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -142,20 +132,17 @@ impl Evidence {
         }
         let is_seen = self.look(socket).is_some_and(|it| it.has_grown_since(&self.latest.queue));
         let Some(doubt) = &mut self.doubt else { return };
-        if let Some(before) = self.latest.bracket.filter(|_| !is_seen) {
-            if HostDrops::towards(self.to).close_bracket(before) {
-                (doubt.vanished, doubt.passed_in_a_row) = (doubt.vanished + 1, 0);
-            } else {
-                (doubt.passed, doubt.passed_in_a_row) =
-                    (doubt.passed + 1, doubt.passed_in_a_row + 1);
-            }
+        if let Some(before) = self.latest.bracket
+            && let Some(after) = HostDrops::towards(self.to).close_bracket()
+        {
+            doubt.note(before, after, is_seen);
         }
-        if is_seen || doubt.passed_in_a_row >= SAMPLES {
+        if is_seen || doubt.is_open() {
             // The way is open now. That speaks for the earlier sends unless some have vanished.
-            let finding = match doubt.vanished {
-                0 => Verdict::Arrived,
-                _ if doubt.is_blocked() => Verdict::Blocked,
-                _ => Verdict::Unknown,
+            let finding = match doubt.may_have_lost() {
+                false => Verdict::Arrived,
+                true if doubt.is_blocked() => Verdict::Blocked,
+                true => Verdict::Unknown,
             };
             for round in &mut self.rounds {
                 round.finding.get_or_insert(if round.numbers.is_empty() {
@@ -239,8 +226,9 @@ impl Evidence {
         if now < arrived_by && !is_final {
             return None;
         }
-        let queue =
-            if self.latest.at >= arrived_by { Some(self.latest.queue) } else { self.look(socket) };
+        let is_over = is_final || now - round.queued_at >= PATIENCE;
+        let is_recent = self.latest.at >= arrived_by && !is_over;
+        let queue = if is_recent { Some(self.latest.queue) } else { self.look(socket) };
         // A socket that has closed takes its count with it, as it does what it had not read.
         if queue.is_some_and(|it| it.cookie == round.queue.cookie && it.drops != round.queue.drops)
         {
@@ -255,21 +243,17 @@ impl Evidence {
             self.doubt = None;
             return Some(Verdict::Arrived);
         }
-        let is_blocked = self.doubt.get_or_insert_default().is_blocked();
-        let is_over = is_final || now - round.queued_at >= PATIENCE;
+        let doubt = self.doubt.get_or_insert_default();
+        // No later send may come, but a slow reader still has the last one.
+        let is_seen = !doubt.may_have_lost()
+            && queue.is_some_and(|it| it.has_grown_since(&self.latest.queue));
         round
             .finding
-            .or(is_blocked.then_some(Verdict::Blocked))
-            .or(is_over.then_some(Verdict::Unknown))
+            .or(doubt.is_blocked().then_some(Verdict::Blocked))
+            .or(is_over.then_some(if is_seen { Verdict::Arrived } else { Verdict::Unknown }))
     }
 
     fn look(&self, socket: &Socket) -> Option<ReceiveQueue> {
         Reader::of(socket, Outgoing { from: self.from, ..(self.to, &[][..]).into() }).queue()
-    }
-}
-
-impl Doubt {
-    fn is_blocked(&self) -> bool {
-        self.vanished >= SAMPLES && self.vanished >= SAMPLES * self.passed
     }
 }

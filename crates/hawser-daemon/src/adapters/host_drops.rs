@@ -26,6 +26,12 @@ struct Readings {
     bracketed_at: Time,
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct Reading {
+    pub count: i64,
+    pub at: Time,
+}
+
 /// The count for the family of one destination. There is none if the kernel does not show it.
 #[derive(Clone, Copy)]
 pub(super) struct HostDrops {
@@ -55,14 +61,14 @@ impl HostDrops {
     }
 
     /// A reading just before a send, if the thread has time for one.
-    pub fn open_bracket(self, now: Time) -> Option<i64> {
+    pub fn open_bracket(self, now: Time) -> Option<Reading> {
         self.with(|it| (now - it.bracketed_at >= BRACKET_EVERY).then(|| it.bracketed_at = now))?;
-        input_drops(self.is_ipv6)
+        Some(Reading { count: input_drops(self.is_ipv6)?, at: now })
     }
 
-    /// Whether anything was dropped since that reading.
-    pub fn close_bracket(self, before: i64) -> bool {
-        input_drops(self.is_ipv6) > Some(before)
+    /// The reading after that send.
+    pub fn close_bracket(self) -> Option<Reading> {
+        Some(Reading { count: input_drops(self.is_ipv6)?, at: now() })
     }
 
     fn with<T>(self, work: impl FnOnce(&mut Readings) -> T) -> T {

@@ -2,6 +2,7 @@
 
 mod caller;
 mod check_marks;
+mod doubt;
 mod echoes;
 mod evidence;
 mod fate;

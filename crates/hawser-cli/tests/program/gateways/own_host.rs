@@ -9,7 +9,11 @@ use hawser_testkit::eventually;
 
 use super::{Ends, FRAMED, ONE_WAY, TWO_WAY, network, socket_at_plc, switch_plc_on};
 use crate::accounts::status;
+use crate::background::Background;
 use crate::namespace::{is_permitted, run, shell};
+
+const DROP_OTHERS: &str =
+    "nft 'table inet t { chain c { type filter hook input priority 0; udp dport 9 drop; }; }'";
 
 impl Ends {
     /// Waits until so many have an outcome, and gives those that count as received.
@@ -86,14 +90,40 @@ fn what_a_firewall_drops_before_a_socket_of_this_host_is_named_with_an_alarm() {
 
 #[test]
 fn a_firewall_that_drops_other_datagrams_costs_a_stream_nothing() {
-    const RULE: &str =
-        "nft 'table inet t { chain c { type filter hook input priority 0; udp dport 9 drop; }; }'";
-    let Some(()) = network().filter(|()| is_permitted(shell(RULE))) else { return };
+    let Some(()) = network().filter(|()| is_permitted(shell(DROP_OTHERS))) else { return };
     let _noise = crate::direct::keep_sending("127.0.0.1:9".parse().unwrap());
     let reader = crate::direct::Reader::new();
     let ends = Ends::towards(FRAMED, &reader.address.to_string(), "5s");
     ends.send_slowly(0..100);
     ends.received_of(100);
+    assert_eq!(status(ends.console.pid()).messages.peer_lost, 0);
+    assert!(!ends.fixture.read("log").contains("firewall"));
+}
+
+#[test]
+fn the_last_messages_count_as_received_while_the_socket_has_them_although_others_are_dropped() {
+    let Some(()) = network().filter(|()| is_permitted(shell(DROP_OTHERS))) else { return };
+    let _noise = crate::direct::keep_sending("127.0.0.1:9".parse().unwrap());
+    let _reader = UdpSocket::bind("127.0.0.1:502").unwrap();
+    let ends = Ends::towards(ONE_WAY, "127.0.0.1:502", "5s");
+    for burst in 0..3 {
+        ends.send_slowly(3 * burst..3 * burst + 3);
+        assert_eq!(ends.received_of(3 * burst + 3), 3 * burst + 3);
+    }
+}
+
+/// The reader takes each datagram before the gateway can see it, and the host drops something during most sends.
+#[test]
+fn a_flood_at_the_firewall_does_not_make_a_quick_readers_messages_late() {
+    let Some(()) = network().filter(|()| is_permitted(shell(DROP_OTHERS))) else { return };
+    let reader = UdpSocket::bind("127.0.0.1:502").unwrap();
+    let ends = Ends::towards(ONE_WAY, "127.0.0.1:502", "5s");
+    reader.set_nonblocking(true).unwrap();
+    let _reader = Background::repeat(move || _ = reader.recv(&mut [0; 8]));
+    let stranger = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let _flood = Background::repeat(move || _ = stranger.send_to(b"scan", "127.0.0.1:9"));
+    ends.send_slowly(0..300);
+    ends.received_of(300);
     assert_eq!(status(ends.console.pid()).messages.peer_lost, 0);
     assert!(!ends.fixture.read("log").contains("firewall"));
 }
