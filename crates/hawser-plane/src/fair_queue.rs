@@ -200,8 +200,9 @@ impl<K: Copy + Eq + Hash, L> FairQueue<K, L> {
     }
 
     /// Whether this connection's work must wait for [`next_connection`](Self::next_connection).
+    #[inline]
     pub fn is_deferred(&self, connection: K) -> bool {
-        self.deferred.contains_key(&connection)
+        !self.deferred.is_empty() && self.deferred.contains_key(&connection)
     }
 
     /// Queues a datagram, and defers its connection. Returns how many old ones were dropped for it.

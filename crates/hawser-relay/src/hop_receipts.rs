@@ -36,23 +36,23 @@ pub struct NextHop {
 }
 
 impl NextHop {
-    /// Starts or ends the receipts in `slot`, for the hop to `receiver`. Returns them if they go on.
-    #[inline]
-    pub fn update<'a>(
-        slot: &'a mut Option<Box<Self>>,
-        now: Time,
-        is_wanted: bool,
-        receiver: &Attachment,
-    ) -> Option<&'a mut Self> {
+    /// Starts or ends the receipts in `slot`, for the hop to `receiver`.
+    pub fn update(slot: &mut Option<Box<Self>>, now: Time, is_wanted: bool, receiver: &Attachment) {
         if is_wanted && receiver.report.loss >= CLEAN_HOP {
             slot.get_or_insert_default().lossy_at = now;
         }
         slot.take_if(|hop| !hop.has_skipped() && (!is_wanted || now - hop.lossy_at > LOSSY_FOR));
-        slot.as_deref_mut()
     }
 
     /// Leaves a source or a repair out, if the last receipt has named all its symbols. Returns whether it has.
-    pub fn skip(&mut self, now: Time, kind: Kind, packet: &DataPacket<'_>) -> bool {
+    pub fn skip(
+        &mut self,
+        head: RecordHead,
+        packet: &DataPacket<'_>,
+        to: &mut Attachment,
+        out: &mut Sending<'_>,
+    ) -> bool {
+        let (now, kind) = (out.now, head.kind);
         let receipt = self.repairs.receipt(now).filter(|_| packet.session == self.session);
         let known = receipt.and_then(|receipt| receipt.of_stream(packet.stream));
         let Some(len) = known.and_then(|known| length_without_payload(kind, packet, known)) else {
@@ -60,6 +60,10 @@ impl NextHop {
         };
         let packet = DataPacket { content: &packet.content[..=len], ..*packet };
         SkippedPacket { kind, packet }.write(&mut self.skipped);
+        if self.skipped.len() >= SKIPPED_ROOM {
+            self.send_skipped(head, to, out);
+        }
+        out.stats.skipped += 1;
         true
     }
 
@@ -70,10 +74,6 @@ impl NextHop {
 
     fn has_skipped(&self) -> bool {
         !self.skipped.is_empty()
-    }
-
-    pub fn has_skipped_enough(&self) -> bool {
-        self.skipped.len() >= SKIPPED_ROOM
     }
 
     /// Sends the Skipped record, if there is one.
@@ -159,21 +159,37 @@ pub struct LastHop {
 }
 
 impl LastHop {
-    pub fn note_record(&mut self, arrived: Time, request: ReceiptRequest, record: Record<'_>) {
-        let (kind, receipt) = (record.head.kind, &mut self.receipt);
-        if kind == Kind::Control
+    pub fn note_control(&mut self, arrived: Time, record: Record<'_>) {
+        if record.head.kind == Kind::Control
             && let Ok(packet) = ControlPacket::parse(record.body)
-            && packet.session == receipt.session
+            && packet.session == self.receipt.session
         {
-            (receipt.packet_number, self.arrived) = (packet.packet_number as u16, arrived);
+            (self.receipt.packet_number, self.arrived) = (packet.packet_number as u16, arrived);
         }
-        let Some(packet) = DataPacket::parse(record.body).ok().filter(|_| kind.is_data()) else {
-            return;
-        };
-        if std::mem::replace(&mut receipt.session, packet.session) != packet.session {
+    }
+
+    #[inline]
+    pub fn note_data(
+        &mut self,
+        arrived: Time,
+        request: ReceiptRequest,
+        kind: Kind,
+        packet: &DataPacket<'_>,
+    ) {
+        let receipt = &mut self.receipt;
+        if std::mem::replace(&mut receipt.session, packet.session) != packet.session
+            || !request.names_a_stream()
+        {
             receipt.streams.clear();
         }
         (receipt.packet_number, self.arrived) = (packet.packet_number, arrived);
+        if request.names_a_stream() {
+            self.note_symbol(request, kind, packet);
+        }
+    }
+
+    fn note_symbol(&mut self, request: ReceiptRequest, kind: Kind, packet: &DataPacket<'_>) {
+        let (receipt, arrived) = (&mut self.receipt, self.arrived);
         receipt.streams.retain(|known| request.streams().any(|it| it == known.stream));
         if !request.streams().any(|it| it == packet.stream) {
             return;

@@ -12,7 +12,6 @@ mod hop_receipts;
 mod initials;
 mod overload;
 mod recoding;
-mod run;
 mod sparse;
 mod stats;
 mod tokens;
@@ -27,6 +26,7 @@ use hawser_codec::Work;
 use hawser_plane::fair_queue::FairQueue;
 use hawser_trunk::hop::{Answer, Attached, Request, TrunkId, TrunkServer};
 use hawser_wire::crypto::{Entropy, SHORT_TAG_LEN};
+use hawser_wire::format::packet::DataPacket;
 use hawser_wire::format::trunk::{Record, RecordHead};
 use hawser_wire::format::{Header, Kind};
 use hawser_wire::{
@@ -36,11 +36,10 @@ use rustc_hash::FxHashMap;
 
 use self::admission::Admission;
 pub use self::config::*;
-use self::entry::{EndIndex, ForwardingEntry, Occasion, Sending};
+use self::entry::{EndIndex, FlowKey, ForwardingEntry, Occasion, Revision, Sending};
 use self::initials::Initials;
 pub use self::overload::Backlog;
-use self::overload::{Demand, Rank, Service};
-use self::run::Arrived;
+use self::overload::{Rank, Service};
 pub use self::stats::RelayStats;
 use self::tokens::Tokens;
 
@@ -73,6 +72,7 @@ pub struct Relay {
     server: TrunkServer,
     entries: FxHashMap<EntryKey, ForwardingEntry>,
     tokens: Tokens,
+    revision: Revision,
     /// The entries of one connection for which a recoded packet may have become due.
     due: Vec<EntryKey>,
     /// When entries have sparse repairs to send. One counts only if it is still its entry's `timer`.
@@ -122,6 +122,7 @@ impl Relay {
             server,
             entries: FxHashMap::default(),
             tokens: Tokens::default(),
+            revision: Revision::default(),
             due: Vec::new(),
             timers: BinaryHeap::new(),
             drain_held_up_at: None,
@@ -195,6 +196,7 @@ impl Relay {
         let new = || ForwardingEntry::new(Rank::of(key.0, key.1));
         let (entry, claims) = (self.entries.entry(key).or_insert_with(new), request.claims);
         let end = entry.find_or_add(claims.role, claims.console);
+        entry.forget_flows();
         let attached = self.server.attach(now, request, entry.attachment(end), outbox)?;
         let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
         self.admission.count_caller(now, key.0, attached != Attached::SameProcess);
@@ -213,16 +215,12 @@ impl Relay {
 
     /// Answers or forwards a record. One that waited too long is dropped, so that a relay that wakes to a
     /// full socket does not flood the next hop.
-    ///
-    /// `rest` is what follows it in its run. If those need no decisions of their own, it passes and counts them too,
-    /// and leaves `rest` empty.
     fn handle_record(
         &mut self,
         now: Time,
         connection: ConnectionId,
-        origin @ Origin { trunk, path, author: role, arrived }: Origin,
+        origin @ &Origin { trunk, path, author: role, arrived }: &Origin,
         record: Record<'_>,
-        rest: &mut &[Arrived<'_>],
         outbox: &mut Outbox,
     ) -> Result<(), DropReason> {
         let (key, RecordHead { kind, .. }) = ((connection, path), record.head);
@@ -251,6 +249,7 @@ impl Relay {
         if kind == Kind::Status {
             entry.attachment(author).iter_mut().try_for_each(|it| it.handle_report(record.body))?;
             entry.handle_control_proof(author, out.server);
+            entry.forget_flows();
             answer_report(Occasion::Report, entry, author, &self.admission, out);
             entry.add_receipt_to_status(author, out);
             return Ok(());
@@ -286,26 +285,26 @@ impl Relay {
             return Err(DropReason::NoRoom);
         }
         let (receiver, head) = entry.route(now, author, record)?;
-        let first = (arrived, Record { head, ..record });
         if !kind.is_data() {
-            return entry.pass_control((author, receiver), first, out);
+            return entry.pass_control(
+                (author, receiver),
+                (arrived, Record { head, ..record }),
+                out,
+            );
         }
         // Recoded packets would take a standby beyond its share of the hop.
         let is_plain = is_whole && !entry.is_standby(author);
         let mode = if is_plain { self.recode } else { Recode::Off };
-        let replaces_all = matches!(mode, Recode::All { .. });
-        let rest = if is_plain && !is_urgent && !replaces_all { rest } else { &mut &[][..] };
-        entry.pass_run((intake, receiver), (first, rest), mode, out, |outcome| {
-            self.first_drop = self.first_drop.or(outcome.err());
-            self.drops.count(outcome);
-            self.admission.overload.count(Demand::of(outcome));
-        })?;
-        entry.renew_reservation(now);
-        if replaces_all {
-            // Each combination must be made before the next packet moves the window.
-            entry.recode(mode, out.stats.work + RECODING_PER_POLL, &mut self.rng, out);
-        } else if entry.has_work(author) && !self.due.contains(&key) {
-            self.due.push(key);
+        let stream = DataPacket::parse(record.body)?.stream;
+        let of_flow =
+            FlowKey { revision: self.revision, trunk, console: record.head.console, stream };
+        let flow = entry.add_flow(now, of_flow, (intake, receiver, head.console), mode)?;
+        let has_work = entry.pass_data(flow, (arrived, record), &mut self.tokens, out);
+        if !is_plain || is_urgent {
+            entry.drop_last_flow();
+        }
+        if has_work? {
+            note_work(entry, key, mode, &mut self.due, &mut self.rng, out);
         }
         Ok(())
     }
@@ -423,6 +422,7 @@ impl Relay {
             self.admission.draining && self.entries.values().any(ForwardingEntry::holds_up_a_drain);
         self.drain_held_up_at = is_held_up.then_some(now);
         self.tokens.sweep(now);
+        self.revision.0 += 1;
         self.server.sweep(now);
     }
 
@@ -435,6 +435,7 @@ impl Relay {
     /// when their trunks are next renewed, within twenty minutes, and revoked ones at the next sweep.
     pub fn reconfigure(&mut self, config: RelayConfig) {
         self.admission.set_limits(&config);
+        self.revision.0 += 1;
         self.max_entries = config.max_connections.saturating_add(STANDBY_ENTRIES);
         self.server.least_versions = config.least_versions();
         (self.recode, self.server.secrets) = (config.recode, config.secrets);
@@ -460,6 +461,23 @@ impl Relay {
     /// The packets that it has dropped.
     pub fn drops(&self) -> &Drops {
         &self.drops
+    }
+}
+
+/// Lists an entry as `due`, after a source or a repair that has given it work.
+fn note_work(
+    entry: &mut ForwardingEntry,
+    key: EntryKey,
+    mode: Recode,
+    due: &mut Vec<EntryKey>,
+    rng: &mut fastrand::Rng,
+    out: &mut Sending<'_>,
+) {
+    if let Recode::All { .. } = mode {
+        // Each combination must be made before the next packet moves the window.
+        entry.recode(mode, out.stats.work + RECODING_PER_POLL, rng, out);
+    } else if !due.contains(&key) {
+        due.push(key);
     }
 }
 

@@ -94,7 +94,7 @@ impl Recoding {
         arrived: Time,
         kind: Kind,
         packet: &DataPacket<'_>,
-        plan: Plan,
+        plan: &Plan,
     ) -> Result<Work, DropReason> {
         self.may_batch = plan.may_batch;
         let buffer = self.buffer_for(arrived, packet, plan.mode);
@@ -259,7 +259,7 @@ impl Buffer {
         &mut self,
         arrived: Time,
         content: &[u8],
-        plan: Plan,
+        plan: &Plan,
     ) -> Result<Work, DropReason> {
         let (number, symbol) = split_source(content, self.near)?;
         if self.seen.is_fresh(number) {
@@ -323,7 +323,7 @@ mod tests {
                     content,
                     tag: &[0; 8],
                 };
-                recoding.buffer(Time::default(), kind, &packet, plan).unwrap();
+                recoding.buffer(Time::default(), kind, &packet, &plan).unwrap();
                 recoding.buffers[0].recoder.len()
             },
         );
@@ -349,7 +349,7 @@ mod tests {
                 let (session, content, tag) = (SessionTag::default(), &content[..], &[0; 8]);
                 let packet = DataPacket { session, stream: 0, packet_number: 0, content, tag };
                 let now = Time::default() + TimeDelta::from_secs(1 + seconds);
-                recoding.buffer(now, Kind::Source, &packet, plan).unwrap();
+                recoding.buffer(now, Kind::Source, &packet, &plan).unwrap();
             }
             recoding.buffers[0].recoder.len()
         };

@@ -6,6 +6,7 @@ use hawser_wire::pacer::Pacer;
 use hawser_wire::work_budget::WorkBudget;
 use hawser_wire::{Rate, Time, TimeDelta, TokenClaims};
 use rustc_hash::FxHashMap;
+use slab::Slab;
 
 /// The work budget is sized for the token's rate times this. A combination of small symbols costs
 /// nearly as much as one of large symbols, and 20,000 small messages a second need this much.
@@ -15,7 +16,14 @@ const BUDGET_DEPTH: TimeDelta = TimeDelta::from_millis(40);
 
 /// The limits of the tokens that have been used lately.
 #[derive(Default)]
-pub struct Tokens(FxHashMap<TokenClaims, Limits>);
+pub struct Tokens {
+    indices: FxHashMap<TokenClaims, TokenIndex>,
+    limits: Slab<Limits>,
+}
+
+/// It is valid until the next [`sweep`](Tokens::sweep).
+#[derive(Clone, Copy)]
+pub struct TokenIndex(usize);
 
 pub struct Limits {
     /// For what the holder sends.
@@ -27,29 +35,34 @@ pub struct Limits {
 }
 
 impl Limits {
-    /// Notes a record on this path. Returns whether the holder uses the token on another path too.
-    pub fn note_path(&mut self, path: u8) -> bool {
-        self.paths |= 1 << path;
+    /// Whether the holder uses the token on several paths.
+    pub fn is_shared(&self) -> bool {
         !self.paths.is_power_of_two()
     }
 }
 
 impl Tokens {
-    pub fn limits(&mut self, claims: TokenClaims) -> &mut Limits {
-        self.0.entry(claims).or_insert_with(|| Limits {
-            inbound: Pacer::new(claims.rate),
-            work: WorkBudget::new(
-                Rate(claims.rate.0.saturating_mul(BUDGET_RATE_FACTOR)),
-                BUDGET_DEPTH,
-            ),
-            paths: 0,
-        })
+    /// Notes that a token is used on this path.
+    pub fn find_or_add(&mut self, claims: TokenClaims, path: u8) -> TokenIndex {
+        let index = *self.indices.entry(claims).or_insert_with(|| {
+            let rate = Rate(claims.rate.0.saturating_mul(BUDGET_RATE_FACTOR));
+            let (inbound, work) = (Pacer::new(claims.rate), WorkBudget::new(rate, BUDGET_DEPTH));
+            TokenIndex(self.limits.insert(Limits { inbound, work, paths: 0 }))
+        });
+        self.limits(index).paths |= 1 << path;
+        index
+    }
+
+    #[inline]
+    pub fn limits(&mut self, index: TokenIndex) -> &mut Limits {
+        &mut self.limits[index.0]
     }
 
     /// Forgets those that have no debt left.
     pub fn sweep(&mut self, now: Time) {
-        self.0.retain(|_, it| {
+        self.limits.retain(|_, it| {
             it.inbound.backlog(now) > TimeDelta::ZERO || it.work.room_at(0.0) > now
         });
+        self.indices.retain(|_, index| self.limits.contains(index.0));
     }
 }

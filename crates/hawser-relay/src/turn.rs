@@ -4,14 +4,15 @@
 //! connection costs, and does not measure it.
 
 use hawser_plane::fair_queue::{SLICE, TinyRecords};
+use hawser_wire::format::packet::{DATA_OVERHEAD, DataPacket};
 use hawser_wire::format::trunk::{OwnRecord, Record, RecordHead, Records, TrunkDatagram};
 use hawser_wire::format::{DatagramType, Header, Kind};
 use hawser_wire::{ConnectionId, DropReason, Outbox, Received, Time, TimeDelta};
 
+use super::entry::{FlowKey, Sending};
 use super::initials::Waiting;
 use super::overload::Demand;
-use super::run::{Arrived, Run, Sameness};
-use super::{Backlog, Origin, Relay};
+use super::{Backlog, Origin, Relay, note_work};
 
 /// The time that a connection is charged for a record, and for one that may take a send of its own because
 /// its size differs from the last one's.
@@ -19,6 +20,8 @@ const RECORD_TIME: TimeDelta = TimeDelta::from_nanos(400);
 const SEND_TIME: TimeDelta = TimeDelta::from_micros(3);
 /// Records whose sizes differ by no more than this are padded to one size.
 const SAME_SIZE_WITHIN: usize = 16;
+/// The fair queue is told of a flow's time in lumps of this much, which bounds by how much it can exceed its slice.
+const LEAST_CHARGE: TimeDelta = TimeDelta::from_micros(10);
 /// The time of checking a token, and of the key exchange for a new trunk.
 const TOKEN_TIME: TimeDelta = TimeDelta::from_micros(1);
 const KEY_EXCHANGE_TIME: TimeDelta = TimeDelta::from_micros(60);
@@ -35,12 +38,19 @@ impl Relay {
             (backlog.waited, backlog.has_more) = (backlog.waited.max(self.deferred_wait), true);
         }
         self.admission.overload.note_batch(now, backlog);
+        self.revise_if_overloaded();
         self.admission.overload.is_late()
     }
 
     /// Says how long the turn that has just ended took, with its reading and sending.
     pub fn note_busy_time(&mut self, now: Time, busy: TimeDelta) {
         self.admission.overload.note_turn(now, busy);
+        self.revise_if_overloaded();
+    }
+
+    fn revise_if_overloaded(&mut self) {
+        let overload = &self.admission.overload;
+        self.revision.0 += u64::from(overload.drops_any() || overload.minds_urgency());
     }
 
     /// The work of recoding that it has counted since its start.
@@ -70,33 +80,27 @@ impl Relay {
         datagrams: impl IntoIterator<Item = Received<'a>>,
         outbox: &mut Outbox,
     ) -> Result<(), DropReason> {
-        let mut run = Run::default();
         for received in datagrams {
-            self.take_datagram(now, received, &mut run, outbox);
+            self.take_datagram(now, received, outbox);
         }
-        self.end_run(now, &mut run, outbox);
         self.first_drop.take().map_or(Ok(()), Err)
     }
 
     #[inline]
-    fn take_datagram<'a>(
-        &mut self,
-        now: Time,
-        received: Received<'a>,
-        run: &mut Run<'a>,
-        outbox: &mut Outbox,
-    ) {
+    fn take_datagram(&mut self, now: Time, received: Received<'_>, outbox: &mut Outbox) {
         let header = match Header::parse(received.bytes) {
             Ok(header) => header,
             Err(reason) => return self.count(Err(reason)),
         };
         let opened = match header.kind {
             DatagramType::Initial | DatagramType::InitialWithCookie => {
-                self.end_run(now, run, outbox);
                 let outcome = self.offer_initial(now, header, received, outbox);
                 return self.first_drop = self.first_drop.or(outcome.err());
             }
-            DatagramType::Trunk if self.refuses_all(now, header, received.bytes) => {
+            DatagramType::Trunk
+                if self.admission.overload.drops_any()
+                    && self.refuses_all(now, header, received.bytes) =>
+            {
                 Err(DropReason::Overloaded)
             }
             DatagramType::Trunk => self.server.open(now, header, received, &mut outbox.scratch),
@@ -108,67 +112,65 @@ impl Relay {
         };
         let (path, author) = (header.path as u8, header.towards.peer());
         let origin = Origin { trunk, path, author, arrived: received.envelope.arrived };
-        let from = (header.connection, origin, content.congested);
-        if let Some(records) = content.records_in_place() {
-            return self.take_records(now, from, records, run, outbox);
+        let (group, mut tiny) = (header.connection.group(), TinyRecords::default());
+        for Record { head, body } in content.records() {
+            let record = Record { head: RecordHead { congested: content.congested, ..head }, body };
+            let connection = group.connection(head.member);
+            if !self.fair_queue.is_deferred(connection)
+                && let Some((outcome, time)) =
+                    self.handle_in_flow(now, connection, &origin, record, outbox)
+            {
+                self.turn_time = self.turn_time + time;
+                self.count(outcome);
+            } else {
+                self.offer(now, header.connection, &origin, record, &mut tiny, outbox);
+            }
         }
-        self.end_run(now, run, outbox);
-        let mut run = Run::default();
-        self.take_records(now, from, content.records(), &mut run, outbox);
-        self.end_run(now, &mut run, outbox);
     }
 
-    /// Adds one datagram's sources and repairs to runs, and handles its other records in their order.
-    #[inline]
-    fn take_records<'a>(
+    /// Handles a record if it belongs to a known flow. Returns the outcome, and the time that it was charged.
+    #[inline(always)]
+    fn handle_in_flow(
         &mut self,
         now: Time,
-        (opener, origin, congested): (ConnectionId, Origin, bool),
-        records: Records<'a>,
-        run: &mut Run<'a>,
+        connection: ConnectionId,
+        origin: &Origin,
+        record @ Record { head, body }: Record<'_>,
         outbox: &mut Outbox,
-    ) {
-        let mut tiny = TinyRecords::default();
-        for Record { head, body } in records {
-            let record = Record { head: RecordHead { congested, ..head }, body };
-            let sameness = Sameness::of(opener, record);
-            if run.ends_before(origin, sameness) {
-                self.end_run(now, run, outbox);
-            }
-            if let Some(sameness) = sameness {
-                run.of.get_or_insert((origin, sameness));
-                run.records.push((origin.arrived, record));
-                continue;
-            }
-            let payer = self.payer(origin, opener, head.member);
-            if tiny.drops(payer.member(), body) {
-                self.drops.overflowed += 1;
-                self.admission.overload.count(Demand::Excess);
-                continue;
-            }
-            if self.fair_queue.is_deferred(payer) {
-                tiny.note_queued(payer.member(), body);
-            }
-            self.offer(now, payer, origin, record, &mut &[][..], outbox);
+    ) -> Option<(Result<(), DropReason>, TimeDelta)> {
+        let stream = DataPacket::peek_stream(body);
+        let stream = stream.filter(|_| head.kind.is_data() && body.len() >= DATA_OVERHEAD)?;
+        self.recode_unless_of(now, connection, outbox);
+        let (key, work) = ((connection, origin.path), self.stats.work);
+        let entry = self.entries.get_mut(&key)?;
+        let (revision, trunk) = (self.revision, origin.trunk);
+        let flow = entry.find_flow(FlowKey { revision, trunk, console: head.console, stream })?;
+        let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
+        let has_work = match entry.admit_to_flow(now, flow, (origin, body.len()), &mut self.tokens)
+        {
+            Ok(()) => entry.pass_data(flow, (origin.arrived, record), &mut self.tokens, out),
+            Err(reason) => Err(reason),
+        };
+        if has_work == Ok(true) {
+            note_work(entry, key, self.recode, &mut self.due, &mut self.rng, out);
         }
-    }
-
-    fn end_run(&mut self, now: Time, run: &mut Run<'_>, outbox: &mut Outbox) {
-        let Some((origin, Sameness { opener, member, .. })) = run.of.take() else { return };
-        let (payer, mut rest) = (self.payer(origin, opener, member), &run.records[..]);
-        while let Some(&(arrived, record)) = rest.split_off_first() {
-            self.offer(now, payer, Origin { arrived, ..origin }, record, &mut rest, outbox);
+        let time = TimeDelta::from_nanos(self.stats.work.0 - work.0)
+            + record_time(&mut self.last_len, record);
+        entry.uncharged = entry.uncharged + time;
+        if entry.uncharged >= LEAST_CHARGE {
+            self.fair_queue.charge(connection, std::mem::take(&mut entry.uncharged));
         }
-        run.records.clear();
+        Some((has_work.map(drop), time))
     }
 
     /// A record can name any member. Until that is proved, its cost is the trunk's opener's.
-    fn payer(&self, origin: Origin, opener: ConnectionId, member: u8) -> ConnectionId {
+    fn payer(&self, origin: &Origin, opener: ConnectionId, member: u8) -> ConnectionId {
         let is_attached = self.server.is_attached(origin.trunk, member);
         if is_attached { opener.group().connection(member) } else { opener }
     }
 
     /// Whether an overloaded relay can drop a datagram without checking its tag.
+    #[cold]
     fn refuses_all(&self, now: Time, header: Header, datagram: &[u8]) -> bool {
         let refuses = |record: Record<'_>| {
             let connection = header.connection.group().connection(record.head.member);
@@ -185,10 +187,10 @@ impl Relay {
                 && records.next().is_some_and(refuses)
                 && records.all(refuses)
         };
-        self.admission.overload.drops_any()
-            && TrunkDatagram::parse(datagram).is_ok_and(|it| are_refused(it.records))
+        TrunkDatagram::parse(datagram).is_ok_and(|it| are_refused(it.records))
     }
 
+    #[inline]
     fn count(&mut self, outcome: Result<(), DropReason>) {
         self.first_drop = self.first_drop.or(outcome.err());
         self.drops.count(outcome);
@@ -256,18 +258,24 @@ impl Relay {
         }
     }
 
-    /// Handles a record, or queues it if the connection that pays for it is deferred. See
-    /// [`handle_record`](Self::handle_record) for `rest`.
+    /// Handles a record of a trunk that `opener` has opened, or queues it if the connection that pays for it is deferred.
+    #[inline(never)]
     fn offer(
         &mut self,
         now: Time,
-        payer: ConnectionId,
-        origin: Origin,
+        opener: ConnectionId,
+        origin: &Origin,
         record: Record<'_>,
-        rest: &mut &[Arrived<'_>],
+        tiny: &mut TinyRecords,
         outbox: &mut Outbox,
     ) {
+        let payer = self.payer(origin, opener, record.head.member);
+        if tiny.drops(payer.member(), record.body) {
+            self.drops.overflowed += 1;
+            return self.admission.overload.count(Demand::Excess);
+        }
         if self.fair_queue.is_deferred(payer) {
+            tiny.note_queued(payer.member(), record.body);
             // A standby's records must not push out the controller's, or wait in front of them.
             let entry = self.entries.get(&(payer, origin.path));
             let is_standby = entry.and_then(|it| Some(it.is_standby(it.author_in(origin.trunk)?)));
@@ -275,14 +283,14 @@ impl Relay {
             self.drops.overflowed += self.fair_queue.push(
                 payer,
                 queue,
-                (origin, record.head),
+                (*origin, record.head),
                 record.body,
                 record.head.kind.has_symbols(),
             );
             let demand = if self.has_many_deferred() { Demand::Honest } else { Demand::Excess };
             return self.admission.overload.count(demand);
         }
-        let (outcome, time) = self.handle(now, payer, origin, record, rest, outbox);
+        let (outcome, time) = self.handle(now, payer, origin, record, outbox);
         self.turn_time = self.turn_time + time;
         let is_idle = || self.entries.get(&(payer, origin.path)).is_some_and(|it| it.is_idle());
         if self.admission.rush.is_on(now) && !record.head.kind.is_data() && is_idle() {
@@ -299,28 +307,26 @@ impl Relay {
         &mut self,
         now: Time,
         payer: ConnectionId,
-        origin: Origin,
+        origin: &Origin,
         record: Record<'_>,
-        rest: &mut &[Arrived<'_>],
         outbox: &mut Outbox,
     ) -> (Result<(), DropReason>, TimeDelta) {
-        // A connection's recoded packets are made while its buffer is still in the cache.
-        if self.due.first().is_some_and(|&(other, _)| other != payer) {
-            self.recode_and_charge(now, outbox);
-        }
+        self.recode_unless_of(now, payer, outbox);
         let (work, connection) = (self.stats.work, payer.group().connection(record.head.member));
-        let before = *rest;
-        let outcome = self.handle_record(now, connection, origin, record, rest, outbox);
-        let others = before[..before.len() - rest.len()].iter().map(|&(_, record)| record);
-        let mut time = TimeDelta::from_nanos(self.stats.work.0 - work.0)
-            + TOKEN_TIME * u64::from(record.head.kind == Kind::Attach);
-        for Record { head, body } in std::iter::once(record).chain(others) {
-            let last_len = std::mem::replace(&mut self.last_len, body.len());
-            let may_go_alone = head.alone || last_len.abs_diff(body.len()) > SAME_SIZE_WITHIN;
-            time = time + if may_go_alone { SEND_TIME } else { RECORD_TIME };
-        }
+        let outcome = self.handle_record(now, connection, origin, record, outbox);
+        let time = TimeDelta::from_nanos(self.stats.work.0 - work.0)
+            + TOKEN_TIME * u64::from(record.head.kind == Kind::Attach)
+            + record_time(&mut self.last_len, record);
         self.fair_queue.charge(payer, time);
         (outcome, time)
+    }
+
+    /// A connection's recoded packets are made when another's record comes, while its buffer is still in the cache.
+    #[inline]
+    fn recode_unless_of(&mut self, now: Time, connection: ConnectionId, outbox: &mut Outbox) {
+        if self.due.first().is_some_and(|&(other, _)| other != connection) {
+            self.recode_and_charge(now, outbox);
+        }
     }
 
     /// Makes the recoded packets that are due, and returns the time that their connection was charged.
@@ -374,14 +380,8 @@ impl Relay {
             && let Some(((origin, head), bytes)) = self.fair_queue.pop(payer)
         {
             self.deferred_wait = now - origin.arrived;
-            let (outcome, time) = self.handle(
-                now,
-                payer,
-                origin,
-                Record { head, body: &bytes },
-                &mut &[][..],
-                outbox,
-            );
+            let (outcome, time) =
+                self.handle(now, payer, &origin, Record { head, body: &bytes }, outbox);
             self.fair_queue.recycle(bytes);
             self.drops.count(outcome);
             used = used + time;
@@ -397,4 +397,12 @@ impl Relay {
     pub fn is_behind(&self) -> bool {
         self.fair_queue.is_busy() || self.may_take_initials()
     }
+}
+
+/// The time that a connection is charged for a record, apart from its recoding.
+#[inline]
+fn record_time(last_len: &mut usize, Record { head, body }: Record<'_>) -> TimeDelta {
+    let last_len = std::mem::replace(last_len, body.len());
+    let may_go_alone = head.alone || last_len.abs_diff(body.len()) > SAME_SIZE_WITHIN;
+    if may_go_alone { SEND_TIME } else { RECORD_TIME }
 }

@@ -1,26 +1,64 @@
-//! Sends records on to the next hop. What the two ends' hop reports mean for a stream is worked out once for each run.
+//! Sends records on to the next hop.
+//!
+//! What the relay has decided for one source or repair holds for those that follow in the same [`Flow`]: whose they are,
+//! whether they are carried, where they go and what they earn. Only their age and their rates are checked one by one.
 
 use std::ops::RangeInclusive;
 
 use hawser_schedule::interleaving::EncodingWindow;
-use hawser_trunk::hop::Attachment;
+use hawser_trunk::hop::{Attachment, TrunkId};
 use hawser_wire::format::Kind;
 use hawser_wire::format::hop::RecodingRequest;
-use hawser_wire::format::packet::DataPacket;
+use hawser_wire::format::hop_receipt::ReceiptRequest;
+use hawser_wire::format::packet::{DATA_OVERHEAD, DataPacket};
 use hawser_wire::format::trunk::{Record, RecordHead, counted_size};
-use hawser_wire::{DropReason, MTU_RANGE, Time, TimeDelta};
+use hawser_wire::{Console, DropReason, MTU_RANGE, Time, TimeDelta};
 
 use super::intake::Intake;
 use super::{End, EndIndex, FORWARD_BACKLOG, ForwardingEntry, Sending};
-use crate::Recode;
 use crate::hop_receipts::NextHop;
 use crate::recoding::{Plan, Recoding};
-use crate::run::Arrived;
+use crate::tokens::{Limits, Tokens};
+use crate::{Origin, Recode};
 
 /// Recoded packets for each forwarded one. Below this range, buffering is not worth its cost.
 const RECODED_PER_FORWARDED: RangeInclusive<f64> = 0.005..=0.5;
 /// Sparse repairs wait this long at most. It bounds their queues, whatever the sender asks for.
 const MAX_SPARSE_HORIZON: TimeDelta = TimeDelta::from_millis(500);
+/// The most flows that an entry remembers.
+const MAX_FLOWS: usize = 8;
+
+/// The sources and repairs of one stream, in one trunk, for one end.
+///
+/// An entry forgets its flows when an end attaches or reports, and when the controller changes. The relay ends those of
+/// all entries by counting up its [`Revision`].
+pub struct Flow {
+    key: FlowKey,
+    intake: Intake,
+    receiver: EndIndex,
+    /// The console that its records name from here on.
+    console: Console,
+    /// The receipts that its author asks for.
+    receipts: Option<ReceiptRequest>,
+    may_skip: bool,
+    /// As if the next hop's receipts named the stream.
+    plan: Plan,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct FlowKey {
+    pub revision: Revision,
+    pub trunk: TrunkId,
+    pub console: Console,
+    pub stream: u8,
+}
+
+/// Counts the changes that concern every flow: sweeps, new settings, and each step of an overload.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Revision(pub u64);
+
+/// A record, and when it arrived.
+type Arrived<'a> = (Time, Record<'a>);
 
 impl ForwardingEntry {
     /// Sends on a record that has no symbols.
@@ -31,10 +69,8 @@ impl ForwardingEntry {
         out: &mut Sending<'_>,
     ) -> Result<(), DropReason> {
         let End { attachment, last_hop, .. } = &mut self.ends[author.0];
-        match (attachment.as_ref().and_then(|it| it.report.receipts), last_hop.as_mut()) {
-            (Some(request), Some(hop)) => hop.note_record(arrived, request, record),
-            _ => *last_hop = None,
-        }
+        last_hop.take_if(|_| attachment.as_ref().is_none_or(|it| it.report.receipts.is_none()));
+        last_hop.iter_mut().for_each(|hop| hop.note_control(arrived, record));
         let to = self.attachment(receiver).as_mut().ok_or(DropReason::NoPeer)?;
         let departure = out.now + to.outbound.backlog(out.now);
         forward(to, record, out)?;
@@ -44,155 +80,141 @@ impl ForwardingEntry {
         Ok(())
     }
 
-    /// Passes the `first` record of a run, which has been admitted. If that succeeds, it also takes the `rest`, and gives
-    /// the outcome of each of those to `count`.
-    pub fn pass_run(
+    /// Works out what the two ends' hop reports mean for a stream. Returns the place of its flow.
+    pub fn add_flow(
         &mut self,
-        (intake, receiver): (Intake<'_>, EndIndex),
-        (first, rest): (Arrived<'_>, &mut &[Arrived<'_>]),
+        now: Time,
+        key: FlowKey,
+        (intake, receiver, console): (Intake, EndIndex, Console),
         mode: Recode,
-        out: &mut Sending<'_>,
-        mut count: impl FnMut(Result<(), DropReason>),
-    ) -> Result<(), DropReason> {
-        let stream = DataPacket::parse(first.1.body)?.stream;
+    ) -> Result<usize, DropReason> {
         let ends = self.ends.get_disjoint_mut([intake.author.0, receiver.0]);
         let [author, End { attachment: to, .. }] = ends.map_err(|_| DropReason::NoPeer)?;
-        let (from, to) = author.attachment.as_ref().zip(to.as_mut()).ok_or(DropReason::NoPeer)?;
+        let (from, to) = author.attachment.as_ref().zip(to.as_ref()).ok_or(DropReason::NoPeer)?;
         let (report, is_fitted) = (&from.report, mode == Recode::Fitted);
-        author.receiver = Some(receiver);
         author.last_hop.take_if(|_| report.receipts.is_none());
-        let receipts = report.receipts.filter(|_| is_fitted);
-        let mut receipts = receipts.map(|it| (it, author.last_hop.get_or_insert_default()));
-
-        let request =
-            report.recoding.iter().map_while(Option::as_ref).find(|it| it.stream == stream);
-        let request = request
-            .copied()
-            .unwrap_or(RecodingRequest { horizon: report.horizon, ..Default::default() });
         let wants_receipts = is_fitted && report.receipt_streams().next().is_some();
-        let hop = NextHop::update(&mut author.next_hop, out.now, wants_receipts, to);
-        let is_served = hop.as_ref().is_some_and(|it| it.repairs.serves(out.now, stream));
-        let mut passage = Passage {
-            plan: plan(mode, request, is_served, to),
-            may_skip: wants_receipts && request.may_skip && is_served,
-            recoding: &mut author.recoding,
-            intake,
-            hop,
-            to,
-        };
+        NextHop::update(&mut author.next_hop, now, wants_receipts, to);
 
-        let (mut records, mut is_first) = (std::slice::from_ref(&first), true);
-        while let Some(&(arrived, record)) = records.split_off_first() {
-            let record = Record {
-                head: RecordHead { console: first.1.head.console, ..record.head },
-                ..record
-            };
-            let mut outcome = Ok(());
-            if !is_first {
-                outcome = passage.intake.admit(arrived, record.body.len(), &mut author.own_rate);
-            }
-            if outcome.is_ok() {
-                if let Some((request, hop)) = &mut receipts {
-                    hop.note_record(arrived, *request, record);
-                }
-                outcome = passage.pass(arrived, record, out);
-            }
-            if std::mem::take(&mut is_first) {
-                outcome?;
-                records = std::mem::take(rest);
-            } else {
-                count(outcome);
-            }
-        }
-        Ok(())
+        let mut requests = report.recoding.iter().map_while(|&it| it);
+        let request = requests.find(|it| it.stream == key.stream);
+        let request =
+            request.unwrap_or(RecodingRequest { horizon: report.horizon, ..Default::default() });
+        let receipts = report.receipts.filter(|_| is_fitted);
+        let (may_skip, plan) = (wants_receipts && request.may_skip, plan(mode, request, to));
+        self.flows.retain(|it| it.key.revision == key.revision && it.key != key);
+        self.flows.truncate(MAX_FLOWS - 1);
+        self.flows.reserve_exact(1);
+        self.flows.push(Flow { key, intake, receiver, console, receipts, may_skip, plan });
+        Ok(self.flows.len() - 1)
     }
-}
 
-/// The way of one run's sources and repairs through the relay.
-struct Passage<'a> {
-    intake: Intake<'a>,
-    to: &'a mut Attachment,
-    hop: Option<&'a mut NextHop>,
-    may_skip: bool,
-    recoding: &'a mut Recoding,
-    /// There is none if the next hop needs nothing but the sender's own packets.
-    plan: Option<Plan>,
-}
+    #[inline]
+    pub fn find_flow(&self, key: FlowKey) -> Option<usize> {
+        self.flows.iter().position(|it| it.key == key)
+    }
 
-impl Passage<'_> {
-    /// Forwards or skips a record, and buffers it if the next hop may need that.
+    /// Forgets the flow that was just added, if what was decided for it holds for only one record.
+    pub fn drop_last_flow(&mut self) {
+        self.flows.pop();
+    }
+
+    /// Counts a further record of a flow against its author's limits.
+    #[inline(always)]
+    pub fn admit_to_flow(
+        &mut self,
+        now: Time,
+        flow: usize,
+        record: (&Origin, usize),
+        tokens: &mut Tokens,
+    ) -> Result<(), DropReason> {
+        let intake = &self.flows[flow].intake;
+        intake.admit(now, record, &mut self.ends[intake.author.0], tokens.limits(intake.token))
+    }
+
+    /// Forwards or skips a record that has been admitted, and buffers it if the next hop may need that. Returns whether
+    /// the entry now has repairs or receipts to send or to schedule.
     ///
     /// It is inlined down to the packer. A record's head that passed through memory would be written in bytes and read in
     /// words, and such a read waits until the whole copy of the last record has been stored.
     #[inline(always)]
-    fn pass(
+    pub fn pass_data(
         &mut self,
-        arrived: Time,
-        record: Record<'_>,
-        out: &mut Sending<'_>,
-    ) -> Result<(), DropReason> {
-        let (packet, backlog) =
-            (DataPacket::parse(record.body)?, self.to.outbound.backlog(out.now));
-        // An ECN mark must reach the receiver.
-        let may_skip = self.may_skip && !record.head.congested && backlog <= FORWARD_BACKLOG;
-        let is_skipped = may_skip && self.skip(record.head, &packet, out);
-        let is_replaced = matches!(self.plan, Some(Plan { mode: Recode::All { .. }, .. }))
-            && self.recoding.settle(arrived, &mut self.intake.limits.work);
-        if !is_skipped && !is_replaced {
-            forward(self.to, record, out)?;
-        }
-        self.hop.iter_mut().for_each(|hop| hop.note_data(&packet, out.now + backlog));
-        match self.plan {
-            Some(plan) if !is_skipped => self.buffer((arrived, record), &packet, plan, out),
-            _ => Ok(()),
-        }
-    }
-
-    /// Returns whether the next hop's receipts let it leave this packet out.
-    fn skip(&mut self, head: RecordHead, packet: &DataPacket<'_>, out: &mut Sending<'_>) -> bool {
-        let Some(hop) = &mut self.hop else { return false };
-        let is_skipped = hop.skip(out.now, head.kind, packet);
-        if hop.has_skipped_enough() {
-            hop.send_skipped(head, self.to, out);
-        }
-        out.stats.skipped += u64::from(is_skipped);
-        is_skipped
-    }
-
-    #[inline(always)]
-    fn buffer(
-        &mut self,
+        flow: usize,
         (arrived, Record { head, body }): Arrived<'_>,
-        packet: &DataPacket<'_>,
-        mut plan: Plan,
+        tokens: &mut Tokens,
+        out: &mut Sending<'_>,
+    ) -> Result<bool, DropReason> {
+        let (flow, packet) = (&self.flows[flow], DataPacket::parse(body)?);
+        let ends = self.ends.get_disjoint_mut([flow.intake.author.0, flow.receiver.0]);
+        let Ok([author, End { attachment: Some(to), .. }]) = ends else {
+            return Err(DropReason::NoPeer);
+        };
+        author.receiver = Some(flow.receiver);
+        if let Some(request) = flow.receipts {
+            author.last_hop.get_or_insert_default().note_data(arrived, request, head.kind, &packet);
+        }
+        let (head, backlog) =
+            (RecordHead { console: flow.console, ..head }, to.outbound.backlog(out.now));
+        let (limits, mut hop) = (tokens.limits(flow.intake.token), author.next_hop.as_deref_mut());
+        let mut served = hop.as_mut().filter(|it| it.repairs.serves(out.now, packet.stream));
+        let is_served = served.is_some();
+        // An ECN mark must reach the receiver.
+        let may_skip = flow.may_skip && !head.congested && backlog <= FORWARD_BACKLOG;
+        let is_skipped =
+            may_skip && served.as_mut().is_some_and(|it| it.skip(head, &packet, to, out));
+        let is_replaced = matches!(flow.plan.mode, Recode::All { .. })
+            && author.recoding.settle(arrived, &mut limits.work);
+        if !is_skipped && !is_replaced {
+            forward(to, Record { head, body }, out)?;
+        }
+        hop.iter_mut().for_each(|hop| hop.note_data(&packet, out.now + backlog));
+        if !is_skipped && (is_served || flow.plan.dense + flow.plan.sparse > 0.0) {
+            let hop = hop.filter(|_| is_served).map(|hop| (hop, packet_time(to)));
+            flow.buffer((arrived, head.kind, &packet), &mut author.recoding, hop, limits, out)?;
+        }
+        let has_work = author.has_work(self.timer);
+        self.renew_reservation(out.now);
+        Ok(has_work)
+    }
+}
+
+impl Flow {
+    /// There is a `hop`, with the time of a packet on it, if its receipts name the stream.
+    fn buffer(
+        &self,
+        (arrived, kind, packet): (Time, Kind, &DataPacket<'_>),
+        recoding: &mut Recoding,
+        hop: Option<(&mut NextHop, TimeDelta)>,
+        limits: &mut Limits,
         Sending { stats, .. }: &mut Sending<'_>,
     ) -> Result<(), DropReason> {
-        let (Intake { limits, overhead, .. }, is_source) =
-            (&mut self.intake, head.kind == Kind::Source);
+        let awaits_receipt = self.plan.awaits_receipt && hop.is_some();
+        let (mut plan, is_source) = (Plan { awaits_receipt, ..self.plan }, kind == Kind::Source);
         // Sparse repairs are made in the sender's place, so they count against its token.
         if !is_source || limits.inbound.backlog(arrived) > FORWARD_BACKLOG {
             plan.sparse = 0.0;
         }
-        let is_awaited = plan.awaits_receipt && is_source;
-        if (plan.dense + plan.sparse == 0.0 && !is_awaited) || packet.is_filler(head.kind) {
+        let is_awaited = awaits_receipt && is_source;
+        if (plan.dense + plan.sparse == 0.0 && !is_awaited) || packet.is_filler(kind) {
             return Ok(());
         }
-        if !self.recoding.settle(arrived, &mut limits.work) {
+        if !recoding.settle(arrived, &mut limits.work) {
             stats.over_budget += 1;
             return Ok(());
         }
-        limits.inbound.spend(arrived, ((*overhead + body.len()) as f64 * plan.sparse) as usize);
-        stats.work += self.recoding.buffer(arrived, head.kind, packet, plan)?;
-        if let Some(hop) = self.hop.as_mut().filter(|_| is_awaited) {
-            hop.note_source(arrived, packet, (plan.window, packet_time(self.to)));
+        let bytes = self.intake.overhead + DATA_OVERHEAD + packet.content.len();
+        limits.inbound.spend(arrived, (bytes as f64 * plan.sparse) as usize);
+        stats.work += recoding.buffer(arrived, kind, packet, &plan)?;
+        if let Some((hop, packet_time)) = hop.filter(|_| is_awaited) {
+            hop.note_source(arrived, packet, (plan.window, packet_time));
         }
         Ok(())
     }
 }
 
-/// What a stream's packets earn on the hop `to` its receiver. It `is_served` if that hop's receipts name it.
-#[inline]
-fn plan(mode: Recode, request: RecodingRequest, is_served: bool, to: &Attachment) -> Option<Plan> {
+/// What a stream's packets earn on the hop `to` its receiver.
+fn plan(mode: Recode, request: RecodingRequest, to: &Attachment) -> Plan {
     let is_short = request.horizon <= MAX_SPARSE_HORIZON;
     let (dense, sparse) = match mode {
         Recode::All { .. } => (1.0, 0.0),
@@ -204,12 +226,9 @@ fn plan(mode: Recode, request: RecodingRequest, is_served: bool, to: &Attachment
         }
         Recode::Off => (0.0, 0.0),
     };
-    let awaits_receipt = is_served && is_short;
-    (dense + sparse > 0.0 || awaits_receipt).then(|| {
-        let window = EncodingWindow::with_last_chance(request.horizon, packet_time(to));
-        let window = if request.may_batch { window } else { window.punctual() };
-        Plan { mode, dense, sparse, window, awaits_receipt, may_batch: request.may_batch }
-    })
+    let window = EncodingWindow::with_last_chance(request.horizon, packet_time(to));
+    let window = if request.may_batch { window } else { window.punctual() };
+    Plan { mode, dense, sparse, window, awaits_receipt: is_short, may_batch: request.may_batch }
 }
 
 fn packet_time(to: &Attachment) -> TimeDelta {

@@ -3,12 +3,11 @@
 use hawser_schedule::interleaving::EncodingWindow;
 use hawser_wire::format::Kind;
 use hawser_wire::format::trunk::{Record, RecordHead, counted_size};
-use hawser_wire::pacer::Pacer;
 use hawser_wire::{Console, DropReason, Rate, Role, Time, TimeDelta};
 
 use super::{End, EndIndex, FORWARD_BACKLOG, ForwardingEntry};
 use crate::Origin;
-use crate::tokens::{Limits, Tokens};
+use crate::tokens::{Limits, TokenIndex, Tokens};
 
 /// How far an end may get ahead of its token's rate. Jitter makes packets arrive in bursts.
 const INBOUND_BURST: TimeDelta = TimeDelta::from_millis(50);
@@ -18,62 +17,61 @@ const STANDBY_RATE_DIVISOR: u64 = 16;
 /// After a Response, so many of its Control packets go ahead of its Initiations. One of them starts its session.
 const CONFIRMATIONS: u8 = 4;
 
-/// The author of a run, and the limits that each of its records must keep to.
-pub struct Intake<'a> {
+/// A record's author, and the limits that it must keep to.
+#[derive(Clone, Copy)]
+pub struct Intake {
     pub author: EndIndex,
-    pub(super) limits: &'a mut Limits,
+    pub(super) token: TokenIndex,
     /// What its records [count as](counted_size) beside their bodies.
     pub(super) overhead: usize,
-    /// A record that arrived before this is of no use any more.
-    fresh_from: Time,
-    /// It uses its token on another path too. A burst on this one must not take what that needs.
-    shares_token: bool,
+    /// A record that has waited for longer is of no use any more.
+    useful_for: TimeDelta,
 }
 
-impl Intake<'_> {
-    /// Counts a record against its author's rates, if it is recent and within them.
-    #[inline]
+impl Intake {
+    /// Counts a record of `len` bytes against its `author`'s rates, if it is recent and within them.
+    #[inline(always)]
     pub(super) fn admit(
-        &mut self,
-        arrived: Time,
-        len: usize,
-        own_rate: &mut Pacer,
+        &self,
+        now: Time,
+        (&Origin { trunk, arrived, .. }, len): (&Origin, usize),
+        End { attachment, own_rate, .. }: &mut End,
+        limits: &mut Limits,
     ) -> Result<(), DropReason> {
-        if arrived < self.fresh_from {
+        if now - arrived > self.useful_for {
             return Err(DropReason::Stale);
         }
+        attachment.iter_mut().for_each(|from| from.note_record(now, trunk));
         let bytes = self.overhead + len;
-        let is_within_rates = (!self.shares_token || own_rate.admit(arrived, bytes, INBOUND_BURST))
-            && self.limits.inbound.admit(arrived, bytes, INBOUND_BURST);
+        // A burst on one path must not take what the token's other paths need.
+        let is_within_rates = (!limits.is_shared()
+            || own_rate.admit(arrived, bytes, INBOUND_BURST))
+            && limits.inbound.admit(arrived, bytes, INBOUND_BURST);
         is_within_rates.then_some(()).ok_or(DropReason::OverRate)
     }
 }
 
 impl ForwardingEntry {
     /// Finds a record's author, and counts the record against that one's limits.
-    pub fn admit<'a>(
+    pub fn admit(
         &mut self,
         now: Time,
-        Origin { trunk, path, arrived, .. }: Origin,
+        origin: &Origin,
         record: Record<'_>,
-        tokens: &'a mut Tokens,
-    ) -> Result<Intake<'a>, DropReason> {
-        let author = self.author_in(trunk).ok_or(DropReason::UnknownConnection)?;
-        let End { attachment, own_rate, .. } = &mut self.ends[author.0];
-        let from = attachment.as_mut().ok_or(DropReason::UnknownConnection)?;
-        let useful_for = EncodingWindow::duration_for(from.report.horizon);
-        let fresh_from = now - useful_for.max(FORWARD_BACKLOG);
-        if arrived < fresh_from {
-            return Err(DropReason::Stale);
-        }
-        from.note_record(now, trunk);
-        let limits = tokens.limits(from.claims);
-        let (overhead, shares_token) = (counted_size(from.address, 0), limits.note_path(path));
-        if shares_token {
-            own_rate.set_rate(from.report.rate);
-        }
-        let mut intake = Intake { author, limits, overhead, fresh_from, shares_token };
-        intake.admit(arrived, record.body.len(), own_rate).map(|()| intake)
+        tokens: &mut Tokens,
+    ) -> Result<Intake, DropReason> {
+        let author = self.author_in(origin.trunk).ok_or(DropReason::UnknownConnection)?;
+        let end = &mut self.ends[author.0];
+        let from = end.attachment.as_ref().ok_or(DropReason::UnknownConnection)?;
+        let intake = Intake {
+            author,
+            token: tokens.find_or_add(from.claims, origin.path),
+            overhead: counted_size(from.address, 0),
+            useful_for: EncodingWindow::duration_for(from.report.horizon).max(FORWARD_BACKLOG),
+        };
+        end.own_rate.set_rate(from.report.rate);
+        let limits = tokens.limits(intake.token);
+        intake.admit(now, (origin, record.body.len()), end, limits).map(|()| intake)
     }
 
     /// The end that a record is for, and its head from here on. The responder names a console, and an
@@ -89,8 +87,9 @@ impl ForwardingEntry {
             // Its next hop report will say the same, but may be lost.
             if let Some(own) =
                 self.attachment(author).as_mut().filter(|_| head.kind == Kind::Control)
+                && own.report.controller.replace(head.console) != Some(head.console)
             {
-                own.report.controller = Some(head.console);
+                self.flows.clear();
             }
             let receiver = self.find(Role::Initiator, head.console).ok_or(DropReason::NoPeer)?;
             if head.kind == Kind::Response {

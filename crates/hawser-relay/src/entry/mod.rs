@@ -10,6 +10,8 @@ use hawser_trunk::hop::{Attachment, TrunkId, TrunkServer};
 use hawser_wire::pacer::Pacer;
 use hawser_wire::{Console, DEFAULT_KEEP_ALIVE, Outbox, Rate, Role, Time, TimeDelta, TokenClaims};
 
+use self::forward::Flow;
+pub use self::forward::{FlowKey, Revision};
 pub use self::status::Occasion;
 use super::admission::{Admission, Reservation};
 use super::hop_receipts::{LastHop, NextHop};
@@ -41,6 +43,9 @@ pub struct ForwardingEntry {
     reservation: Option<Reservation>,
     /// The earliest of the relay's timers for it.
     pub timer: Option<Time>,
+    flows: Vec<Flow>,
+    /// The time of its flows' records that the fair queue has not been told of.
+    pub uncharged: TimeDelta,
 }
 
 struct End {
@@ -64,7 +69,8 @@ struct End {
 
 impl ForwardingEntry {
     pub fn new(rank: Rank) -> Self {
-        Self { rank, ends: Vec::with_capacity(2), reservation: None, timer: None }
+        let (reservation, timer, flows, uncharged) = Default::default();
+        Self { rank, ends: Vec::with_capacity(2), reservation, timer, flows, uncharged }
     }
 
     /// The end that holds the token for this role and console.
@@ -133,8 +139,14 @@ impl ForwardingEntry {
         first.map(|attachment| attachment.claims)
     }
 
-    /// Keeps the connection active, if it is. The responder's data does this, in case the
+    /// Call it when an attachment or its report has changed.
+    pub fn forget_flows(&mut self) {
+        self.flows.clear();
+    }
+
+    /// Keeps the connection active, if it is. The responder's data does this too, in case the
     /// initiator's hop is cut in one direction.
+    #[inline]
     pub fn renew_reservation(&mut self, now: Time) {
         self.reservation.iter_mut().for_each(|reservation| reservation.renew(now));
     }
@@ -186,6 +198,7 @@ impl ForwardingEntry {
             self.reservation.take_if(|it| !in_use || it.has_lapsed(now, allowance))
         {
             admission.release(lapsed);
+            self.flows = Vec::new();
             for end in &mut self.ends {
                 end.recoding.clear();
                 (end.last_hop, end.next_hop) = (None, None);

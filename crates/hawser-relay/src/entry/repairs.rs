@@ -17,15 +17,19 @@ const BATCH_BACKLOG: TimeDelta = TimeDelta::from_millis(4);
 /// The same for the repairs that a receipt asks for. They have less time left than the new sources.
 const HOP_REPAIR_BACKLOG: TimeDelta = TimeDelta::from_millis(5);
 
-impl ForwardingEntry {
-    /// Whether what this end has sent may need [`serve_receipts`](Self::serve_receipts) or [`recode`](Self::recode).
-    pub fn has_work(&self, author: EndIndex) -> bool {
-        let End { recoding, last_hop, next_hop, .. } = &self.ends[author.0];
-        recoding.is_active()
-            || next_hop.as_ref().is_some_and(|it| it.has_work())
-            || last_hop.is_some()
+impl End {
+    /// Whether what it has sent may need [`serve_receipts`](ForwardingEntry::serve_receipts) or
+    /// [`recode`](ForwardingEntry::recode) before its entry's `timer`.
+    #[inline]
+    pub(super) fn has_work(&self, timer: Option<Time>) -> bool {
+        let receipt = self.last_hop.as_ref().and_then(|it| it.next_due());
+        self.recoding.is_active()
+            || self.next_hop.as_ref().is_some_and(|it| it.has_work())
+            || receipt.is_some_and(|due| timer.is_none_or(|timer| due < timer))
     }
+}
 
+impl ForwardingEntry {
     /// Takes in an end's receipt for what the relay has sent it.
     pub fn handle_receipt(
         &mut self,
