@@ -70,7 +70,7 @@ impl Traffic {
         let (loss, repairs, sparse) = (rng.f64() * 0.5, rng.f64() * 0.7, rng.f64());
         let (source_delay, jitter) = (rng.u64(..40), rng.u64(1..30));
         let mut sent = Encoder::new(first, MAX_LEN);
-        let mut relays = [Recoder::new, Recoder::eager].map(|new| new(rng.usize(1..80)));
+        let mut relays = [(); 2].map(|()| Recoder::new(rng.usize(1..80)));
         let mut arrivals = Vec::new();
         for now in 0..rng.u64(50..400) {
             let len = [1, 64, MAX_LEN, rng.usize(1..=MAX_LEN)][rng.usize(..4)];

@@ -1,6 +1,6 @@
 //! What the decoder and the recoder do at their bounds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use hawser_codec::{Added, Decoder, Encoder, Equation, MAX_ROWS, MAX_SPAN, Origins, Recoder, Work};
@@ -207,9 +207,9 @@ fn recoding_twice_loses_no_rank() {
 }
 
 #[test]
-fn each_mix_of_an_eager_recoder_is_new_true_and_of_the_whole_window() {
+fn with_a_mix_for_each_source_each_is_new_true_and_of_the_whole_window() {
     for window in [1, 2, 16, 64, 100, 256] {
-        let (sent, mut relay) = (sender(0..600), Recoder::eager(window as usize));
+        let (sent, mut relay) = (sender(0..600), Recoder::new(window as usize));
         let (mut decoder, mut seeds) = (Decoder::new(0, LEN), BTreeSet::new());
         for number in sent.window() {
             relay.hold_source(number, sent.symbol(number), 0);
@@ -221,6 +221,58 @@ fn each_mix_of_an_eager_recoder_is_new_true_and_of_the_whole_window() {
             add(&mut decoder, &mix);
             assert_eq!(solve(&mut decoder, &sent), [number], "window {window}");
         }
+    }
+}
+
+/// Frames, windows and rates swing, with gaps, copies, repairs and sources that are too long.
+#[test]
+fn running_sums_change_no_equation_and_save_most_of_the_work() {
+    for seed in 0..40 {
+        let (mut rng, is_steady) = (fastrand::Rng::with_seed(seed), seed % 4 == 0);
+        let (mut sent, mut relay) = (Encoder::new(0, 400), Recoder::new(256));
+        let (mut held, mut works) = (VecDeque::new(), [Work(0); 2]);
+        for frame in 100..700 {
+            let is_odd = |rng: &mut fastrand::Rng| !is_steady && rng.u8(..) == 0;
+            let oldest = frame - if is_odd(&mut rng) { rng.u64(..30) } else { 30 };
+            relay.retire_stamped_before(oldest);
+            held.retain(|&(_, stamp, _)| stamp >= oldest);
+            for _ in 0..rng.usize(..8) {
+                let len = if is_odd(&mut rng) { 400 } else { rng.usize(1..200) };
+                let newest = sent.push(len, |symbol| rng.fill(symbol));
+                let number = newest.saturating_sub(if is_odd(&mut rng) { 3 } else { 0 });
+                relay.hold_source(number, sent.symbol(number), frame);
+                held.push_back((number, frame, None));
+            }
+            let has_repair = !is_steady && !held.is_empty() && rng.u8(..40) == 0;
+            if has_repair {
+                let bytes = repair(&sent, 1, 0..1);
+                relay.hold_equation(&Equation::parse(&bytes, 0).unwrap(), frame);
+                held.push_back((0, frame, Some(bytes)));
+            }
+            for _ in 0..rng.usize(..3) * usize::from(is_steady || frame % 200 < 150) {
+                let [mut mix, mut plain] = [Vec::new(), Vec::new()];
+                relay.take_work();
+                if !relay.write_recoded(rng.u16(..), 300, &mut mix) {
+                    continue;
+                }
+                let mut fresh = Recoder::new(256);
+                for (number, _, repair) in &held {
+                    match repair {
+                        Some(it) => fresh.hold_equation(&Equation::parse(it, 0).unwrap(), 0),
+                        None => fresh.hold_source(*number, sent.symbol(*number), 0),
+                    }
+                }
+                fresh.take_work();
+                fresh.write_recoded(u16::from_be_bytes([mix[0], mix[1]]), 300, &mut plain);
+                works = [works[0] + relay.take_work(), works[1] + fresh.take_work()];
+                assert!(mix == plain, "seed {seed}, frame {frame}");
+            }
+            if rng.bool() {
+                relay.drop_newest_equations(|_| true);
+                while held.pop_back_if(|it| it.2.is_some()).is_some() {}
+            }
+        }
+        assert!(!is_steady || works[0].0 < works[1].0 * 2 / 3, "seed {seed}: {works:?}");
     }
 }
 

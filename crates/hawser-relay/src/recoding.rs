@@ -233,11 +233,11 @@ impl Recoding {
 
 impl Buffer {
     fn new(packet: &DataPacket<'_>, mode: Recode) -> Self {
-        let recoder = match mode {
-            Recode::All { window } => Recoder::eager(window.into()),
-            Recode::Fitted | Recode::Off => Recoder::new(BUFFER_PACKETS),
+        let capacity = match mode {
+            Recode::All { window } => window.into(),
+            Recode::Fitted | Recode::Off => BUFFER_PACKETS,
         };
-        let recoder = recoder.with_call_limit(CALL_LIMIT);
+        let recoder = Recoder::new(capacity).with_call_limit(CALL_LIMIT);
         Self {
             session: packet.session,
             stream: packet.stream,

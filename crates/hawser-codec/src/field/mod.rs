@@ -15,6 +15,7 @@ mod x86;
 
 use std::sync::LazyLock;
 
+use crate::buffer::Buffer;
 use crate::coefficient;
 
 /// A factor, and the bytes that it multiplies.
@@ -68,7 +69,7 @@ pub fn inverse(a: u8) -> u8 {
 pub struct Kernel {
     name: &'static str,
     run: unsafe fn(&mut [u8], &[Term<'_>]),
-    run_many: unsafe fn(&mut [u8], &[&[u8]], &[u8]),
+    run_many: unsafe fn(&mut [Buffer], &[&[u8]], &[u8]),
     coefficients: unsafe fn(u16, &[u64], &mut [u8]),
 }
 
@@ -108,16 +109,16 @@ impl Kernel {
         unsafe { (self.run)(sum, terms) }
     }
 
-    /// Writes the [`coefficient`] of each of `numbers` for `seed`, then for the next seed, and so on.
+    /// Writes the [`coefficient`] of each of `numbers` for `seed`.
     pub(crate) fn write_coefficients(self, seed: u16, numbers: &[u64], factors: &mut [u8]) {
         // SAFETY: as for `add_terms`.
         unsafe { (self.coefficients)(seed, numbers, factors) }
     }
 
     /// Adds multiples of the same `terms` to many sums, and fetches each term only once. `factors` has the
-    /// first sum's factor for each term, then the second's, and so on. The `sums` follow one another, and each
-    /// has the same whole number of cache lines.
-    pub(crate) fn add_to_sums(self, sums: &mut [u8], terms: &[&[u8]], factors: &[u8]) {
+    /// first sum's factor for each term, then the second's, and so on. Each sum is a whole number of cache
+    /// lines, and no shorter than any term.
+    pub(crate) fn add_to_sums(self, sums: &mut [Buffer], terms: &[&[u8]], factors: &[u8]) {
         if !sums.is_empty() && !factors.is_empty() {
             // SAFETY: as for `add_terms`.
             unsafe { (self.run_many)(sums, terms, factors) }
@@ -128,16 +129,13 @@ impl Kernel {
 /// The compiler makes vector code of this, with the instructions of the function that it is inlined in.
 #[inline(always)]
 fn coefficients(seed: u16, numbers: &[u64], factors: &mut [u8]) {
-    for (step, factors) in factors.chunks_mut(numbers.len().max(1)).enumerate() {
-        for (factor, &number) in factors.iter_mut().zip(numbers) {
-            *factor = coefficient(seed.wrapping_add(step as u16), number);
-        }
+    for (factor, &number) in factors.iter_mut().zip(numbers) {
+        *factor = coefficient(seed, number);
     }
 }
 
-fn scalar_many(sums: &mut [u8], terms: &[&[u8]], factors: &[u8]) {
-    let len = sums.len() / (factors.len() / terms.len());
-    for (sum, factors) in sums.chunks_mut(len).zip(factors.chunks(terms.len())) {
+fn scalar_many(sums: &mut [Buffer], terms: &[&[u8]], factors: &[u8]) {
+    for (sum, factors) in sums.iter_mut().zip(factors.chunks(terms.len())) {
         factors.iter().zip(terms).for_each(|(&factor, term)| scalar(sum, &[(factor, term)]));
     }
 }
@@ -188,6 +186,7 @@ const fn long_multiply(mut a: u8, mut b: u8) -> u8 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::buffer::BufferPool;
 
     #[test]
     fn the_tables_agree_with_the_definition() {
@@ -216,9 +215,9 @@ mod tests {
         let numbers = Vec::from_iter((0..77).map(|step| (1 << 32) - 40 + step));
         let row = |seed| numbers.iter().map(move |&number| coefficient(seed, number));
         for kernel in Kernel::available() {
-            let mut factors = vec![0; 2 * numbers.len()];
+            let mut factors = vec![0; numbers.len()];
             kernel.write_coefficients(u16::MAX, &numbers, &mut factors);
-            assert!(row(u16::MAX).chain(row(0)).eq(factors), "{}", kernel.name());
+            assert!(row(u16::MAX).eq(factors), "{}", kernel.name());
         }
     }
 
@@ -228,13 +227,13 @@ mod tests {
         let noise: Vec<u8> = (0..60_000).map(|_| rng.u8(..)).collect();
         for len in (0..50).chain([141]).map(|lines| 64 * lines) {
             let (sums, terms) = (rng.usize(1..6), rng.usize(..100));
-            let term =
-                |_| &noise[rng.usize(..500)..][..[len, rng.usize(..len + 100)][rng.usize(..2)]];
+            let term = |_| &noise[rng.usize(..500)..][..[len, rng.usize(..=len)][rng.usize(..2)]];
             let terms = Vec::from_iter((0..terms).map(term));
             let run = |kernel: Kernel| {
-                let mut bytes = noise[..sums * len].to_vec();
+                let sum = |at| BufferPool::default().copy_of(&noise[at * len..][..len + at * 64]);
+                let mut bytes = Vec::from_iter((0..sums).map(sum));
                 kernel.add_to_sums(&mut bytes, &terms, &noise[len..][..sums * terms.len()]);
-                bytes
+                Vec::from_iter(bytes.iter().map(|it| it.to_vec()))
             };
             let expected = run(Kernel::SCALAR);
             for kernel in Kernel::available() {

@@ -4,8 +4,10 @@
 //! term is loaded once, and nothing is stored until the end. Every load and store goes through a
 //! bounds-checked slice; the compiler removes nearly all of those checks.
 
+use arrayvec::ArrayVec;
+
 use super::{Term, scalar};
-use crate::buffer::LINE;
+use crate::buffer::{Buffer, LINE};
 use crate::prefetch;
 
 /// The terms that [`add_to_sums`] prepares at a time. Their blocks must fit the L1 cache.
@@ -93,15 +95,18 @@ unsafe fn add_block<V: Vector<W>, const W: usize, const N: usize>(
 /// prepares those once, and then adds them to every sum.
 #[inline(always)]
 pub(super) unsafe fn add_to_sums<V: Vector<W>, const W: usize, const N: usize>(
-    sums: &mut [u8],
+    sums: &mut [Buffer],
     terms: &[&[u8]],
     factors: &[u8],
 ) {
-    let count = factors.len() / terms.len();
-    let (len, block_len) = (sums.len() / count, N * W);
+    let len = terms.iter().fold(0, |most, term| term.len().max(most));
+    let (count, block_len) = (sums.len(), N * W);
     // SAFETY: the caller vouches for the instruction set.
     unsafe {
-        let mut blocks = [[V::load(&[0; W]).operand(); N]; PASS];
+        let mut blocks = ArrayVec::<[V::Operand; N], PASS>::new();
+        for _ in 0..terms.len().min(PASS) {
+            blocks.push([V::load(&[0; W]).operand(); N]);
+        }
         for start in (0..len).step_by(block_len) {
             for first in (0..terms.len()).step_by(PASS) {
                 for (block, term) in blocks.iter_mut().zip(&terms[first..]) {
@@ -111,7 +116,8 @@ pub(super) unsafe fn add_to_sums<V: Vector<W>, const W: usize, const N: usize>(
                 let next = terms.get(first + PASS..).filter(|next| !next.is_empty());
                 let (next, from) = next.map_or((terms, start + block_len), |next| (next, start));
                 let mut next = next[..next.len().min(PASS)].chunks(PASS.div_ceil(count));
-                for (sum, factors) in sums.chunks_exact_mut(len).zip(factors.chunks(terms.len())) {
+                for (sum, factors) in sums.iter_mut().zip(factors.chunks(terms.len())) {
+                    prefetch(&sum[start..sum.len().min(start + block_len)]);
                     for term in next.next().unwrap_or_default() {
                         for offset in (0..block_len).step_by(LINE) {
                             term.get(from + offset).into_iter().for_each(prefetch);

@@ -16,7 +16,6 @@ pub(super) struct Choice {
     /// The numbers of the sources.
     pub seeded: Selection,
     pub count: usize,
-    pub precomputed: usize,
     /// The length of the longest payload, and how many sources have it.
     pub longest: usize,
     longest_count: usize,
@@ -72,7 +71,6 @@ impl Choice {
     /// Takes out a source. Returns false if the longest payload is then no longer known.
     pub fn try_remove(&mut self, held: &Held) -> bool {
         self.count -= 1;
-        self.precomputed -= usize::from(held.precomputed);
         self.longest_count -= usize::from(held.bytes.len() == self.longest);
         self.seeded.remove(held.first);
         self.longest_count > 0
@@ -81,7 +79,6 @@ impl Choice {
     fn count_if_chosen(&mut self, held: &Held) {
         if held.chosen {
             self.count += 1;
-            self.precomputed += usize::from(held.precomputed);
             if held.bytes.len() > self.longest {
                 (self.longest, self.longest_count) = (held.bytes.len(), 0);
             }
