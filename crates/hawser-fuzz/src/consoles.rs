@@ -209,10 +209,12 @@ impl World {
         }
         while let Some((_, event)) = end.poll_event(self.now) {
             match event {
-                Event::Delivered { payload, .. } => {
-                    let console = if is_crane { self.controller } else { Some(index) };
-                    assert_eq!(Some(usize::from(payload[0])), console, "at end {index}");
-                    self.deliveries[usize::from(is_crane)] += 1;
+                Event::Delivered(messages) => {
+                    for hawser_proto::Message { payload, .. } in messages.iter() {
+                        let console = if is_crane { self.controller } else { Some(index) };
+                        assert_eq!(Some(usize::from(payload[0])), console, "at end {index}");
+                        self.deliveries[usize::from(is_crane)] += 1;
+                    }
                 }
                 Event::Connection(ConnectionEvent::Controller(new)) if is_crane => {
                     assert_eq!(self.open, 0, "epochs are open at a hand-over");

@@ -6,5 +6,6 @@
 
 pub mod fair_queue;
 pub mod line;
+pub mod receive;
 #[allow(missing_docs)]
 pub mod send;

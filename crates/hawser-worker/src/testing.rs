@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::ops::{Deref, DerefMut};
 
-use hawser_proto::{Connection, ConnectionConfig};
+use hawser_proto::{Connection, ConnectionConfig, Event, Scope, Texts};
 use hawser_trunk::Route;
 use hawser_wire::{DropReason, Outbox, Received, Time};
 
@@ -14,6 +14,8 @@ use crate::{ConnectionHandle, Driver, Endpoint, Io};
 pub struct TestEnd {
     endpoint: Endpoint,
     handle: ConnectionHandle,
+    /// The next datagram begins another turn.
+    has_polled_all: bool,
 }
 
 /// A host on which no time passes.
@@ -31,7 +33,7 @@ impl TestEnd {
     ) -> Self {
         let (mut endpoint, sockets) = (Endpoint::default(), Vec::from_iter(0..config.paths.len()));
         let handle = endpoint.add(now, config, &sockets, entropy);
-        Self { endpoint, handle }
+        Self { endpoint, handle, has_polled_all: false }
     }
 
     /// Takes in a datagram. If any of it is dropped, returns the first reason.
@@ -46,6 +48,9 @@ impl TestEnd {
 
     /// The same for one that may have waited in its socket.
     pub fn handle_received(&mut self, now: Time, received: Received<'_>) -> Result<(), DropReason> {
+        if std::mem::take(&mut self.has_polled_all) {
+            self.endpoint.with_texts(self.handle).1.begin_turn();
+        }
         self.endpoint.handle_datagrams(&mut Frozen { now, outbox: None }, [received])
     }
 
@@ -61,6 +66,15 @@ impl TestEnd {
     #[cfg(test)]
     pub(crate) fn set_behind(&mut self, is_behind: bool) {
         self.endpoint.set_behind(is_behind);
+    }
+
+    /// See [`Connection::poll_event`].
+    pub fn poll_event(&mut self, now: Time) -> Option<(Scope, Event<'_>)> {
+        self.transmit_at_once();
+        let (connection, texts) = self.endpoint.with_texts(self.handle);
+        let event = connection.poll_event(now, texts);
+        self.has_polled_all = event.is_none();
+        event
     }
 
     /// Adds to `outbox` whatever is due and the paths have room for.
@@ -114,5 +128,5 @@ impl Io for Frozen<'_> {
 }
 
 impl Driver for Frozen<'_> {
-    fn take_events(&mut self, _: ConnectionHandle, _: &mut Connection) {}
+    fn take_events(&mut self, _: ConnectionHandle, _: &mut Connection, _: &mut Texts) {}
 }

@@ -8,7 +8,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use hawser_proto::{
     Connection, ConnectionConfig, Envelope, Outbox, PrivateKey, Received, RecvConfig, Route,
-    SendConfig, StreamId, Time, TimeDelta,
+    SendConfig, StreamId, Texts, Time, TimeDelta,
 };
 use hawser_worker::{ConnectionHandle, Driver, Endpoint, Io, Turn};
 
@@ -136,8 +136,8 @@ impl Io for Network {
 }
 
 impl Driver for Network {
-    fn take_events(&mut self, _: ConnectionHandle, connection: &mut Connection) {
-        while connection.poll_event(self.now).is_some() {}
+    fn take_events(&mut self, _: ConnectionHandle, connection: &mut Connection, texts: &mut Texts) {
+        while connection.poll_event(self.now, texts).is_some() {}
     }
 }
 

@@ -178,7 +178,8 @@ impl World {
 
     fn take_events(&mut self, index: usize, side: usize) {
         while let Some((_, event)) = self.connections[index].ends[side].poll_event(self.now) {
-            if let Event::Delivered { payload: &[run, kind, ..], .. } = event {
+            let Event::Delivered(messages) = event else { continue };
+            for &[run, kind] in messages.iter().filter_map(|it| it.payload.first_chunk()) {
                 self.counts[usize::from(run)].messages[index][usize::from(kind)].1 += 1;
             }
         }

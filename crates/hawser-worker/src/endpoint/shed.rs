@@ -100,7 +100,12 @@ impl Endpoint {
         {
             let overflowed_at = self.absence.overflow_before(path, envelope.arrived);
             let connection = &mut self.slots[handle.0].connection;
-            connection.count_unread((path, envelope), overflowed_at, Record { head, body });
+            connection.count_unread(
+                (path, envelope),
+                overflowed_at,
+                Record { head, body },
+                &mut self.texts,
+            );
         }
         driver.count_shed();
         self.read_clock(driver);

@@ -148,7 +148,7 @@ impl Ends {
                 }
                 while let Some((_, event)) = self.ends[end].poll_event(now - self.paused[end]) {
                     match event {
-                        Event::Delivered { .. } => self.delivered += 1,
+                        Event::Delivered(it) => self.delivered += it.iter().count(),
                         Event::Corrected(it) if end == 1 => self.told.push(Event::Corrected(it)),
                         Event::Connection(it) if end == 1 => self.told.push(Event::Connection(it)),
                         _ => {}

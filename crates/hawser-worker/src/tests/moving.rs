@@ -177,9 +177,11 @@ impl Driver for Network {
         self.now += self.cost;
     }
 
-    fn take_events(&mut self, _: ConnectionHandle, connection: &mut Connection) {
-        while let Some((_, event)) = connection.poll_event(self.now) {
-            self.delivered += usize::from(matches!(event, Event::Delivered { .. }));
+    fn take_events(&mut self, _: ConnectionHandle, connection: &mut Connection, texts: &mut Texts) {
+        while let Some((_, event)) = connection.poll_event(self.now, texts) {
+            if let Event::Delivered(messages) = event {
+                self.delivered += messages.iter().count();
+            }
         }
     }
 }

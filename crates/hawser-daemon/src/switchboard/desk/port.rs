@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use hawser::config::{Rtp, StreamSettings};
-use hawser::runtime::backlog::only;
 use hawser::runtime::{Adapter, StreamKey};
 use hawser::{Direction, now};
 use hawser_proto::{Checked, ConnectionEvent, Correction, Epoch, Event, Seq, Time};
@@ -93,7 +92,7 @@ impl Port {
             shown.is_down = it == ConnectionEvent::LinkDown;
         }
         match &mut event {
-            Event::Delivered { seq, .. } => shown.count(only(*seq)),
+            Event::Delivered(messages) => shown.count(messages.numbers()),
             Event::Lost(numbers) => shown.count(numbers.clone()),
             Event::Connection(ConnectionEvent::EpochEnded { confirmed, .. }) => {
                 // Only the host has confirmed them, and not the crane.

@@ -3,9 +3,10 @@
 //! A later number therefore shows no loss. A missing message is waited for until a mark covers it or, on an ordered
 //! stream, until the next one's deadline is near.
 
+use hawser_plane::receive::Texts;
 use hawser_wire::{GUARD, Seq, Time};
 
-use super::{EVENT_WORK, Reassembler, Step};
+use super::{Reassembler, Step};
 use crate::clock::ClockBound;
 
 /// Beyond so many gaps between delivered messages, the oldest is given up.
@@ -13,9 +14,17 @@ const MAX_GAPS: usize = 16_384;
 
 impl Reassembler {
     /// Delivers, holds or drops the message that is ready.
-    pub(super) fn place_ready(&mut self, now: Time, clock: &ClockBound) -> Option<Step> {
-        if self.ready.is_some() && self.next < self.losses_end() {
-            return Some(self.report_losses());
+    pub(super) fn place_ready(
+        &mut self,
+        now: Time,
+        clock: &ClockBound,
+        texts: &mut Texts,
+    ) -> Option<Step> {
+        if self.ready?.seq != self.next && texts.run_len() > 0 {
+            return Some(Step::Continue);
+        }
+        if self.next < self.losses_end() {
+            return Some(self.report_losses(texts));
         }
         let label = self.ready.take()?;
         let (seq, after) = (label.seq, Seq(label.seq.0 + 1));
@@ -35,11 +44,10 @@ impl Reassembler {
                 self.lost_until = self.lost_until.max(Seq(first.0 + 1));
             }
         } else {
-            self.held.push(label, self.payload().to_vec());
+            self.held.push(label, self.payload(texts).to_vec());
             return None;
         }
-        self.work += EVENT_WORK;
-        Some(Step::Deliver { seq, valid_until })
+        Some(self.deliver(seq, valid_until, texts))
     }
 
     /// Ends the wait of the first held message if its deadline is near. Call it once every symbol has been read.
