@@ -127,6 +127,7 @@ impl EcnReceiver {
     }
 
     /// Returns whether the datagram is ECN-capable, or has a mark that is believed.
+    #[inline]
     pub fn handle_datagram(&mut self, now: Time, envelope: &Envelope, ends_gap: bool) -> bool {
         self.window.gaps += u64::from(ends_gap);
         if envelope.ecn_capable {

@@ -166,6 +166,8 @@ impl Shown {
 
 #[cfg(test)]
 mod tests {
+    use hawser::runtime::backlog::only;
+
     use super::*;
 
     #[test]

@@ -34,6 +34,7 @@ pub struct Content<'a> {
 
 impl<'a> Content<'a> {
     /// The records, unless some had to be joined from parts, and so do not lie in the datagram.
+    #[inline]
     pub fn records_in_place(&self) -> Option<Records<'a>> {
         let Cow::Borrowed(bytes) = self.bytes else { return None };
         Some(Records::new(bytes))
@@ -53,7 +54,7 @@ pub struct Opened<'a> {
 }
 
 impl Link {
-    #[inline]
+    #[inline(always)]
     pub fn open<'a>(
         &mut self,
         now: Time,
@@ -71,13 +72,13 @@ impl Link {
         if is_duplicate && !(self.is_client && self.replay_window.covers(number)) {
             return Err(DropReason::Replayed);
         }
-        let TrunkDatagram { records, tagged, tag, .. } = datagram;
+        let TrunkDatagram { records, has_own, tagged, tag, .. } = datagram;
         let covered = if self.is_client { covered_towards_client(tagged, scratch) } else { tagged };
         if self.wrong_tags >= MAX_GUESSES || !self.incoming.verifies(number, covered, tag) {
             self.wrong_tags = self.wrong_tags.saturating_add(1);
             return Err(DropReason::Forged);
         }
-        let mut content = Content { bytes: Cow::Borrowed(records.unpadded()), congested: false };
+        let mut content = Content { bytes: Cow::Borrowed(records.bytes()), congested: false };
         if !is_duplicate {
             self.replay_window.record(number);
             self.heard = now;
@@ -99,7 +100,7 @@ impl Link {
             let has_ecn = self.marks.handle_datagram(now, &envelope, number > expected);
             self.unacked.has_seen_ecn |= has_ecn;
             content.congested = envelope.congested && has_ecn;
-            if let Some(mut joined) = self.handle_own_records(records) {
+            if has_own && let Some(mut joined) = self.handle_own_records(records) {
                 // The parts are skipped when it is read, so a datagram that has nothing else need not be copied.
                 if Records::new(&content.bytes).next().is_some() {
                     joined.extend_from_slice(&content.bytes);
