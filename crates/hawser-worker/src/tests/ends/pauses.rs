@@ -44,8 +44,10 @@ fn a_read_after_a_hidden_pause_never_counts_as_checked_if_the_sender_is_not_hear
 }
 
 #[test]
-fn the_check_of_a_clean_end_waits_a_little_for_a_reader_and_is_then_abandoned() {
-    for (reads_after, is_abandoned) in [(1, false), (25, false), (45, false), (400, true)] {
+fn the_check_of_a_clean_end_waits_a_little_for_a_reader_and_goes_on_while_the_sender_stays() {
+    for (reads_after, leaves) in
+        [1, 25, 45, 400].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
         let mut ends = Ends::with_deadline(1, 1, TimeDelta::from_secs(5));
         let epoch = first_epoch(&ends);
         ends.run(1, true);
@@ -54,14 +56,20 @@ fn the_check_of_a_clean_end_waits_a_little_for_a_reader_and_is_then_abandoned() 
         let none = Undelivered::none(epoch);
         ends.ends[1].set_undelivered(Undelivered { held_from: Some(Seq(0)), ..none });
         ends.ends[0].close_stream(ends.now, ends.streams[0]);
-        ends.run(reads_after, false);
-        let read_at = ends.now;
-        ends.run(1, false);
-        ends.ends[1].set_undelivered(none);
-        ends.run(1_000, false);
+        let read_at = ends.now + STEP * reads_after;
+        for step in 0..2_000 {
+            if step == reads_after + 1 {
+                ends.ends[1].set_undelivered(none);
+            }
+            if leaves && ends.ends[0].stats().senders.is_empty() {
+                ends.delay = |_, _| None;
+            }
+            ends.run(1, false);
+        }
         let checked = ends.ends[1].checked(ends.now, epoch).unwrap();
+        let is_abandoned = leaves && reads_after == 400;
         assert_eq!(checked.until <= read_at, is_abandoned, "after {reads_after} ms");
-        assert!(checked.abandoned_until > read_at);
+        assert!(!is_abandoned || checked.abandoned_until > read_at);
         assert!(!ends.told.iter().any(|it| matches!(it, Event::Corrected(_))), "nothing is lost");
     }
 }

@@ -30,8 +30,30 @@ impl Receivers {
         while let Some(index) = self.receivers.iter().position(|it| {
             it.checking.is_some_and(|(_, until)| until <= now || self.is_checked(it))
         }) {
-            self.end_epoch(index, events);
+            self.end_cleanly(index, events);
             self.remove_closed();
+        }
+        self.follow_ended(now);
+    }
+
+    /// The sender may well stay. What the application reads later can then be checked too, until the next epoch.
+    fn end_cleanly(&mut self, index: usize, events: &mut EventQueue) {
+        self.end_epoch(index, events);
+        let receiver = &mut self.receivers[index];
+        receiver.is_followed = receiver.stream.is_none() && !receiver.has_origin;
+    }
+
+    /// Moves the checks of those epochs on, until all their messages have expired or the sender has fallen silent.
+    fn follow_ended(&mut self, now: Time) {
+        let checked_until = self.unchecked.iter().flatten().map(|it| it.since).fold(now, Time::min);
+        for receiver in self.receivers.iter_mut().filter(|it| it.is_followed) {
+            let check = self.ended_checks.iter_mut().find(|it| it.0 == receiver.account.epoch());
+            let rest = check.and_then(|it| it.1.as_mut());
+            receiver.is_followed = receiver.spared.take().is_none() && rest.is_some();
+            if let Some((since, until)) = rest.filter(|_| receiver.is_followed) {
+                *since = checked_until.max(*since);
+                receiver.is_followed = since < until;
+            }
         }
     }
 
@@ -47,11 +69,13 @@ impl Receivers {
             }
             None => (None, self.ended_checks.iter().find(|it| it.0 == epoch)?.1, None),
         };
+        let is_followed =
+            self.receivers.iter().any(|it| it.is_followed && it.account.epoch() == epoch);
         Some(Checked {
             epoch,
             until: since.into_iter().chain(spared.map(|it| it.0)).fold(now, Time::min),
             next: next.unwrap_or(Seq(u64::MAX)),
-            abandoned_until: spared.map(|it| it.1).unwrap_or_default(),
+            abandoned_until: spared.filter(|_| !is_followed).map(|it| it.1).unwrap_or_default(),
         })
     }
 
@@ -64,7 +88,7 @@ impl Receivers {
         events: &mut EventQueue,
     ) {
         if self.is_checked(&self.receivers[index]) {
-            return self.end_epoch(index, events);
+            return self.end_cleanly(index, events);
         }
         let receiver = &mut self.receivers[index];
         let until = now + answer_time(receiver.deadline, Some(session));
@@ -101,7 +125,7 @@ impl Receiver {
         if last >= since || has_paused || !correction.is_unbounded() {
             let until = correction.until.min(last) + self.deadline;
             events.correct(self.stats.stream, Correction { until, ..correction });
-        } else if self.stream.is_some() || self.checking.is_some() {
+        } else if self.stream.is_some() || self.checking.is_some() || self.is_followed {
             self.spared =
                 Some((self.spared.map_or(since, |it| it.0.min(since)), last + self.deadline));
         }
