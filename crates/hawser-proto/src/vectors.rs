@@ -245,7 +245,7 @@ fn data_packets() {
         [("source", Kind::Source, source), ("repair", Kind::Repair, repair)]
     {
         let body =
-            written(|body| protection.tag_data(kind, STREAM, body, |out| out.extend(content)));
+            written(|body| protection.data().write(kind, STREAM, body, |out| out.extend(content)));
         assert_eq!(body, vector(name));
     }
 }

@@ -9,10 +9,10 @@ use hawser_schedule::allocate::{Budget, Share};
 use hawser_schedule::congestion::Spacing;
 use hawser_schedule::interleaving::{Symbols, UsualLength};
 use hawser_schedule::lane::{Lane, Plan, Room};
-use hawser_wire::format::Kind;
 use hawser_wire::format::symbol::Label;
-use hawser_wire::{MAX_PATHS, Time, TimeDelta, prefetch};
+use hawser_wire::{MAX_PATHS, Time, TimeDelta};
 
+use super::run::source_of;
 use super::{SOURCE_OVERHEAD, Window};
 
 /// For each path, the bytes of other streams that would go before a stream's next symbol.
@@ -32,7 +32,7 @@ pub struct Lanes {
     usual_len: UsualLength,
     pub budget: Budget,
     /// Draws the seeds of the coding coefficients.
-    rng: fastrand::Rng,
+    pub(super) rng: fastrand::Rng,
 }
 
 impl Lanes {
@@ -195,33 +195,10 @@ impl Lanes {
         symbols: &mut Symbols,
     ) -> bool {
         let is_due = self.lanes[index].pop(now, &self.window.labels, room, symbols);
-        if kind_of(symbols) == Kind::Source {
-            self.window.labels[symbols[0].start].carriers |= 1 << index;
+        if let Some(number) = source_of(symbols) {
+            self.window.labels[number].carriers |= 1 << index;
         }
-        // They come into the cache while this packet is encoded and tagged.
-        self.lanes[index].upcoming().for_each(|it| prefetch(self.window.encoder().symbol(it)));
         is_due
-    }
-
-    /// Appends the source, or encodes the repair, of these `symbols`. With none, it is filler.
-    #[inline]
-    pub fn write(&mut self, symbols: &Symbols, out: &mut Vec<u8>) {
-        let encoder = self.window.encoder();
-        if kind_of(symbols) == Kind::Source {
-            out.extend((symbols[0].start as u32).to_be_bytes());
-            out.extend_from_slice(encoder.symbol(symbols[0].start));
-        } else if !symbols.is_empty() {
-            encoder.write_repair(self.rng.u16(..), symbols, out);
-        }
-    }
-}
-
-#[inline]
-pub fn kind_of(symbols: &Symbols) -> Kind {
-    if matches!(&symbols[..], [run] if run.end - run.start == 1) {
-        Kind::Source
-    } else {
-        Kind::Repair
     }
 }
 

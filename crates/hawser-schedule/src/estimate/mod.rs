@@ -26,6 +26,6 @@ pub(crate) use fast_reports::FAST_DETECTION;
 pub use fast_reports::FAST_REPORT_INTERVAL;
 pub use one_way::OneWayDetector;
 pub use recent::Recent;
-pub use sent::SentPacket;
+pub use sent::Departure;
 pub(crate) use state::FAULT_MEMORY;
 pub use state::{Context, DOWN_AFTER, PathState, StateMachine};

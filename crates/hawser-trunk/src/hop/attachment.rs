@@ -12,6 +12,7 @@ use hawser_wire::{
 };
 use subtle::ConstantTimeEq;
 
+use super::link::Appender;
 use super::mtu::HopLimits;
 use super::server::{TrunkId, TrunkServer};
 
@@ -176,7 +177,18 @@ impl Attachment {
         outbox: &mut Outbox,
         write: impl FnOnce(&mut Vec<u8>),
     ) -> usize {
-        server.send(self.trunk, head, HopLimits::of(self.claims, &self.report), outbox, write)
+        self.appender(head, server, outbox).map_or(0, |it| it.send(write))
+    }
+
+    /// For records like `head`, unless its trunk is gone.
+    #[inline(always)]
+    pub fn appender<'a>(
+        &self,
+        head: RecordHead,
+        server: &'a mut TrunkServer,
+        outbox: &'a mut Outbox,
+    ) -> Option<Appender<'a>> {
+        server.appender(self.trunk, head, HopLimits::of(self.claims, &self.report), outbox)
     }
 
     /// Whether a report need not be answered, because the status is old news and other records show the

@@ -8,6 +8,7 @@ use hawser_wire::{
     ConnectionId, Console, DropReason, Outbox, PoolSecret, Rate, Received, Time, TimeDelta,
 };
 
+use super::Appender;
 use super::attachment::{Attached, Attachment, Request};
 use super::mtu::HopLimits;
 use super::server::{Answer, TrunkId, TrunkServer};
@@ -172,16 +173,14 @@ impl Listener {
         }
     }
 
-    /// Sends a record to the client that its head names.
-    pub fn send(
-        &mut self,
+    /// For records like `head`, to the client that it names.
+    pub fn appender<'a>(
+        &'a mut self,
         head: RecordHead,
-        outbox: &mut Outbox,
-        write: impl FnOnce(&mut Vec<u8>),
-    ) -> usize {
-        let attachment =
-            self.attachments.get(usize::from(head.console.number())).and_then(Option::as_ref);
-        attachment.map_or(0, |it| it.send(head, &mut self.server, outbox, write))
+        outbox: &'a mut Outbox,
+    ) -> Option<Appender<'a>> {
+        let attachment = self.attachments.get(usize::from(head.console.number()))?.as_ref()?;
+        attachment.appender(head, &mut self.server, outbox)
     }
 
     /// Why no client is heard, if none is.

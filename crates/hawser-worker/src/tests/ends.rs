@@ -249,7 +249,7 @@ impl Ends {
         let equation = [&[0, 1], &first.to_be_bytes()[..], &[0, 4], &[9; 100]].concat();
         let mut body = Vec::new();
         let protection = self.ends[0].protection(0);
-        protection.tag_data(Kind::Repair, stream, &mut body, |out| out.extend(equation));
+        protection.data().write(Kind::Repair, stream, &mut body, |out| out.extend(equation));
         protection.packet_number -= u64::from(!is_lucky);
         *body.last_mut().unwrap() ^= u8::from(!is_lucky);
         self.pass_repair(&body, self.now)
@@ -309,7 +309,7 @@ impl Ends {
     fn repair(&mut self) -> Vec<u8> {
         let mut body = Vec::new();
         let write = |out: &mut Vec<u8>| out.extend([9; 100]);
-        self.ends[0].protection(0).tag_data(Kind::Repair, StreamNumber(0), &mut body, write);
+        self.ends[0].protection(0).data().write(Kind::Repair, StreamNumber(0), &mut body, write);
         body
     }
 
@@ -395,7 +395,7 @@ fn one_sockets_overflow_hides_no_loss_of_another_path() {
         ends.run(50, true);
         for path in 0..2 {
             for _ in 0..100 {
-                ends.ends[0].protection(path).tag_data(
+                ends.ends[0].protection(path).data().write(
                     Kind::Repair,
                     StreamNumber(0),
                     &mut Vec::new(),

@@ -14,6 +14,7 @@ use hawser_wire::replay::ReplayWindow;
 use hawser_wire::{Time, TokenClaims};
 
 pub use self::open::{Content, Opened};
+pub use self::seal::Appender;
 use super::ecn::{EcnReceiver, EcnSender};
 use super::mtu::{HopLimits, MtuDiscovery};
 use super::packing::Packer;

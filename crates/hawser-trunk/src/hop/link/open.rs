@@ -174,7 +174,9 @@ mod tests {
         let (mut client, mut outbox) =
             (Link::of_client(&opening, CLIENT.into()), Outbox::default());
         let head = RecordHead::new(Kind::Status, Console::FIRST, 1);
-        client.send(head, HopLimits { rate: Rate(1), mtu: 1_400 }, &mut outbox, |out| out.push(1));
+        client
+            .appender(head, HopLimits { rate: Rate(1), mtu: 1_400 }, &mut outbox)
+            .send(|out| out.push(1));
         client.seal(0, false, &mut outbox);
         (opening, outbox.iter().next().unwrap().1.to_vec())
     }
@@ -244,7 +246,7 @@ mod tests {
                 let (head, mut outbox) =
                     (RecordHead::new(Kind::Status, Console::FIRST, 1), Outbox::default());
                 let len = rng.usize(1..usize::from(limits.mtu) - 100);
-                server.send(head, limits, &mut outbox, |out| out.extend(vec![1; len]));
+                server.appender(head, limits, &mut outbox).send(|out| out.extend(vec![1; len]));
                 server.seal(0, false, &mut outbox);
                 let sizes = Vec::from_iter(outbox.iter().map(|it| wire_len(address, it.1.len())));
                 assert!(sizes.iter().sum::<usize>() > len, "seed {seed}");

@@ -1,49 +1,92 @@
 //! The sending half of a link: records go in, and tagged datagrams come out.
 
 use hawser_wire::crypto::SHORT_TAG_LEN;
-use hawser_wire::format::trunk::{self, Ack, RecordHead, TrunkDatagram, covered_towards_client};
-use hawser_wire::format::{Header, wire_len};
+use hawser_wire::format::trunk::{
+    self, Ack, Part, RecordHead, TrunkDatagram, covered_towards_client,
+};
+use hawser_wire::format::{Header, Kind, wire_len};
 use hawser_wire::{Outbox, Transmit};
 
 use super::{Link, Unacked};
 use crate::hop::mtu::{ACK_INTERVAL, BASE_MTU, HopLimits};
+use crate::hop::packing::parts_of;
+
+/// Adds one connection's records to a link. They lie in the outbox, which must not be cleared before [`Link::seal`] is called.
+pub struct Appender<'a> {
+    link: &'a mut Link,
+    outbox: &'a mut Outbox,
+    head: RecordHead,
+    limits: HopLimits,
+    /// The bytes on the wire of a datagram beside its records, and the most bytes of those.
+    overhead: usize,
+    room: usize,
+}
+
+impl Appender<'_> {
+    /// The [counted size](trunk::counted_size) of a record with a body of `len` bytes, or that of all its parts.
+    #[inline]
+    pub fn counted_size(&self, len: usize) -> usize {
+        match RecordHead::LEN + len {
+            whole if whole <= self.room => self.overhead + whole,
+            whole => {
+                let (count, len) = parts_of(whole, self.room);
+                count * (self.overhead + Part::OVERHEAD + len)
+            }
+        }
+    }
+
+    /// Adds a record whose body `write` appends. Returns the body's length. An empty one is not sent.
+    #[inline(always)]
+    pub fn append(&mut self, kind: Kind, write: impl FnOnce(&mut Vec<u8>)) -> usize {
+        let Self { link, outbox, room, .. } = self;
+        let len = link.packer.push(RecordHead { kind, ..self.head }, *room, outbox, write);
+        if len > 0 {
+            link.limits = Some(self.limits);
+            match room.checked_sub(RecordHead::LEN + len) {
+                // With a symbol it would lengthen one datagram of a run, and be lost in the same black holes.
+                Some(Ack::LEN..) if !kind.has_symbols() => link.attach_ack(outbox),
+                Some(_) => {}
+                None => {
+                    link.discovery.handle_split();
+                    link.packer.split(*room, outbox);
+                }
+            }
+        }
+        len
+    }
+
+    /// Adds just one record, of the kind that it was made for. Returns its counted size, or zero if it is not sent.
+    #[inline(always)]
+    pub fn send(mut self, write: impl FnOnce(&mut Vec<u8>)) -> usize {
+        let len = self.append(self.head.kind, write);
+        if len > 0 { self.counted_size(len) } else { 0 }
+    }
+}
 
 impl Link {
-    /// Adds a record whose body `write` appends, for a connection with these `limits`. Returns its
-    /// [counted size](trunk::counted_size) or that of all its parts, or zero if the body is empty and so is not sent.
-    ///
-    /// The record lies in `outbox`, which must not be cleared before [`seal`](Self::seal) is called.
+    /// For records like `head`, of a connection with these `limits`.
     #[inline(always)]
-    pub fn send(
-        &mut self,
+    pub fn appender<'a>(
+        &'a mut self,
         head: RecordHead,
         limits: HopLimits,
-        outbox: &mut Outbox,
-        write: impl FnOnce(&mut Vec<u8>),
-    ) -> usize {
+        outbox: &'a mut Outbox,
+    ) -> Appender<'a> {
         let overhead = wire_len(self.address, trunk::HEAD_LEN + SHORT_TAG_LEN);
         let room = self.discovery.mtu().min(limits.mtu.into()).max(BASE_MTU) - overhead;
-        let len = self.packer.push(head, room, outbox, write);
-        if len == 0 {
-            return 0;
-        }
-        self.limits = Some(limits);
-        let size = trunk::counted_size(self.address, len);
-        let Some(spare) = room.checked_sub(RecordHead::LEN + len) else {
-            self.discovery.handle_split();
-            let (count, len) = self.packer.split(room, outbox);
-            return count * (overhead + len);
-        };
-        // With a symbol it would lengthen one datagram of a run, and be lost in the same black holes.
+        Appender { link: self, outbox, head, limits, overhead, room }
+    }
+
+    /// Adds an Ack to the last record, if one is due.
+    fn attach_ack(&mut self, outbox: &mut Outbox) {
         let Unacked { longest, has_seen_ecn, is_news, ack_at, .. } = self.unacked;
-        if !head.kind.has_symbols() && is_news && self.heard >= ack_at && spare >= Ack::LEN {
+        if is_news && self.heard >= ack_at {
             let newest = self.counters().next - 1;
             let has_seen_ecn = self.marks.confirms(self.heard, self.counters()) && has_seen_ecn;
             self.packer.attach(Ack { newest, longest: longest as u16, has_seen_ecn }, outbox);
             self.unacked = Unacked { ack_at: self.heard + ACK_INTERVAL, ..Unacked::default() };
             self.own_bytes += Ack::LEN;
         }
-        size
     }
 
     pub fn has_unsealed_records(&self) -> bool {
