@@ -354,7 +354,7 @@ impl World {
     fn hear_stranger(&mut self, datagram: &[u8]) {
         assert!(self.answer_alone(Received::new(address(255), self.now, datagram)).is_err());
         let is_other_version = datagram.get(5).is_some_and(|&it| it != PROTOCOL_VERSION);
-        assert!(self.outbox.transmits().len() <= is_other_version.into());
+        assert!(self.outbox.count() <= is_other_version.into());
         for (transmit, answer) in self.outbox.iter() {
             assert_eq!((transmit.to, answer[0] >> 4), (address(255), forge::WRONG_VERSION));
             assert!(answer.len() < datagram.len());

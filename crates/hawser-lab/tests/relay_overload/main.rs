@@ -263,7 +263,7 @@ impl Io for RelayHost<'_> {
     }
 
     fn send(&mut self, sent: &Outbox) {
-        self.now += SEND_TIME * sent.transmits().len() as u64;
+        self.now += SEND_TIME * sent.count() as u64;
         sent.iter().for_each(|(it, bytes)| self.outbox.push(it.socket, it.to, it.from, bytes));
     }
 }

@@ -118,7 +118,7 @@ impl Attacker {
     }
 
     fn tick(&mut self, now: Time, outbox: &mut Outbox) {
-        let first = outbox.transmits().len();
+        let first = outbox.count();
         self.hops.poll(now, outbox);
         if self.attack == Attack::Initials && self.script.captured.is_empty() {
             self.script.captured = outbox.iter().nth(first).map_or(Vec::new(), |it| it.1.to_vec());

@@ -274,7 +274,7 @@ fn drive(mut attacker: Attacker, addresses: &[SocketAddr], stop: &AtomicBool) ->
             let on_path = outbox.iter().filter(|(transmit, _)| transmit.socket == path);
             socket.send(on_path.map(|(transmit, datagram)| (transmit.to, datagram)));
         }
-        bytes += outbox.bytes().len() + attacker::IP_AND_UDP_HEADERS * outbox.transmits().len();
+        bytes += outbox.bytes().len() + attacker::IP_AND_UDP_HEADERS * outbox.count();
         outbox.clear();
     }
     Ok(bytes)

@@ -1,10 +1,12 @@
 //! The sending half of a link: records go in, and tagged datagrams come out.
 
+use std::ops::Range;
+
 use hawser_wire::crypto::SHORT_TAG_LEN;
 use hawser_wire::format::trunk::{
     self, Ack, Part, RecordHead, TrunkDatagram, covered_towards_client,
 };
-use hawser_wire::format::{Header, Kind, wire_len};
+use hawser_wire::format::{Kind, wire_len};
 use hawser_wire::{Outbox, Transmit};
 
 use super::{Link, Unacked};
@@ -102,49 +104,59 @@ impl Link {
     /// connections.
     pub fn seal(&mut self, socket: usize, is_shared: bool, outbox: &mut Outbox) {
         // The longest datagram, and its number. The search for the MTU learns nothing from the others.
-        let (mut longest, mut number) = ((0, 0), self.packet_number);
-        let mut head = TrunkDatagram::head(self.header, 0);
-        let mut seal =
-            |datagram: &mut [u8], range, has_symbols: Option<bool>, scratch: &mut Vec<u8>| {
-                let (tagged, tag) = datagram.split_at_mut(datagram.len() - SHORT_TAG_LEN);
-                head[Header::LEN..]
-                    .copy_from_slice(&self.packet_number.to_be_bytes()[Header::LEN..]);
-                tagged[..head.len()].copy_from_slice(&head);
-                let covered =
-                    if self.is_client { tagged } else { covered_towards_client(tagged, scratch) };
-                tag.copy_from_slice(&self.outgoing.short_tag(self.packet_number, covered));
-                // A probe is never ECN-capable, so its loss has only one meaning.
-                let ecn_capable = has_symbols
-                    .is_some_and(|it| self.ecn.marks(self.heard, self.packet_number, it));
-                let is_confirmed = std::mem::take(&mut self.confirmation.0);
-                self.packet_number += 1;
-                Transmit {
-                    ecn_capable,
-                    is_confirmed,
-                    ..Transmit::new(socket, self.address, self.local_ip, range)
-                }
-            };
-        let mut packed = 0;
-        self.packer.pack(is_shared, outbox, |datagram, range, has_symbols, scratch| {
-            packed += datagram.len();
-            if datagram.len() > longest.0 {
-                longest = (datagram.len(), number);
+        let (mut longest, mut packed, first) = ((0, 0), 0, outbox.transmits.len());
+        let mut layouts = std::mem::take(&mut outbox.layouts);
+        let size = self.packer.lay_out(is_shared, &mut layouts);
+        for layout in layouts.drain(..) {
+            let place = self.packer.assemble(&layout, size, &mut outbox.bytes);
+            packed += place.len();
+            if place.len() > longest.0 {
+                longest = (place.len(), self.packet_number);
             }
-            number += 1;
-            seal(datagram, range, Some(has_symbols), scratch)
-        });
-        let Outbox { bytes, transmits, scratch, .. } = outbox;
+            let ecn_capable = self.ecn.marks(self.heard, self.packet_number, layout.has_data);
+            self.seal_datagram((socket, first), place, ecn_capable, outbox);
+        }
+        outbox.layouts = layouts;
+        self.packer.clear();
         let headers = wire_len(self.address, 0);
         self.discovery.handle_sent(self.heard, longest.1, headers + longest.0);
         let limits =
             self.limits.take().filter(|&it| !self.discovery.is_crowded(self.heard, packed, it));
-        let probe = limits.and_then(|it| self.discovery.poll_probe(self.heard, number, it));
+        let probe =
+            limits.and_then(|it| self.discovery.poll_probe(self.heard, self.packet_number, it));
         if let Some(size) = probe {
-            let range = bytes.len()..bytes.len() + size - headers;
-            bytes.extend([0; trunk::HEAD_LEN]);
-            self.packer.pad(bytes, range.end);
-            transmits.push(seal(&mut bytes[range.clone()], range, None, scratch));
+            let place = outbox.bytes.len()..outbox.bytes.len() + size - headers;
+            outbox.bytes.extend([0; trunk::HEAD_LEN]);
+            self.packer.pad(&mut outbox.bytes, place.end);
+            // A probe is never ECN-capable, so its loss has only one meaning.
+            self.seal_datagram((socket, first), place, false, outbox);
             self.own_bytes += size;
+        }
+    }
+
+    /// Writes the head and the tag of the datagram at `place`. The outbox's transmits are this link's from the `first` on.
+    #[inline(always)]
+    fn seal_datagram(
+        &mut self,
+        (socket, first): (usize, usize),
+        place: Range<usize>,
+        ecn_capable: bool,
+        Outbox { bytes, transmits, places, scratch, .. }: &mut Outbox,
+    ) {
+        let (tagged, tag) = bytes[place.clone()].split_at_mut(place.len() - SHORT_TAG_LEN);
+        tagged[..trunk::HEAD_LEN]
+            .copy_from_slice(&TrunkDatagram::head(self.header, self.packet_number));
+        let covered = if self.is_client { tagged } else { covered_towards_client(tagged, scratch) };
+        tag.copy_from_slice(&self.outgoing.short_tag(self.packet_number, covered));
+        self.packet_number += 1;
+        places.push(place);
+        match transmits[first..].last_mut() {
+            Some(last) if last.ecn_capable == ecn_capable => last.places.end += 1,
+            _ => transmits.push(Transmit {
+                ecn_capable,
+                is_confirmed: std::mem::take(&mut self.confirmation.0),
+                ..Transmit::new(socket, self.address, self.local_ip, places.len() - 1..places.len())
+            }),
         }
     }
 }
