@@ -71,7 +71,12 @@ impl Stream {
         inbox: &'a mut Inbox,
         empty_at: Option<Time>,
     ) -> SendStream<'a> {
-        let sink = Sink { connection, id: self.id, takes_from: Some(Time::default()) };
+        let sink = Sink {
+            connection,
+            id: self.id,
+            takes_from: Some(Time::default()),
+            frame: Default::default(),
+        };
         SendStream { key: self.key, empty_at, inbox, sink }
     }
 
