@@ -14,6 +14,19 @@ search has steps of 3%. Three seeds put the limit within 1% of one another, and 
 a step, so that a shift of the random numbers leaves the factor alone. One test fails if a factor falls below 0.95.
 Tests of idle and dead peers keep their absolute costs, since their claim is about a real core.
 
+**With other costs in the model,** on d1d6d5e9 and one seed. Of the 71 tests, leaving out the one of the capacity itself:
+
+| costs | pass | those that fail |
+| --- | --- | --- |
+| all 0.9 times | 71 | |
+| all 1.1 times | 70 | the runaway stream costs a neighbour 0.7%. The capacity's own test fails too, as it should |
+| all halved | 70 | the same, by 0.6% |
+| only a send halved | 68 | the same, by 1.1%. Two senders with a quarter of a core fall just short: 6.3% of the video for 6.7%, and 98.3% of the commands for 98.5% |
+
+No test lost its overload or gained one. What is left of a step, up to 1.5% of the load, is enough for the runaway stream
+(D15), so that test passes by luck. In the second and last rows a sender that is just full also falls from 87% on time to 79%
+and 78%. One run may do so, but eight would break the limit of 81% (D13). A change to one cost alone changes the mix, which no single factor undoes.
+
 **The bars at four times the load** were dropped by the test, but at a sender. The receiver keeps them on eight seeds. A relay
 does not: on 5 of 16 it misses 3 to 12% of the commands, where the only seed that anybody had looked at missed 0.14% (D13).
 
