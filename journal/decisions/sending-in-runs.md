@@ -11,7 +11,7 @@ the sender's program differs. Its time is divided by that of the relays and the 
 
 | change | |
 | --- | --- |
-| A run is chosen first, and then written | The hop, its MTU and the keys are looked up once. The next records' symbols are fetched, and dense repairs that end with the same symbol share one pass over the window |
+| A run is chosen first, and then written | The hop, its MTU and the keys are looked up once. The next records' symbols are fetched |
 | The account of sent packets is by runs | A packet has four bytes for 24. A report walks the runs in flight, and not twice through their packets |
 | A trunk's datagrams go to the socket together | One `Transmit` has them all, so its flow, its name and its route's refusals are looked up once |
 | A frame wakes its connection once | Its first message also begins to fetch the lanes and the paths |

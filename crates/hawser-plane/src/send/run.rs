@@ -1,12 +1,10 @@
 //! A *run*: the records of one stream that follow one another on one path at one instant.
 //!
 //! A run is chosen first, which takes only the symbols' numbers and lengths. Its bytes are then written in one loop, which
-//! knows what to fetch into the cache, and makes several dense repairs in one pass over the window.
-
-use std::ops::Range;
+//! knows what to fetch into the cache.
 
 use arrayvec::ArrayVec;
-use hawser_codec::{Encoder, MOST_SUMS, prefetch};
+use hawser_codec::{Encoder, prefetch};
 use hawser_schedule::congestion::Pacing;
 use hawser_schedule::interleaving::Symbols;
 use hawser_schedule::lane::Room;
@@ -184,20 +182,7 @@ impl Lanes {
             }
         };
         (0..FETCHED_AHEAD).for_each(fetch);
-        let mut index = 0;
-        while let Some(symbols) = all.get(index) {
-            let end = dense_range(symbols).map(|it| it.end);
-            let dense = all[index..].iter().map_while(dense_range).take(MOST_SUMS);
-            let dense = dense.take_while(|it| Some(it.end) == end);
-            if dense.clone().nth(1).is_some() {
-                let repairs: ArrayVec<_, MOST_SUMS> =
-                    dense.map(|it| (self.rng.u16(..), it.clone())).collect();
-                encoder.write_dense_repairs(&repairs, |write| {
-                    out.append(Kind::Repair, |out| packets.write(Kind::Repair, stream, out, write));
-                });
-                index += repairs.len();
-                continue;
-            }
+        for (index, symbols) in all.iter().enumerate() {
             fetch(index + FETCHED_AHEAD);
             let source = source_of(symbols);
             let kind = if source.is_some() { Kind::Source } else { Kind::Repair };
@@ -210,7 +195,6 @@ impl Lanes {
                 None => encoder.write_repair(self.rng.u16(..), symbols, out),
             };
             out.append(kind, |out| packets.write(kind, stream, out, content));
-            index += 1;
         }
     }
 }
@@ -222,11 +206,6 @@ pub(super) fn source_of(symbols: &Symbols) -> Option<u64> {
         [run] if run.end - run.start == 1 => Some(run.start),
         _ => None,
     }
-}
-
-#[inline]
-fn dense_range(symbols: &Symbols) -> Option<&Range<u64>> {
-    symbols.first().filter(|run| symbols.len() == 1 && run.end - run.start > 1)
 }
 
 #[inline]
