@@ -1,4 +1,15 @@
-//! The rules of who controls a crane. They are values: nothing here reads a clock, takes a lock or does I/O.
+//! The rules of control: which desk drives a crane, and which desks watch it. `docs/desks.md` is the guide.
+//!
+//! Each party is a value, with no lock, clock or I/O. So the model checker runs the same code as the services.
+//!
+//! | value | at | has |
+//! | --- | --- | --- |
+//! | [`Record`] | a crane | its driver and its watchers, each by its [`Grant`] |
+//! | [`Desk`] | a desk | one grant at most, which it tells all its hosts in a [`Claim`] |
+//! | [`Host`] | a host | nothing that must last. It makes grants, and joins a desk to a crane while both have the same one |
+//!
+//! All are only in memory, and only a command puts a grant into a crane or a desk. Either can drop it for good. So no disk,
+//! timer or partition gives control, and a host that was paused cannot bring back what has ended.
 //!
 //! No command undoes one that was given after it. An [`Arrival`] says when a command can have been given, a [`Date`]
 //! compares two commands for a desk, and an [`Order`] compares a console's takes and releases of one crane.
@@ -6,7 +17,18 @@
 #![forbid(unsafe_code)]
 
 mod date;
+mod desk;
+mod host;
+#[cfg(test)]
+mod model;
+mod note;
 mod order;
+mod record;
 
 pub use date::{Arrival, Date, Given, STARTS_WITHIN};
+pub use desk::{Desk, Route};
+pub use hawser_wire::format::record::Grant;
+pub use host::{Assign, COMMAND_WITHIN, CommandId, Effect, Host, Listing, Refusal};
+pub use note::{Assignment, Cause, Claim, Mode, NOTE_DEADLINE, Offer};
 pub use order::{KeptRelease, Order, OutOfOrder};
+pub use record::{NOBODY, Record, SessionStart};

@@ -171,8 +171,11 @@ mod tests {
         let (store, file) =
             (|| Store::in_state_directory(directory.path()), directory.path().join("log"));
         let keeper = Keeper::start(store()).unwrap();
-        let mut reporter =
-            Reporter::new(&log.logger, Switchboard::new(log.logger.clone()), Some(&keeper));
+        let mut reporter = Reporter::new(
+            &log.logger,
+            Switchboard::new(log.logger.clone()).unwrap(),
+            Some(&keeper),
+        );
         reporter.limits =
             [(); 3].map(|()| RateLimit::new(10, TimeDelta::from_secs(600)).into()).into();
         writer.start(std::fs::File::create(&file).unwrap().into()).unwrap();

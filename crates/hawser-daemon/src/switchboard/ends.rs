@@ -3,20 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::Date;
-use super::note::NOBODY;
+use super::NOBODY;
 use super::queue::Queue;
-use super::session::SessionName;
 use super::source::Source;
 
 #[derive(Default)]
 pub(super) struct Ends {
     /// The origin of the epochs that carry its messages on.
     pub number: u16,
-    /// When the last command was given that has changed this desk, or has given control of this crane.
-    pub commanded: Date,
-    /// The present one.
-    pub session: SessionName,
+    /// The board's id for its connection. A reload may begin a new one while the old one's streams are still closing.
+    pub connection: u64,
     pub sources: BTreeMap<String, Arc<Source>>,
     pub outputs: BTreeMap<String, Output>,
     /// A crane's outputs that are closing. It may deliver a former desk's messages of them until they have gone.

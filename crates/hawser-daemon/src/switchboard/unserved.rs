@@ -58,9 +58,13 @@ impl Board {
     /// By the crane's name: those that a desk has reported, and those whose desk this host does not hear.
     pub fn unserved(&self, now: Time) -> FxHashMap<String, Unserved> {
         let mut cranes = FxHashMap::default();
-        for desk in self.desks.values() {
+        let driven = FxHashMap::from_iter(self.rules.drivers().map(|(crane, desk)| (desk, crane)));
+        for (&number, desk) in &self.desks {
             let kind = if desk.may_control { Unserved::Desk } else { Unserved::Watcher };
-            let unheard = desk.assignment().filter(|_| !desk.is_connected()).map(|it| &it.crane);
+            let own =
+                self.rules.assignment(number).map(|it| it.crane).or(driven.get(&number).copied());
+            let unheard =
+                own.filter(|_| !self.rules.hears_desk(number)).map(|it| &self.cranes[&it].name);
             for crane in unheard.into_iter().chain(desk.report.crane(now)) {
                 let worst = cranes.entry(crane.clone()).or_insert(kind);
                 *worst = kind.max(*worst);

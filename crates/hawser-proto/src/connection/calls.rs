@@ -74,9 +74,11 @@ impl Connection {
         !self.activity.is_answering() && (is_busy || self.search.is_on() || self.is_opening())
     }
 
-    /// Whether a stream of its session has no epoch at one of the ends yet.
+    /// Whether a stream of its session has no epoch at one of the ends yet, or a question has no answer.
     pub(super) fn is_opening(&self) -> bool {
-        self.senders.is_opening() || self.receivers.is_opening()
+        self.senders.is_opening()
+            || self.receivers.is_opening()
+            || (self.desks.is_asking() && self.session.is_some())
     }
 
     /// The longest time between its ticks while it is idle, if its calls limit that.

@@ -115,7 +115,7 @@ impl Connection {
         self.receivers.has_origin(stream)
     }
 
-    fn tell_soon(&mut self, now: Time) {
+    pub(super) fn tell_soon(&mut self, now: Time) {
         // Somebody waits for it, so it must not be paced.
         self.session.iter_mut().for_each(|it| it.used_at = it.used_at.max(now));
         self.keep_busy(now, BUSY_AFTER_CHANGE);

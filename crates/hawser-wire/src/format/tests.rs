@@ -4,6 +4,7 @@ use super::control::{Control, Echo, HandoverFrames, HighWaterMark, NameHash, Str
 use super::handshake::{Initiation, Intent, Offer, Release, ReleaseId, Term};
 use super::hop::{HopReport, RelayStatus};
 use super::packet::{DataPacket, RecodedPacket, StreamNumber};
+use super::record::{Answer, Question, Request, Verb};
 use super::report::{Arrival, MAX_ARRIVALS, PathReport, Report};
 use super::trunk::TrunkDatagram;
 use super::*;
@@ -83,6 +84,21 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
             origin: Some(17),
         },
         StreamFrame::Finishing { number },
+        StreamFrame::Question(Box::new(Question {
+            number: 300,
+            keeps_driver: true,
+            requests: [Verb::Control, Verb::End]
+                .map(|verb| Request { verb, desk: 12, grant: u64::MAX, age: TICK })
+                .into_iter()
+                .collect(),
+        })),
+        StreamFrame::Answer(Answer {
+            number: 300,
+            run: 9,
+            listed: 1,
+            driver: Some((12, 7)),
+            age: Some(TICK),
+        }),
         StreamFrame::Onward { number, time: TICK },
         StreamFrame::Unseen { number },
         StreamFrame::Ended { epoch: 7, next: Seq(300) },

@@ -77,7 +77,6 @@ pub use settings::{
 pub use settings::{destination, source_for};
 pub use source::{Answers, EndpointSource};
 #[cfg(feature = "internals")]
-pub use switched::NOTE_DEADLINE;
 pub use switched::Switched;
 pub use tunnel::{Allowed, ClassEntry, TunnelEntry, TunnelPeer, TunnelSettings};
 pub use validate::validate_relay;

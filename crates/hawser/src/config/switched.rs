@@ -3,15 +3,13 @@
 use std::collections::{HashMap, HashSet};
 use std::num::NonZeroUsize;
 
-use hawser_proto::{Delivery, Policy, Priority, Redundancy, TimeDelta};
+use hawser_proto::{Delivery, NOTE_DEADLINE, Policy, Priority, Redundancy};
 use serde::{Deserialize, Serialize};
 
 use super::error::{ConfigError, Table};
 use super::settings::{Direction, PeerSettings, StreamSettings};
 
-/// No note between a host and a desk arrives later than this.
-pub const NOTE_DEADLINE: TimeDelta = TimeDelta::from_millis(500);
-/// The streams of those notes, from the host and from the desk.
+/// The streams of the notes between a host and a desk, from the host and from the desk.
 const NOTES: [&str; 2] = ["switchboard.offers", "switchboard.answers"];
 
 /// What a peer is to the switchboard.

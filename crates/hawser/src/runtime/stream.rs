@@ -205,6 +205,9 @@ impl<'a> Dispatcher<'a> {
                 self.adapters.all[stream.adapter].note_session_end(stream.key);
             }
         }
+        if let Some(answer) = connection.poll_answer() {
+            self.adapters.all.iter_mut().for_each(|it| it.handle_answer(self.peer, answer));
+        }
         while let Some((scope, event)) = match &mut poll {
             Some((now, texts)) => connection.poll_event(*now, texts),
             None => connection.poll_queued_event(),

@@ -98,14 +98,17 @@ class Rights:
                 continue
             last_send = math.inf if grant["error"] in (None, "no_answer") else grant["t"]
             last = math.inf
-            for it in self.about[desk] + self.about[grant["host"]] + (self.about[crane] if controls else []):
+            for it in self.about[desk] + (self.about[crane] if controls else []):
                 if it["kind"] == "exit":
                     last_send = min(last_send, it["t"] if it["t"] > grant["t"] else math.inf)
                 elif it["error"] or it["began"] < grant["t"]:
                     pass
+                elif all(it[key] == grant[key] for key in ("desk", "crane", "mode")):
+                    # A repeat ends no epoch, so what was written before it may arrive after it.
+                    last_send = min(last_send, it["t"])
                 elif it["crane"] and (not controls or (it["crane"], it["mode"]) == (crane, "control")):
                     last = min(last, it["t"])
-                elif it["desk"] == desk and (it["crane"] or it["host"] == grant["host"]):
+                elif it["desk"] == desk and (it["crane"] or it.get("heard") or it["host"] == grant["host"]):
                     last_send = min(last_send, it["t"])
             yield grant["began"], last_send, last
 

@@ -91,6 +91,12 @@ class Crane:
         elif not any(it["node"] == other and since <= it["t"] and it["began"] <= new["t"] for it in self.faults):
             yield TAKEOVER, new["t"], f"{new} follows {old}"
 
+    def may_move(self, since: float, until: float) -> bool:
+        """Whether it may have changed hosts with no take."""
+        spans = [(it["began"], it["undone"]) for it in self.drains]
+        spans += [(it["began"], it["t"]) for it in self.faults if self.has_takeover and it["node"] in HOSTS]
+        return any(began <= until and since - ON_ITS_WAY <= ended for began, ended in spans)
+
     def may_wait(self, drain: Note) -> bool:
         """Whether nobody is known to have had it between its last boot and this drain."""
         booted = max((it["t"] for it in self.boots if it["t"] < drain["t"]), default=math.inf)
@@ -108,8 +114,14 @@ class Crane:
             if has_lost_it(sender, sent_by):
                 yield "one-spell", message["t"], f"{message} outlasts {self.last_against(sender, message['t'])}"
             return
+
+        def has_ended(grant: Note) -> bool:
+            """A drive outlasts a drain or a takeover, and a take where the crane is by then changes nothing."""
+            since = [it for it in self.against[grant["host"]] if grant["t"] < it["began"] and it["t"] < message["t"]]
+            return any(not it["holders"] or not self.may_move(grant["began"], it["t"]) for it in since)
+
         grants = (it for it in self.grants[::-1] if it["desk"] == sender and it["began"] <= sent_by)
-        if all(has_lost_it(it["host"], it["t"]) for it in grants if it["error"] in {*MAY_HAVE_ACTED, "overtaken"}):
+        if all(has_ended(it) for it in grants if it["error"] in {*MAY_HAVE_ACTED, "overtaken"}):
             yield "assignment-ends", message["t"], str(message)
 
 
@@ -127,7 +139,7 @@ def self_test(seed: int) -> Outcome:
     take, release, by_b = note("take", 10), note("release", 20), note("take", 20, "b")
     grant = note("change", 12, desk="desk", mode="control")
     of_a, of_b, of_desk, stalled = read("a", 40), read("b", 40), read("desk", 40), read("desk", 15, 40)
-    moves = "only-a-command-moves"
+    moves, drain = "only-a-command-moves", note("drain", 20)
     # The rule, the true story and the false one. Each follows `take`.
     stories = [
         (moves, [by_b, *of_b], [by_b, *of_a]),
@@ -143,6 +155,7 @@ def self_test(seed: int) -> Outcome:
         ("one-spell", read("a", 15, 40), [by_b, note("take", 30), *read("a", 15, 40)]),
         ("assignment-ends", [grant, *stalled], [grant, release, *stalled]),
         ("assignment-ends", [grant, *of_desk], [grant, by_b, note("take", 30), *of_desk]),
+        ("assignment-ends", [grant, drain, *of_desk], [grant, drain, note("release", 30, "b"), *of_desk]),
         ("only-the-controller", [grant, *stalled], [grant, dict(grant, desk="next", began=20, t=21), *stalled]),
         (TAKEOVER, [note("fault", 20, node="a"), *of_b], [note("fault", 20, node="cranes"), *of_b]),
         ("right-bytes", of_a, [dict(of_a[1], writer=None)]),

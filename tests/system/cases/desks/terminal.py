@@ -178,6 +178,7 @@ class Terminal:
     def change(self, host: str, desk: str, crane: str | None, mode: str | None, if_free: bool = False) -> bool:
         """Assigns a desk, or with no crane releases it. Returns whether that was confirmed."""
         began, body = now(), dict(crane=crane, mode=mode, if_free=if_free) if crane else None
-        error = self.ask(host, "PUT" if crane else "DELETE", f"/v1/desks/{desk}", body).get("error")
-        self.rig.note("change", began=began, host=host, desk=desk, crane=crane, mode=mode, error=error)
+        answer = self.ask(host, "PUT" if crane else "DELETE", f"/v1/desks/{desk}", body)
+        error, is_heard = answer.get("error"), answer.get("connected")
+        self.rig.note("change", began=began, host=host, desk=desk, crane=crane, mode=mode, error=error, heard=is_heard)
         return error is None

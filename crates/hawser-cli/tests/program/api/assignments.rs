@@ -102,7 +102,10 @@ fn a_host_confirms_no_watch_of_a_crane_that_it_has_lost() {
     let Some(terminal) = Terminal::start() else { return };
     terminal.assign(1, "control");
     terminal.crane.signal(Signal::KILL);
-    assert_eq!(terminal.port.outcome("tos", HOST, "DELETE /v1/desks/desk-0001", "{}"), "ok");
+    assert_eq!(
+        terminal.port.outcome("tos", HOST, "DELETE /v1/desks/desk-0001", "{}"),
+        "unconfirmed"
+    );
     eventually("it refuses", || terminal.put("tos", 3, "watch", false) == "not_in_control");
 }
 
@@ -140,10 +143,11 @@ fn a_controller_that_becomes_a_watcher_gets_a_keyframe_from_a_slow_crane() {
         camera.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
         while camera.recv(&mut []).is_ok() {}
         terminal.crane.signal(Signal::STOP);
-        let outcome = terminal.put("tos", 1, "watch", false);
-        thread::sleep(Duration::from_millis(1_200));
-        terminal.crane.signal(Signal::CONT);
-        outcome == "ok"
+        let wake = format!("sleep 1.2; kill -CONT {}", terminal.crane.pid());
+        thread::scope(|scope| {
+            scope.spawn(|| crate::namespace::run(&wake));
+            terminal.put("tos", 1, "watch", false) == "ok"
+        })
     });
     camera.set_read_timeout(Some(TIMEOUT)).unwrap();
     camera.recv(&mut []).unwrap();

@@ -6,6 +6,7 @@ mod control;
 mod delays;
 mod desks;
 mod endings;
+mod following;
 mod forwarding;
 mod listen;
 mod openapi;

@@ -104,22 +104,34 @@ impl Args {
         print(&state.with_context(|| errors.join("\n"))??)
     }
 
-    /// Any host may have the desk, so all are commanded.
+    /// Any host that hears the desk can release it. If none does, only the host of its crane can, so all are commanded.
     fn release(&self, desk: &str) -> anyhow::Result<()> {
-        let (mut errors, mut outcomes) = (Vec::new(), Vec::new());
-        for Host { target, cranes, .. } in self.hosts(&mut errors)? {
-            let outcome = target.unassign(desk, &cranes, self.operator.as_deref());
-            outcomes.push(outcome.map_err(|error| format!("{target}: {error}")));
+        let (mut errors, mut unheard, mut released) = (Vec::new(), Vec::new(), None);
+        let hosts = self.hosts(&mut errors)?;
+        let outcomes = thread::scope(|scope| {
+            let commands = Vec::from_iter(hosts.map(|host| {
+                scope.spawn(move || {
+                    (host.target.unassign(desk, &host.cranes, self.operator.as_deref()), host)
+                })
+            }));
+            Vec::from_iter(
+                commands.into_iter().map(|it| it.join().expect("a panic has been printed already")),
+            )
+        });
+        for (outcome, Host { target, desks, .. }) in outcomes {
+            match outcome {
+                Ok(state) => released = Some(state),
+                Err(error)
+                    if error.kind() == io::ErrorKind::NotConnected && desks[0].crane.is_none() =>
+                {
+                    unheard.push(format!("{target}: {error}"));
+                }
+                Err(error) => errors.push(format!("{target}: {error}")),
+            }
         }
-        errors.extend(outcomes.iter().filter_map(|it| it.clone().err()));
+        errors.extend(unheard.into_iter().filter(|_| released.is_none()));
         ensure!(errors.is_empty(), errors.join("\n"));
-        print(
-            outcomes
-                .iter()
-                .flatten()
-                .next()
-                .with_context(|| format!("no host has desk `{desk}`"))?,
-        )
+        print(&released.with_context(|| format!("no host has desk `{desk}`"))?)
     }
 
     fn list(&self) -> anyhow::Result<()> {

@@ -92,6 +92,7 @@ pub fn take(Take { mut cranes, waiting, taken, if_free }: Take) -> anyhow::Resul
     let condition = match (waiting, if_free) {
         (true, _) => TakeIf::Waiting,
         (_, true) => TakeIf::Free,
+        _ if taken => TakeIf::WithDriver,
         _ => TakeIf::Always,
     };
     let is_for_own = taken && !cranes.all && cranes.names.is_empty();

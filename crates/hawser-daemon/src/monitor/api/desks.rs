@@ -12,7 +12,7 @@ use super::cranes::Named;
 use super::{Api, Caller, Code, Problem, Shared, aside, json, parse};
 use crate::log::Action;
 use crate::monitor::sampler::Subject;
-use crate::switchboard::{Assignment, Cause, DeskState, Mode, Refusal, Switchboard};
+use crate::switchboard::{Cause, DeskState, Mode, Refusal, Switchboard, Wish};
 
 #[derive(Serialize, Deserialize)]
 pub struct Desks {
@@ -80,7 +80,7 @@ pub(super) async fn assign(
         let hears_crane = matches!(&api.subject, Subject::Endpoint(it) if it.hears(&crane));
         board.assign(
             &desk.name,
-            Assignment { crane, mode, operator },
+            Wish { crane, mode, operator },
             [if_free, hears_crane],
             times,
             may_displace,
@@ -101,7 +101,10 @@ pub(super) async fn release(
     let by = by.acting_for(operator)?;
     command(api.clone(), by, name, (Action::Unassign, None), move |board, desk| {
         (desk.crane, desk.waiting, desk.mode, desk.operator) = Default::default();
-        board.release(&desk.name, date.ok_or(Refusal::TooOld)?)
+        board.release(&desk.name, date.ok_or(Refusal::TooOld)?)?;
+        (desk.connected, desk.unconfirmed) =
+            (board.desk(&desk.name).is_ok_and(|it| it.connected), false);
+        Ok(())
     })
     .await
 }

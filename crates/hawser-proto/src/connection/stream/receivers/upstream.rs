@@ -1,5 +1,6 @@
 //! What an epoch's sender says of the connection that it forwards from, on this end's clock.
 
+use hawser_control::Record;
 use hawser_wire::format::packet::StreamNumber;
 use hawser_wire::{StreamId, Time, TimeDelta, Upstream};
 
@@ -83,6 +84,16 @@ impl Receivers {
         self.position(stream)
             .into_iter()
             .for_each(|it| self.receivers[it].account.onward = Some(time));
+    }
+
+    /// Ends each epoch whose desk the crane no longer obeys.
+    pub fn end_forbidden_epochs(&mut self, record: &Record, events: &mut EventQueue) {
+        for index in 0..self.receivers.len() {
+            let Receiver { has_origin, account, .. } = &self.receivers[index];
+            if *has_origin && !record.allows(account.epoch().origin()) {
+                self.end_epochs(index, events);
+            }
+        }
     }
 
     pub fn has_origin(&self, stream: StreamId) -> bool {

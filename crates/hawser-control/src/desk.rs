@@ -1,0 +1,220 @@
+//! A desk's side: it holds one grant at most, and takes its crane's streams from whichever host has last offered them.
+
+use std::collections::BTreeMap;
+
+use hawser_wire::Time;
+
+use crate::note::{Age, Holding, Service, Verb};
+use crate::{Assignment, Cause, Claim, Date, Mode, Offer};
+
+/// `H` names a host.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Desk<H> {
+    holding: Holding,
+    route: Option<Route<H>>,
+    /// Whether the host of that route has the crane.
+    has_crane: bool,
+    /// Why the assignment or the route has last changed.
+    cause: Cause,
+    /// What its hosts are told, with the number of that.
+    told: (Holding, Option<H>, u64),
+    /// The last command that it has obeyed, and the host that has brought it.
+    last: (Date, Option<H>),
+    hosts: BTreeMap<H, Link>,
+}
+
+/// The way to a desk's crane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Route<H> {
+    /// The host that passes its streams on.
+    pub host: H,
+    /// With each new value, the desk leaves all its epochs.
+    pub began: u64,
+    /// The crane's number.
+    pub crane: u16,
+    /// Whether the desk sends its commands.
+    pub sends: bool,
+}
+
+/// What it knows of one host's session.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Link {
+    ticket: u64,
+    /// The last claim that the host has had.
+    seen: u64,
+    refused: u64,
+    is_down: bool,
+}
+
+impl<H> Default for Desk<H> {
+    fn default() -> Self {
+        let (holding, route, has_crane, cause, last, hosts) = Default::default();
+        Self { holding, route, has_crane, cause, told: (Holding::default(), None, 1), last, hosts }
+    }
+}
+
+impl<H: Copy + Ord> Desk<H> {
+    /// Its crane, whether a host gives it that just now or not.
+    pub fn assignment(&self) -> Option<&Assignment> {
+        self.holding.assignment.as_ref()
+    }
+
+    /// There is none while it waits for a host that has its crane.
+    pub fn route(&self) -> Option<Route<H>> {
+        self.route
+    }
+
+    /// Whether it hears a host that gives it its crane.
+    pub fn is_served(&self) -> bool {
+        self.holding.is_served
+    }
+
+    /// Why its assignment or its route has last changed.
+    pub fn cause(&self) -> Cause {
+        self.cause
+    }
+
+    /// Takes in an offer that was not written before `sent_at`, and is newer than the host's last. Returns whether to reply.
+    pub fn handle_offer(&mut self, host: H, offer: &Offer, sent_at: Time) -> bool {
+        let link = self.hosts.entry(host).or_default();
+        let known = std::mem::replace(&mut link.ticket, offer.ticket);
+        link.seen = offer.seen;
+        let terms = &offer.terms;
+        if let Some((verb, ticket)) = terms.command.filter(|it| known < it.1)
+            && !self.obey(host, verb, offer.age.date(sent_at), terms.service.as_ref())
+        {
+            self.hosts.entry(host).or_default().refused = ticket;
+        }
+        for ended in &terms.ended {
+            if self.assignment().is_some_and(|it| it.grant == ended.grant) {
+                self.give_up(ended.cause);
+            }
+            self.holding.leaving.take_if(|it| it.grant == ended.grant && ended.at_crane);
+        }
+        let own = self.assignment().map(|it| it.grant);
+        match terms.service.as_ref().filter(|it| Some(it.assignment.grant) == own) {
+            Some(service) => self.take_service(host, service, known < service.began),
+            None => self.lose_route(host),
+        }
+        self.publish();
+        offer.wants_reply
+    }
+
+    /// Returns false if a later command has overtaken this one.
+    fn obey(&mut self, host: H, verb: Verb, date: Date, service: Option<&Service>) -> bool {
+        let (last, by) = self.last;
+        // A host orders its own commands, and knows more of their dates.
+        if by != Some(host) && !date.follows(last) {
+            return verb == Verb::Release && self.assignment().is_none();
+        }
+        self.last.0.advance(date);
+        if self.last.0 == date {
+            self.last.1 = Some(host);
+        }
+        match (verb, service.map(|it| &it.assignment), &mut self.holding.assignment) {
+            (Verb::Assign, Some(new), _) => {
+                self.holding = Holding { assignment: Some(new.clone()), ..Holding::default() };
+                self.route = None;
+            }
+            (Verb::Repeat, Some(new), Some(own)) if new.grant == own.grant => {
+                own.operator.clone_from(&new.operator);
+            }
+            (Verb::Release, ..) => self.give_up(Cause::Released),
+            _ => {}
+        }
+        true
+    }
+
+    fn take_service(&mut self, host: H, service: &Service, is_new: bool) {
+        let Some(own) = &mut self.holding.assignment else { return };
+        if service.assignment.mode == Mode::Watch && own.mode == Mode::Control {
+            (own.mode, self.cause) = (Mode::Watch, service.cause);
+        }
+        if is_new {
+            self.route = Some(Route { host, began: service.began, crane: own.crane, sends: false });
+        }
+        if let Some(route) = self.route.as_mut().filter(|it| it.host == host) {
+            route.sends = service.takes_commands && own.mode == Mode::Control;
+            (own.run, self.has_crane) = (service.assignment.run, service.has_crane);
+            self.holding.is_confirmed |= service.is_confirmed;
+            self.cause = service.cause;
+        }
+    }
+
+    fn lose_route(&mut self, host: H) {
+        if self.route.take_if(|it| it.host == host).is_some() {
+            self.cause = Cause::HostGone;
+            self.give_up_unconfirmed();
+        }
+    }
+
+    /// Its command may have been reported as failed, so it must not act at another host.
+    fn give_up_unconfirmed(&mut self) {
+        if !self.holding.is_confirmed {
+            self.give_up(Cause::HostGone);
+        }
+    }
+
+    /// Leaves its crane for good.
+    pub fn release(&mut self, cause: Cause) {
+        self.give_up(cause);
+        self.publish();
+    }
+
+    fn give_up(&mut self, cause: Cause) {
+        let Some(own) = self.holding.assignment.take() else { return };
+        let leaving = Some(own).filter(|it| it.mode == Mode::Control);
+        let was_released = cause == Cause::Released;
+        self.holding = Holding { leaving, was_released, ..Holding::default() };
+        (self.route, self.cause) = (None, cause);
+    }
+
+    /// Call it at each report of a host's link, which begins each session too.
+    pub fn set_link_down(&mut self, host: H, is_down: bool) {
+        self.hosts.entry(host).or_default().is_down = is_down;
+        if is_down && self.route.is_some_and(|it| it.host == host) {
+            self.give_up_unconfirmed();
+        }
+        self.publish();
+    }
+
+    /// A ticket is good only in the session that has brought it. The desk keeps its crane.
+    pub fn end_session(&mut self, host: H) {
+        self.lose_route(host);
+        self.hosts.remove(&host);
+        self.last.1.take_if(|it| *it == host);
+        self.publish();
+    }
+
+    fn publish(&mut self) {
+        let host = self.route.map(|it| it.host);
+        self.holding.is_served = self.has_crane && host.is_some_and(|it| !self.hosts[&it].is_down);
+        if (&self.told.0, self.told.1) != (&self.holding, host) {
+            self.told = (self.holding.clone(), host, self.told.2 + 1);
+        }
+    }
+
+    /// The hosts that it hears, and that do not have its latest claim. With `all`, also those that have.
+    pub fn hosts_to_tell(&self, all: bool) -> impl Iterator<Item = H> {
+        self.hosts
+            .iter()
+            .filter(move |(_, it)| !it.is_down && (all || it.seen != self.told.2))
+            .map(|it| *it.0)
+    }
+
+    /// What to tell a host now. The desk `has_epochs` if each of its send streams at that host has one for the route.
+    pub fn claim(&self, now: Time, host: H, has_epochs: bool) -> Claim {
+        let Link { ticket, seen, refused, .. } = self.hosts.get(&host).copied().unwrap_or_default();
+        let route = self.route.filter(|it| it.host == host);
+        Claim {
+            number: self.told.2,
+            seen: ticket,
+            wants_reply: seen != self.told.2,
+            holding: self.holding.clone(),
+            is_here: route.is_some(),
+            is_ready: route.is_some_and(|it| has_epochs || !it.sends),
+            refused,
+            age: Age::of(now, self.last.0),
+        }
+    }
+}

@@ -1,0 +1,300 @@
+//! The questions to a crane, and what follows from its answers.
+//!
+//! A host may still believe in a session that its crane has long left. So it concludes nothing about a grant from an
+//! answer that it has already: it asks, and only a crane that is still its own answers.
+
+use hawser_wire::format::record::{Answer, Grant, MAX_REQUESTS, Question, Request, Verb};
+use hawser_wire::{Time, TimeDelta};
+
+use super::service::{Service, Step};
+use super::{Effect, Host};
+use crate::{Assignment, Cause, Date, Mode};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Crane {
+    pub name: String,
+    /// That of its record, once it has answered in the present session.
+    pub run: Option<u64>,
+    /// Its driver, once it has carried out all requests.
+    pub driver: Option<Driver>,
+    /// When the last command was given that has given control of it.
+    pub commanded: Date,
+    /// It has yet to accept its newest epochs, so it may still deliver an earlier desk's commands.
+    pub is_renewing: bool,
+    queued: Vec<Queued>,
+    /// The requests of the question that waits for its answer.
+    asked: Option<Vec<Queued>>,
+    /// That of the last question.
+    number: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Driver {
+    pub desk: u16,
+    pub grant: Grant,
+    /// Only a claim that has seen this ticket can show that the desk does not have the grant.
+    pub ticket: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Queued {
+    pub verb: Verb,
+    pub desk: u16,
+    pub grant: Grant,
+    /// The grant was the driver's when this was queued.
+    pub is_of_driver: bool,
+}
+
+impl Crane {
+    pub fn requests(&self) -> impl Iterator<Item = &Queued> {
+        self.asked.iter().flatten().chain(&self.queued)
+    }
+
+    pub fn is_driven_by(&self, grant: Grant) -> bool {
+        self.driver.is_some_and(|it| it.grant == grant)
+    }
+
+    /// The crane's word on the end of a drive must also mean that it delivers nothing more of that.
+    fn may_ask(&self, request: &Queued) -> bool {
+        !(self.is_renewing && matches!(request.verb, Verb::Demote | Verb::End))
+    }
+
+    fn has_question(&self) -> bool {
+        self.asked.is_none()
+            && (self.run.is_none() || self.queued.iter().any(|it| self.may_ask(it)))
+    }
+}
+
+impl Host {
+    /// Adds a crane, unless it has that already.
+    pub fn add_crane(&mut self, number: u16, name: &str) {
+        name.clone_into(&mut self.cranes.entry(number).or_default().name);
+        self.offer_question(number);
+    }
+
+    /// The crane has left the host's file.
+    pub fn remove_crane(&mut self, number: u16) {
+        for desk in self.desks_of(number) {
+            if let Some(Service { assignment, .. }) = self.leave(desk, Cause::CraneGone)
+                && !self.is_stopping
+            {
+                // Nobody may be left to ask the crane.
+                self.desk(desk).note_end(assignment.grant, Cause::CraneGone, true);
+            }
+            self.publish(desk);
+        }
+        self.cranes.remove(&number);
+    }
+
+    /// Call it before anything of the crane's next session.
+    pub fn end_crane_session(&mut self, number: u16) {
+        if self.cranes.contains_key(&number) {
+            self.desks_of(number).into_iter().for_each(|desk| self.suspend(desk));
+            let crane = self.crane(number);
+            (crane.run, crane.driver, crane.asked, crane.queued) = Default::default();
+            self.offer_question(number);
+        }
+    }
+
+    /// The crane obeys no host, or this host has been commanded to release it. Its record has no driver after that.
+    pub fn note_crane_released(&mut self, number: u16) {
+        self.desks_of(number).into_iter().for_each(|desk| self.end_control(desk, Cause::CraneGone));
+    }
+
+    /// Whether the host waits for the crane to accept the epochs of a [`Renew`](Effect::Renew).
+    pub fn awaits_crane_epochs(&self, number: u16) -> bool {
+        self.cranes.get(&number).is_some_and(|it| it.is_renewing)
+    }
+
+    /// It has accepted them, or refuses their streams.
+    pub fn note_crane_has_epochs(&mut self, now: Time, number: u16) {
+        self.crane(number).is_renewing = false;
+        self.offer_question(number);
+        self.desks_of(number).into_iter().for_each(|desk| self.follow(now, desk));
+    }
+
+    /// The next question, once. Repeat it until its answer comes, or the session ends.
+    pub fn question(&mut self, now: Time, number: u16) -> Option<Question> {
+        let crane = self.cranes.get_mut(&number).filter(|it| it.has_question())?;
+        let mut asked = Vec::new();
+        for request in std::mem::take(&mut crane.queued) {
+            let fits = asked.len() < MAX_REQUESTS && crane.may_ask(&request);
+            if fits { &mut asked } else { &mut crane.queued }.push(request);
+        }
+        let requests = asked.iter().map(|&Queued { verb, desk, grant, .. }| {
+            let is_dated = matches!(verb, Verb::Control | Verb::Repeat);
+            let age = if is_dated { now - crane.commanded.given.latest } else { TimeDelta::ZERO };
+            Request { verb, desk, grant, age }
+        });
+        let requests = requests.collect();
+        (crane.number, crane.asked) = (crane.number + 1, Some(asked));
+        Some(Question { number: crane.number, keeps_driver: false, requests })
+    }
+
+    /// Takes in an answer of the present session. It may be repeated, and then shows if the crane has lost its driver.
+    pub fn handle_answer(&mut self, now: Time, number: u16, answer: Answer) {
+        let Some(crane) = self.cranes.get_mut(&number).filter(|it| it.number == answer.number)
+        else {
+            return;
+        };
+        let asked = crane.asked.take().unwrap_or_default();
+        if crane.run.replace(answer.run).is_none() {
+            return self.read_record(now, number, answer);
+        }
+        let is_granting =
+            |grant| crane.queued.iter().any(|it| (it.verb, it.grant) == (Verb::Control, grant));
+        if let Some(Driver { desk, grant, .. }) = crane.driver
+            && answer.driver != Some((desk, grant))
+            && !is_granting(grant)
+        {
+            crane.driver = None;
+            if self.service(desk).is_some_and(|it| it.assignment.grant == grant) {
+                self.end_control(desk, Cause::CraneGone);
+            }
+        }
+        for (place, request) in asked.into_iter().enumerate() {
+            if self.desks.contains_key(&request.desk) {
+                self.handle_result(number, request, answer.listed >> place & 1 == 1);
+                self.follow(now, request.desk);
+            }
+        }
+        self.offer_question(number);
+    }
+
+    /// Takes in the first answer of a session.
+    fn read_record(&mut self, now: Time, number: u16, answer: Answer) {
+        answer.age.into_iter().for_each(|age| {
+            self.crane(number).commanded.advance(crate::Given::from(now - age).into())
+        });
+        if let Some((desk, grant)) = answer.driver {
+            let ticket = if self.desks.contains_key(&desk) { self.probe(desk) } else { 0 };
+            self.crane(number).driver = Some(Driver { desk, grant, ticket });
+            self.check_driver(number);
+            // This answer is as new as one to a check could be, and the driver should not wait for that.
+            self.serve(number, desk, grant);
+        }
+        let is_its = |(_, it): &(&u16, &super::Desk)| it.cranes().any(|it| it == number);
+        let desks = Vec::from_iter(self.desks.iter().filter(is_its).map(|it| *it.0));
+        desks.into_iter().for_each(|desk| self.follow(now, desk));
+        self.offer_question(number);
+    }
+
+    /// A desk drives only while this host's file allows that.
+    pub(super) fn check_driver(&mut self, number: u16) {
+        let Some(Driver { desk, grant, .. }) = self.crane(number).driver else { return };
+        if self.desks.get(&desk).map_or(!self.is_loading, |it| !it.may_control) && !self.is_stopping
+        {
+            if self.service(desk).is_some_and(|it| it.assignment.grant == grant) {
+                self.end_control(desk, Cause::Reloaded);
+            }
+            self.request(number, Verb::Demote, desk, grant);
+        }
+    }
+
+    fn handle_result(&mut self, number: u16, request: Queued, is_listed: bool) {
+        let Queued { verb, desk, grant, .. } = request;
+        match (verb, is_listed) {
+            (Verb::Watch | Verb::Control, true) => self.note_listed(desk, grant),
+            (Verb::Repeat, true) if !self.crane(number).queued.contains(&request) => {
+                self.desk(desk).note_repeated();
+            }
+            (Verb::Check, true) => self.serve(number, desk, grant),
+            (Verb::Check | Verb::Repeat, false) => self.handle_absence(number, desk, grant),
+            (Verb::End, _) => {
+                self.desk(desk).note_end(grant, Cause::Released, true);
+            }
+            _ => {}
+        }
+    }
+
+    /// A crane that restarts forgets its watchers, so a host that has seen one in its record enters it again. No host takes
+    /// a desk's word for that.
+    fn handle_absence(&mut self, number: u16, desk: u16, grant: Grant) {
+        let Some(Assignment { run: claimed, .. }) = self.candidate(number, desk, grant) else {
+            return;
+        };
+        let run = self.crane(number).run;
+        if self.desk(desk).listed.is_some_and(|it| it.0 == grant && Some(it.1) != run) {
+            self.request(number, Verb::Watch, desk, grant);
+        } else {
+            let cause = if Some(claimed) == run { Cause::Released } else { Cause::CraneGone };
+            self.leave(desk, cause);
+            self.desk(desk).note_end(grant, cause, true);
+        }
+    }
+
+    /// The crane has entered a grant.
+    fn note_listed(&mut self, desk: u16, grant: Grant) {
+        let crane = match self.service(desk) {
+            Some(it)
+                if it.step == Step::Crane && !it.is_confirmed && it.assignment.grant == grant =>
+            {
+                return self.mark_listed(desk);
+            }
+            Some(it) => Some(it.assignment.crane),
+            None => self.desk(desk).claimed().map(|it| it.crane),
+        };
+        crane.into_iter().for_each(|crane| self.serve(crane, desk, grant));
+    }
+
+    /// Queues a request, unless the same is under way or the crane has no session that could take it.
+    pub(super) fn request(&mut self, number: u16, verb: Verb, desk: u16, grant: Grant) {
+        let Some(crane) = self.cranes.get_mut(&number).filter(|it| it.run.is_some()) else {
+            return;
+        };
+        let is_of_driver = crane.is_driven_by(grant);
+        let is_same = |it: &Queued| (it.verb, it.desk, it.grant) == (verb, desk, grant);
+        // An answer that is on its way is older than a repeated command.
+        if !if verb == Verb::Repeat {
+            crane.queued.iter().any(is_same)
+        } else {
+            crane.requests().any(is_same)
+        } {
+            crane.queued.push(Queued { verb, desk, grant, is_of_driver });
+        }
+        crane.driver.take_if(|it| match verb {
+            Verb::Watch => it.desk == desk,
+            Verb::Demote | Verb::End => is_of_driver,
+            Verb::Control | Verb::Repeat | Verb::Check => false,
+        });
+        self.offer_question(number);
+    }
+
+    fn offer_question(&mut self, number: u16) {
+        let effect = Effect::Ask { crane: number };
+        if self.crane(number).has_question() && !self.effects.contains(&effect) {
+            self.effects.push_back(effect);
+        }
+    }
+
+    /// Whether the host has read this crane's record. Two cranes of different hosts may have the same number.
+    pub(super) fn has_crane_of(&self, assignment: &Assignment) -> bool {
+        let is_it = |it: &Crane| {
+            it.run.is_some_and(|run| run == assignment.run || it.name == assignment.name)
+        };
+        self.cranes.get(&assignment.crane).is_some_and(is_it)
+    }
+
+    /// The desks that it serves with this crane, or has until the crane's last session.
+    pub fn desks_of(&self, crane: u16) -> Vec<u16> {
+        let has_it =
+            |desk: &u16| self.service(*desk).is_some_and(|it| it.assignment.crane == crane);
+        self.desks.keys().copied().filter(has_it).collect()
+    }
+
+    /// Each crane that has a driver, and that desk.
+    pub fn drivers(&self) -> impl Iterator<Item = (u16, u16)> {
+        self.cranes.iter().filter_map(|(&number, it)| Some((number, it.driver?.desk)))
+    }
+
+    /// The cranes whose record has this desk as its driver. All but one are out of date.
+    pub(super) fn driven_by(&self, desk: u16) -> Vec<(u16, Driver)> {
+        let drivers = self.cranes.iter().filter_map(|(&number, it)| Some((number, it.driver?)));
+        drivers.filter(|it| it.1.desk == desk).collect()
+    }
+
+    /// What a grant allows, if the crane lists it.
+    pub(super) fn mode_at(&self, crane: u16, grant: Grant) -> Mode {
+        if self.cranes[&crane].is_driven_by(grant) { Mode::Control } else { Mode::Watch }
+    }
+}

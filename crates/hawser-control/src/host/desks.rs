@@ -1,0 +1,334 @@
+//! The offers to a desk, and what follows from its claims.
+//!
+//! A claim may be older than what the host has done or read since. So it counts against a grant only once it has seen the
+//! ticket that was issued after that.
+
+use hawser_wire::Time;
+use hawser_wire::format::record::{Grant, Verb};
+
+use super::commands::Command;
+use super::service::{Service, Step};
+use super::{Effect, Host};
+use crate::note::{self, Age, Ended, Terms};
+use crate::{Assignment, Cause, Claim, Date, Mode, NOTE_DEADLINE, Offer};
+
+/// A desk holds one grant, but it may have missed a few since.
+const MOST_ENDED: usize = 4;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Desk {
+    pub may_control: bool,
+    pub is_heard: bool,
+    /// Its last. It may be of an earlier session, and has then seen no ticket.
+    pub claim: Option<Claim>,
+    pub service: Option<Service>,
+    pub command: Option<Command>,
+    /// When the last command was given that has changed it.
+    pub commanded: Date,
+    /// The last grant that its crane has listed to this host, with the run of that record.
+    pub listed: Option<(Grant, u64)>,
+    pub ended: Vec<Ended>,
+    /// What it is told, and the ticket of that.
+    terms: Terms,
+    pub ticket: u64,
+}
+
+/// What a host can say of a desk.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Listing {
+    /// Its crane, if this host has that, or if it waits for one of this host's file and no other host serves it.
+    pub assignment: Option<Assignment>,
+    /// The desk has said so since the last change, and since it was last out of reach.
+    pub is_confirmed: bool,
+    /// This host joins it to the crane's present session.
+    pub is_served: bool,
+}
+
+impl Desk {
+    /// The assignment that it claims, unless that must not be served.
+    pub fn claimed(&self) -> Option<&Assignment> {
+        let holding = &self.claim.as_ref().filter(|it| it.number > 0)?.holding;
+        holding
+            .assignment
+            .as_ref()
+            .filter(|it| holding.is_confirmed && self.end_of(it.grant).is_none())
+    }
+
+    /// The assignments in its last claim.
+    pub fn named(&self) -> impl Iterator<Item = &Assignment> {
+        self.claim.iter().flat_map(|it| it.holding.assignment.iter().chain(&it.holding.leaving))
+    }
+
+    /// The cranes that it may have to do with.
+    pub fn cranes(&self) -> impl Iterator<Item = u16> {
+        self.named().chain(self.service.as_ref().map(|it| &it.assignment)).map(|it| it.crane)
+    }
+
+    /// Its claim, if that was written after it had this ticket.
+    pub fn claim_since(&self, ticket: u64) -> Option<&Claim> {
+        self.claim.as_ref().filter(|it| it.number > 0 && it.seen >= ticket)
+    }
+
+    pub fn end_of(&self, grant: Grant) -> Option<Ended> {
+        self.ended.iter().copied().find(|it| it.grant == grant)
+    }
+
+    /// A grant that has ended before keeps its cause.
+    pub fn note_end(&mut self, grant: Grant, cause: Cause, at_crane: bool) {
+        match self.ended.iter_mut().find(|it| it.grant == grant) {
+            Some(known) => known.at_crane |= at_crane,
+            None => self.ended.push(Ended { grant, cause, at_crane }),
+        }
+        let is_named = |ended: &Ended| self.named().any(|it| it.grant == ended.grant);
+        if let Some(oldest) = self.ended.iter().position(|it| !is_named(it))
+            && self.ended.len() > MOST_ENDED
+        {
+            self.ended.remove(oldest);
+        }
+    }
+
+    fn new_terms(&self) -> Terms {
+        let service = self.service.as_ref().and_then(|it| {
+            Some(note::Service {
+                assignment: it.assignment.clone(),
+                began: it.began?,
+                is_confirmed: it.is_confirmed,
+                has_crane: it.is_listed,
+                takes_commands: it.drives && it.step >= Step::Desk,
+                cause: it.cause,
+            })
+        });
+        let command = self.command.as_ref().and_then(|it| Some((it.verb, it.ticket?)));
+        Terms { command, service, ended: self.ended.clone() }
+    }
+
+    fn is_behind(&self) -> bool {
+        let awaits_streams = self.service.as_ref().is_some_and(|it| it.step == Step::Streams);
+        self.claim_since(self.ticket).is_none() || awaits_streams
+    }
+}
+
+impl Host {
+    /// Adds a desk, or changes what it may do.
+    pub fn add_desk(&mut self, number: u16, may_control: bool) {
+        self.desks.entry(number).or_default().may_control = may_control;
+        self.driven_by(number).into_iter().for_each(|it| self.check_driver(it.0));
+    }
+
+    /// The desk has left the host's file.
+    pub fn remove_desk(&mut self, number: u16) {
+        self.end_desk_session(number);
+        self.desks.remove(&number);
+    }
+
+    /// The desk has stopped or restarted, or a reload has ended its connection.
+    pub fn end_desk_session(&mut self, number: u16) {
+        let Some(desk) = self.desks.get_mut(&number) else { return };
+        desk.is_heard = false;
+        desk.claim.iter_mut().for_each(|it| (it.number, it.seen, it.is_here) = (0, 0, false));
+        // Unless the crane is here, the desk may be with another host by now.
+        match self
+            .service(number)
+            .is_some_and(|it| !it.is_confirmed || (it.is_listed && !self.is_stopping))
+        {
+            true => self.end(number, Cause::DeskGone),
+            false => _ = self.leave(number, Cause::DeskGone),
+        }
+        self.settle_release(number);
+        self.publish(number);
+    }
+
+    /// Call it at each report of the desk's link. One that is not heard may take another crane meanwhile, so it must claim anew.
+    pub fn set_desk_heard(&mut self, number: u16, is_heard: bool) {
+        let Some(desk) = self.desks.get_mut(&number) else { return };
+        if std::mem::replace(&mut desk.is_heard, is_heard) && !is_heard {
+            self.probe(number);
+        }
+        self.settle_release(number);
+        self.publish(number);
+    }
+
+    /// Takes in a claim that was not written before `sent_at`, and is newer than the desk's last.
+    pub fn handle_claim(&mut self, now: Time, number: u16, claim: Claim, sent_at: Time) {
+        let Some(desk) = self.desks.get_mut(&number) else { return };
+        desk.commanded.advance(claim.age.date(sent_at));
+        let wants_reply = claim.wants_reply;
+        desk.claim = Some(claim);
+        self.follow(now, number);
+        if wants_reply {
+            self.tell(number);
+        }
+    }
+
+    /// Draws all conclusions about a desk. Call it also when a command's time is over.
+    pub fn follow(&mut self, now: Time, number: u16) {
+        if !self.desks.contains_key(&number) {
+            return;
+        }
+        self.expire(now, number);
+        self.compare_service(number);
+        self.compare_drivers(number);
+        self.advance(number);
+        self.settle(number);
+        self.ask_about_claim(number);
+        self.publish(number);
+    }
+
+    /// Ends what the desk no longer has.
+    fn compare_service(&mut self, number: u16) {
+        let desk = &self.desks[&number];
+        let Some(service) = &desk.service else { return };
+        let since = service.began.or(service.is_confirmed.then_some(0));
+        let Some(claim) = since.and_then(|it| desk.claim_since(it)) else { return };
+        match claim.holding.assignment.as_ref().filter(|it| it.grant == service.assignment.grant) {
+            None if claim.holding.was_released && service.is_confirmed => {
+                self.end(number, Cause::Released)
+            }
+            None => self.end(number, Cause::DeskGone),
+            Some(_) if !claim.is_here && service.began.is_some() => {
+                _ = self.leave(number, Cause::CraneGone)
+            }
+            Some(theirs) if theirs.mode == Mode::Watch => {
+                self.end_control(number, Cause::CraneGone)
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// Frees each crane whose driver has gone while no host could tell it.
+    fn compare_drivers(&mut self, number: u16) {
+        for (crane, driver) in self.driven_by(number) {
+            let desk = &self.desks[&number];
+            let is_served =
+                desk.service.as_ref().is_some_and(|it| it.assignment.grant == driver.grant);
+            let claim = desk.claim_since(driver.ticket).filter(|_| !is_served);
+            let has_left = claim
+                .is_some_and(|it| it.holding.assignment.iter().all(|it| it.grant != driver.grant));
+            if has_left || desk.end_of(driver.grant).is_some() {
+                self.desk(number).note_end(driver.grant, Cause::DeskGone, false);
+                self.request(crane, Verb::End, number, driver.grant);
+            }
+        }
+    }
+
+    /// Asks the crane about what the desk claims and does not get here, or has left.
+    fn ask_about_claim(&mut self, number: u16) {
+        let desk = &self.desks[&number];
+        let wanted = match &desk.service {
+            Some(service) => {
+                Some(&service.assignment).filter(|_| service.is_confirmed && !service.is_listed)
+            }
+            None => desk.claimed().filter(|_| desk.command.is_none()),
+        };
+        let leaving = desk.claim.as_ref().and_then(|it| it.holding.leaving.as_ref());
+        let is_unsettled = |it: &&Assignment| {
+            desk.end_of(it.grant).map_or(Some(*it) == leaving, |it| !it.at_crane)
+        };
+        let checks = wanted.map(|it| (Verb::Check, it)).into_iter();
+        let all = checks.chain(desk.named().filter(is_unsettled).map(|it| (Verb::End, it)));
+        let all = all.filter(|it| self.has_crane_of(it.1) && !self.is_stopping);
+        for (verb, crane, grant) in Vec::from_iter(all.map(|(verb, it)| (verb, it.crane, it.grant)))
+        {
+            let is_entering =
+                |it: &super::cranes::Queued| (it.verb, it.grant) == (Verb::Watch, grant);
+            if verb == Verb::End || !self.cranes[&crane].requests().any(is_entering) {
+                self.request(crane, verb, number, grant);
+            }
+        }
+    }
+
+    /// Issues a new ticket, so that the next claim is known to be fresh.
+    pub(super) fn probe(&mut self, number: u16) -> u64 {
+        self.publish(number);
+        self.tell(number);
+        self.desk(number).ticket += 1;
+        self.desk(number).ticket
+    }
+
+    /// Call it after each change of a desk.
+    pub(super) fn publish(&mut self, number: u16) {
+        let desk = self.desk(number);
+        let terms = desk.new_terms();
+        if desk.terms != terms {
+            (desk.terms, desk.ticket) = (terms, desk.ticket + 1);
+            self.tell(number);
+        }
+    }
+
+    fn tell(&mut self, desk: u16) {
+        if !self.effects.contains(&Effect::Tell { desk }) {
+            self.effects.push_back(Effect::Tell { desk });
+        }
+    }
+
+    /// What it was last [told](Self::set_desk_heard).
+    pub fn hears_desk(&self, number: u16) -> bool {
+        self.desks.get(&number).is_some_and(|it| it.is_heard)
+    }
+
+    /// Whether to repeat the desk's offer.
+    pub fn is_behind(&self, number: u16) -> bool {
+        self.desks.get(&number).is_some_and(|it| it.is_heard && it.is_behind())
+    }
+
+    /// What to tell a desk now. A command that it has not had must not arrive after it has failed.
+    pub fn offer(&self, now: Time, number: u16) -> Option<Offer> {
+        let desk = self.desks.get(&number)?;
+        if let Some(command) = &desk.command {
+            let has_it = command.ticket.and_then(|it| desk.claim_since(it)).is_some();
+            // Until the crane has answered, the desk would only hear that its last crane has gone.
+            if !has_it && (command.ticket.is_none() || now + NOTE_DEADLINE > command.fails_at) {
+                return None;
+            }
+        }
+        Some(Offer {
+            ticket: desk.ticket,
+            seen: desk.claim.as_ref().map_or(0, |it| it.number),
+            wants_reply: desk.is_behind(),
+            terms: desk.terms.clone(),
+            age: desk.command.as_ref().map(|it| Age::of(now, it.date)).unwrap_or_default(),
+        })
+    }
+
+    /// There is none for a desk that it does not have.
+    pub fn listing(&self, number: u16) -> Option<Listing> {
+        let desk = self.desks.get(&number)?;
+        let is_heard = desk.is_heard;
+        let is_current = is_heard && desk.claim_since(desk.ticket).is_some();
+        let is_waiting = |it: &&Assignment| {
+            let is_unserved = desk.claim.as_ref().is_some_and(|it| !it.holding.is_served);
+            is_heard
+                && is_unserved
+                && self.cranes.get(&it.crane).is_some_and(|crane| crane.name == it.name)
+        };
+        let (assignment, is_confirmed) = match (&desk.service, desk.claimed().filter(is_waiting)) {
+            (Some(it), _) => (Some(it.assignment.clone()), is_current && it.step == Step::Done),
+            (None, Some(claimed)) => (Some(claimed.clone()), is_current),
+            (None, None) => {
+                (self.driven_by(number).first().map(|it| self.drive_of(it.0, it.1.grant)), false)
+            }
+        };
+        let is_served = desk.service.as_ref().is_some_and(|it| it.is_listed);
+        Some(Listing { assignment, is_confirmed, is_served })
+    }
+
+    /// A drive that the host knows only from the crane's record.
+    pub(super) fn drive_of(&self, crane: u16, grant: Grant) -> Assignment {
+        let (name, run) =
+            (self.cranes[&crane].name.clone(), self.cranes[&crane].run.unwrap_or_default());
+        Assignment { grant, crane, name, run, mode: Mode::Control, operator: None }
+    }
+}
+
+/// What the model's wires and judge must know.
+#[cfg(test)]
+impl Host {
+    pub(crate) fn began(&self, desk: u16) -> Option<u64> {
+        self.service(desk).filter(|it| it.step >= Step::Desk)?.began
+    }
+
+    /// Whether the desk has answered its last command, whose end has issued one more ticket.
+    pub(crate) fn has_word_of(&self, desk: u16) -> bool {
+        self.desks[&desk].claim_since(self.desks[&desk].ticket - 1).is_some()
+    }
+}

@@ -1,0 +1,103 @@
+//! A host's side. It joins a desk to a crane while the crane's record and the desk's claim have the same grant.
+//!
+//! | | has |
+//! | --- | --- |
+//! | `commands` | assignments and releases, from their start to their outcome |
+//! | `cranes` | the questions to a crane, and what follows from its answers |
+//! | `desks` | the offers to a desk, and what follows from its claims |
+//! | `service` | the steps in which streams are joined, and the ways in which that ends |
+
+mod commands;
+mod cranes;
+mod desks;
+mod service;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use hawser_wire::format::record::Grant;
+
+pub use self::commands::{Assign, COMMAND_WITHIN, CommandId, Refusal};
+use self::cranes::Crane;
+use self::desks::Desk;
+pub use self::desks::Listing;
+use crate::{Assignment, Cause};
+
+/// All that one host knows of its cranes and desks, each by its number. Poll its [effects](Self::poll_effect) after each call.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Host {
+    cranes: BTreeMap<u16, Crane>,
+    desks: BTreeMap<u16, Desk>,
+    last_grant: Grant,
+    /// Its file is being read, so a desk that is missing may be about to come.
+    is_loading: bool,
+    /// It is about to lose all its peers, and they keep what they have.
+    is_stopping: bool,
+    effects: VecDeque<Effect>,
+}
+
+/// What the host's driver must do, in this order.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[allow(missing_docs, reason = "each field is a crane's or a desk's number, or is named above it")]
+pub enum Effect {
+    /// Pass no more commands to the crane, and give its streams new epochs with this `origin`. If they `run_out`, what
+    /// is on its way arrives first. Then [say](Host::note_crane_has_epochs) when the crane has accepted them.
+    Renew { crane: u16, origin: u16, runs_out: bool },
+    /// Pass on the epochs that the desk begins for the crane from now on.
+    Obey { crane: u16, desk: u16 },
+    /// Give the desk the crane's streams in new epochs. Then [say](Host::note_desk_has_epochs) when it has accepted them.
+    Show { desk: u16, crane: u16 },
+    /// Give the desk nothing more. With a `cause`, end its epochs too.
+    Hide { desk: u16, cause: Option<Cause> },
+    /// The desk has this at this host from now on. It `is_new` if its streams have just begun.
+    Changed { desk: u16, assignment: Option<Assignment>, cause: Cause, is_new: bool },
+    /// Send the crane its [question](Host::question).
+    Ask { crane: u16 },
+    /// Send the desk its [offer](Host::offer).
+    Tell { desk: u16 },
+    /// A command has this outcome.
+    Done { command: CommandId, outcome: Result<(), Refusal> },
+}
+
+impl Host {
+    /// Its grants count up from `seed`, which must be far from those of all other hosts and runs. It begins as loading.
+    pub fn new(seed: u64) -> Self {
+        let (cranes, desks, effects) = Default::default();
+        Self { cranes, desks, last_grant: seed, is_loading: true, is_stopping: false, effects }
+    }
+
+    /// The next thing to do.
+    pub fn poll_effect(&mut self) -> Option<Effect> {
+        self.effects.pop_front()
+    }
+
+    /// Whether it is adding and removing its peers, as in a start or a reload.
+    pub fn set_loading(&mut self, is_loading: bool) {
+        self.is_loading = is_loading;
+        Vec::from_iter(self.cranes.keys().copied())
+            .into_iter()
+            .for_each(|it| self.check_driver(it));
+    }
+
+    /// See [`set_loading`](Self::set_loading).
+    pub fn is_loading(&self) -> bool {
+        self.is_loading
+    }
+
+    /// From now on, a peer or a stream that goes ends no grant.
+    pub fn note_stop(&mut self) {
+        self.is_stopping = true;
+    }
+
+    /// See [`note_stop`](Self::note_stop).
+    pub fn is_stopping(&self) -> bool {
+        self.is_stopping
+    }
+
+    fn crane(&mut self, number: u16) -> &mut Crane {
+        self.cranes.get_mut(&number).expect("its desks leave it before it goes")
+    }
+
+    fn desk(&mut self, number: u16) -> &mut Desk {
+        self.desks.get_mut(&number).expect("the caller has found it")
+    }
+}
