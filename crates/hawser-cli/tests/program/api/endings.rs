@@ -55,6 +55,10 @@ fn sent(desk: &Service) -> u64 {
     status(desk.pid()).streams().find(|it| it.name == "slew").unwrap().messages.sent
 }
 
+fn received(host: &Service) -> u64 {
+    status(host.pid()).streams().filter(|it| it.name == "slew").map(|it| it.messages.received).sum()
+}
+
 fn is_the_rest(event: &Event) -> bool {
     matches!(event, Event::LostAfterEnd(it) if (it.first, it.count) == (3, 7))
 }
@@ -81,10 +85,7 @@ fn a_crane_that_restarts_while_its_desk_is_cut_off_gets_numbers_for_all_its_comm
     terminal.crane = terminal.port.0.start(&format!("endpoint {CRANE}"));
     eventually("its control has ended", || terminal.modes() == "watch - -");
     write(7);
-    eventually("the host has them", || {
-        let status = status(terminal.host.pid());
-        status.streams().any(|it| it.name == "slew" && it.messages.received == 10)
-    });
+    eventually("the host has them", || received(&terminal.host) == 10);
     run("nft delete table inet cut");
     terminal.host.wait_for(|it| matches!(it, Event::EpochEnded { next: 10, .. }));
     terminal.assign(2, "control");
@@ -104,6 +105,34 @@ fn a_crane_gets_the_last_numbers_of_a_desk_that_returns_after_another_has_driven
     terminal.host.wait_for(is_the_rest);
     terminal.assign(1, "control");
     terminal.crane.wait_for(is_the_rest);
+}
+
+/// The crane stands still, so the epoch that has carried the desk's is still running out when the next desk comes.
+#[test]
+fn a_crane_gets_a_desks_last_numbers_with_the_assignment_that_cuts_their_epoch_short() {
+    let Some((mut terminal, _plc)) = driven_terminal() else { return };
+    terminal.crane.signal(Signal::STOP);
+    write(1);
+    eventually("the host has it", || received(&terminal.host) == 4);
+    cut("sport");
+    write(6);
+    eventually("they are sent", || sent(&terminal.desks[0]) == 10);
+    terminal.desks[0].signal(Signal::KILL);
+    eventually("the desk is dead", || UdpSocket::bind("127.0.0.1:7414").is_ok());
+    run("nft delete table inet cut");
+    terminal.desks[0] = terminal.port.0.start(&format!("endpoint {DESK}"));
+    terminal.host.wait_for(|it| matches!(it, Event::LostAfterEnd(_)));
+    let crane = terminal.crane.pid();
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            thread::sleep(Duration::from_millis(200));
+            run(&format!("kill -CONT {crane}"));
+        });
+        terminal.assign(2, "control");
+    });
+    terminal
+        .crane
+        .wait_for(|it| matches!(it, Event::LostAfterEnd(it) if it.first + it.count == 10));
 }
 
 /// The cause of the next `desk` line that is not a command's.
