@@ -107,6 +107,22 @@ fn a_crane_gets_the_last_numbers_of_a_desk_that_returns_after_another_has_driven
     terminal.crane.wait_for(is_the_rest);
 }
 
+#[test]
+fn a_crane_gets_numbers_for_what_its_desk_has_sent_while_their_host_restarted() {
+    for signal in [Signal::TERM, Signal::KILL] {
+        let Some((mut terminal, _plc)) = terminal_with_unheard_commands() else { return };
+        terminal.host.signal(signal);
+        eventually("the host has gone", || {
+            std::net::TcpStream::connect(("127.0.0.1", super::desks::HOST)).is_err()
+        });
+        terminal.host = terminal.port.0.start(&format!("endpoint {HOST}"));
+        run("nft delete table inet cut");
+        terminal.host.wait_for(is_the_rest);
+        terminal.assign(2, "control");
+        terminal.crane.wait_for(is_the_rest);
+    }
+}
+
 /// The crane stands still, so the epoch that has carried the desk's is still running out when the next desk comes.
 #[test]
 fn a_crane_gets_a_desks_last_numbers_with_the_assignment_that_cuts_their_epoch_short() {
