@@ -23,7 +23,7 @@ pub struct Judge {
     owed: BTreeMap<u16, (u16, Mode)>,
     /// When the last confirmed assignment of each desk was given, and the last that gave control of each crane.
     dates: BTreeMap<(bool, u16), Time>,
-    /// The offer of a command that has failed may arrive until then, and its caller is not told earlier.
+    /// The offer of a command that has ended without its desk's word may arrive until then.
     in_doubt_until: Time,
     pub now: Time,
 }
@@ -88,7 +88,7 @@ impl Judge {
     ) {
         let Some(command) = self.waiting.remove(&id) else { return };
         let Command { desk, given, grant, had, .. } = command;
-        if !is_ok {
+        if !is_ok || !is_heard(desk) {
             self.in_doubt_until = self.now + NOTE_DEADLINE;
         }
         match (command.to, is_ok) {

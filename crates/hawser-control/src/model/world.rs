@@ -314,6 +314,8 @@ impl World {
             }
             for round in 0.. {
                 match self.next_delivery(0) {
+                    // A host answers no claim in the last half second of a command.
+                    Some(_) if round > 1_000 && self.judge.is_waiting() && !has_waited => break,
                     Some(_) if round > 1_000 => return Some("it never comes to rest"),
                     Some(action) => self.act(action),
                     None => break,
