@@ -178,7 +178,11 @@ impl Host {
     fn compare_service(&mut self, number: u16) {
         let desk = &self.desks[&number];
         let Some(service) = &desk.service else { return };
-        let since = service.began.or(service.is_confirmed.then_some(0));
+        // A claim of any age shows that the desk has left a grant for good, if it says so.
+        let leaving = desk.claim.as_ref().and_then(|it| it.holding.leaving.as_ref());
+        let has_left = leaving.is_some_and(|it| it.grant == service.assignment.grant);
+        let since =
+            service.began.filter(|_| !has_left).or((has_left || service.is_confirmed).then_some(0));
         let Some(claim) = since.and_then(|it| desk.claim_since(it)) else { return };
         match claim.holding.assignment.as_ref().filter(|it| it.grant == service.assignment.grant) {
             None if claim.holding.was_released && service.is_confirmed => {

@@ -46,7 +46,7 @@ struct Command {
 }
 
 impl Judge {
-    fn demand(&mut self, holds: bool, breach: &'static str) {
+    pub fn demand(&mut self, holds: bool, breach: &'static str) {
         self.breach = self.breach.or((!holds).then_some(breach));
     }
 

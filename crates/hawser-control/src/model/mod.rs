@@ -164,12 +164,13 @@ fn shorten(start: &World, mut story: Vec<Action>, breach: &str) -> Vec<Action> {
     story
 }
 
-/// `HAWSER_STORIES` sets their number.
+/// `HAWSER_STORIES` sets their number, and `HAWSER_FIRST_STORY` their first seed.
 #[test]
 fn long_random_stories_hold() {
     let stories = std::env::var("HAWSER_STORIES").map_or(10_000, |it| it.parse().unwrap());
+    let first: u64 = std::env::var("HAWSER_FIRST_STORY").map_or(0, |it| it.parse().unwrap());
     let (mut confirmed, mut followed) = (0, 0);
-    for seed in 0..stories {
+    for seed in first..first + stories {
         let mut dice = fastrand::Rng::with_seed(seed);
         let start = World::new(dice.u16(1..=2), dice.u16(1..=3), dice.bool());
         let mut world = start.clone();

@@ -286,6 +286,14 @@ impl World {
             (0..self.desks.len() as u16).filter_map(|it| Some((it, self.drive_of(it)?))),
         );
         self.judge.look(&self.cranes, &drives);
+        for (host, desk) in self.links(self.desks.len()) {
+            let rules = &self.hosts[host].rules;
+            let is_driver = |crane| rules.drivers().any(|it| it == (crane, desk));
+            self.judge.demand(
+                rules.driven(desk).is_none_or(is_driver),
+                "a host joins a desk that is not the driver",
+            );
+        }
     }
 
     /// The crane that would deliver a command which the desk wrote now, and the desk's grant.
