@@ -2,6 +2,8 @@
 
 **The problem.** The promises ended at the centre's ports. Two desks behind one host both drove one crane, nobody could watch, and a second connection started the deadline again: 12% came late with no report.
 
+Where an assignment is kept, and how long it lasts, is **replaced** by [The crane keeps the record of its desks](crane-owns-the-record.md).
+
 ## The design
 
 A desk is an ordinary peer of every host. All streams stay open, and what changes is their epoch, whose first 16 bits (its *origin*) name the far end. An assignment takes three steps, and each waits for the one before.

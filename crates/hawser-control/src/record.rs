@@ -68,6 +68,11 @@ impl Record {
         self.driver.filter(|it| !it.is_in_doubt).map(|it| (it.desk, self.desks[&it.desk]))
     }
 
+    /// That of a desk which drives or watches.
+    pub fn grant_of(&self, desk: u16) -> Option<Grant> {
+        self.desks.get(&desk).copied()
+    }
+
     /// Carries out a question of the session's host, unless it has had that or a later one. Returns whether it does.
     pub fn handle_question(&mut self, now: Time, console: Console, question: &Question) -> bool {
         if self.asked.as_ref().is_some_and(|it| it.number >= question.number) {
@@ -112,6 +117,6 @@ impl Record {
     }
 
     fn lists(&self, request: &Request) -> bool {
-        self.desks.get(&request.desk) == Some(&request.grant)
+        self.grant_of(request.desk) == Some(request.grant)
     }
 }

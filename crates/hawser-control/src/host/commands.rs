@@ -156,6 +156,14 @@ impl Host {
     /// The request and the new epochs leave together, so that the record costs the change no round trip.
     fn grant(&mut self, desk: u16, assignment: Assignment) {
         let Assignment { crane, grant, mode, .. } = assignment;
+        // It takes the place of the desk's last grant there, whatever a check that is under way will say of that.
+        if let Some(former) = self.desks[&desk]
+            .claimed()
+            .filter(|it| it.crane == crane && self.has_crane_of(it))
+            .cloned()
+        {
+            self.revoke(desk, &former, Cause::Displaced);
+        }
         self.request(
             crane,
             if mode == Mode::Control { Request::Control } else { Request::Watch },

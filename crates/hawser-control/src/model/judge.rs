@@ -206,9 +206,15 @@ impl Judge {
             desk.assignment()
                 .is_none_or(|it| desk.is_served() && (it.mode == Mode::Control) == drive.is_some())
         };
+        let is_listed = |(number, desk): (u16, &Desk<usize>)| {
+            desk.assignment().is_none_or(|it| {
+                cranes[usize::from(it.crane)].record.grant_of(number) == Some(it.grant)
+            })
+        };
         let mut drivers = cranes.iter().filter_map(|it| it.record.driver());
         [
             (!self.is_waiting(), "a command has no outcome"),
+            ((0..).zip(desks).all(is_listed), "a desk gets a crane that does not list it"),
             (self.owed.iter().all(has_it), "a desk has not followed its crane"),
             (desks.iter().zip(drives).all(is_true), "a desk has a crane, and does not get that"),
             (
