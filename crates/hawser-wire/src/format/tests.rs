@@ -188,8 +188,8 @@ fn control_frames_that_are_cut_short_are_malformed_except_between_two_frames() {
     let text = write(&full_control());
     let readable = (0..=text.len()).filter_map(|len| Some((len, parse(&text[..len]).ok()?)));
     let readable = Vec::from_iter(readable);
-    // The fixed fields alone, and then one more for each of the eighteen frames.
-    assert_eq!(readable.len(), 19);
+    // The fixed fields alone, and then one more for each of the twenty frames.
+    assert_eq!(readable.len(), 21);
     assert!(readable.iter().all(|(len, read)| write(read) == text[..*len]));
 }
 
