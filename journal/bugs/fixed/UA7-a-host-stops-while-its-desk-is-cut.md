@@ -1,6 +1,6 @@
 # UA7. A desk's commands get no number at the crane, if its host stops while it is cut off
 
-Status: open
+Status: fixed
 
 Found by the outside check of the first fixes (a model). It is another case of UA3.
 
@@ -8,4 +8,8 @@ Found by the outside check of the first fixes (a model). It is another case of U
 
 **Cause** (from reading). `switchboard/carried.rs` keeps what it owes in notes, but not which epoch of the crane has carried which of the desk.
 
-**Fix.** Keep those pairs in the notes too.
+**Fix.** Those pairs are in the notes too.
+
+**Test.** `a_crane_gets_numbers_for_what_its_desk_has_sent_while_their_host_restarted`.
+
+**Not covered.** A crane that goes to another host gets an end that is not clean, and those numbers only if it returns to the first.

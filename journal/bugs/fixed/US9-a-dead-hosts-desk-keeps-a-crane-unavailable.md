@@ -1,6 +1,6 @@
 # US9. The desk of a dead host keeps a served crane `unavailable`
 
-Status: open
+Status: fixed
 
 Found by the outside check of the first fixes (a model). It came with `desk_gets_nothing`.
 
@@ -9,4 +9,6 @@ Found by the outside check of the first fixes (a model). It came with `desk_gets
 
 **Cause** (from reading). The desk keeps the dead host's assignment, and goes on reporting it to all hosts. `switchboard/unserved.rs` believes that, whatever was commanded since, and the list does not show it.
 
-**Fix.** Let a release at any host end that desk's report, and show the report in the list.
+**Fix.** Such a desk now [follows its crane](../../decisions/crane-owns-the-record.md). One that cannot is listed as waiting, and any host can release it.
+
+**Test.** `program/api/following.rs`.
