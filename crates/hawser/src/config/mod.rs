@@ -78,6 +78,8 @@ pub use settings::{destination, source_for};
 pub use source::{Answers, EndpointSource};
 #[cfg(feature = "internals")]
 pub use switched::Switched;
+#[cfg(not(feature = "internals"))]
+pub(crate) use switched::Switched;
 pub use tunnel::{Allowed, ClassEntry, TunnelEntry, TunnelPeer, TunnelSettings};
 pub use validate::validate_relay;
 pub(crate) use validate::{check_peers, check_threads};

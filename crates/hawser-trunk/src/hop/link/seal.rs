@@ -13,7 +13,7 @@ use super::{Link, Unacked};
 use crate::hop::mtu::{ACK_INTERVAL, BASE_MTU, HopLimits};
 use crate::hop::packing::parts_of;
 
-/// Adds one connection's records to a link. They lie in the outbox, which must not be cleared before [`Link::seal`] is called.
+/// Adds one connection's records to a link. They lie in the outbox, which must not be cleared before the link is sealed.
 pub struct Appender<'a> {
     link: &'a mut Link,
     outbox: &'a mut Outbox,
