@@ -10,7 +10,7 @@ use hawser_schedule::congestion::Spacing;
 use hawser_schedule::interleaving::{Symbols, UsualLength};
 use hawser_schedule::lane::{Lane, Plan, Room};
 use hawser_wire::format::symbol::Label;
-use hawser_wire::{MAX_PATHS, Time, TimeDelta, prefetch};
+use hawser_wire::{MAX_PATHS, Time, TimeDelta};
 
 use super::run::source_of;
 use super::{SOURCE_OVERHEAD, Window};
@@ -77,13 +77,6 @@ impl Lanes {
         }
         self.admit_new_symbols(now, competing);
         true
-    }
-
-    /// Begins to fetch what it points to, as far as a frame will touch that.
-    pub fn fetch(&self) {
-        prefetch(&self.lanes[..]);
-        self.window.labels.fetch();
-        self.window.encoder().fetch();
     }
 
     /// Ends the frame, and drops the symbols that were sent before `since`. Returns whether it must [settle](Self::settle).
