@@ -10,7 +10,7 @@ use hawser_schedule::congestion::Spacing;
 use hawser_schedule::interleaving::{Symbols, UsualLength};
 use hawser_schedule::lane::{Lane, Plan, Room};
 use hawser_wire::format::symbol::Label;
-use hawser_wire::{MAX_PATHS, Time, TimeDelta};
+use hawser_wire::{MAX_PATHS, Time, TimeDelta, prefetch};
 
 use super::run::source_of;
 use super::{SOURCE_OVERHEAD, Window};
@@ -32,7 +32,7 @@ pub struct Lanes {
     usual_len: UsualLength,
     pub budget: Budget,
     /// Draws the seeds of the coding coefficients.
-    pub(super) rng: fastrand::Rng,
+    rng: fastrand::Rng,
 }
 
 impl Lanes {
@@ -198,7 +198,21 @@ impl Lanes {
         if let Some(number) = source_of(symbols) {
             self.window.labels[number].carriers |= 1 << index;
         }
+        // They come into the cache while this packet is encoded and tagged.
+        self.lanes[index].upcoming().for_each(|it| prefetch(self.window.encoder().symbol(it)));
         is_due
+    }
+
+    /// Appends the source, or encodes the repair, of these `symbols`. With none, it is filler.
+    #[inline(always)]
+    pub(super) fn write(&mut self, symbols: &Symbols, out: &mut Vec<u8>) {
+        let encoder = self.window.encoder();
+        if let Some(number) = source_of(symbols) {
+            out.extend_from_slice(&(number as u32).to_be_bytes());
+            out.extend_from_slice(encoder.symbol(number));
+        } else if !symbols.is_empty() {
+            encoder.write_repair(self.rng.u16(..), symbols, out);
+        }
     }
 }
 
