@@ -21,6 +21,7 @@ const MARK: u8 = 8;
 fn bare_control() -> Control {
     let (echo, wall, report) = (None, None, None);
     Control {
+        failover: None,
         at: NOW,
         busy: true,
         load: Default::default(),

@@ -2,7 +2,9 @@
 
 use std::borrow::Cow;
 
-use hawser_wire::format::trunk::{OwnRecord, Records, TrunkDatagram, covered_towards_client};
+use hawser_wire::format::trunk::{
+    HEAD_LEN, OwnRecord, Records, TrunkDatagram, covered_towards_client,
+};
 use hawser_wire::format::wire_len;
 use hawser_wire::replay::LossCounters;
 use hawser_wire::{DropReason, Received, Time, TimeDelta};
@@ -92,9 +94,11 @@ impl Link {
                 || wire_len(self.address, len) > BASE_MTU
                 || (envelope.ecn_capable && !self.marks.is_trusted(now))
                 || now - self.unacked.ack_at > REFRESH_ACK_AFTER;
-            self.unacked.is_awaited |= number > expected || content.bytes.is_empty();
+            // A heartbeat has no records either, but no padding.
+            let is_probe = content.bytes.is_empty() && tagged.len() > HEAD_LEN;
+            self.unacked.is_awaited |= number > expected || is_probe;
             // Until a probe has its Ack, the other side may be splitting every record.
-            if content.bytes.is_empty() {
+            if is_probe {
                 self.unacked.ack_at = now;
             }
             let has_ecn = self.marks.handle_datagram(now, &envelope, number > expected);
