@@ -1,0 +1,64 @@
+# Turns for an end that both sends and receives
+
+## The problem
+
+A prototype of the packet path gained most from long turns: 0.73 µs a message at a centre that only receives, and a ninth of the time at one that only sends.
+But a real centre also sends 100 commands a second to each crane. The thread had one length of turn, a twentieth of its least slack in either direction ([wake-ups.md](wake-ups.md)).
+The commands' 13 ms on the microwave path held that at 0.65 ms, and the prototype lost its gain.
+
+A profile of the centre in `250-cranes-both-ways`, with 32 cranes on one thread and the fibre cut, in % of its time:
+
+| | |
+| --- | --- |
+| video: reading, checking, decoding and delivery | 62 |
+| control packets that it reads: the clock's check; reports; the rest | 4.1; 3.5; 3 |
+| commands, their repeats and the ticks that ride with them: taking in; writing; packing and sending | 3.4; 11; 4.1 |
+| the rest of the visits and turns | 9 |
+
+## The design
+
+Sending and reading each have their own interval, in `hawser-worker/src/endpoint/pace.rs`. The turns between two readings take messages and serve timers, and leave the sockets alone.
+The rule is the same for every end. It follows from the streams, and not from the end's role.
+
+| on a thread with over 25 MB/s | urgent | not urgent |
+| --- | --- | --- |
+| sending | a twentieth of the slack, as before | a tenth, up to 1.5 ms |
+| reading | the same | a fifth, up to 2.5 ms |
+
+Output is urgent if a stream of high priority is sent. Input is urgent if one is received, or with hop receipts or fast reports, whose timers are a few milliseconds.
+
+- **A late reader loses nothing that has arrived,** if it reads before it gives up. So a hole ends the interval at four fifths of the time that it has left.
+- **A report that waits in a socket must not look like a cut.** Each connection's time for an overdue report is kept too, and the thread reads from 1.5 ms before it.
+- **The turns that only send share their slices with the next that reads.** A slice grows with what the neighbours took in the last turn. After a turn that only sent, that would be nearly nothing.
+- **The longer wait may fill only an eighth of a socket.** The first form allowed half, like any turn. With small sockets and a preempted core, that raised false alarms on 2 seeds of 8
+  (`bursts_that_overflow_small_sockets_raise_no_alarm_on_a_thread_that_has_room`).
+- A thread that is behind, or has paused a stream, reads in every turn.
+
+A visit for a repeat or a repair now only transmits. Before, it also polled the deliveries, the adapters, the hand-over and the recorder.
+
+## What each change gains
+
+From `hawser lab` with rings and 18 cranes, 8 s with the cut after 3, on five cores of a busy Xeon. The builds have no link-time optimisation, which makes them about 1.4 times slower. So 18 cranes fill a thread as 25 would.
+Times are divided by the proxies' time in the same run.
+
+| | the centre | the cranes |
+| --- | --- | --- |
+| `both-ways`: visits that only transmit (two runs) | 1.00, 0.99 | 1.00, 1.00 |
+| `both-ways`: the two intervals (two runs) | 0.93, 0.96 | 1.00, 1.03 |
+| `trunked`: both (one run) | 0.89 | 0.88 |
+
+Misses are from the simulator: 16 cranes, threads for all roles, 8% of loss on both radios, the fibre cut after 1 s, and 15 seeds of 8 s.
+
+| | missed, of 4 million | video: median; 99%, ms | commands: missed; median; 99%, ms | wire ratio |
+| --- | --- | --- | --- | --- |
+| `both-ways`, one interval | 738 ± 74 | 29.9; 46.1 | 31; 28.0; 42.3 | 2.903 |
+| two intervals | 581 ± 65 | 30.9; 47.5 | 36; 28.0; 42.3 | 2.902 |
+| `trunked`, one interval | 960 ± 97 | 29.9; 46.4 | | 3.057 |
+| two intervals | 1,045 ± 103 | 31.2; 48.0 | | 3.052 |
+| the same, with the sender at a twentieth | 1,066 ± 104 | 30.7; 47.6 | | 3.059 |
+
+## What it costs
+
+- The median delay of video rises by 1.1 to 1.3 ms.
+- A heartbeat is dated when it is read. So its jitter at a busy receiver of video grows, from the 0.65 to 1.5 ms of a turn to 2.5 ms. The clock's rules are the same, but [the pauses that jitter can hide](../../docs/clocks.md) are that much longer.
+  The kernel's timestamp would not have that jitter, but it may be too early after a step of the wall clock, and the bound needs a time that is never too early.
