@@ -30,11 +30,13 @@ Output is urgent if a stream of high priority is sent. Input is urgent if one is
 - **A late reader loses nothing that has arrived,** if it reads before it gives up. So a hole ends the interval at four fifths of the time that it has left.
 - **A report that waits in a socket must not look like a cut.** Each connection's time for an overdue report is kept too, and the thread reads from 1.5 ms before it.
 - **The turns that only send share their slices with the next that reads.** A slice grows with what the neighbours took in the last turn. After a turn that only sent, that would be nearly nothing.
-- **The longer wait may fill only an eighth of a socket.** The first form allowed half, like any turn. With small sockets and a preempted core, that raised false alarms on 2 seeds of 8
-  (`bursts_that_overflow_small_sockets_raise_no_alarm_on_a_thread_that_has_room`).
+- **No more may gather than one turn reads,** which is 1 ms of work. So the interval shrinks once the thread is over 40% busy. Without that, a centre that was 80% busy missed 786 and 1,429 messages, against 99 to 462.
+- **The longer wait may fill only an eighth of a socket,** and not half, like a usual turn. That is a precaution. We took it for the cause of false alarms with small sockets, and it was not:
+  the test states its load as a share of the measured capacity, which had risen by 3%.
 - A thread that is behind, or has paused a stream, reads in every turn.
 
-A visit for a repeat or a repair now only transmits. Before, it also polled the deliveries, the adapters, the hand-over and the recorder.
+**Removed again:** a visit for a repeat or a repair that only transmits, and does not poll the deliveries, the adapters, the hand-over and the recorder. It gained under 1%.
+It is in "Let a visit for repairs only transmit, and read in long turns".
 
 ## What each change gains
 

@@ -8,12 +8,15 @@
 use hawser_proto::for_worker::{RESUME_AT, Slack};
 use hawser_wire::{Time, TimeDelta};
 
+use super::read::READ_TIME;
 use super::timers::Timers;
 use super::{ConnectionHandle, Endpoint};
 use crate::gathering::{LONGEST_AT_AN_END, turn_for};
 
-/// A thread is busy from so many bytes a second, read and sent. With fewer, a turn is too light for its length to matter.
+/// A thread is busy from so many bytes a second, read and sent, if they take this share of its time. A burst of
+/// handshakes reaches the first. Below the second, the delay would buy under 1% of a core.
 const BUSY_RATE: f64 = 25e6;
+const BUSY_SHARE: f64 = 0.1;
 /// There, what is not urgent may spend so many times as much of its slack. A late sender delays the last repairs, which
 /// have a sixteenth to spare. A late reader delays only what has arrived, and reads before it gives up a hole.
 const SENDING_WEIGHT: u64 = 2;
@@ -102,15 +105,18 @@ impl Endpoint {
     /// Decides how long the next input may gather.
     pub(super) fn end_turn(&mut self) {
         let is_short = self.is_behind() || self.line.load.is_behind || self.line.is_drawn();
-        let Self { pace, gathering, meter, .. } = self;
+        let Self { pace, gathering, meter, line, .. } = self;
         let times = [self.turn_began, self.clock];
         let hole = pace.holes.earliest().map(|at| (at - self.clock) * HOLE_WEIGHT);
         let slack = hole.into_iter().chain(pace.slack()).min();
         let usual = gathering.turn((slack, LONGEST_AT_AN_END), meter.byte_rate);
         let room = gathering.within_sockets(LONGEST_UNREAD * SOCKET_PARTS, meter.byte_rate);
         let limits = hole.map(patient_reading).into_iter().chain(least(&pace.reading));
-        let reading = limits.fold(room / SOCKET_PARTS, TimeDelta::min);
-        if meter.traffic < BUSY_RATE || is_short || reading <= usual {
+        // What gathers must not be more than one turn reads, or the thread would seem to be short of time.
+        let fits = READ_TIME.scaled(1.0 / line.load.busy.max(BUSY_SHARE));
+        let reading = limits.fold(fits.min(room / SOCKET_PARTS), TimeDelta::min);
+        let is_busy = meter.traffic >= BUSY_RATE && line.load.busy >= BUSY_SHARE;
+        if !is_busy || is_short || reading <= usual {
             gathering.gather(times, usual);
             pace.reads_from = self.turn_began;
         } else {
@@ -146,7 +152,7 @@ mod tests {
 
     fn busy(slack: Slack) -> Endpoint {
         let mut endpoint = Endpoint::default();
-        endpoint.meter.traffic = BUSY_RATE;
+        (endpoint.meter.traffic, endpoint.line.load.busy) = (BUSY_RATE, BUSY_SHARE);
         endpoint.pace.set_slack(ConnectionHandle(0), slack);
         endpoint
     }
@@ -187,6 +193,13 @@ mod tests {
         small.set_socket_size(208 << 10);
         small.meter.byte_rate = BUSY_RATE * 2.0;
         assert_eq!([quiet, behind, small].each_mut().map(intervals), [[650, 650]; 3]);
+    }
+
+    #[test]
+    fn no_more_gathers_than_one_turn_reads() {
+        let mut endpoint = busy(both_ways());
+        endpoint.line.load.busy = 0.8;
+        assert_eq!(intervals(&mut endpoint), [1_250, 1_250]);
     }
 
     #[test]
