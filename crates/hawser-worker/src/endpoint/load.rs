@@ -33,9 +33,6 @@ pub(super) struct Meter {
     pub bytes: usize,
     /// The bytes a second of the last window.
     pub byte_rate: f64,
-    /// What this window has sent, and the last one's bytes a second in both directions.
-    pub sent_bytes: usize,
-    pub traffic: f64,
     is_crowded: bool,
 }
 
@@ -48,10 +45,9 @@ impl Meter {
 
     /// In each of the window's `steps`, one of the `connections` took in a packet or was served.
     pub fn end_window(&mut self, now: Time, steps: u64, connections: usize) {
-        let [byte_rate, traffic] = [self.bytes, self.bytes + self.sent_bytes]
-            .map(|bytes| bytes as f64 / (now - self.began).as_secs_f64());
+        let byte_rate = self.bytes as f64 / (now - self.began).as_secs_f64();
         let is_crowded = self.worked * connections as u64 >= CROWDED_ROUND * steps;
-        *self = Self { began: now, byte_rate, traffic, is_crowded, ..Self::default() };
+        *self = Self { began: now, byte_rate, is_crowded, ..Self::default() };
     }
 }
 

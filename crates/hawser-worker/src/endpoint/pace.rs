@@ -1,9 +1,8 @@
 //! How often an endpoint takes a turn, and which of its turns read.
 //!
-//! A turn costs as much as dozens of packets, and each connection that it visits costs as much again. So a *busy* thread
-//! lets its video gather for longer than a quiet one does. Commands must not wait with it. So sending and reading each have
-//! their own interval, and the turns between two readings only send. `journal/decisions/turns-in-both-directions.md`
-//! has the measurements.
+//! Each connection that a turn reads for costs as much as several packets. So a *busy* thread lets the video that it receives
+//! gather for longer than a quiet one does. What it sends must not wait with that, so the turns between two readings only
+//! send. `journal/decisions/turns-in-both-directions.md` has the measurements.
 
 use hawser_proto::for_worker::{RESUME_AT, Slack};
 use hawser_wire::{Time, TimeDelta};
@@ -13,13 +12,12 @@ use super::timers::Timers;
 use super::{ConnectionHandle, Endpoint};
 use crate::gathering::{LONGEST_AT_AN_END, turn_for};
 
-/// A thread is busy from so many bytes a second, read and sent, if they take this share of its time. A burst of
-/// handshakes reaches the first. Below the second, the delay would buy under 1% of a core.
+/// A thread is busy if it reads so many bytes a second, and works for this share of its time. Below that, the delay would
+/// buy under 1% of a core.
 const BUSY_RATE: f64 = 25e6;
 const BUSY_SHARE: f64 = 0.1;
-/// There, what is not urgent may spend so many times as much of its slack. A late sender delays the last repairs, which
-/// have a sixteenth to spare. A late reader delays only what has arrived, and reads before it gives up a hole.
-const SENDING_WEIGHT: u64 = 2;
+/// There, input that is not urgent may spend so many times as much of its slack. A late reader delays only what has
+/// arrived, and reads before it gives up a hole.
 const READING_WEIGHT: u64 = 4;
 /// The longest time between two readings. It adds half as much to the median delay.
 const LONGEST_UNREAD: TimeDelta = TimeDelta::from_micros(2_500);
@@ -52,15 +50,11 @@ pub(super) struct Pace {
 
 impl Pace {
     pub fn set_slack(&mut self, handle: ConnectionHandle, slack: Slack) {
-        let sending = slack.sending.map(|it| match slack.has_urgent_output {
-            true => it,
-            false => it * SENDING_WEIGHT,
-        });
         let reading = match slack.has_urgent_input {
             true => Some(turn_for(slack.least(), LONGEST_AT_AN_END)),
             false => slack.receiving.map(patient_reading),
         };
-        let sending = sending.map(|it| turn_for(Some(it), LONGEST_AT_AN_END));
+        let sending = slack.sending.map(|it| turn_for(Some(it), LONGEST_AT_AN_END));
         let from_zero = |length: Option<TimeDelta>| length.map(|it| Time::default() + it);
         self.slacks.set(handle.0, from_zero(slack.least()));
         self.sending.set(handle.0, from_zero(sending));
@@ -115,7 +109,7 @@ impl Endpoint {
         // What gathers must not be more than one turn reads, or the thread would seem to be short of time.
         let fits = READ_TIME.scaled(1.0 / line.load.busy.max(BUSY_SHARE));
         let reading = limits.fold(fits.min(room / SOCKET_PARTS), TimeDelta::min);
-        let is_busy = meter.traffic >= BUSY_RATE && line.load.busy >= BUSY_SHARE;
+        let is_busy = meter.byte_rate >= BUSY_RATE && line.load.busy >= BUSY_SHARE;
         if !is_busy || is_short || reading <= usual {
             gathering.gather(times, usual);
             pace.reads_from = self.turn_began;
@@ -152,7 +146,7 @@ mod tests {
 
     fn busy(slack: Slack) -> Endpoint {
         let mut endpoint = Endpoint::default();
-        (endpoint.meter.traffic, endpoint.line.load.busy) = (BUSY_RATE, BUSY_SHARE);
+        (endpoint.meter.byte_rate, endpoint.line.load.busy) = (BUSY_RATE, BUSY_SHARE);
         endpoint.pace.set_slack(ConnectionHandle(0), slack);
         endpoint
     }
@@ -176,19 +170,17 @@ mod tests {
     }
 
     #[test]
-    fn only_the_direction_that_is_urgent_keeps_short_turns() {
-        let of = |has_urgent_output, has_urgent_input| {
-            intervals(&mut busy(Slack { has_urgent_output, has_urgent_input, ..both_ways() }))
-        };
-        assert_eq!(of(false, false), [1_250, 2_500]);
-        assert_eq!(of(true, false), [625, 2_500]);
-        assert_eq!(of(false, true), [650, 650]);
+    fn what_it_sends_and_urgent_input_keep_their_short_turns() {
+        let of = |slack| intervals(&mut busy(slack));
+        assert_eq!(of(Slack { sending: None, ..both_ways() }), [2_500, 2_500]);
+        assert_eq!(of(both_ways()), [625, 2_500]);
+        assert_eq!(of(Slack { has_urgent_input: true, ..both_ways() }), [650, 650]);
     }
 
     #[test]
     fn a_thread_that_is_quiet_or_behind_or_has_small_sockets_reads_in_each_turn() {
         let [mut quiet, mut behind, mut small] = [(); 3].map(|()| busy(both_ways()));
-        quiet.meter.traffic = BUSY_RATE / 2.0;
+        quiet.meter.byte_rate = BUSY_RATE / 2.0;
         behind.set_behind(true);
         small.set_socket_size(208 << 10);
         small.meter.byte_rate = BUSY_RATE * 2.0;
@@ -199,7 +191,7 @@ mod tests {
     fn no_more_gathers_than_one_turn_reads() {
         let mut endpoint = busy(both_ways());
         endpoint.line.load.busy = 0.8;
-        assert_eq!(intervals(&mut endpoint), [1_250, 1_250]);
+        assert_eq!(intervals(&mut endpoint), [625, 1_250]);
     }
 
     #[test]
@@ -212,7 +204,7 @@ mod tests {
     fn it_reads_before_it_gives_up_a_symbol_or_a_report() {
         let due = ZERO + TimeDelta::from_millis(2);
         for is_hole in [false, true] {
-            let mut endpoint = busy(Slack { has_urgent_output: true, ..both_ways() });
+            let mut endpoint = busy(both_ways());
             let Pace { holes, reports, .. } = &mut endpoint.pace;
             if is_hole { holes } else { reports }.set(0, Some(due));
             endpoint.begin_turn(ZERO);
