@@ -20,12 +20,8 @@ A profile of the centre in `250-cranes-both-ways`, with 32 cranes on one thread 
 Sending and reading each have their own interval, in `hawser-worker/src/endpoint/pace.rs`. The turns between two readings take messages and serve timers, and leave the sockets alone.
 The rule is the same for every end. It follows from the streams, and not from the end's role.
 
-| on a thread with over 25 MB/s | urgent | not urgent |
-| --- | --- | --- |
-| sending | a twentieth of the slack, as before | a tenth, up to 1.5 ms |
-| reading | the same | a fifth, up to 2.5 ms |
-
-Output is urgent if a stream of high priority is sent. Input is urgent if one is received, or with hop receipts or fast reports, whose timers are a few milliseconds.
+A thread that reads over 25 MB/s, and works for a tenth of its time, reads after a fifth of its receivers' slack, or 2.5 ms at most. It sends after a twentieth of its senders' slack, as before.
+It reads in every turn if any input is urgent: a stream of high priority, hop receipts or fast reports. So one urgent stream towards the centre ends the gain, until high priority has a socket of its own.
 
 - **A late reader loses nothing that has arrived,** if it reads before it gives up. So a hole ends the interval at four fifths of the time that it has left.
 - **A report that waits in a socket must not look like a cut.** Each connection's time for an overdue report is kept too, and the thread reads from 1.5 ms before it.
@@ -33,6 +29,7 @@ Output is urgent if a stream of high priority is sent. Input is urgent if one is
 - **No more may gather than one turn reads,** which is 1 ms of work. So the interval shrinks once the thread is over 40% busy. Without that, a centre that was 80% busy missed 786 and 1,429 messages, against 99 to 462.
 - **The longer wait may fill only an eighth of a socket,** and not half, like a usual turn. That is a precaution. We took it for the cause of false alarms with small sockets, and it was not:
   the test states its load as a share of the measured capacity, which had risen by 3%.
+- **Bytes alone do not make a thread busy.** The handshakes of a hundred connections reached 27 MB/s for one window.
 - A thread that is behind, or has paused a stream, reads in every turn.
 
 **Removed again:** a visit for a repeat or a repair that only transmits, and does not poll the deliveries, the adapters, the hand-over and the recorder. It gained under 1%.
@@ -47,7 +44,7 @@ Times are divided by the proxies' time in the same run.
 | --- | --- | --- |
 | `both-ways`: visits that only transmit (two runs) | 1.00, 0.99 | 1.00, 1.00 |
 | `both-ways`: the two intervals (two runs) | 0.93, 0.96 | 1.00, 1.03 |
-| `trunked`: both (one run) | 0.89 | 0.88 |
+| `trunked`: both, with the sender's longer turns (one run) | 0.89 | 0.88 |
 
 Misses are from the simulator: 16 cranes, threads for all roles, 8% of loss on both radios, the fibre cut after 1 s, and 15 seeds of 8 s.
 
@@ -56,11 +53,25 @@ Misses are from the simulator: 16 cranes, threads for all roles, 8% of loss on b
 | `both-ways`, one interval | 738 ± 74 | 29.9; 46.1 | 31; 28.0; 42.3 | 2.903 |
 | two intervals | 581 ± 65 | 30.9; 47.5 | 36; 28.0; 42.3 | 2.902 |
 | `trunked`, one interval | 960 ± 97 | 29.9; 46.4 | | 3.057 |
-| two intervals | 1,045 ± 103 | 31.2; 48.0 | | 3.052 |
-| the same, with the sender at a twentieth | 1,066 ± 104 | 30.7; 47.6 | | 3.059 |
+| two intervals, with the sender's longer turns | 1,045 ± 103 | 31.2; 48.0 | | 3.052 |
+| two intervals | 1,066 ± 104 | 30.7; 47.6 | | 3.059 |
+
+## Taken out: longer turns at a sender
+
+A busy thread with no stream of high priority to send took a tenth of its slack, up to 1.5 ms. It is in "Read and send in long turns on a busy thread, each by its own slack".
+It is worth about a tenth at the centre of `trunked`, and nothing in `both-ways`, whose cranes receive commands.
+
+It fails `a_stall_does_not_hide_the_start_of_an_overload_from_a_sender`, which allows the alarm 25 ms more after a stall. That test plays one phase of the line's windows of 100 ms. We moved its start in ten steps of 10 ms:
+
+| | phases that break the limit | mean ms to the alarm: calm; after a stall |
+| --- | --- | --- |
+| turns as before | 5 of 10 | 165; 200 |
+| longer turns | 6 of 10 | 170; 218 |
+
+So the product keeps that limit only by luck, and any change of a sender's turns tosses the coin again. The line's windows should not begin anew at the end of a stall. Until then the sender's turns stay as they were.
 
 ## What it costs
 
-- The median delay of video rises by 1.1 to 1.3 ms.
+- The median delay of video rises by 0.8 to 1.1 ms.
 - A heartbeat is dated when it is read. So its jitter at a busy receiver of video grows, from the 0.65 to 1.5 ms of a turn to 2.5 ms. The clock's rules are the same, but [the pauses that jitter can hide](../../docs/clocks.md) are that much longer.
   The kernel's timestamp would not have that jitter, but it may be too early after a step of the wall clock, and the bound needs a time that is never too early.
