@@ -38,7 +38,7 @@ It is in "Let a visit for repairs only transmit, and read in long turns".
 ## What each change gains
 
 From `hawser lab` with rings and 18 cranes, 8 s with the cut after 3, on five cores of a busy Xeon. The builds have no link-time optimisation, which makes them about 1.4 times slower. So 18 cranes fill a thread as 25 would.
-Times are divided by the proxies' time in the same run.
+Times are divided by the proxies' time in the same run. All figures are of the first form, before the limits by work, sockets and busy share, and before the new paths for each packet.
 
 | | the centre | the cranes |
 | --- | --- | --- |
@@ -75,3 +75,9 @@ So the product keeps that limit only by luck, and any change of a sender's turns
 - The median delay of video rises by 0.8 to 1.1 ms.
 - A heartbeat is dated when it is read. So its jitter at a busy receiver of video grows, from the 0.65 to 1.5 ms of a turn to 2.5 ms. The clock's rules are the same, but [the pauses that jitter can hide](../../docs/clocks.md) are that much longer.
   The kernel's timestamp would not have that jitter, but it may be too early after a step of the wall clock, and the bound needs a time that is never too early.
+
+## Not built
+
+- **A slower control plane.** The control packets and ticks are about a sixth of the centre's old time, spread thinly over many functions. Rarer ticks need a receiver that reports a silent path at once, or a cut is noticed later.
+- **Reports held until the tick.** A report becomes overdue about 28 ms after the last, so a hold of up to 20 ms would mostly wake that timer.
+- **A cheaper command.** With its repeats and ticks it takes about 30 µs of the centre. A repeat rides only with packets of its own path, and otherwise has a timer of its own.
