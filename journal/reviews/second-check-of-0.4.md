@@ -12,7 +12,7 @@ The outside scripts of the first fixes all held: 21 of 21, on a debug build of "
 | A sound stream at a gateway, beside other traffic | [FD8](../bugs/fixed/FD8-other-drops-make-a-sound-stream-late.md) and [FD9](../bugs/open/FD9-one-stray-packet-ends-received.md). |
 | The cost of that evidence, at 2,000 messages a second | 42.2 to 42.8 µs of the receiver for each message, against 39.1 to 41.1 in 0.3.0. Three alternate runs on a busy machine, which include the other fixes. |
 | I22: fades of 1.2 to 7 s, in eight settings | The crane stayed in all, also in one in which 0.3.0 gave it away. A real takeover took as long as before, but 0.2 s longer with a keep-alive of 5 s. |
-| CL6: a stop, a crash or a restart of the sender, and a hidden pause | Nothing was silently late in six cases. With no pause, a reader that is 0.45 s behind gets its last messages named, and one that is 20 ms behind does not. |
+| CL6: a stop, a crash or a restart of the sender, and a hidden pause | Nothing was silently late in five cases. With no pause, a reader that is 0.45 s behind gets its last messages named, and one that is 20 ms behind does not. |
 | The status and the service level, in 13 cases of drains, crashes and dead desks | A crane was never `good` while an assigned desk got nothing. [US9](../bugs/fixed/US9-a-dead-hosts-desk-keeps-a-crane-unavailable.md) was the reverse. |
 | Desks under random faults: 114,362 sends, 84 faults, 98 assignments | No flag. |
 | The small port under random faults: 469,341 sends, 183 faults and commands | No flag of safety. The sender's outcomes were flagged, since the checker knew no `passed_on`. With that, and with named messages counted as lost, they are exact. The rig's cuts are firewall rules, so a quarter of the confirmed messages were `passed_on` (FD9). |
@@ -35,3 +35,8 @@ UP1 was only run in its own test.
 | `a_change_of_desks_is_no_miss_at_the_crane_or_at_the_desk` | **Looser** by one numbered loss, which is a real one. The messages that are only named must still not count. |
 | The tests of `Recoder::eager` | The same assertions, and a new test holds the running sums to the plain result. Read only. |
 | `api/assignments.rs`, and the judges of desks in `tests/system` | They follow a promise that has changed: a drive outlasts its host. Within that they are as strict. Read only. |
+
+## The new packet path
+
+Runs of messages, sorted batches, a relay's flows and running sums, the sender's runs and the AEGIS kernel were read for wrong answers, panics and unsoundness. Nothing was found.
+Of 2,000 fresh seeds of the swarm, seven failed, and seven on 0.3.0. Six were the same, and none broke safety. The port's checker has not run on it.
