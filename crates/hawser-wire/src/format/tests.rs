@@ -101,7 +101,7 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
             age: Some(TICK),
         }),
         StreamFrame::Onward { number, time: TICK },
-        StreamFrame::Unseen { number },
+        StreamFrame::Unseen { number, count: 300 },
         StreamFrame::Ended { epoch: 7, next: Seq(300) },
         StreamFrame::Upstream {
             number,
