@@ -294,7 +294,7 @@ fn an_unknown_intent_only_asks_who_is_in_control() {
 
 #[test]
 fn a_relay_statuss_unknown_bytes_are_ignored() {
-    let status = RelayStatus::read(&mut Reader::new(&[0x04, 0xf0, 0xff]));
+    let status = RelayStatus::read(&mut Reader::new(&[0x04, 0xe0, 0xff]));
     assert_eq!(status, Ok(RelayStatus { carrying: true, ..RelayStatus::default() }));
 }
 
