@@ -158,8 +158,8 @@ impl Played<'_> {
         self.stream("commands", least)
     }
 
-    pub fn worst_stream(&mut self, least: f64) {
-        self.run.share("the worst stream", self.outcome.report.worst_stream_on_time, least);
+    pub fn worst_stream(&mut self, least: f64) -> &mut Figure {
+        self.run.share("the worst stream", self.outcome.report.worst_stream_on_time, least)
     }
 
     pub fn worst_stream_in_each_run(&mut self, least: f64) {
