@@ -5,6 +5,19 @@
 
 #![forbid(unsafe_code)]
 
+/// Borrows what an entry needs to send from a [`Relay`], and leaves its other fields free.
+macro_rules! sending {
+    ($relay:expr, $now:expr, $outbox:expr) => {
+        $crate::entry::Sending {
+            now: $now,
+            server: &mut $relay.server,
+            outbox: $outbox,
+            stats: &mut $relay.stats,
+            staging: &mut $relay.staging,
+        }
+    };
+}
+
 mod admission;
 mod config;
 mod entry;
@@ -22,7 +35,7 @@ mod urgency;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use hawser_codec::Work;
+use hawser_codec::{Staging, Work};
 use hawser_plane::fair_queue::FairQueue;
 use hawser_trunk::hop::{Answer, Attached, Request, TrunkId, TrunkServer};
 use hawser_wire::crypto::{Entropy, SHORT_TAG_LEN};
@@ -73,9 +86,10 @@ pub struct Relay {
     entries: FxHashMap<EntryKey, ForwardingEntry>,
     tokens: Tokens,
     revision: Revision,
+    staging: Staging,
     /// The entries of one connection for which a recoded packet may have become due.
     due: Vec<EntryKey>,
-    /// When entries have sparse repairs to send. One counts only if it is still its entry's `timer`.
+    /// When entries have repairs or receipts to send. One counts only if it is still its entry's `timer`.
     timers: BinaryHeap<Reverse<(Time, EntryKey)>>,
     /// When a sweep found idle connections that hold up a drain, until they have been asked to wake.
     drain_held_up_at: Option<Time>,
@@ -123,6 +137,7 @@ impl Relay {
             entries: FxHashMap::default(),
             tokens: Tokens::default(),
             revision: Revision::default(),
+            staging: Staging::default(),
             due: Vec::new(),
             timers: BinaryHeap::new(),
             drain_held_up_at: None,
@@ -171,12 +186,7 @@ impl Relay {
         match (self.server.answer(now, &caller, attachment, outbox)?, known) {
             (Answer::Opened(request), _) => return self.attach(now, key, *request, outbox),
             (Answer::Kept, Some((entry, end))) => {
-                let (server, stats) = (&mut self.server, &mut self.stats);
-                entry.send_status(
-                    end,
-                    &self.admission,
-                    &mut Sending { now, server, outbox, stats },
-                );
+                entry.send_status(end, &self.admission, &mut sending!(self, now, outbox));
             }
             (Answer::Kept | Answer::CookieSent, _) => {}
         }
@@ -198,7 +208,7 @@ impl Relay {
         let end = entry.find_or_add(claims.role, claims.console);
         entry.forget_flows();
         let attached = self.server.attach(now, request, entry.attachment(end), outbox)?;
-        let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
+        let out = &mut sending!(self, now, outbox);
         self.admission.count_caller(now, key.0, attached != Attached::SameProcess);
         if attached == Attached::Contested {
             // Both ends wake up, so that the peer too finds out whether the client is dead.
@@ -245,7 +255,7 @@ impl Relay {
         let entry = self.entries.get_mut(&key).ok_or(DropReason::UnknownConnection)?;
         let intake = entry.admit(now, origin, record, &mut self.tokens)?;
         let author = intake.author;
-        let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
+        let out = &mut sending!(self, now, outbox);
         if kind == Kind::Status {
             entry.attachment(author).iter_mut().try_for_each(|it| it.handle_report(record.body))?;
             entry.handle_control_proof(author, out.server);
@@ -339,7 +349,7 @@ impl Relay {
     /// Tells the connections that it has begun or ceased to refuse, without waiting for their reports.
     fn announce_refusals(&mut self, now: Time, outbox: &mut Outbox) {
         let Some(has_changed) = self.admission.overload.take_change() else { return };
-        let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
+        let out = &mut sending!(self, now, outbox);
         // To tell thousands of idle ends of a stall would be another stall.
         for entry in self.entries.values_mut().filter(|it| has_changed(it.rank) && !it.is_idle()) {
             entry.send_status_to_all(&self.admission, out);
@@ -353,7 +363,7 @@ impl Relay {
             return;
         }
         let count = self.entries.values().filter(|entry| entry.holds_up_a_drain()).count();
-        let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
+        let out = &mut sending!(self, now, outbox);
         for entry in self.entries.values_mut().filter(|entry| entry.holds_up_a_drain()) {
             // By lot, so that those that are dead or cannot move do not take every turn.
             if self.rng.usize(..count) < WAKES_PER_SWEEP {
@@ -365,11 +375,11 @@ impl Relay {
     /// Writes the recoded packets that are due. A relay that is late gives them up instead.
     fn recode(&mut self, now: Time, outbox: &mut Outbox) {
         let work_limit = self.stats.work + RECODING_PER_POLL;
-        let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
+        let out = &mut sending!(self, now, outbox);
         for key in self.due.drain(..) {
             let Some(entry) = self.entries.get_mut(&key) else { continue };
             if self.admission.overload.is_late() {
-                entry.cancel_recoding();
+                entry.cancel_recoding(out);
             }
             entry.serve_receipts(&self.admission, &mut self.rng, out);
             entry.recode(self.recode, work_limit, &mut self.rng, out);

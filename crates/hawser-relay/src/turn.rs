@@ -9,7 +9,7 @@ use hawser_wire::format::trunk::{OwnRecord, Record, RecordHead, Records, TrunkDa
 use hawser_wire::format::{DatagramType, Header, Kind};
 use hawser_wire::{ConnectionId, DropReason, Outbox, Received, Time, TimeDelta};
 
-use super::entry::{FlowKey, Sending};
+use super::entry::FlowKey;
 use super::initials::Waiting;
 use super::overload::Demand;
 use super::{Backlog, Origin, Relay, note_work};
@@ -145,7 +145,7 @@ impl Relay {
         let entry = self.entries.get_mut(&key)?;
         let (revision, trunk) = (self.revision, origin.trunk);
         let flow = entry.find_flow(FlowKey { revision, trunk, console: head.console, stream })?;
-        let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
+        let out = &mut sending!(self, now, outbox);
         let has_work = match entry.admit_to_flow(now, flow, (origin, body.len()), &mut self.tokens)
         {
             Ok(()) => entry.pass_data(flow, (origin.arrived, record), &mut self.tokens, out),

@@ -17,7 +17,7 @@ use hawser_wire::{Console, DropReason, MTU_RANGE, Time, TimeDelta};
 use super::intake::Intake;
 use super::{End, EndIndex, FORWARD_BACKLOG, ForwardingEntry, Sending};
 use crate::hop_receipts::NextHop;
-use crate::recoding::{Plan, Recoding};
+use crate::recoding::{Plan, Recoding, equation_room};
 use crate::tokens::{Limits, Tokens};
 use crate::{Origin, Recode};
 
@@ -102,6 +102,9 @@ impl ForwardingEntry {
             request.unwrap_or(RecodingRequest { horizon: report.horizon, ..Default::default() });
         let receipts = report.receipts.filter(|_| is_fitted);
         let (may_skip, plan) = (wants_receipts && request.may_skip, plan(mode, request, to));
+        if plan.dense == 0.0 {
+            author.recoding.drop_sums(key.stream);
+        }
         self.flows.retain(|it| it.key.revision == key.revision && it.key != key);
         self.flows.truncate(MAX_FLOWS - 1);
         self.flows.reserve_exact(1);
@@ -187,7 +190,7 @@ impl Flow {
         recoding: &mut Recoding,
         hop: Option<(&mut NextHop, TimeDelta)>,
         limits: &mut Limits,
-        Sending { stats, .. }: &mut Sending<'_>,
+        Sending { stats, staging, .. }: &mut Sending<'_>,
     ) -> Result<(), DropReason> {
         let awaits_receipt = self.plan.awaits_receipt && hop.is_some();
         let (mut plan, is_source) = (Plan { awaits_receipt, ..self.plan }, kind == Kind::Source);
@@ -205,7 +208,7 @@ impl Flow {
         }
         let bytes = self.intake.overhead + DATA_OVERHEAD + packet.content.len();
         limits.inbound.spend(arrived, (bytes as f64 * plan.sparse) as usize);
-        stats.work += recoding.buffer(arrived, kind, packet, &plan)?;
+        stats.work += recoding.buffer(arrived, kind, packet, &plan, staging)?;
         if let Some((hop, packet_time)) = hop.filter(|_| is_awaited) {
             hop.note_source(arrived, packet, (plan.window, packet_time));
         }
@@ -228,7 +231,8 @@ fn plan(mode: Recode, request: RecodingRequest, to: &Attachment) -> Plan {
     };
     let window = EncodingWindow::with_last_chance(request.horizon, packet_time(to));
     let window = if request.may_batch { window } else { window.punctual() };
-    Plan { mode, dense, sparse, window, awaits_receipt: is_short, may_batch: request.may_batch }
+    let (may_batch, room) = (request.may_batch, equation_room(to));
+    Plan { mode, dense, sparse, window, awaits_receipt: is_short, may_batch, room }
 }
 
 fn packet_time(to: &Attachment) -> TimeDelta {

@@ -6,6 +6,7 @@ mod repairs;
 mod service;
 mod status;
 
+use hawser_codec::Staging;
 use hawser_trunk::hop::{Attachment, TrunkId, TrunkServer};
 use hawser_wire::pacer::Pacer;
 use hawser_wire::{Console, DEFAULT_KEEP_ALIVE, Outbox, Rate, Role, Time, TimeDelta, TokenClaims};
@@ -29,6 +30,7 @@ pub struct Sending<'a> {
     pub server: &'a mut TrunkServer,
     pub outbox: &'a mut Outbox,
     pub stats: &'a mut RelayStats,
+    pub staging: &'a mut Staging,
 }
 
 /// An end's place in its entry.

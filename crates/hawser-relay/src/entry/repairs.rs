@@ -91,8 +91,9 @@ impl ForwardingEntry {
         for from in 0..self.ends.len() {
             let Some(to) = self.ends[from].receiver else { continue };
             if self.is_standby(EndIndex(from)) {
-                self.ends[from].recoding.cancel();
+                self.ends[from].recoding.cancel(out.now, out.staging);
             }
+            self.ends[from].recoding.mix(out.now, out.staging);
             let Ok([author, receiver]) = self.ends.get_disjoint_mut([from, to.0]) else { continue };
             // The responder's number is 0, so this is the initiator's.
             let console = author.console.max(receiver.console);
@@ -112,7 +113,7 @@ impl ForwardingEntry {
         }
     }
 
-    /// When a sparse repair is next due, and its hop has room for a few.
+    /// When a recoded packet or a receipt is next due, and its hop has room for a few.
     pub fn next_recoding(&self) -> Option<Time> {
         let of_author = |end: &End| {
             let due = end.recoding.next_due()?;
@@ -129,7 +130,7 @@ impl ForwardingEntry {
     }
 
     /// Gives up the recoded packets that are scheduled.
-    pub fn cancel_recoding(&mut self) {
-        self.ends.iter_mut().for_each(|end| end.recoding.cancel());
+    pub fn cancel_recoding(&mut self, out: &mut Sending<'_>) {
+        self.ends.iter_mut().for_each(|end| end.recoding.cancel(out.now, out.staging));
     }
 }

@@ -1,4 +1,7 @@
-//! Recoding for what one end sends: a buffer of each stream's recent packets, and their combinations.
+//! Recoding for what one end sends.
+//!
+//! A dense combination begins with the packet that earns it, takes in the sources that follow, and leaves at that packet's
+//! last chance. So sources are held only for sparse repairs and hop repairs.
 //!
 //! The ends choose the recoding ratio, how long packets are buffered and what the equations look
 //! like. So all of this is charged to a [`WorkBudget`], and a connection that is over its budget is
@@ -7,7 +10,7 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use hawser_codec::{Equation, Recoder, Work, expand};
+use hawser_codec::{Equation, OpenSums, Recoder, Staging, Work, expand};
 use hawser_schedule::interleaving::EncodingWindow;
 use hawser_trunk::hop::Attachment;
 use hawser_wire::format::hop::MAX_RECODED_STREAMS;
@@ -28,7 +31,12 @@ const BUFFER_PACKETS: usize = 256;
 /// A buffer sees no packet while the next hop is clean. After this long it is replaced, well before the stream's
 /// truncated numbers can have gone half way round.
 const STALE_AFTER: TimeDelta = TimeDelta::from_secs(600);
-/// The most recoded packets that may be due but not yet sent.
+/// A dense combination leaves with a packet of its stream if the next may come too late, but by at most one part in this
+/// many of its window before its last chance.
+const EARLY_PARTS: u64 = 3;
+/// The longest recent gap between a stream's packets shrinks by one part in this many of the time that passes.
+const GAP_DECAY_PARTS: u64 = 16;
+/// The most replacements for packets that may be due but not yet sent.
 const MAX_CREDIT: f64 = 8.0;
 /// The most work for choosing the equations of one recoded packet. A full buffer of a sender's
 /// repairs takes up to two thirds of it.
@@ -47,6 +55,8 @@ pub struct Plan {
     pub awaits_receipt: bool,
     /// Recoded packets may join a frame's run, although that makes a longer queue.
     pub may_batch: bool,
+    /// The most bytes of an equation on the next hop.
+    pub room: usize,
 }
 
 #[derive(Default)]
@@ -65,8 +75,13 @@ pub struct Recoding {
 struct Buffer {
     session: SessionTag,
     stream: u8,
-    /// Dense combinations that are due and not yet sent.
+    /// Dense combinations that have been earned and not begun. With [`Recode::All`], each is due at once.
     credit: f64,
+    sums: OpenSums,
+    next_seed: u16,
+    window: EncodingWindow,
+    /// The longest recent time between two packets.
+    gap: TimeDelta,
     sparse: Option<Box<SparseSchedule>>,
     used_at: Time,
     /// The mode that `recoder` was made for.
@@ -95,6 +110,7 @@ impl Recoding {
         kind: Kind,
         packet: &DataPacket<'_>,
         plan: &Plan,
+        staging: &mut Staging,
     ) -> Result<Work, DropReason> {
         self.may_batch = plan.may_batch;
         let buffer = self.buffer_for(arrived, packet, plan.mode);
@@ -108,11 +124,11 @@ impl Recoding {
         };
         buffer.recoder.retire_stamped_before((arrived - kept_for).as_nanos());
         let work = if kind == Kind::Source {
-            buffer.add_source(arrived, packet.content, plan)
+            buffer.add_source(arrived, packet.content, plan, staging)
         } else {
             buffer.add_repair(arrived, packet.content)
         }?;
-        (buffer.credit, buffer.used_at) = ((buffer.credit + plan.dense).min(MAX_CREDIT), arrived);
+        buffer.earn(arrived, plan);
         self.unpaid += work;
         Ok(work)
     }
@@ -127,7 +143,7 @@ impl Recoding {
             self.buffers.retain(is_current);
             self.buffers.sort_by_key(|buffer| Reverse(buffer.used_at));
             self.buffers.truncate(MAX_RECODED_STREAMS - 1);
-            self.buffers.push(Buffer::new(packet, mode));
+            self.buffers.push(Buffer::new(now, packet, mode));
             self.buffers.len() - 1
         });
         &mut self.buffers[index]
@@ -135,7 +151,18 @@ impl Recoding {
 
     /// Whether any recoded packet is due or scheduled.
     pub fn is_active(&self) -> bool {
-        self.buffers.iter().any(|buffer| buffer.credit >= 1.0 || buffer.sparse.is_some())
+        self.buffers.iter().any(|it| it.credit >= 1.0 || !it.sums.is_empty() || it.sparse.is_some())
+    }
+
+    /// Adds the last sources to their dense combinations, and drops those that are too old. Call it before [`send`](Self::send).
+    pub fn mix(&mut self, now: Time, staging: &mut Staging) {
+        for buffer in &mut self.buffers {
+            let since = (now - buffer.window.duration - GUARD).as_nanos();
+            while buffer.sums.oldest().is_some_and(|(stamp, _)| stamp < since) {
+                buffer.sums.drop_oldest();
+            }
+            buffer.sums.mix(staging);
+        }
     }
 
     /// Whether a recoded packet may leave now.
@@ -143,9 +170,10 @@ impl Recoding {
         self.buffers.iter().any(|buffer| buffer.is_due(now))
     }
 
-    /// When the next sparse repair must leave. Dense ones wait for the next packet of their stream.
+    /// When the next recoded packet must leave.
     pub fn next_due(&self) -> Option<Time> {
-        self.buffers.iter().filter_map(|buffer| buffer.sparse.as_ref()?.due()).min()
+        let dues = |it: &Buffer| [it.sparse.as_ref().and_then(|it| it.due()), it.sum_due()];
+        self.buffers.iter().flat_map(dues).flatten().min()
     }
 
     /// Sends one recoded packet that is due, if any combination fits the receiver's MTU.
@@ -163,10 +191,11 @@ impl Recoding {
         runs.clear();
         let (buffer, backlog) = (&mut self.buffers[index], receiver.outbound.backlog(now));
         if !buffer.sparse.as_mut().is_some_and(|sparse| sparse.pop(now, backlog, runs)) {
-            if buffer.credit < 1.0 {
+            if buffer.credit >= 1.0 {
+                buffer.credit -= 1.0;
+            } else if !buffer.is_sum_due(now) {
                 return;
             }
-            buffer.credit -= 1.0;
         }
         self.send_runs(index, head, receiver, seed, out);
     }
@@ -187,7 +216,7 @@ impl Recoding {
         self.send_runs(index, head, receiver, seed, out);
     }
 
-    /// Sends a combination of `self.runs` from one buffer. With no runs, it is of the whole buffer.
+    /// Sends a combination of `self.runs` from one buffer. With no runs, it is a dense one.
     fn send_runs(
         &mut self,
         index: usize,
@@ -197,21 +226,25 @@ impl Recoding {
         out: &mut Sending<'_>,
     ) {
         let (buffer, runs) = (&mut self.buffers[index], &self.runs);
-        let overhead = counted_size(receiver.address, RecodedPacket::OVERHEAD);
-        let room = usize::from(receiver.report.mtu).saturating_sub(overhead);
+        let (room, mut is_tried) = (equation_room(receiver), false);
         let bytes = receiver.send(head, out.server, out.outbox, |body| {
+            is_tried = true;
             let start = body.len();
             body.extend(buffer.session.0);
             body.push(buffer.stream);
-            let is_written = if runs.is_empty() {
-                buffer.recoder.write_recoded(seed, room, body)
-            } else {
-                buffer.recoder.write_sparse(seed, runs, room, body)
+            let is_written = match buffer.mode {
+                _ if !runs.is_empty() => buffer.recoder.write_sparse(seed, runs, room, body),
+                Recode::All { .. } => buffer.recoder.write_recoded(seed, room, body),
+                _ => buffer.recoder.write_sum(&mut buffer.sums, room, body),
             };
             if !is_written {
                 body.truncate(start);
             }
         });
+        // The receiver's trunk is gone.
+        if !is_tried && runs.is_empty() {
+            buffer.sums.drop_oldest();
+        }
         let work = buffer.recoder.take_work();
         self.unpaid += work;
         receiver.outbound.spend(out.now, bytes);
@@ -220,9 +253,24 @@ impl Recoding {
         out.stats.bytes += bytes as u64;
     }
 
-    /// Gives up the recoded packets that are scheduled.
-    pub fn cancel(&mut self) {
-        self.buffers.iter_mut().for_each(|buffer| (buffer.credit, buffer.sparse) = (0.0, None));
+    /// Gives up the sparse repairs, the dense ones that are due, and the work for the last packets.
+    pub fn cancel(&mut self, now: Time, staging: &mut Staging) {
+        for buffer in &mut self.buffers {
+            (buffer.credit, buffer.sparse) = (0.0, None);
+            buffer.sums.cancel_waiting(staging);
+            while buffer.is_sum_due(now) {
+                buffer.sums.drop_oldest();
+            }
+        }
+    }
+
+    /// Gives up a stream's dense combinations. Its sender may have stopped asking because the path is congested.
+    pub fn drop_sums(&mut self, stream: u8) {
+        for buffer in self.buffers.iter_mut().filter(|it| it.stream == stream) {
+            while buffer.sums.oldest().is_some() {
+                buffer.sums.drop_oldest();
+            }
+        }
     }
 
     /// Frees the buffers.
@@ -232,7 +280,7 @@ impl Recoding {
 }
 
 impl Buffer {
-    fn new(packet: &DataPacket<'_>, mode: Recode) -> Self {
+    fn new(now: Time, packet: &DataPacket<'_>, mode: Recode) -> Self {
         let capacity = match mode {
             Recode::All { window } => window.into(),
             Recode::Fitted | Recode::Off => BUFFER_PACKETS,
@@ -242,8 +290,13 @@ impl Buffer {
             session: packet.session,
             stream: packet.stream,
             credit: 0.0,
+            sums: OpenSums::default(),
+            // Two relays that counted alike would make the same equations.
+            next_seed: fastrand::Rng::with_seed(now.as_nanos()).u16(..),
+            window: EncodingWindow::default(),
+            gap: TimeDelta::ZERO,
             sparse: None,
-            used_at: Time::default(),
+            used_at: now,
             mode,
             recoder,
             near: 2 * FIRST_NUMBER,
@@ -252,7 +305,34 @@ impl Buffer {
     }
 
     fn is_due(&self, now: Time) -> bool {
-        self.credit >= 1.0 || self.sparse.as_ref().is_some_and(|sparse| sparse.is_nearly_due(now))
+        self.credit >= 1.0
+            || self.is_sum_due(now)
+            || self.sparse.as_ref().is_some_and(|sparse| sparse.is_nearly_due(now))
+    }
+
+    /// The last chance of the oldest dense combination.
+    fn sum_due(&self) -> Option<Time> {
+        let (stamp, is_full) = self.sums.oldest()?;
+        Some(
+            Time::from_nanos(stamp)
+                + if is_full { TimeDelta::ZERO } else { self.window.last_chance },
+        )
+    }
+
+    fn is_sum_due(&self, now: Time) -> bool {
+        self.sum_due().is_some_and(|due| due <= now.max(self.used_at + self.gap))
+    }
+
+    /// Counts a packet, and begins the dense combination that it completes the credit for.
+    fn earn(&mut self, arrived: Time, plan: &Plan) {
+        let gap = arrived - std::mem::replace(&mut self.used_at, arrived);
+        self.gap =
+            gap.max(self.gap - gap / GAP_DECAY_PARTS).min(plan.window.last_chance / EARLY_PARTS);
+        (self.window, self.credit) = (plan.window, (self.credit + plan.dense).min(MAX_CREDIT));
+        if self.mode == Recode::Fitted && self.credit >= 1.0 {
+            (self.credit, self.next_seed) = (self.credit - 1.0, self.next_seed.wrapping_add(1));
+            self.sums.begin(self.next_seed, arrived.as_nanos());
+        }
     }
 
     fn add_source(
@@ -260,13 +340,20 @@ impl Buffer {
         arrived: Time,
         content: &[u8],
         plan: &Plan,
+        staging: &mut Staging,
     ) -> Result<Work, DropReason> {
-        let (number, symbol) = split_source(content, self.near)?;
+        let ((number, symbol), mut work) = (split_source(content, self.near)?, Work(0));
         if self.seen.is_fresh(number) {
             self.seen.record(number);
             // A short source goes last in its frame's run, behind repairs that have it.
             self.recoder.drop_newest_equations(|it| !has_unseen(&self.seen, it));
-            self.recoder.hold_source(number, symbol, arrived.as_nanos());
+            let is_fitted = self.mode == Recode::Fitted;
+            if plan.sparse > 0.0 || plan.awaits_receipt || !is_fitted {
+                self.recoder.hold_source(number, symbol, arrived.as_nanos());
+            }
+            if plan.dense > 0.0 && is_fitted {
+                work = self.sums.add(number, symbol, plan.room, staging);
+            }
             if let Some(stamp) = peek_stamp(symbol).filter(|_| plan.sparse > 0.0) {
                 let (sparse, source) =
                     (self.sparse.get_or_insert_default(), (number, stamp, symbol.len()));
@@ -274,7 +361,7 @@ impl Buffer {
             }
         }
         self.near = number;
-        Ok(self.recoder.take_work())
+        Ok(work + self.recoder.take_work())
     }
 
     fn add_repair(&mut self, arrived: Time, content: &[u8]) -> Result<Work, DropReason> {
@@ -287,72 +374,15 @@ impl Buffer {
     }
 }
 
+/// The most bytes of an equation in a recoded packet for this receiver.
+pub fn equation_room(receiver: &Attachment) -> usize {
+    let overhead = counted_size(receiver.address, RecodedPacket::OVERHEAD);
+    usize::from(receiver.report.mtu).saturating_sub(overhead)
+}
+
 fn has_unseen(seen: &ReplayWindow, equation: &Equation<'_>) -> bool {
     equation.runs().flatten().any(|number| seen.is_fresh(number))
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Such a repair would stay after its other sources, and so bring symbols that are too old into each combination.
-    #[test]
-    fn a_repair_that_has_only_overtaken_a_source_is_not_kept() {
-        let window = EncodingWindow::with_last_chance(TimeDelta::from_millis(30), TimeDelta::ZERO);
-        let plan = Plan {
-            mode: Recode::Fitted,
-            dense: 0.1,
-            sparse: 0.0,
-            window,
-            awaits_receipt: false,
-            may_batch: false,
-        };
-        let (mut encoder, mut repair) = (hawser_codec::Encoder::new(FIRST_NUMBER, 100), Vec::new());
-        let [first, second] = [(); 2].map(|()| {
-            let number = encoder.push(100, |symbol| symbol.fill(1));
-            [&(number as u32).to_be_bytes()[..], &[1; 100]].concat()
-        });
-        encoder.write_repair(7, &[encoder.window()], &mut repair);
-        let mut recoding = Recoding::default();
-        let held = [(Kind::Source, &first), (Kind::Repair, &repair), (Kind::Source, &second)].map(
-            |(kind, content)| {
-                let packet = DataPacket {
-                    session: SessionTag::default(),
-                    stream: 0,
-                    packet_number: 0,
-                    content,
-                    tag: &[0; 8],
-                };
-                recoding.buffer(Time::default(), kind, &packet, &plan).unwrap();
-                recoding.buffers[0].recoder.len()
-            },
-        );
-        assert_eq!(held, [1, 2, 2]);
-    }
-
-    /// The stream has 2,000 symbols a second. Its buffer sees none of them while the next hop is clean.
-    #[test]
-    fn a_stream_is_recoded_again_after_two_weeks_with_no_loss() {
-        let window = EncodingWindow::with_last_chance(TimeDelta::from_millis(30), TimeDelta::ZERO);
-        let plan = Plan {
-            mode: Recode::Fitted,
-            dense: 0.1,
-            sparse: 0.0,
-            window,
-            awaits_receipt: false,
-            may_batch: false,
-        };
-        let mut recoding = Recoding::default();
-        let mut held_after = |seconds: u64| {
-            for number in (FIRST_NUMBER + seconds * 2_000..).take(10) {
-                let content = [&(number as u32).to_be_bytes()[..], &[1; 100]].concat();
-                let (session, content, tag) = (SessionTag::default(), &content[..], &[0; 8]);
-                let packet = DataPacket { session, stream: 0, packet_number: 0, content, tag };
-                let now = Time::default() + TimeDelta::from_secs(1 + seconds);
-                recoding.buffer(now, Kind::Source, &packet, &plan).unwrap();
-            }
-            recoding.buffers[0].recoder.len()
-        };
-        assert_eq!([0, 86_400, 15 * 86_400, 20 * 86_400].map(&mut held_after), [10; 4]);
-    }
-}
+mod tests;
