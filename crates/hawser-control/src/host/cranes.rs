@@ -277,9 +277,12 @@ impl Host {
 
     /// The desks that it serves with this crane, or has until the crane's last session.
     pub fn desks_of(&self, crane: u16) -> Vec<u16> {
-        let has_it =
-            |desk: &u16| self.service(*desk).is_some_and(|it| it.assignment.crane == crane);
-        self.desks.keys().copied().filter(has_it).collect()
+        let has_it = |it: &Service| it.assignment.crane == crane;
+        self.desks
+            .iter()
+            .filter(|it| it.1.service.as_ref().is_some_and(has_it))
+            .map(|it| *it.0)
+            .collect()
     }
 
     /// Each crane that has a driver, and that desk.
