@@ -241,6 +241,15 @@ fn any_host_releases_a_desk_and_only_the_cranes_word_confirms_that() {
 }
 
 #[test]
+fn a_repeat_that_the_crane_has_not_answered_changes_no_operator() {
+    let Some(site) = Site::start() else { return };
+    site.crane.signal(Signal::STOP);
+    assert!(site.command(NORTH, "desk control desk-0001 crane-0007 --operator Bob").is_err());
+    site.crane.signal(Signal::CONT);
+    site.await_list(NORTH, "desk-0001 controls crane-0007 for \"Ada\"");
+}
+
+#[test]
 fn a_desk_whose_crane_is_dead_is_listed_once_although_both_hosts_know_that_it_waits() {
     let Some(site) = Site::start() else { return };
     site.crane.signal(Signal::KILL);
