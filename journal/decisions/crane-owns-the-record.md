@@ -81,7 +81,7 @@ The model has no streams, no reloads and no handshake. `program/api/following.rs
 
 ## What the outside check found
 
-Another model read the rules and played its suspicions on real processes. It got no second driver. The model had missed all of these: its judge excused every failed command, and the stories need more events than its bounds allow. Each but the last is now in `model/stories.rs`.
+Another model read the rules and played its suspicions on real processes. It got no second driver. The model had missed all of these: its judge excused every failed command, and the stories need more events than its bounds allow. Each is now in `model/stories.rs` or `program/api/following.rs`.
 
 | fault | change |
 | --- | --- |

@@ -95,7 +95,9 @@ impl<H: Copy + Ord> Desk<H> {
             if self.assignment().is_some_and(|it| it.grant == ended.grant) {
                 self.give_up(ended.cause);
             }
-            self.holding.leaving.take_if(|it| it.grant == ended.grant && ended.at_crane);
+            // If the crane has left its host's file, nobody may be left to ask it.
+            let is_settled = ended.at_crane || ended.cause == Cause::CraneGone;
+            self.holding.leaving.take_if(|it| it.grant == ended.grant && is_settled);
         }
         let own = self.assignment().map(|it| it.grant);
         match terms.service.as_ref().filter(|it| Some(it.assignment.grant) == own) {

@@ -79,8 +79,7 @@ impl Host {
             if let Some(Service { assignment, .. }) = self.leave(desk, Cause::CraneGone)
                 && !self.is_stopping
             {
-                // Nobody may be left to ask the crane.
-                self.desk(desk).note_end((number, assignment.grant), Cause::CraneGone, true);
+                self.desk(desk).note_end((number, assignment.grant), Cause::CraneGone, false);
             }
             self.publish(desk);
         }

@@ -241,6 +241,25 @@ fn any_host_releases_a_desk_and_only_the_cranes_word_confirms_that() {
 }
 
 #[test]
+fn a_host_that_was_cut_off_and_has_dropped_the_crane_from_its_file_ends_no_drive_at_the_next() {
+    let Some(site) = Site::start() else { return };
+    let north = site.hosts[NORTH].pid();
+    crate::namespace::run(&format!(
+        "ports=$(ss -Huanp | awk '/pid={north},/ {{ sub(/.*:/, \"\", $4); print $4 }}' | paste -sd,)
+        nft \"table inet cut {{ chain c {{ type filter hook input priority 0; udp sport {{ $ports }} drop; udp dport {{ $ports }} drop; }}; }}\""
+    ));
+    site.await_crane_at(SOUTH);
+    site.expect(Some(1), &[1, 3]);
+    let file = site.fixture.read(HOSTS[NORTH]);
+    let others = file.split("[[peer]]").filter(|it| !it.contains("name = \"crane-0007\""));
+    site.fixture.write(HOSTS[NORTH], &Vec::from_iter(others).join("[[peer]]"));
+    assert!(site.hosts[NORTH].reload().unwrap().stopped > 0);
+    crate::namespace::run("nft delete table inet cut");
+    site.await_list(NORTH, "desk-0001 has no crane");
+    site.expect(Some(1), &[1, 3]);
+}
+
+#[test]
 fn a_repeat_that_the_crane_has_not_answered_changes_no_operator() {
     let Some(site) = Site::start() else { return };
     site.crane.signal(Signal::STOP);
