@@ -81,7 +81,6 @@ number("generation", 4, "Generation")
 flag("hop.hears_peer", 1, "Hears peer")
 flag("hop.migrating", 2, "Migrating")
 flag("hop.no_controller", 4, "No controller")
-flag("hop.wants_heartbeat", 8, "Wants heartbeats")
 number("hop.rate", 8, "Rate, bit/s")
 number("hop.mtu", 2, "MTU")
 number("hop.horizon", 4, "Horizon, µs")
@@ -117,7 +116,6 @@ flag("status.renew", 1, "Asks for a new trunk")
 flag("status.rush", 2, "Many look for their peers")
 flag("status.has_timeout", 4, "Has the next hop's timeout")
 flag("status.has_request", 8, "Wants hop receipts")
-flag("status.heartbeats", 16, "Sends heartbeats")
 number("status.timeout", 1, "Timeout of the next hop, ms")
 number("status.onward_mtu", 2, "MTU of the hop to the other end")
 
@@ -261,7 +259,7 @@ local HOP_REPORT_FIELDS = {
 
 local function hop_report(r)
     r:field("generation")
-    r:flags("hop.hears_peer", "hop.migrating", "hop.no_controller", "hop.wants_heartbeat")
+    r:flags("hop.hears_peer", "hop.migrating", "hop.no_controller")
     r:fields("hop.rate", "hop.mtu", "hop.horizon")
     local loss = r:field("hop.loss"):uint()
     local tick = r:field("hop.tick"):uint()
@@ -278,7 +276,7 @@ local function relay_status(r)
     for index, word in ipairs { "peer present", "refusing", "carrying", "wake", "taken", "offers repairs", "only urgent", "dropped" } do
         if bits(flags, index - 1, 1) == 1 then table.insert(words, word) end
     end
-    local more = r:left() > 0 and r:flags("status.renew", "status.rush", "status.has_timeout", "status.has_request", "status.heartbeats") or 0
+    local more = r:left() > 0 and r:flags("status.renew", "status.rush", "status.has_timeout", "status.has_request") or 0
     if bits(more, 0, 1) == 1 then table.insert(words, "renew") end
     if bits(more, 2, 1) == 1 then r:field("status.timeout") end
     if bits(more, 3, 1) == 1 then r:within(r:varint(), r.tree, receipt_request) end
@@ -476,7 +474,6 @@ local function datagram(r, summaries)
         return table.insert(summaries, describe(TYPES[type], opener:uint(), path))
     end
     r:field("trunk.packet_number")
-    if r:left() == TAG then table.insert(summaries, "Heartbeat") end
     r:before("trunk.tag", function()
         while r:left() > 0 and r.tvb(r.at, 1):uint() >= 16 do
             table.insert(summaries, record(r, opener:uint(), path))
@@ -554,7 +551,7 @@ local function is_hawser(tvb)
     local function value(offset, width) return tvb(body_at + offset, width):uint() end
     if kind == STATUS and size >= SHORTEST_HOP_REPORT then
         local flags, high_rate, mtu = value(4, 1), value(5, 2), value(13, 2)
-        return flags < 12 and flags % 8 < 4 and high_rate == 0 and mtu >= 576 and mtu <= 9000
+        return flags < 4 and high_rate == 0 and mtu >= 576 and mtu <= 9000
     elseif kind == CONTROL and size >= SHORTEST_CONTROL then
         -- A path's packet number starts just below 2³², and takes years to reach 2⁴⁰.
         local high, low = value(2, 4), value(6, 4)

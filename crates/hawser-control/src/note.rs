@@ -88,7 +88,7 @@ pub struct Offer {
     pub(crate) seen: u64,
     pub(crate) wants_reply: bool,
     pub(crate) terms: Terms,
-    /// That of the command in the terms, or else of the last that the host knows of.
+    /// That of the command in the terms.
     pub(crate) age: Age,
 }
 
@@ -128,7 +128,6 @@ pub(crate) struct Service {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Ended {
     pub grant: Grant,
-    pub crane: u16,
     pub cause: Cause,
     /// The crane has said that it does not have the grant.
     pub at_crane: bool,

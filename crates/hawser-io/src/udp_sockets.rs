@@ -101,11 +101,9 @@ fn ask(
     // `inet_diag_req_v2`: the family, the protocol, what to show, the states, and the socket's id.
     let family = if to.is_ipv4() { libc::AF_INET } else { libc::AF_INET6 };
     let show = 1 << (INET_DIAG_SKMEMINFO - 1);
-    const LEN: usize = 56;
-    let mut request = Body(Vec::with_capacity(LEN));
-    request.0.extend([family as u8, libc::IPPROTO_UDP as u8, show, 0]);
+    let mut request = Body(vec![family as u8, libc::IPPROTO_UDP as u8, show, 0]);
     request.0.extend(u32::MAX.to_ne_bytes());
-    request.0.extend(ends.map(|it| it.port().to_be_bytes()).as_flattened());
+    request.0.extend(ends.map(|it| it.port().to_be_bytes()).concat());
     for end in ends {
         match end.ip() {
             IpAddr::V4(ip) => request.0.extend(ip.octets().into_iter().chain([0; 12])),
@@ -118,7 +116,7 @@ fn ask(
         SocketAddr::V4(_) => 0,
     });
     // No cookie.
-    request.0.extend([interface, u32::MAX, u32::MAX].map(u32::to_ne_bytes).as_flattened());
+    request.0.extend([interface, u32::MAX, u32::MAX].map(u32::to_ne_bytes).concat());
     let kept = NETLINK.take();
     let mut netlink = kept.map_or_else(|| Netlink::open_for(libc::NETLINK_SOCK_DIAG), Ok)?;
     let outcome = netlink.ask(SOCK_DIAG_BY_FAMILY, flags, &request, visit);

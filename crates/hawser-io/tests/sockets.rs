@@ -96,9 +96,10 @@ fn what_cannot_be_sent_is_counted_and_the_rest_goes_only_if_asked() {
     assert_eq!(read(&mut socket, 3), ["once", "twice", "twice"].map(|text| Some(text.into())));
 }
 
-/// Loopback's MTU is 65,536 and takes any run, but no socket that omits checksums may send one.
-fn refusing_runs() -> Socket {
-    let socket = bind("127.0.0.1", &Options::default());
+#[test]
+fn a_run_that_the_kernel_refuses_goes_singly() {
+    // Loopback's MTU is 65,536 and takes any run, but no socket that omits checksums may send one.
+    let mut socket = bind("127.0.0.1", &Options::default());
     let (fd, on) = (socket.as_fd().as_raw_fd(), 1i32);
     #[allow(unsafe_code)]
     // SAFETY: the kernel reads the four bytes of `on`.
@@ -106,36 +107,8 @@ fn refusing_runs() -> Socket {
         libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_NO_CHECK, (&raw const on).cast(), 4)
     };
     assert_eq!(result, 0);
-    socket
-}
-
-#[test]
-fn a_run_that_the_kernel_refuses_goes_singly() {
-    let mut socket = refusing_runs();
     assert_eq!(socket.send([(socket.local_addr(), &b"same"[..]); 3]), 0);
     assert_eq!(read(&mut socket, 3), vec![Some(b"same".to_vec()); 3]);
-}
-
-#[test]
-fn groups_keep_their_datagrams_wherever_those_lie_in_memory_and_also_if_runs_are_refused() {
-    let mut rng = fastrand::Rng::with_seed(1);
-    let memory = Vec::from_iter((0..100_000).map(|_| rng.u8(..)));
-    let mut receiver = bind("127.0.0.1", &Options::default());
-    for sender in [bind("127.0.0.1", &Options::default()), refusing_runs()] {
-        for _ in 0..50 {
-            let (mut sent, mut end, usual) = (Vec::new(), 0, rng.usize(1..400));
-            for _ in 0..rng.usize(1..150) {
-                let start = end + usize::from(rng.u8(..4) == 0);
-                end = start + if rng.u8(..20) == 0 { rng.usize(..500) } else { usual };
-                sent.push(&memory[start..end]);
-            }
-            let (to, groups) = (receiver.local_addr(), sent.chunks(rng.usize(1..100)));
-            let groups = groups.map(|it| (Outgoing::from((to, it[0])), it[1..].iter().copied()));
-            assert_eq!(sender.send_groups(groups), 0);
-            let got = read(&mut receiver, sent.len());
-            assert!(got.iter().map(Option::as_deref).eq(sent.into_iter().map(Some)));
-        }
-    }
 }
 
 #[test]

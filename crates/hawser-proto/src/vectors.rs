@@ -120,7 +120,6 @@ fn assert_frames(name: &str, control: &Control, frames: &[StreamFrame]) {
 #[test]
 fn the_initiators_frames() {
     let control = Control {
-        failover: None,
         at: secs(5_001),
         busy: true,
         load: Default::default(),
@@ -172,7 +171,6 @@ fn the_responders_frames() {
     let (clock_offset, paths) =
         (Some(-4_993_000_000_000), [silent.clone(), heard].into_iter().collect());
     let control = Control {
-        failover: None,
         at: secs(7),
         busy: false,
         load: hawser_wire::format::control::ThreadLoad::Moderate,

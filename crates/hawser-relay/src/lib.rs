@@ -402,7 +402,6 @@ impl Relay {
             .map(|&Reverse((at, _))| at)
             .into_iter()
             .chain(self.drain_held_up_at)
-            .chain(self.server.next_heartbeats())
             .min()
     }
 

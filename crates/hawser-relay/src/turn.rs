@@ -369,7 +369,6 @@ impl Relay {
             self.recode_and_charge(now, outbox);
         }
         self.poll_transmit(now, outbox);
-        self.server.send_heartbeats(now, SOCKET, outbox);
         self.fair_queue.begin_turn();
         self.initials.begin_turn();
     }

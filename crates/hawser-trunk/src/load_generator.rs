@@ -98,7 +98,6 @@ impl LoadGenerator {
                 wall: None,
             };
             let report = HopReport {
-                wants_heartbeat: false,
                 receipts: None,
                 urgent: Default::default(),
                 changes: 0,

@@ -6,6 +6,4 @@ Found by the outside check of the first fixes (a model). 0.3.0 has it too.
 
 **How it shows.** A reload changes the deadline of a controlling desk's streams. Its log has `new_epoch`, a `desk` line with the cause `host_gone`, and later the next `new_epoch`, but no `epoch_ended` for the commands. The host and the crane both log the clean end, with all its numbers.
 
-**Cause** (from reading). `close_port` in `switchboard/desk/mod.rs` drops the port, which has the log, as soon as its successor joins. The end of the old stream comes a round trip later, and finds no port that shows it.
-
-**Fix.** Let the log of a closing port stay with its stream until that is removed.
+**Cause.** Not traced.

@@ -193,7 +193,7 @@ impl Evidence {
                 ledger.confirm(run.start);
                 match verdict {
                     Verdict::Arrived => {}
-                    Verdict::Unknown => ledger.outcomes.pass_on(run.end.0 - run.start.0),
+                    Verdict::Unknown => ledger.outcomes.is_unseen = true,
                     Verdict::Overflowed => ledger.give_up_all(run),
                     Verdict::Blocked => {
                         ledger.give_up_all(run);

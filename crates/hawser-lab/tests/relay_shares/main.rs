@@ -1,7 +1,7 @@
 //! What one token, or one recorded Initial, can take of a relay. The ends here are bare hops, in virtual time.
 
-mod flows;
 mod replays;
+mod runs;
 mod standby;
 mod tokens;
 
@@ -21,7 +21,6 @@ const MS: TimeDelta = TimeDelta::from_millis(1);
 struct World {
     now: Time,
     relay: Relay,
-    config: RelayConfig,
     relay_address: SocketAddr,
     ends: [TestHops; 3],
     /// What the relay has written in this turn.
@@ -51,8 +50,7 @@ impl World {
         }
         let mut world = Self {
             now: Time::from_nanos(1_000_000_000),
-            relay: Relay::new(config.clone(), [3; 32], WallOffset(0)),
-            config,
+            relay: Relay::new(config, [3; 32], WallOffset(0)),
             relay_address: site.relay().listen,
             ends: [(console, 1), (crane, 2), (standby, 3)]
                 .map(|(config, seed)| TestHops::new(&config, [seed; 32])),

@@ -1,12 +1,12 @@
 //! The records of one batch of datagrams, sorted by connection.
 //!
-//! A trunk packs records wherever they fit. That would cut a connection's runs short, and a repair that has overtaken a
-//! source would be decoded for nothing. So each connection gets all its records at once, in the order of their numbers.
+//! A thread with many connections finds each one cold. Once a batch is sorted, their state can be fetched together, and each
+//! takes all its records at once.
 
 use arrayvec::ArrayVec;
 use hawser_trunk::hop::Arrival;
 use hawser_wire::format::Header;
-use hawser_wire::format::packet::peek_number;
+use hawser_wire::format::packet::DataPacket;
 use hawser_wire::format::trunk::{Record, RecordHead};
 use hawser_wire::{Envelope, Group, Time};
 
@@ -59,9 +59,8 @@ pub type Gathered<'a> = ArrayVec<Arrived<'a>, MAX_RECORDS>;
 
 /// Records that wait to be given to their connections.
 pub struct Sorted<'a, K> {
-    records: ArrayVec<Arrived<'a>, MAX_RECORDS>,
-    /// For each, the index of the next in its chain, or zero.
-    next: [u8; MAX_RECORDS],
+    /// Each with the index of the next in its chain, or zero.
+    records: ArrayVec<(Arrived<'a>, u8), MAX_RECORDS>,
     chains: ArrayVec<Chain<K>, MAX_CHAINS>,
     /// Each with the index of each member's chain.
     origins: ArrayVec<(Origin, [u8; Group::SIZE as usize]), MAX_ORIGINS>,
@@ -90,7 +89,6 @@ impl<K> Default for Sorted<'_, K> {
     fn default() -> Self {
         Self {
             records: ArrayVec::new(),
-            next: [0; _],
             chains: ArrayVec::new(),
             origins: ArrayVec::new(),
             present: 0,
@@ -128,19 +126,18 @@ impl<'a, K: Copy> Sorted<'a, K> {
 
     /// Adds a record. `find` names the connection of a member that has had none from this origin. Returns false if
     /// there is no such connection.
-    #[inline(always)]
+    #[inline]
     pub fn push(&mut self, record: Arrived<'a>, find: impl FnOnce() -> Option<K>) -> bool {
         let (index, origin) = (self.records.len() as u8, self.present);
         let place = &mut self.origins[origin].1[usize::from(record.head.member)];
         if let Some(chain) = self.chains.get_mut(usize::from(*place)) {
-            self.next[usize::from(std::mem::replace(&mut chain.last, index))] = index;
+            self.records[usize::from(std::mem::replace(&mut chain.last, index))].1 = index;
         } else {
             let Some(connection) = find() else { return false };
             *place = self.chains.len() as u8;
             self.chains.push(Chain { connection, origin: origin as u8, first: index, last: index });
         }
-        self.records.push(record);
-        self.next[usize::from(index)] = 0;
+        self.records.push((record, 0));
         true
     }
 
@@ -156,33 +153,30 @@ impl<'a, K: Copy> Sorted<'a, K> {
         &self.origins[usize::from(chain.origin)].0
     }
 
-    /// Replaces `out` with a chain's records, in the order in which they came. But those that have arrived together are
-    /// put in the order of their packet numbers.
+    /// Replaces `out` with a chain's records, in the order in which they came. But a trunk packs records where they fit,
+    /// and a repair that has overtaken a source would be decoded for nothing. So sources and repairs that have arrived
+    /// together are put in the order of their packet numbers.
     #[inline]
     pub fn gather(&self, chain: &Chain<K>, out: &mut Gathered<'a>) {
-        let number = |it: &Arrived<'_>| peek_number(it.head.kind, it.body);
-        let is_before = |own: Option<u16>, other: Option<u16>| {
-            own.zip(other).is_some_and(|(own, other)| own.wrapping_sub(other).cast_signed() < 0)
-        };
-        let (mut index, mut last) = (usize::from(chain.first), None);
+        let number =
+            |it: &Arrived<'_>| DataPacket::peek_number(it.body).filter(|_| it.head.kind.is_data());
         out.clear();
+        let mut index = chain.first;
         loop {
-            let record = &self.records[index];
-            let own = number(record);
-            if is_before(own, last) {
-                let has_overtaken =
-                    |it: &&Arrived<'_>| it.at == record.at && is_before(own, number(it));
-                let count = out.iter().rev().take(MAX_MOVE).take_while(has_overtaken).count();
-                last = if count == 0 { own } else { last };
-                out.insert(out.len() - count, *record);
-            } else {
-                last = own;
-                out.push(*record);
+            let (record, next) = self.records[usize::from(index)];
+            let own = number(&record);
+            let has_overtaken = |other: &&Arrived<'_>| {
+                let numbers = own.zip(number(other)).filter(|_| other.at == record.at);
+                numbers.is_some_and(|(own, other)| own.wrapping_sub(other).cast_signed() < 0)
+            };
+            match out.iter().rev().take(MAX_MOVE).take_while(has_overtaken).count() {
+                0 => out.push(record),
+                count => out.insert(out.len() - count, record),
             }
-            match self.next[index] {
-                0 => return,
-                next => index = next.into(),
+            if next == 0 {
+                return;
             }
+            index = next;
         }
     }
 
@@ -205,10 +199,8 @@ mod tests {
 
     /// Each record is its path, member, kind, packet number and time. Returns each chain's member and numbers.
     fn sort(records: &[(usize, u8, Kind, u16, u64)]) -> Vec<(u8, Vec<u16>)> {
-        let body = |it: &(_, _, Kind, u16, _)| {
-            [&[0; 8][..if it.2 == Kind::Control { 8 } else { 3 }], &it.3.to_be_bytes()].concat()
-        };
-        let bodies = Vec::from_iter(records.iter().map(body));
+        let bodies =
+            Vec::from_iter(records.iter().map(|it| [&[0; 3][..], &it.3.to_be_bytes()].concat()));
         let (mut sorted, via) =
             (Sorted::default(), Via::Client { trunk: TrunkIndex::FOREIGN, opening: 1 });
         let arrival = Arrival { via, members: u32::MAX, is_duplicate: false, has_opened: false };
@@ -229,7 +221,7 @@ mod tests {
             sorted.gather(chain, &mut out);
             (
                 chain.connection,
-                out.iter().filter_map(|it| peek_number(it.head.kind, it.body)).collect(),
+                out.iter().filter_map(|it| DataPacket::peek_number(it.body)).collect(),
             )
         }))
     }
@@ -242,7 +234,7 @@ mod tests {
     }
 
     #[test]
-    fn only_what_has_arrived_together_is_put_in_order() {
+    fn only_data_that_has_arrived_together_is_put_in_order() {
         let (source, repair) = (Kind::Source, Kind::Repair);
         let records = [
             (repair, 1, 0),
@@ -253,6 +245,6 @@ mod tests {
             (source, 2, 1),
         ];
         let records = records.map(|(kind, number, at)| (0, 0, kind, number, at));
-        assert_eq!(sort(&records), [(0, vec![u16::MAX, 0, 1, 3, 4, 2])]);
+        assert_eq!(sort(&records), [(0, vec![u16::MAX, 0, 1, 4, 3, 2])]);
     }
 }

@@ -32,7 +32,7 @@ pub struct Lanes {
     usual_len: UsualLength,
     pub budget: Budget,
     /// Draws the seeds of the coding coefficients.
-    rng: fastrand::Rng,
+    pub(super) rng: fastrand::Rng,
 }
 
 impl Lanes {
@@ -77,6 +77,13 @@ impl Lanes {
         }
         self.admit_new_symbols(now, competing);
         true
+    }
+
+    /// Begins to fetch what it points to, as far as a frame will touch that.
+    pub fn fetch(&self) {
+        prefetch(&self.lanes[..]);
+        self.window.labels.fetch();
+        self.window.encoder().fetch();
     }
 
     /// Ends the frame, and drops the symbols that were sent before `since`. Returns whether it must [settle](Self::settle).
@@ -198,21 +205,7 @@ impl Lanes {
         if let Some(number) = source_of(symbols) {
             self.window.labels[number].carriers |= 1 << index;
         }
-        // They come into the cache while this packet is encoded and tagged.
-        self.lanes[index].upcoming().for_each(|it| prefetch(self.window.encoder().symbol(it)));
         is_due
-    }
-
-    /// Appends the source, or encodes the repair, of these `symbols`. With none, it is filler.
-    #[inline(always)]
-    pub(super) fn write(&mut self, symbols: &Symbols, out: &mut Vec<u8>) {
-        let encoder = self.window.encoder();
-        if let Some(number) = source_of(symbols) {
-            out.extend_from_slice(&(number as u32).to_be_bytes());
-            out.extend_from_slice(encoder.symbol(number));
-        } else if !symbols.is_empty() {
-            encoder.write_repair(self.rng.u16(..), symbols, out);
-        }
     }
 }
 

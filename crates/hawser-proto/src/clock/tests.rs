@@ -47,7 +47,6 @@ impl Fixture {
     fn round_trip_with(&mut self, queued: TimeDelta, echo_queued: TimeDelta) {
         let (left, arrived) = (self.now, self.now + self.delay + queued - self.ahead);
         let control = Control {
-            failover: None,
             handover: Default::default(),
             at: arrived,
             busy: true,

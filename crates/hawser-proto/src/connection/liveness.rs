@@ -244,7 +244,6 @@ mod tests {
     fn control(millis: u64, interval: TimeDelta) -> Control {
         let (echo, wall, report) = (None, None, None);
         Control {
-            failover: None,
             at: at(millis),
             busy: false,
             load: Default::default(),

@@ -35,7 +35,7 @@ pub fn sort(group: Group, relays: &mut [RelayAddress]) {
     }
 }
 
-pub fn name_hash(name: &str) -> u64 {
+fn name_hash(name: &str) -> u64 {
     let hash = blake3::hash(name.as_bytes());
     u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"))
 }

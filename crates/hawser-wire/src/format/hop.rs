@@ -176,8 +176,6 @@ pub struct HopReport {
     pub hears_peer: bool,
     /// The initiator wants to migrate to this relay, and asks it to reserve capacity.
     pub migrating: bool,
-    /// The relay is to send a heartbeat whenever this trunk is otherwise silent.
-    pub wants_heartbeat: bool,
     pub rate: Rate,
     pub mtu: u16,
     /// How long a packet from this end may wait at the relay and still be useful.
@@ -289,7 +287,6 @@ impl HopReport {
             generation,
             hears_peer,
             migrating: false,
-            wants_heartbeat: false,
             rate,
             mtu,
             horizon: LINK_DOWN_AFTER,
@@ -321,12 +318,7 @@ impl HopReport {
 
     pub fn write(&self, out: &mut Vec<u8>) {
         out.extend(self.generation.to_be_bytes());
-        out.push(flags([
-            self.hears_peer,
-            self.migrating,
-            self.controller.is_none(),
-            self.wants_heartbeat,
-        ]));
+        out.push(flags([self.hears_peer, self.migrating, self.controller.is_none()]));
         out.extend(self.rate.0.to_be_bytes());
         out.extend(self.mtu.to_be_bytes());
         out.extend(duration_bytes(self.horizon));
@@ -363,13 +355,11 @@ impl HopReport {
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
-        let (generation, [hears_peer, migrating, no_controller, wants_heartbeat]) =
-            (reader.u32()?, reader.flags()?);
+        let (generation, [hears_peer, migrating, no_controller]) = (reader.u32()?, reader.flags()?);
         let mut report = Self {
             generation,
             hears_peer,
             migrating,
-            wants_heartbeat,
             rate: Rate(reader.u64()?),
             mtu: reader.u16()?,
             horizon: reader.duration()?,
@@ -451,8 +441,6 @@ pub struct RelayStatus {
     /// How long the relay takes to learn what its next hop has lost of this end's packets, in milliseconds. It is zero
     /// if that hop is clean, and `None` if it is lossy and has no receipts, or if this end has not asked.
     pub onward_timeout_ms: Option<u8>,
-    /// The relay sends heartbeats in this trunk, as this end has asked.
-    pub heartbeats: bool,
 }
 
 impl RelayStatus {
@@ -476,7 +464,6 @@ impl RelayStatus {
             rush,
             receipts,
             onward_timeout_ms,
-            heartbeats,
         } = *self;
         out.push(flags([
             peer_present,
@@ -488,8 +475,7 @@ impl RelayStatus {
             only_urgent,
             dropped,
         ]));
-        let more =
-            flags([renew, rush, onward_timeout_ms.is_some(), receipts.is_some(), heartbeats]);
+        let more = flags([renew, rush, onward_timeout_ms.is_some(), receipts.is_some()]);
         out.extend((more != 0 || onward_mtu.is_some()).then_some(more));
         out.extend(onward_timeout_ms);
         if let Some(request) = receipts {
@@ -501,8 +487,7 @@ impl RelayStatus {
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
         let [peer_present, refusing, carrying, wake, taken, repairs, only_urgent, dropped] =
             reader.flags()?;
-        let [renew, rush, has_timeout, has_request, heartbeats] =
-            reader.flags().unwrap_or_default();
+        let [renew, rush, has_timeout, has_request] = reader.flags().unwrap_or_default();
         let onward_timeout_ms = has_timeout.then(|| reader.u8()).transpose()?;
         let request = has_request.then(|| reader.with_length()).transpose()?;
         Ok(Self {
@@ -519,7 +504,6 @@ impl RelayStatus {
             rush,
             receipts: request.map(|streams| streams.rest().iter().copied().collect()),
             onward_timeout_ms,
-            heartbeats,
         })
     }
 }

@@ -21,7 +21,6 @@ const MARK: u8 = 8;
 fn bare_control() -> Control {
     let (echo, wall, report) = (None, None, None);
     Control {
-        failover: None,
         at: NOW,
         busy: true,
         load: Default::default(),
@@ -101,7 +100,7 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
             age: Some(TICK),
         }),
         StreamFrame::Onward { number, time: TICK },
-        StreamFrame::Unseen { number, count: 300 },
+        StreamFrame::Unseen { number },
         StreamFrame::Ended { epoch: 7, next: Seq(300) },
         StreamFrame::Upstream {
             number,
@@ -294,7 +293,7 @@ fn an_unknown_intent_only_asks_who_is_in_control() {
 
 #[test]
 fn a_relay_statuss_unknown_bytes_are_ignored() {
-    let status = RelayStatus::read(&mut Reader::new(&[0x04, 0xe0, 0xff]));
+    let status = RelayStatus::read(&mut Reader::new(&[0x04, 0xf0, 0xff]));
     assert_eq!(status, Ok(RelayStatus { carrying: true, ..RelayStatus::default() }));
 }
 

@@ -68,7 +68,7 @@ impl Endpoint {
             busy: self.meter.end_turn(length),
             may_rest: !has_queue && length < FULL_TURN,
         };
-        let slack = self.pace.slack().unwrap_or_default();
+        let slack = self.slacks.earliest().map_or(TimeDelta::ZERO, |it| it - Time::default());
         self.line.harmless_wait = slack - LONGEST_HORIZON * 2;
         let steps = self.line.inputs.honest;
         let Some(factor) = self.line.end_turn(worked) else { return };

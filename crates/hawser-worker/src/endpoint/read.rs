@@ -13,7 +13,7 @@ const BATCHES: usize = 8;
 /// A turn stops reading once its connections' packets have taken this long, or as long as the last turn took for
 /// its messages. Datagrams that are refused do not count, so a flood cannot use it up. Nor do control packets: none
 /// is shed, and a backlog of them costs least if each connection is served once for many.
-pub(super) const READ_TIME: TimeDelta = TimeDelta::from_millis(1);
+const READ_TIME: TimeDelta = TimeDelta::from_millis(1);
 
 #[derive(Default)]
 pub(super) struct Reads {

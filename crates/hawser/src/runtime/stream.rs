@@ -20,6 +20,9 @@ use crate::stats::{ClockSettings, ProtocolStats, StreamSnapshot};
 
 /// A message may prove late after it has been taken. The connection hears of that within this time.
 const SETTLE_EVERY: TimeDelta = TimeDelta::from_millis(50);
+/// While only messages come, the adapter looks this often at what its application has taken. Most of those looks miss
+/// the cache, since another core writes there.
+const LOOK_EVERY: TimeDelta = TimeDelta::from_millis(5);
 
 /// A worker's adapters, and what it lends them.
 pub(super) struct Adapters {
@@ -47,6 +50,8 @@ pub(super) struct Stream {
     pub meter: Box<StreamMeter>,
     /// When the connection must next be told what the adapter has not handed over.
     pub settle_at: Cell<Time>,
+    /// Before this time, that needs no look at the application.
+    pub look_at: Cell<Time>,
     /// It passes a switchboard, so its adapter ranks it, and follows the clock's check of what it receives.
     pub is_switched: bool,
     /// The [origin](hawser_proto::Epoch::origin) of a receive stream's latest epoch, if that has one.
@@ -83,7 +88,14 @@ impl Stream {
             adapter.note_unchecked(self.key, since);
             adapter.onward(self.key).into_iter().for_each(|it| connection.set_onward(self.id, it));
         }
-        if now >= self.settle_at.get() {
+        if now < self.settle_at.get() {
+            return;
+        }
+        if now < self.look_at.get() {
+            let undelivered = adapters.all[self.adapter].undelivered(self.key);
+            undelivered.into_iter().for_each(|it| connection.set_undelivered(it));
+        } else {
+            self.look_at.set(now + LOOK_EVERY);
             if self.is_switched {
                 let own = StreamRank { stream: Some(self.id), ..connection.rank() };
                 connection.set_rank(self.id, adapters.all[self.adapter].rank(self.key, own));
@@ -294,6 +306,9 @@ impl<'a> Dispatcher<'a> {
         stream.tail.follow(&event);
         if let Event::Connection(event) = event {
             stream.meter.note(event);
+        }
+        if !matches!(event, Event::Delivered(_)) {
+            stream.look_at.take();
         }
         let adapter = &mut self.adapters.all[stream.adapter];
         match (event, self.consoles) {

@@ -137,14 +137,11 @@ impl Args {
     fn list(&self) -> anyhow::Result<()> {
         let mut errors = Vec::new();
         let mut desks = Vec::from_iter(self.hosts(&mut errors)?.flat_map(|it| it.desks));
-        desks.sort_by_key(|it| {
-            (it.name.clone(), it.crane.is_none(), it.unconfirmed, it.waiting, !it.connected)
-        });
+        desks
+            .sort_by_key(|it| (it.name.clone(), it.crane.is_none(), it.unconfirmed, !it.connected));
         desks.dedup_by(|later, first| {
             later.name == first.name
-                && (later.crane.is_none()
-                    || later.crane == first.crane
-                    || later.unconfirmed && !first.unconfirmed)
+                && (later.crane.is_none() || later.unconfirmed && !first.unconfirmed)
         });
         desks.iter().try_for_each(print)?;
         errors.extend(desks.is_empty().then(|| "no host that answers has such a desk".to_owned()));

@@ -2,9 +2,7 @@
 
 use std::borrow::Cow;
 
-use hawser_wire::format::trunk::{
-    HEAD_LEN, OwnRecord, Records, TrunkDatagram, covered_towards_client,
-};
+use hawser_wire::format::trunk::{OwnRecord, Records, TrunkDatagram, covered_towards_client};
 use hawser_wire::format::wire_len;
 use hawser_wire::replay::LossCounters;
 use hawser_wire::{DropReason, Received, Time, TimeDelta};
@@ -94,11 +92,9 @@ impl Link {
                 || wire_len(self.address, len) > BASE_MTU
                 || (envelope.ecn_capable && !self.marks.is_trusted(now))
                 || now - self.unacked.ack_at > REFRESH_ACK_AFTER;
-            // A heartbeat has no records either, but no padding.
-            let is_probe = content.bytes.is_empty() && tagged.len() > HEAD_LEN;
-            self.unacked.is_awaited |= number > expected || is_probe;
+            self.unacked.is_awaited |= number > expected || content.bytes.is_empty();
             // Until a probe has its Ack, the other side may be splitting every record.
-            if is_probe {
+            if content.bytes.is_empty() {
                 self.unacked.ack_at = now;
             }
             let has_ecn = self.marks.handle_datagram(now, &envelope, number > expected);

@@ -100,17 +100,6 @@ impl Link {
         self.unacked.is_awaited
     }
 
-    /// Sends a datagram with no records, unless the next packet number has moved on from `seen`. Returns the next number.
-    pub fn fill_pause(&mut self, seen: u64, socket: usize, outbox: &mut Outbox) -> u64 {
-        if self.packet_number == seen {
-            let head = TrunkDatagram::head(self.header, seen);
-            let datagram = [head, self.outgoing.short_tag(seen, &head)];
-            outbox.push(socket, self.address, self.local_ip, datagram.as_flattened());
-            self.packet_number += 1;
-        }
-        self.packet_number
-    }
-
     /// Makes datagrams of the records, and adds a probe if one is due. The trunk `is_shared` if it carries several
     /// connections.
     pub fn seal(&mut self, socket: usize, is_shared: bool, outbox: &mut Outbox) {

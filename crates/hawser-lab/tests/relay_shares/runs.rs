@@ -1,10 +1,9 @@
-//! A relay decides once for a flow of records. Nobody may gain or lose by that.
+//! A relay decides once for a run of records. Nobody may gain or lose by that.
 
 use super::*;
 
 /// What the crane gets of a burst, and what the relay drops. The burst exceeds the token's rate, has datagrams that have
-/// waited too long, and changes its stream, its path and its console in the middle of a frame. Near its end the
-/// controller changes. In a `batch` of one, new settings make the relay decide afresh for each record.
+/// waited too long, and changes its stream, its path and its console in the middle of a frame.
 fn outcome(batch: usize) -> (Vec<(u8, usize, Vec<u8>)>, Drops) {
     let (mut world, mut rng, mut datagrams) =
         (World::new(2), fastrand::Rng::with_seed(1), Vec::new());
@@ -21,17 +20,10 @@ fn outcome(batch: usize) -> (Vec<(u8, usize, Vec<u8>)>, Drops) {
         datagrams.extend(outbox.iter().map(|(_, bytes)| (from, arrived, bytes.to_vec())));
     }
     // With few in a turn, the connection is never deferred.
-    for (index, turn) in datagrams.chunks(30).enumerate() {
+    for turn in datagrams.chunks(30) {
         for batch in turn.chunks(batch) {
-            if batch.len() == 1 {
-                world.relay.reconfigure(world.config.clone());
-            }
             let received = batch.iter().map(|(from, at, bytes)| Received::new(*from, *at, bytes));
             _ = world.relay.handle_datagrams(world.now, received, &mut world.outbox);
-        }
-        if index == 14 {
-            world.ends[CRANE].serve(Console::new(1).unwrap());
-            world.send(CRANE, 0, kind::CONTROL, vec![1; 40]);
         }
         world.end_turn();
         world.now += MS;
