@@ -1,8 +1,10 @@
 # A relay's heartbeat
 
+**Not in the product yet.** The code is f923d355. It was [taken back](../status.md#taken-back) with other changes.
+
 ## The problem
 
-With the fibre cut, the death of 5G's relay left the microwave alone until the initiator had heard nothing for 130 ms ([Z36](../bugs/fixed/Z36-a-relays-death-after-a-cut-costs-too-much.md)). On real processes the gap was up to 113 ms, and a crane's watchdog trips at about 150.
+With the fibre cut, the death of 5G's relay left the microwave alone until the initiator had heard nothing for 130 ms ([Z36](../bugs/open/Z36-a-relays-death-after-a-cut-costs-too-much.md)). On real processes the gap was up to 113 ms, and a crane's watchdog trips at about 150.
 The limit was that long because silence says little. A radio fades, and a crane that sends no video sends a control packet only every 20 to 60 ms. But the centre's hop to its relays is a wire, 5 ms long.
 
 ## The options
@@ -17,7 +19,7 @@ The limit was that long because silence says little. A radio fades, and a crane 
 
 ## The design
 
-[The protocol](../../docs/protocol.md#failover) has the rules. There is still one way to leave a silent relay, `Pool::choose`. The heartbeats only let it know sooner, and 130 ms remains for hops that have none.
+[The protocol](../../docs/protocol.md) has the rules. There is still one way to leave a silent relay, `Pool::choose`. The heartbeats only let it know sooner, and 130 ms remains for hops that have none.
 
 - **Once for a trunk.** The relay compares each trunk's packet number every 4 ms, and the end compares its time of last arrival. So no packet pays anything, and a centre's trunk, which is never silent, gets no heartbeat.
 - **The standby is the witness.** If it does not answer either, the fault is this end's link or thread.

@@ -1,5 +1,7 @@
 # The receiver sorts its batches, and delivers in runs
 
+The fetches that this page calls removed are still in the product, since the last steps were [taken back](../status.md#taken-back).
+
 ## The problem
 
 A centre mostly receives. With `250-cranes-both-ways` it took 9.6 µs a message, of which about 5.4 were the way in. The profile was flat.

@@ -1,5 +1,7 @@
 # Turns for an end that both sends and receives
 
+**Not in the product yet.** The code is in e7000dc7. It was [taken back](../status.md#taken-back) with other changes.
+
 ## The problem
 
 A prototype of the packet path gained most from long turns: 0.73 µs a message at a centre that only receives, and a ninth of the time at one that only sends.

@@ -224,6 +224,8 @@ fn a_stream_that_never_fits_is_tried_ever_more_seldom() {
         played.run.at_most("the share that is put on a path", sent, 0.28);
         played.run.at_least("the same, to show that it is tried", sent, 0.12).open_bug("L3");
         played.worst_stream(0.999).open_bug("L3");
+        let worst = played.outcome.report.worst_stream_on_time;
+        assert!(sent >= 0.04 && worst >= 0.98, "{sent} is sent, and a neighbour has {worst}");
     });
 }
 
