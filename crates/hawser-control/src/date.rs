@@ -43,6 +43,11 @@ impl Date {
             >= if self.was_queued && last.was_queued { earliest } else { latest }
     }
 
+    /// Whether this is surely a later command than the `other`, and not the same one as another party has dated it.
+    pub fn is_after(self, other: Self) -> bool {
+        self.given.latest > other.given.latest + SAME_TIME
+    }
+
     /// Notes a command that [follows](Self::follows) this one.
     pub fn advance(&mut self, next: Self) {
         if next.given.latest >= self.given.latest {

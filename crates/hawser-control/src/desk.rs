@@ -85,7 +85,9 @@ impl<H: Copy + Ord> Desk<H> {
         {
             self.hosts.entry(host).or_default().refused = ticket;
         }
-        for ended in &terms.ended {
+        // An end that has not reached the crane undoes no later repeat.
+        let is_old = self.last.1 != Some(host) && self.last.0.is_after(offer.age.date(sent_at));
+        for ended in terms.ended.iter().filter(|it| it.at_crane || !is_old) {
             if self.assignment().is_some_and(|it| it.grant == ended.grant) {
                 self.give_up(ended.cause);
             }

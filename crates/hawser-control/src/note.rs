@@ -88,7 +88,7 @@ pub struct Offer {
     pub(crate) seen: u64,
     pub(crate) wants_reply: bool,
     pub(crate) terms: Terms,
-    /// That of the command in the terms.
+    /// That of the command in the terms, or else of the last that the host knows of.
     pub(crate) age: Age,
 }
 

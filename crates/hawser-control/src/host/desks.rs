@@ -151,7 +151,13 @@ impl Host {
     /// Takes in a claim that was not written before `sent_at`, and is newer than the desk's last.
     pub fn handle_claim(&mut self, now: Time, number: u16, claim: Claim, sent_at: Time) {
         let Some(desk) = self.desks.get_mut(&number) else { return };
-        desk.commanded.advance(claim.age.date(sent_at));
+        let date = claim.age.date(sent_at);
+        // Another host may have repeated the assignment that this one has failed to end.
+        if date.is_after(desk.commanded) {
+            let held = claim.holding.assignment.as_ref().map(|it| it.grant);
+            desk.ended.retain(|it| it.at_crane || Some(it.grant) != held);
+        }
+        desk.commanded.advance(date);
         let wants_reply = claim.wants_reply;
         desk.claim = Some(claim);
         self.follow(now, number);
@@ -290,7 +296,7 @@ impl Host {
             seen: desk.claim.as_ref().map_or(0, |it| it.number),
             wants_reply: desk.is_behind(),
             terms: desk.terms.clone(),
-            age: desk.command.as_ref().map(|it| Age::of(now, it.date)).unwrap_or_default(),
+            age: Age::of(now, desk.command.as_ref().map_or(desk.commanded, |it| it.date)),
         })
     }
 
