@@ -59,9 +59,9 @@ Nearly all of a death's gap is the takeover itself. The command for a change tak
 
 | desks | commands | faults | stalls | states |
 | --- | --- | --- | --- | --- |
-| 1 | 0 | 2 | 1 | 998,000 |
-| 2 | 1 | 1 | 1 | 3,900,000 |
-| 1 | 1 | 1 | 2 | 8,800,000 |
+| 1 | 0 | 2 | 1 | 1,000,000 |
+| 2 | 1 | 1 | 1 | 4,000,000 |
+| 1 | 1 | 1 | 2 | 9,000,000 |
 | 1 | 1 | 2 | 0 | 4,500,000 |
 | 1 | 2 | 1 | 0 | 2,600,000 |
 
@@ -78,3 +78,15 @@ Eight faults were put into the rules, to see the model fail. It caught seven: a 
 The second was caught only after the judge had got a rule for watchers. The eighth frees a crane on a claim that may be stale. It was not caught within the bounds that CI plays.
 
 The model has no streams, no reloads and no handshake. `program/api/following.rs` and the cases `desks-` of `tests/system` play those on real processes. The simulator's swarm has no desks.
+
+## What the outside check found
+
+Another model read the rules and played its suspicions on real processes. It got no second driver. The model had missed all of these: its judge excused every failed command, and the stories need more events than its bounds allow. Each but the last is now in `model/stories.rs`.
+
+| fault | change |
+| --- | --- |
+| A command that failed at a host which was cut off, or a reload there, ended the drive at the next host when the first came back | an end or a demotion that has not reached the crane counts only from the host that serves the desk, and is forgotten with the crane's session. Only a release lasts, until a later command |
+| A standby that did not hear a desk confirmed its release, since the desk had no crane when it was last heard | it needs the word of a crane. So a desk that is switched off with no crane cannot be released at a host that stands by for any |
+| A watcher that was entered again after the crane's restart replaced that desk's newer grant | `restore` replaces nothing |
+| The release of a desk that had just been displaced did not wait for the crane | it does |
+| A repeat that failed left its operator at the host | the desk hears of it only after the crane, and the host takes the operator from the desk |

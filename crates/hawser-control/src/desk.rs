@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use hawser_wire::Time;
 
-use crate::note::{Age, Holding, Service, Verb};
+use crate::note::{Age, Ended, Holding, Service, Verb};
 use crate::{Assignment, Cause, Claim, Date, Mode, Offer};
 
 /// `H` names a host.
@@ -85,9 +85,13 @@ impl<H: Copy + Ord> Desk<H> {
         {
             self.hosts.entry(host).or_default().refused = ticket;
         }
-        // An end that has not reached the crane undoes no later repeat.
+        // An end that has not reached the crane may be that of a host which has lost it. So it undoes no later command, and
+        // unless it is a release, nothing that another host serves.
         let is_old = self.last.1 != Some(host) && self.last.0.is_after(offer.age.date(sent_at));
-        for ended in terms.ended.iter().filter(|it| it.at_crane || !is_old) {
+        let is_elsewhere = self.route.is_some_and(|it| it.host != host);
+        let counts =
+            |it: &&Ended| it.at_crane || !(is_old || (is_elsewhere && it.cause != Cause::Released));
+        for ended in terms.ended.iter().filter(counts) {
             if self.assignment().is_some_and(|it| it.grant == ended.grant) {
                 self.give_up(ended.cause);
             }
@@ -129,13 +133,13 @@ impl<H: Copy + Ord> Desk<H> {
 
     fn take_service(&mut self, host: H, service: &Service, is_new: bool) {
         let Some(own) = &mut self.holding.assignment else { return };
-        if service.assignment.mode == Mode::Watch && own.mode == Mode::Control {
-            (own.mode, self.cause) = (Mode::Watch, service.cause);
-        }
         if is_new {
             self.route = Some(Route { host, began: service.began, crane: own.crane, sends: false });
         }
         if let Some(route) = self.route.as_mut().filter(|it| it.host == host) {
+            if service.assignment.mode == Mode::Watch {
+                own.mode = Mode::Watch;
+            }
             route.sends = service.takes_commands && own.mode == Mode::Control;
             (own.run, self.has_crane) = (service.assignment.run, service.has_crane);
             self.holding.is_confirmed |= service.is_confirmed;

@@ -128,6 +128,7 @@ pub(crate) struct Service {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Ended {
     pub grant: Grant,
+    pub crane: u16,
     pub cause: Cause,
     /// The crane has said that it does not have the grant.
     pub at_crane: bool,

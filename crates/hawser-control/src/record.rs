@@ -101,6 +101,9 @@ impl Record {
         let &Request { verb, desk, grant, age } = request;
         if matches!(verb, Verb::Watch | Verb::Control) {
             self.desks.insert(desk, grant);
+        } else if verb == Verb::Restore {
+            self.desks.entry(desk).or_insert(grant);
+            return;
         } else if !self.lists(request) {
             return;
         }

@@ -64,16 +64,17 @@ pub(super) struct Command {
     pub verb: Verb,
     pub date: Date,
     pub fails_at: Time,
-    /// The one that brings it to the desk. An assignment has none until the crane has entered it.
+    /// The one that brings it to the desk. Only a release has that before the crane has answered.
     pub ticket: Option<u64>,
-    /// Only a repeat needs it. The others have that word in their service, or in the ends of their grants.
-    has_cranes_word: bool,
+    /// That of a repeat.
+    pub operator: Option<String>,
 }
 
 impl Desk {
     /// The crane has answered the request of this desk's repeat.
     pub(super) fn note_repeated(&mut self) {
-        self.command.iter_mut().for_each(|it| it.has_cranes_word = true);
+        let repeat = self.command.iter_mut().filter(|it| it.verb == Verb::Repeat);
+        repeat.for_each(|it| _ = it.ticket.get_or_insert(self.ticket + 1));
     }
 }
 
@@ -132,8 +133,10 @@ impl Host {
         if is_under_way {
             self.desk(number).command.iter_mut().for_each(|it| it.ids.push(id));
         } else if is_repeat {
-            self.repeat(number, operator);
-            self.start(number, id, Verb::Repeat, (date, fails_at));
+            // It ends no epoch. But it counts as a later command, so the crane and the desk must hear of it.
+            let grant = self.service(number).expect("it is repeated").assignment.grant;
+            self.request(to, Request::Repeat, number, grant);
+            self.start(number, id, Verb::Repeat, (date, fails_at)).operator = operator;
         } else {
             if let Some(Driver { desk, grant, .. }) = displaced
                 && self.service(desk).is_some_and(|it| it.assignment.grant == grant)
@@ -176,23 +179,6 @@ impl Host {
         self.begin(desk, Service::new(assignment, Cause::Assigned));
     }
 
-    /// It ends no epoch. But it counts as a later command, so the crane and the desk must hear of it.
-    fn repeat(&mut self, desk: u16, operator: Option<String>) {
-        let service = self.desk(desk).service.as_mut().expect("it is repeated");
-        let Assignment { crane, grant, .. } = service.assignment;
-        if service.assignment.operator != operator {
-            (service.assignment.operator, service.cause) = (operator, Cause::Assigned);
-            let assignment = Some(service.assignment.clone());
-            self.effects.push_back(Effect::Changed {
-                desk,
-                assignment,
-                cause: Cause::Assigned,
-                is_new: false,
-            });
-        }
-        self.request(crane, Request::Repeat, desk, grant);
-    }
-
     /// Starts a release, after which nothing that the desk writes passes this host. It gives nobody control, so it may be
     /// of any age, unless it would undo a later assignment.
     pub fn release(
@@ -216,7 +202,7 @@ impl Host {
         self.end(number, Cause::Released);
         let driven = Vec::from_iter(driven.iter().map(|it| self.drive_of(it.0, it.1.grant)));
         for assignment in driven.iter().chain(&claimed) {
-            if self.desks[&number].end_of(assignment.grant).is_none() {
+            if self.desks[&number].end_of(assignment.grant).is_none_or(|it| !it.at_crane) {
                 self.revoke(number, assignment, Cause::Released);
             }
         }
@@ -251,7 +237,7 @@ impl Host {
         id: CommandId,
         verb: Verb,
         (mut date, mut fails_at): (Date, Time),
-    ) {
+    ) -> &mut Command {
         let mut ids = vec![id];
         if let Some(same) = self.desk(number).command.take_if(|it| it.verb == verb) {
             ids.extend(same.ids);
@@ -262,8 +248,8 @@ impl Host {
         self.finish(number, Err(Refusal::Ended(Cause::Displaced)));
         self.publish(number);
         let desk = self.desk(number);
-        let ticket = (verb != Verb::Assign).then_some(desk.ticket + 1);
-        desk.command = Some(Command { ids, verb, date, fails_at, ticket, has_cranes_word: false });
+        let ticket = (verb == Verb::Release).then_some(desk.ticket + 1);
+        desk.command.insert(Command { ids, verb, date, fails_at, ticket, operator: None })
     }
 
     /// The service that an assignment or a repeat is for is changing. An assignment that was in force has succeeded.
@@ -296,7 +282,7 @@ impl Host {
         let (Some(command), Some(service)) = (&mut desk.command, &desk.service) else {
             return self.settle_release(number);
         };
-        command.ticket = command.ticket.or(service.began);
+        command.ticket = command.ticket.or(service.began.filter(|_| command.verb == Verb::Assign));
         let (command, is_in_force) = (command.clone(), service.step == Step::Done);
         let Some(claim) = command.ticket.and_then(|it| desk.claim_since(it)) else { return };
         match command.verb {
@@ -307,7 +293,7 @@ impl Host {
             Verb::Repeat if Some(claim.refused) == command.ticket => {
                 self.finish(number, Err(Refusal::TooOld))
             }
-            Verb::Repeat if command.has_cranes_word && is_in_force => self.finish(number, Ok(())),
+            Verb::Repeat if is_in_force => self.finish(number, Ok(())),
             _ => {}
         }
     }
@@ -332,17 +318,22 @@ impl Host {
         self.finish(number, outcome);
     }
 
-    /// The requests to end a grant of this desk's that wait for their answers.
+    /// The requests to end or demote a grant of this desk's that wait for their answers.
     fn ends(&self, number: u16) -> impl Iterator<Item = &Queued> {
         let requests = self.cranes.values().flat_map(|it| it.requests());
-        requests.filter(move |it| (it.verb, it.desk) == (Request::End, number))
+        requests.filter(move |it| {
+            it.desk == number && matches!(it.verb, Request::End | Request::Demote)
+        })
     }
 
     /// With no word from the desk: whether each crane that it is known to have had has said that this is over.
     fn is_released_at_cranes(&self, number: u16) -> bool {
         let desk = &self.desks[&number];
         let is_over = |it: &Assignment| desk.end_of(it.grant).is_some_and(|it| it.at_crane);
-        let is_known = desk.claim.is_some() || desk.ended.iter().any(|it| it.at_crane);
+        // A desk that had no crane may have got one since, which the host would know only from that crane.
+        let has_all_records =
+            desk.claim.is_some() && self.cranes.values().all(|it| it.run.is_some());
+        let is_known = desk.named().next().is_some() || desk.is_freed || has_all_records;
         is_known && self.ends(number).next().is_none() && desk.named().all(is_over)
     }
 }

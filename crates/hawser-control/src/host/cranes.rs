@@ -6,8 +6,9 @@
 use hawser_wire::format::record::{Answer, Grant, MAX_REQUESTS, Question, Request, Verb};
 use hawser_wire::{Time, TimeDelta};
 
-use super::service::{Service, Step};
+use super::service::Service;
 use super::{Effect, Host};
+use crate::note::Ended;
 use crate::{Assignment, Cause, Date, Mode};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -79,7 +80,7 @@ impl Host {
                 && !self.is_stopping
             {
                 // Nobody may be left to ask the crane.
-                self.desk(desk).note_end(assignment.grant, Cause::CraneGone, true);
+                self.desk(desk).note_end((number, assignment.grant), Cause::CraneGone, true);
             }
             self.publish(desk);
         }
@@ -90,6 +91,10 @@ impl Host {
     pub fn end_crane_session(&mut self, number: u16) {
         if self.cranes.contains_key(&number) {
             self.desks_of(number).into_iter().for_each(|desk| self.suspend(desk));
+            // Another host may have served what this one has failed to end, and only a release may undo that.
+            let lasts =
+                |it: &Ended| it.crane != number || it.at_crane || it.cause == Cause::Released;
+            self.desks.values_mut().for_each(|it| it.ended.retain(lasts));
             let crane = self.crane(number);
             (crane.run, crane.driver, crane.asked, crane.queued) = Default::default();
             self.offer_question(number);
@@ -194,14 +199,23 @@ impl Host {
     fn handle_result(&mut self, number: u16, request: Queued, is_listed: bool) {
         let Queued { verb, desk, grant, .. } = request;
         match (verb, is_listed) {
-            (Verb::Watch | Verb::Control, true) => self.note_listed(desk, grant),
+            (Verb::Watch | Verb::Control, true)
+                if self.assignment(desk).is_some_and(|it| it.grant == grant) =>
+            {
+                self.mark_listed(desk)
+            }
+            (Verb::Restore, false) => {
+                self.desk(desk).listed.take_if(|it| it.0 == grant);
+                self.handle_absence(number, desk, grant);
+            }
             (Verb::Repeat, true) if !self.crane(number).queued.contains(&request) => {
                 self.desk(desk).note_repeated();
             }
-            (Verb::Check, true) => self.serve(number, desk, grant),
+            (Verb::Check | Verb::Restore, true) => self.serve(number, desk, grant),
             (Verb::Check | Verb::Repeat, false) => self.handle_absence(number, desk, grant),
             (Verb::End, _) => {
-                self.desk(desk).note_end(grant, Cause::Released, true);
+                self.desk(desk).note_end((number, grant), Cause::Released, true);
+                self.desk(desk).is_freed |= request.is_of_driver;
             }
             _ => {}
         }
@@ -215,26 +229,12 @@ impl Host {
         };
         let run = self.crane(number).run;
         if self.desk(desk).listed.is_some_and(|it| it.0 == grant && Some(it.1) != run) {
-            self.request(number, Verb::Watch, desk, grant);
+            self.request(number, Verb::Restore, desk, grant);
         } else {
             let cause = if Some(claimed) == run { Cause::Released } else { Cause::CraneGone };
             self.leave(desk, cause);
-            self.desk(desk).note_end(grant, cause, true);
+            self.desk(desk).note_end((number, grant), cause, true);
         }
-    }
-
-    /// The crane has entered a grant.
-    fn note_listed(&mut self, desk: u16, grant: Grant) {
-        let crane = match self.service(desk) {
-            Some(it)
-                if it.step == Step::Crane && !it.is_confirmed && it.assignment.grant == grant =>
-            {
-                return self.mark_listed(desk);
-            }
-            Some(it) => Some(it.assignment.crane),
-            None => self.desk(desk).claimed().map(|it| it.crane),
-        };
-        crane.into_iter().for_each(|crane| self.serve(crane, desk, grant));
     }
 
     /// Queues a request, unless the same is under way or the crane has no session that could take it.
@@ -255,7 +255,7 @@ impl Host {
         crane.driver.take_if(|it| match verb {
             Verb::Watch => it.desk == desk,
             Verb::Demote | Verb::End => is_of_driver,
-            Verb::Control | Verb::Repeat | Verb::Check => false,
+            Verb::Control | Verb::Repeat | Verb::Check | Verb::Restore => false,
         });
         self.offer_question(number);
     }

@@ -28,6 +28,8 @@ pub(super) struct Desk {
     /// The last grant that its crane has listed to this host, with the run of that record.
     pub listed: Option<(Grant, u64)>,
     pub ended: Vec<Ended>,
+    /// A crane has ended its drive since its last claim.
+    pub is_freed: bool,
     /// What it is told, and the ticket of that.
     terms: Terms,
     pub ticket: u64,
@@ -73,11 +75,14 @@ impl Desk {
         self.ended.iter().copied().find(|it| it.grant == grant)
     }
 
-    /// A grant that has ended before keeps its cause.
-    pub fn note_end(&mut self, grant: Grant, cause: Cause, at_crane: bool) {
+    /// A grant that has ended before keeps its cause, unless a release finds that the crane does not know yet.
+    pub fn note_end(&mut self, (crane, grant): (u16, Grant), cause: Cause, at_crane: bool) {
         match self.ended.iter_mut().find(|it| it.grant == grant) {
+            Some(known) if cause == Cause::Released && !(at_crane || known.at_crane) => {
+                known.cause = cause
+            }
             Some(known) => known.at_crane |= at_crane,
-            None => self.ended.push(Ended { grant, cause, at_crane }),
+            None => self.ended.push(Ended { grant, crane, cause, at_crane }),
         }
         let is_named = |ended: &Ended| self.named().any(|it| it.grant == ended.grant);
         if let Some(oldest) = self.ended.iter().position(|it| !is_named(it))
@@ -88,14 +93,17 @@ impl Desk {
     }
 
     fn new_terms(&self) -> Terms {
+        let repeat =
+            self.command.as_ref().filter(|it| it.verb == note::Verb::Repeat && it.ticket.is_some());
         let service = self.service.as_ref().and_then(|it| {
+            let operator = repeat.map_or(&it.assignment.operator, |it| &it.operator).clone();
             Some(note::Service {
-                assignment: it.assignment.clone(),
+                assignment: Assignment { operator, ..it.assignment.clone() },
                 began: it.began?,
                 is_confirmed: it.is_confirmed,
                 has_crane: it.is_listed,
                 takes_commands: it.drives && it.step >= Step::Desk,
-                cause: it.cause,
+                cause: if repeat.is_some() { Cause::Assigned } else { it.cause },
             })
         });
         let command = self.command.as_ref().and_then(|it| Some((it.verb, it.ticket?)));
@@ -159,7 +167,7 @@ impl Host {
         }
         desk.commanded.advance(date);
         let wants_reply = claim.wants_reply;
-        desk.claim = Some(claim);
+        (desk.claim, desk.is_freed) = (Some(claim), false);
         self.follow(now, number);
         if wants_reply {
             self.tell(number);
@@ -173,6 +181,7 @@ impl Host {
         }
         self.expire(now, number);
         self.compare_service(number);
+        self.compare_operator(number);
         self.compare_drivers(number);
         self.advance(number);
         self.settle(number);
@@ -205,6 +214,27 @@ impl Host {
         }
     }
 
+    /// The desk has the operator, since a repeat that has failed may or may not have reached it.
+    fn compare_operator(&mut self, number: u16) {
+        let Desk { service: Some(service), claim: Some(claim), .. } =
+            self.desks.get_mut(&number).expect("it was found")
+        else {
+            return;
+        };
+        let own = &mut service.assignment;
+        let is_news = |it: &&Assignment| it.grant == own.grant && it.operator != own.operator;
+        if let Some(theirs) = claim.holding.assignment.as_ref().filter(is_news) {
+            own.operator.clone_from(&theirs.operator);
+            let (assignment, cause) = (Some(own.clone()), Cause::Assigned);
+            self.effects.push_back(Effect::Changed {
+                desk: number,
+                assignment,
+                cause,
+                is_new: false,
+            });
+        }
+    }
+
     /// Frees each crane whose driver has gone while no host could tell it.
     fn compare_drivers(&mut self, number: u16) {
         for (crane, driver) in self.driven_by(number) {
@@ -215,7 +245,7 @@ impl Host {
             let has_left = claim
                 .is_some_and(|it| it.holding.assignment.iter().all(|it| it.grant != driver.grant));
             if has_left || desk.end_of(driver.grant).is_some() {
-                self.desk(number).note_end(driver.grant, Cause::DeskGone, false);
+                self.desk(number).note_end((crane, driver.grant), Cause::DeskGone, false);
                 self.request(crane, Verb::End, number, driver.grant);
             }
         }
@@ -240,7 +270,7 @@ impl Host {
         for (verb, crane, grant) in Vec::from_iter(all.map(|(verb, it)| (verb, it.crane, it.grant)))
         {
             let is_entering =
-                |it: &super::cranes::Queued| (it.verb, it.grant) == (Verb::Watch, grant);
+                |it: &super::cranes::Queued| (it.verb, it.grant) == (Verb::Restore, grant);
             if verb == Verb::End || !self.cranes[&crane].requests().any(is_entering) {
                 self.request(crane, verb, number, grant);
             }
@@ -287,7 +317,10 @@ impl Host {
         if let Some(command) = &desk.command {
             let has_it = command.ticket.and_then(|it| desk.claim_since(it)).is_some();
             // Until the crane has answered, the desk would only hear that its last crane has gone.
-            if !has_it && (command.ticket.is_none() || now + NOTE_DEADLINE > command.fails_at) {
+            let is_early = command.verb == note::Verb::Assign && command.ticket.is_none();
+            if is_early
+                || (command.ticket.is_some() && !has_it && now + NOTE_DEADLINE > command.fails_at)
+            {
                 return None;
             }
         }

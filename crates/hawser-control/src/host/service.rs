@@ -204,7 +204,7 @@ impl Host {
 
     /// Tells the desk and the crane that a grant has ended, and never serves it again.
     pub(super) fn revoke(&mut self, desk: u16, assignment: &Assignment, cause: Cause) {
-        self.desk(desk).note_end(assignment.grant, cause, false);
+        self.desk(desk).note_end((assignment.crane, assignment.grant), cause, false);
         if self.has_crane_of(assignment) {
             self.request(assignment.crane, Verb::End, desk, assignment.grant);
         }

@@ -5,12 +5,13 @@
 //! and the wires between them, and `judge` the invariants.
 
 mod judge;
+mod stories;
 mod world;
 
 use stateright::{Checker, Model, Property};
 
 use self::world::{Action, Fault, World};
-use crate::SessionStart::{Afresh, Continued, Taken};
+use crate::SessionStart::{Continued, Taken};
 
 /// So many commands, faults and stalls come, each at any time. Otherwise the wires take turns.
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -188,43 +189,4 @@ fn long_random_stories_hold() {
         "{confirmed} commands were confirmed, and desks followed their cranes {followed} times"
     );
     assert!(confirmed > stories && followed > stories / 4);
-}
-
-#[test]
-fn a_release_that_has_failed_undoes_no_later_repeat_when_its_host_hears_the_desk_again() {
-    let mut world = World::new(1, 1, true);
-    let command =
-        |host, to| Action::Command { host, desk: 0, to, if_free: false, is_held_up: false };
-    world.act(Action::Fault(Fault::LinkDown { host: 1, desk: 0, at_host: true }));
-    world.act(command(1, None));
-    world.act(Action::Fault(Fault::TimePasses));
-    world.act(command(0, Some((0, crate::Mode::Control))));
-    let cut = [Action::ToDesk(1, 0), Action::FromDesk(1, 0), Action::Reconnect(1, 0)];
-    while let Some(action) = world.next_delivery(cut.iter().map(|it| 1 << it.wire()).sum()) {
-        world.act(action);
-        if !world.judge.is_waiting() {
-            break;
-        }
-    }
-    assert_eq!(world.heal(), None);
-    assert!(world.drive_of(0).is_some());
-}
-
-#[test]
-fn a_driver_follows_a_takeover_or_a_restart_of_its_host_but_no_plain_take() {
-    let session = |start, keeps_driver| Fault::Session { crane: 0, host: 1, start, keeps_driver };
-    for (fault, drives) in [
-        (session(Continued, false), true),
-        (session(Taken, true), true),
-        (Fault::HostRestarts(0), true),
-        (session(Taken, false), false),
-        (session(Afresh, true), false),
-        (Fault::CraneRestarts(0), false),
-    ] {
-        let mut world = World::new(1, 1, true);
-        world.act(Action::Fault(fault));
-        assert_eq!(world.heal(), None);
-        assert_eq!(world.drive_of(0).is_some(), drives, "{fault:?}");
-        assert!(world.desks[0].is_served(), "{fault:?}");
-    }
 }

@@ -33,7 +33,7 @@ pub struct Request {
     pub age: TimeDelta,
 }
 
-/// Only the first two add anything to the record. The others do nothing unless it has that grant.
+/// Only `Watch`, `Control` and `Restore` add anything to the record. The others do nothing unless it has that grant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Verb {
     /// The desk watches, in place of whatever it did.
@@ -48,6 +48,8 @@ pub enum Verb {
     Demote,
     /// The desk has nothing of the crane from now on.
     End,
+    /// The desk watches, as before the crane's restart, unless it has another grant.
+    Restore,
 }
 
 /// From a crane: its record, after the last question.
@@ -66,8 +68,15 @@ pub struct Answer {
 }
 
 impl Verb {
-    const ALL: [Self; 6] =
-        [Self::Watch, Self::Control, Self::Repeat, Self::Check, Self::Demote, Self::End];
+    const ALL: [Self; 7] = [
+        Self::Watch,
+        Self::Control,
+        Self::Repeat,
+        Self::Check,
+        Self::Demote,
+        Self::End,
+        Self::Restore,
+    ];
 }
 
 impl Question {

@@ -241,6 +241,15 @@ fn any_host_releases_a_desk_and_only_the_cranes_word_confirms_that() {
 }
 
 #[test]
+fn a_repeat_that_the_crane_has_not_answered_changes_no_operator() {
+    let Some(site) = Site::start() else { return };
+    site.crane.signal(Signal::STOP);
+    assert!(site.command(NORTH, "desk control desk-0001 crane-0007 --operator Bob").is_err());
+    site.crane.signal(Signal::CONT);
+    site.await_list(NORTH, "desk-0001 controls crane-0007 for \"Ada\"");
+}
+
+#[test]
 fn a_crane_whose_driver_has_died_with_its_host_is_free_once_that_desk_is_back() {
     let Some(mut site) = Site::start() else { return };
     [&site.hosts[NORTH], &site.desks[0]].iter().for_each(|it| it.signal(Signal::KILL));
