@@ -5,7 +5,7 @@ The known wrong answers of 0.3.0 were fixed by **35500b9f, from which the speed 
 
 ## Wrong answers with a fix left to try
 
-- OF1 to OF5, in the new record of desks. **The worst is OF3: a standby can confirm a release while the desk drives on.** e7000dc7 has fixes.
+- The rest of OF1: a cut-off host whose file drops a crane ends its drive at the next host. e09d67c6 has an untried fix.
 - FD9: after one stray dropped packet, a sound epoch counts as `passed_on`. 91fbf810 has a fix, whose tests pass.
 - LD9: a desk's reload logs no end of its epoch. `desk list` can show a waiting desk twice (c6b7074a, whose test fails).
 - Leads from [the outside check](runs/desks-that-follow.md): a host that cannot hear kept its crane, and a takeover's last messages may get no number at a desk.

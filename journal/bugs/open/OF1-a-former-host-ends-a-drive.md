@@ -1,6 +1,6 @@
 # OF1. A host that was cut off ends the drive at the next host
 
-Status: open; e7000dc7 has a fix
+Status: fixed, but for a cut-off host whose file drops the crane. e09d67c6 has an untried fix for that
 
 Found by [the outside check of desks that follow](../../runs/desks-that-follow.md) (a model), on real processes.
 

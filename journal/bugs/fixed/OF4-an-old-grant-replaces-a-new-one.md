@@ -1,6 +1,6 @@
 # OF4. An ended grant replaces a desk's new one
 
-Status: open; e7000dc7 has a fix
+Status: fixed
 
 Found by [the outside check of desks that follow](../../runs/desks-that-follow.md) (a model), on real processes.
 

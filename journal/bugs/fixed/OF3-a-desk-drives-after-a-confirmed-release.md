@@ -1,6 +1,6 @@
 # OF3. A desk drives after a confirmed release
 
-Status: open; e7000dc7 has a fix
+Status: fixed
 
 Found by [the outside check of desks that follow](../../runs/desks-that-follow.md) (a model), on real processes.
 

@@ -1,6 +1,6 @@
 # OF5. A repeat that has failed leaves its operator at the host
 
-Status: open; e7000dc7 has a fix
+Status: fixed
 
 Found by [the outside check of desks that follow](../../runs/desks-that-follow.md) (a model), on real processes.
 
